@@ -18,6 +18,7 @@ from audit.moves import Moves, MovingRig
 from audit.outages import Outages
 from audit.rig import SCRATCH, Rig, Setup
 from audit.traffic import Traffic
+from audit.volumes import Volumes, VolumesRig
 
 SETUPS = {
     "list": Setup(),
@@ -29,8 +30,9 @@ SETUPS = {
     "overload": Setup(nodes=4, slice_bytes=8192, node_mbit=80, requests_per_s=8, surge=10),
     "moves": Setup(nodes=3, replicas=2),
     "outages": Setup(store="etcd", nodes=5),
+    "volumes": Setup(store="etcd", nodes=5, capacity=256 << 20),
 }
-STORIES = {"moves": (MovingRig, Moves), "outages": (Rig, Outages)}
+STORIES = {"moves": (MovingRig, Moves), "outages": (Rig, Outages), "volumes": (VolumesRig, Volumes)}
 SHOWN_FLAGS = 5  # for each rule
 
 # New network, mount and process namespaces: the run touches nothing else, and leaves nothing.

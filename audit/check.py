@@ -6,7 +6,8 @@ from audit import progress, safety
 from audit.record import RECOVERY_S, Operation, Record
 
 RULES = {
-    "1": [safety.damaged, safety.mixed, safety.not_stored, safety.replaced, safety.invented],
+    "1": [safety.damaged, safety.mixed, safety.not_stored, safety.invented],
+    "exact": [safety.other_write, safety.unnamed, safety.other_exact_keys],
     "2": [progress.lost_block, progress.lost_prefix],
     "3": [safety.disagreed, safety.outvoted, safety.guessed, progress.no_completion],
     "4": [progress.slow_call, progress.memory_grew],
@@ -15,7 +16,7 @@ RULES = {
     "7": [progress.work_failed, progress.taken_for_sick, progress.blamed_two_nodes],
     "chains": [safety.other_keys, safety.hit_after_miss],
     "deadlines": [progress.missed_deadline, progress.spoiled_by_deadline],
-    "retire": [safety.served_retired],
+    "revoked": [safety.served_retired, safety.served_withdrawn],
     "slots": [safety.slot_touched],
     "errors": [safety.raised],
 }
@@ -63,6 +64,8 @@ def check(events):
         "blocks": Counter("".join(op.verdicts for op in record.ops.values())),
         "reasons": Counter(reason for op in record.ops.values() for reason in op.reasons),
         "faults": Counter(fault["what"] for fault in record.events["fault"]),
+        "changes": Counter(change["what"] for change in record.events["change"]),
+        "withdrawn": len(record.withdrawn),
         "switches": len(record.events["switched"]),
         "retired": sum(bool(event["confirmed"]) for event in record.events["retire"]),
         "stalls": Counter(stall["of"] for stall in record.events["stall"]),

@@ -11,6 +11,7 @@ from audit.record import EVICTION_S, SLOWEST_MBIT
 from audit.rig import ETCD, cap, rank_ip, send_signal, shell
 
 LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
+ENDS_NODE = ("kill node", "stop node", "readdress node", "restore node")
 RULE_NUMBERS = itertools.count(1)
 
 
@@ -55,26 +56,22 @@ class Faults:
             await fault(target[1], length)
 
     @contextlib.contextmanager
-    def recorded(self, what, *, replica=None, ranks=(), node=None, loses=None):
+    def recorded(self, what, *, replica=None, ranks=(), node=None, loses=None, **more):
         """`loses` says which of the node's blocks may be gone: all, or the recent ones."""
         event = self.rig.record("fault", what=what, replica=replica, ranks=ranks, node=node)
+        event |= more
         print(
             f"{event['t']:.1f}: {what}, replica {replica}, ranks {ranks}, node {node}", flush=True
         )
-        yield
+        yield event
         event["end"] = time.monotonic()
         length = event["end"] - event["t"]
         if node is not None and length > 9:
             loses = loses or "recent"
-        evicted = length > (EVICTION_S if what == "kill node" else 9) and what not in (
-            "stop node",
-            "slow node",
-        )
-        if self.setup.store == "etcd" and node is not None and replica is None and evicted:
-            loses = "all"
-        event["loses"] = loses
-        of_node = node is not None and replica is None
-        event["drops_plain_keys"] = of_node and self.rig.drops_plain_keys(node, length)
+        evicted = length > (EVICTION_S if what in ENDS_NODE else 9) and what != "slow node"
+        renewed = what == "readdress node" or loses == "all"
+        of_member = self.setup.store == "etcd" and node is not None and replica is None
+        event |= {"loses": loses, "changes_map": of_member and (evicted or renewed)}
 
     def some_ranks(self):
         ranks = range(self.setup.ranks)
@@ -211,9 +208,15 @@ class Faults:
 
 
 async def pause(pids, length):
+    with pause_during(pids):
+        await asyncio.sleep(length)
+
+
+@contextlib.contextmanager
+def pause_during(pids):
     for pid in pids:
         send_signal(pid, SIGSTOP)
-    await asyncio.sleep(length)
+    yield
     for pid in pids:
         send_signal(pid, SIGCONT)
 

@@ -13,7 +13,6 @@ from audit.rig import KVPACT, SCRATCH, Rig, add_host, node_ip, shell
 PROXIED, FLOATING, NAMED = range(3)  # the nodes, in the order of their sorted addresses
 NAME = "node2"
 HOSTS = SCRATCH / "hosts"  # stands for /etc/hosts in this run's mount namespace
-TERM_S = 10  # a node that cannot dial its own name or proxy for this long may drop its plain keys
 
 
 class MovingRig(Rig):
@@ -33,14 +32,7 @@ class MovingRig(Rig):
         return True
 
     def store_command(self, node):
-        """Nodes that all listen on 0.0.0.0 each need a /dev/shm, as they would on machines."""
-        (shm := SCRATCH / f"shm-{self.hosts[node]}").mkdir(exist_ok=True)
-        alone = ["unshare", "--mount", "sh", "-ec", f'mount --bind {shm} /dev/shm; exec "$@"', "sh"]
-        listens = "--listen", "0.0.0.0:7400", "--advertise", self.addresses[node]
-        return [*alone, KVPACT, "store", *listens]
-
-    def drops_plain_keys(self, node, away_s):
-        return node != FLOATING and away_s > TERM_S
+        return [KVPACT, "store", "--listen", "0.0.0.0:7400"]
 
     def swap(self, node):
         spare, self.spares[node] = self.spares[node], (self.hosts[node], self.nodes.get(node))
@@ -75,8 +67,8 @@ class MovingRig(Rig):
 
 class Moves(Faults):
     async def story(self, end):
-        """Addresses go to their spares, which take newer writes, and come back. If all go at once
-        and the replicas restart, nobody who has met one node is there to tell the other."""
+        """Addresses go to their spares, which take other writes of the same keys, and come back.
+        If the replicas restart too, nobody is left who has met both machines."""
         rig, rng, everyone = self.rig, self.rng, range(self.setup.nodes)
         while end - time.monotonic() > 25:
             await asyncio.sleep(rng.uniform(4, 14))
@@ -86,13 +78,13 @@ class Moves(Faults):
             async with contextlib.AsyncExitStack() as stack:
                 for node in nodes:
                     await stack.enter_async_context(self.locks["node", node])
-                async with self.moving(nodes, restarts):
+                async with self.moving(nodes, restarts) as moves:
                     for node in filter(signals.get, nodes):
                         rig.nodes[node].send_signal(signals[node])
-                    await self.move(nodes)
+                    await self.move(moves, "spare", restarts)
                 await asyncio.sleep(rng.choice([0.5, 2, 4.5, 7, 9, 14]))
-                async with self.moving(nodes, restarts):
-                    await self.move(nodes)
+                async with self.moving(nodes, restarts) as moves:
+                    await self.move(moves, "first", restarts)
                     await asyncio.gather(*(self.revive(*each) for each in signals.items()))
 
     @contextlib.asynccontextmanager
@@ -100,13 +92,15 @@ class Moves(Faults):
         async with contextlib.AsyncExitStack() as stack:
             if restarts:
                 await stack.enter_async_context(self.without_replicas())
-            for node in nodes:
-                stack.enter_context(self.recorded("move", node=node, loses="all"))
-            yield
+            yield [stack.enter_context(self.recorded("move", node=node)) for node in nodes]
 
-    async def move(self, nodes):
-        for node in nodes:
-            await self.rig.move(node, self.rng.choice(["cut", "keep"]))
+    async def move(self, moves, to, restarts):
+        """While a link from before is open, the address leads to both machines."""
+        for move in moves:
+            node, old_links = move["node"], self.rng.choice(["cut", "keep"])
+            await self.rig.move(node, old_links)
+            all_cut = restarts or node == FLOATING or (node, old_links) == (PROXIED, "cut")
+            move["to"] = to if all_cut else None
 
     async def revive(self, node, number):
         if number == SIGSTOP:

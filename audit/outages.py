@@ -33,9 +33,12 @@ class Outages(Faults):
                 await asyncio.sleep(rng.choice([0, 0, 0, 2]))  # for the nodes to read it in etcd
                 await self.outage(others)
             await asyncio.sleep(3)
-            for replica, name in enumerate(self.rig.generations):
-                if name == old:
-                    await self.switch(replica, rng.choice(self.names))
+            await self.leave(old)
+
+    async def leave(self, retired):
+        for replica, name in enumerate(self.rig.generations):
+            if name == retired:
+                await self.switch(replica, self.rng.choice(self.names))
 
     async def retire(self, name):
         """Replicas stay on it, so the store has something to refuse."""

@@ -30,18 +30,20 @@ class Losses:
             times.sort()
         self.floor_blocks = setup["capacity"] / 10 / size
 
-    def allowed(self, nodes, writers, writing, stored, read, plain=False):
+    def allowed(self, nodes, writers, writing, stored, read):
         """For blocks on these nodes that were written from `writing` on and then `stored`.
         `writers` are the replicas that have ever offloaded them."""
         setup = self.record.setup
-        # In etcd, ranges go on moving after a node is back.
-        wake_s = RECOVERY_S if setup["store"] == "etcd" else VERDICT_S
-        for fault in self.record.faults_between(writing, read, wake_s):
+        for node in range(setup["nodes"]) if nodes is None else nodes:
+            written_to = self.record.leads_to(node, writing, stored)
+            if written_to is None or written_to != self.record.leads_to(node, read, read):
+                return True
+        for fault in self.record.faults_between(writing, read, VERDICT_S):
             recent = stored > fault["t"] - VERDICT_S
             here = nodes is None or fault["node"] in nodes
             if here and (fault["loses"] == "all" or (fault["loses"] and recent)):
                 return True
-            if plain and fault["drops_plain_keys"]:
+            if here and fault["what"] == "restore node" and not self.in_backup(fault, stored):
                 return True
             # Without a majority of the writers, nobody may be left to tell the node the verdict.
             gone = fault["what"].startswith("kill") or fault["end"] - fault["t"] > RECOVERY_S
@@ -54,6 +56,14 @@ class Losses:
             for node, times in self.begun.items()
             if nodes is None or node in nodes
         )
+
+    def in_backup(self, restore, stored):
+        """Not if a fault held its verdict up until then, or it may have changed nodes since."""
+        record, saved = self.record, restore["backup"]
+        held = record.faults_between(saved, saved - 0.001, VERDICT_S)
+        moves = [*record.events["change"], *(f for f in record.faults if f["changes_map"])]
+        moved = any(m["t"] < restore["t"] and saved < m["end"] + RECOVERY_S for m in moves)
+        return stored + VERDICT_S < min([saved, *(f["t"] for f in held)]) and not moved
 
 
 def writers_of(record, op, blocks):
@@ -83,27 +93,28 @@ def judged(record, op, nodes):
 def kept_write(record, losses, op, at):
     """An earlier write of this block of the operation, which the store must still have."""
     block, nodes = op["blocks"][at], record.nodes_at(op.places and [op.places[at]])
-    writers = writers_of(record, op, [block])
+    exact = op["kind"] == "reload" and op.asked[at]
     for write in record.offloads[op.generation, block]:
         span = write.began, write.first_done, op.ended
         if (
             write.first_done < op.began
             and write.verdict(block) == "s"
             and write.keys[write.positions[block]] == op.keys[at]
-            and not losses.allowed(nodes, writers, *span, not op["source"])
+            and (not exact or record.named_writes.get(op.asked[at]) == write["op"])
+            and record.withdrawn.get(write["op"], math.inf) > op.ended
+            and not losses.allowed(nodes, {write["replica"]}, *span)
         ):
-            return None if any(rivals(record, op, block)) else write
+            return write if exact or not any(rivals(record, op, block)) else None
     return None
 
 
 def lost_block(record):
-    """It shows as a miss, or as an `if_absent` offload that stores the block again."""
+    """It shows as a miss, or as an offload that stores the block again."""
     losses = Losses(record)
     for op in record.of_kind("reload", "lookup", "offload"):
-        rewrites = op["kind"] == "offload" and not (op["source"] or op["if_absent"])
         # A deadline explains no miss, if the call gives no reason but that a block is absent.
         in_time = not op["deadline_s"] or op.reasons <= {"absent"}
-        if not rewrites and in_time and untroubled(record, op, record.nodes_at(op.places)):
+        if in_time and untroubled(record, op, record.nodes_at(op.places)):
             yield op, None
             for at, verdict in enumerate(op.verdicts):
                 if verdict in "ms" and (write := kept_write(record, losses, op, at)):
@@ -222,12 +233,15 @@ def not_recovered(record):
 
 
 def taken_for_sick(record):
-    addresses = record.setup["addresses"]
+    hosts = [address.partition(":")[0] for address in record.setup["addresses"]]
     for event in record.events["stats"]:
         t, replica = event["t"], event["replica"]
         if record.events["call"][0]["t"] < t and not record.rank_faults(replica, t, t):
             for address in event["sick"]:
-                if not record.node_faults(replica, {addresses.index(address)}, t, t):
+                node = hosts.index(address.partition(":")[0])
+                drains = (change for change in record.events["change"] if change["node"] == node)
+                ends = any(drain["t"] < t < drain["end"] + RECOVERY_S for drain in drains)
+                if not ends and not record.node_faults(replica, {node}, t, t):
                     yield event, f"{address} is taken for sick: {event}"
 
 
@@ -257,7 +271,7 @@ def blamed_two_nodes(record):
     """Which node holds a plain key is not public, but it is only one."""
     homes = {}
     for op in record.ops.values():
-        plain = not op["source"] and op["kind"] != "match"
+        plain = not op.places and op["kind"] != "match"
         # Ranks that differ in their generation ask for different blocks.
         if not plain or len(op["blocks"]) > 1 or record.spans_switch(op):
             continue

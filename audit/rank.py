@@ -21,6 +21,7 @@ NOISE = random.Random(0).randbytes(1 << 21)
 DAMAGED = -1
 STALL_S = 0.1
 KEPT_MATCHES = 4000
+KEPT_KEYS = 20  # the last of a completion, which the traffic may reload later
 
 
 def slice_of(write, block, shard, size):
@@ -41,8 +42,17 @@ def hashes_of(blocks):
 
 
 def places_of(keys):
-    """Bytes 60-63 of a placed key choose its node. It is all that the audit knows of formats."""
+    """Bytes 60-63 of a placed key choose its node."""
     return [int.from_bytes(key[60:64], "little") for key in keys]
+
+
+def names_of(keys):
+    """Bytes 20-27 of an exact key name its write. Any other key gives None."""
+    return [int.from_bytes((key or b"")[20:28], "little") or None for key in keys]
+
+
+def digest_of(keys):
+    return blake2b(b"".join(keys), digest_size=8).hexdigest()
 
 
 def control():
@@ -58,6 +68,7 @@ class Rank:
         self.shard, self.generation = options["shard"], options["generation"]
         self.poison = b"\xa5" * slice_bytes
         self.free, self.open, self.matches, self.submissions = deque(), {}, {}, {}
+        self.repeatable = {}
         self.give_back(range(slots), at_once=False)
 
     def report(self, event, **fields):
@@ -98,6 +109,9 @@ class Rank:
         keys, places = hashes_of(blocks), None
         if kind == "match":
             options["after"] = self.matches.get(source)
+        elif call["keys"]:
+            keys = list(map(bytes.fromhex, call["keys"]))
+            places = places_of(keys) if call["placed"] else None
         elif source:
             match = self.matches[source]
             keys = match.extend(keys) if call["start"] is None else match.keys[call["start"] :]
@@ -105,13 +119,16 @@ class Rank:
             places = places_of(keys)
         slots = self.take(needed)
         if kind == "offload":
-            options["if_absent"] = call["if_absent"]
+            options["if_absent"] = True
             for block, slot in zip(blocks, slots, strict=True):
                 self.pool[slot][:] = slice_of(op, block, self.shard, len(self.poison))
         arguments = (op if call["by_id"] else None, keys, *([slots] if slots else []))
-        self.report("sent", op=op, generation=self.generation, places=places)
+        asked = names_of(keys) if kind == "reload" else None
+        self.report("sent", op=op, generation=self.generation, places=places, asked=asked)
         submission = self.timed(getattr(self.executor, kind), *arguments, **options)
         self.open[submission], self.submissions[op] = call, submission
+        if call["twist"] == "repeat":
+            self.repeatable[op] = call
         if not submission.accepted:
             self.finish(submission.result())
 
@@ -120,14 +137,18 @@ class Rank:
         if call is None:
             return self.report("raised", error=f"a second completion: {done!r}")
         del self.submissions[call["op"]]
-        t, extra = time.monotonic(), {}
+        t, extra = time.monotonic(), {"names": names_of(done.exact_keys)}
+        extra["exact"] = digest_of(filter(None, done.exact_keys))
+        if call["keep"]:
+            extra["exact_keys"] = [key and key.hex() for key in done.exact_keys[-KEPT_KEYS:]]
         if done.kind == "reload":
             extra["writes"] = [
                 write_in(bytes(self.pool[slot]), block, self.shard) if ok else None
                 for block, slot, ok in zip(call["blocks"], done.slots, done.ok, strict=True)
             ]
         if done.kind == "match":
-            extra["keys"] = blake2b(b"".join(done.keys), digest_size=8).hexdigest()
+            extra["keys"] = digest_of(done.keys)
+            extra["hit_names"] = names_of(done.keys[: done.leading_hits])
             extra["places"] = places_of(done.keys) if done.end.placed else None
             self.matches[call["op"]] = done
             if len(self.matches) > KEPT_MATCHES:
@@ -155,11 +176,24 @@ class Rank:
         self.generation = name
         self.report("switched", began=began, generation=name, left_open=len(self.open))
 
+    def repeat(self, call):
+        """Offloads under a name that is used up, which withdraws the first attempt."""
+        keys, slots = hashes_of(call["blocks"]), self.take(len(call["blocks"]))
+        try:
+            self.executor.offload(None, keys, slots, label=call["op"], if_absent=True)
+        except ValueError:
+            self.report("repeated", op=call["op"])
+        else:
+            self.report("raised", error=f"the repeat of offload {call['op']} was taken")
+        self.give_back(slots, at_once=False)
+
     def obey(self, order):
         if order["e"] == "call":
             self.call(order)
         elif order["e"] == "switch":
             self.switch(order["name"], order["same_weights"])
+        elif order["e"] == "repeat" and order["op"] in self.repeatable:
+            self.repeat(self.repeatable.pop(order["op"]))
         elif order["e"] == "cancel" and order["op"] in self.submissions:
             self.submissions[order["op"]].cancel()
 

@@ -67,6 +67,11 @@ class Operation:
         return [(self.generation, *key) for key in zip(self["blocks"], places, strict=True)]
 
     @cached_property
+    def asked(self):
+        """For each key of a reload, the name of the write that it asks for, if it is exact."""
+        return next(iter(self.sent.values()))["asked"]
+
+    @cached_property
     def positions(self):
         return {block: at for at, block in enumerate(self["blocks"])}
 
@@ -94,6 +99,7 @@ class Record:
                     f["t"] for f in kills if f["replica"] == op["replica"] and f["end"] > op.began
                 )
                 op.ended = max(op.last_sent, next(own, 0))
+        self.withdrawn = {event["op"]: event["t"] for event in self.events["repeated"]}
         self.offloads = defaultdict(list)  # by generation and block
         for op in self.of_kind("offload"):
             for generation in {sent["generation"] for sent in op.sent.values()}:
@@ -101,11 +107,23 @@ class Record:
                     self.offloads[generation, block].append(op)
 
     def late_rejoins(self):
-        """An evicted node takes its ranges back, empty, only once etcd has returned."""
+        """A node that the map lacks, or has at another address, is back only once etcd is."""
         for outage in (fault for fault in self.faults if "etcd" in fault["what"]):
-            for fault in self.faults_between(outage["t"], outage["t"] - EVICTION_S):
-                if fault["loses"] == "all" and fault["end"] - fault["t"] > EVICTION_S:
-                    yield fault | {"what": "rejoin", "t": outage["end"], "end": outage["end"]}
+            for fault in self.faults_between(outage["t"], outage["end"]):
+                was_out = fault["changes_map"] and fault["t"] < outage["t"] - EVICTION_S
+                if was_out or fault["what"] == "readdress node":
+                    yield fault | {"what": "rejoin", "end": outage["end"], "loses": None}
+
+    @cached_property
+    def named_writes(self):
+        """The offload behind each name of a write, as far as completions tell."""
+        return {
+            name: op["op"]
+            for op in self.of_kind("offload")
+            for done in op.done.values()
+            for name, verdict in zip(done["names"], done["verdicts"], strict=True)
+            if verdict == "s"
+        }
 
     def of_kind(self, *kinds):
         return [op for op in self.ops.values() if op["kind"] in kinds]
@@ -147,11 +165,13 @@ class Record:
     def retiring(self, generation, t):
         return any(r["generation"] == generation and r["t"] < t for r in self.events["retire"])
 
-    def moved(self, nodes, start, end):
-        return any(
-            fault["what"] == "move" and (nodes is None or fault["node"] in nodes)
-            for fault in self.faults_between(start, end, 0)
-        )
+    def leads_to(self, node, start, end):
+        """The machine to which the node's address led all this while, or None if not known."""
+        machine = "first"
+        for fault in self.faults:
+            if fault["what"] == "move" and fault["node"] == node and fault["t"] <= end:
+                machine = fault["to"] if fault["end"] + VERDICT_S < start else None
+        return machine
 
     def spans_switch(self, op):
         """Whether a rank switched since the call, or since the first match that it builds on."""
@@ -159,6 +179,11 @@ class Record:
         while first["source"] in self.ops:
             first = self.ops[first["source"]]
         generations = {sent["generation"] for sent in op.sent.values()}
+        if op["recalls"]:
+            recalled = self.ops[op["recalls"]]
+            if recalled.generation != op.generation or self.spans_switch(recalled):
+                return True
+            first = recalled
         return len(generations) > 1 or self.switched(op["replica"], first.began, op.ended)
 
     def made_in_time(self, op):
@@ -167,7 +192,7 @@ class Record:
         return (
             len(op.sent) == self.setup["ranks"]
             and op.last_sent - op.began < 0.9
-            and op["twist"] in (None, "lag")
+            and op["twist"] in (None, "lag", "repeat")
             and not self.spans_switch(op)
             and not self.retiring(op.generation, op.ended)
             and (source is None or all(done["places"] for done in source.done.values()))
@@ -176,15 +201,9 @@ class Record:
     def touched(self, op, nodes):
         """Whether a fault touched the operation's ranks, or its links to these nodes, or them."""
         span = op.began, op.ended
-        return (
-            self.rank_faults(op["replica"], *span)
-            or self.node_faults(op["replica"], nodes, *span)
-            # Only placed keys are promised to work without etcd.
-            or (not op["source"] and op["kind"] != "match" and self.etcd_away(*span))
+        return self.rank_faults(op["replica"], *span) or self.node_faults(
+            op["replica"], nodes, *span
         )
-
-    def etcd_away(self, start, end):
-        return any("etcd" in fault["what"] for fault in self.faults_between(start, end))
 
     def stalled(self, replica, start, end):
         """Whether the machine, or the audit itself, held up this replica or one node for long."""

@@ -17,7 +17,7 @@ KVPACT = Path(sys.executable).with_name("kvpact")
 VALKEY = Path(__file__).parents[1] / "vendor/valkey/bin"
 SCRATCH = Path("/run")  # a tmpfs of this run's own
 ETCD = "10.0.99.2"
-SETTLE_S = 6  # nodes take their shares in steps, and wait before they serve at a name or proxy
+SETTLE_S = 6  # nodes take their shares in steps
 
 
 @dataclass
@@ -145,9 +145,6 @@ class Rig:
 
     def store_command(self, node):
         return [KVPACT, "store", "--listen", self.addresses[node]]
-
-    def drops_plain_keys(self, node, away_s):
-        return False
 
     async def start_nodes(self):
         await asyncio.gather(*map(self.start_node, range(self.setup.nodes)))

@@ -1,8 +1,10 @@
 """Rules that no fault excuses. Each yields the operation, if there is one, and what is wrong."""
 
+import math
 from collections import defaultdict
 
 from audit.rank import DAMAGED
+from audit.record import RECOVERY_S, VERDICT_S
 
 
 def hits(record):
@@ -38,26 +40,33 @@ def not_stored(record):
             yield op, f"block {at} is from write {write['op']}, which was not stored"
 
 
-def replaced(record):
+def other_write(record):
+    """An exact key gives the write of the offload that returned it, and the same one every time."""
+    named = dict(record.named_writes)
     for op, at, write in writes_read(record):
-        block, nodes = op["blocks"][at], record.nodes_at(op.places and [op.places[at]])
-        for later in record.offloads[op.generation, block]:
-            in_order = later["replica"] == write["replica"] and all(
-                sent["t"] > write.last_sent for sent in later.sent.values()
-            )
-            if (
-                (in_order or later.began > write.first_done)
-                and later.first_done < op.began
-                and later.verdict(block) == "s"
-                and later.keys[later.positions[block]] == op.keys[at]
-                # A placed key replaces nothing, so each node behind one address may have a copy.
-                and not (op["source"] and record.moved(nodes, write.began, op.ended))
-            ):
-                yield op, f"block {at} is from write {write['op']}, which {later['op']} replaced"
+        names = {op.asked[at], *(done["names"][at] for done in op.done.values())}
+        for name in names - {None}:
+            if (meant := named.setdefault(name, write["op"])) != write["op"]:
+                yield op, f"block {at} is from write {write['op']}, but its exact key names {meant}"
+
+
+def unnamed(record):
+    for op in record.ops.values():
+        for done in op.done.values():
+            if [bool(name) for name in done["names"]] != [v in "sh" for v in done["verdicts"]]:
+                yield op, "its exact keys are not those of its stored blocks and hits"
+            if op["kind"] == "match" and done["hit_names"] != list(filter(None, done["names"])):
+                yield op, "the keys of its hits are not its exact keys"
+
+
+def other_exact_keys(record):
+    for op in record.ops.values():
+        if len({done["exact"] for done in op.reports.values()}) > 1:
+            yield op, "ranks were given different exact keys"
 
 
 def invented(record):
-    """A match, a lookup or an `if_absent` offload has no bytes to show, but needs a write too."""
+    """A match, a lookup or an offload that hits has no bytes to show, but needs a write too."""
     for op in record.ops.values():
         for block, verdict in zip(op["blocks"], op.verdicts, strict=False):
             if verdict == "h" and not any(
@@ -123,6 +132,25 @@ def served_retired(record):
             after = confirmed and confirmed < op.began and op.generation == name
             if after and set(op.verdicts) & set("sh"):
                 yield op, f"it succeeded under {name}, which every node had retired"
+
+
+def served_withdrawn(record):
+    due = {number: withdrawal_due(record, number, t) for number, t in record.withdrawn.items()}
+    for op, at, write in writes_read(record):
+        if op.began > due.get(write["op"], math.inf):
+            yield op, f"block {at} is from write {write['op']}, which was withdrawn"
+
+
+def withdrawal_due(record, number, t):
+    """The rank waits a second for its peers to repeat the call too, and then tells every node."""
+    due, replica = t + 1 + VERDICT_S, record.ops[number]["replica"]
+    for fault in record.faults:
+        if fault["t"] <= due and record.ops[number].began <= fault["end"] + RECOVERY_S:
+            if fault["ranks"] and fault["replica"] == replica and fault["what"].startswith("kill"):
+                return math.inf  # nobody may be left who knows of it
+            if fault["replica"] == replica or fault["node"] is not None:
+                due = max(due, fault["end"] + RECOVERY_S)
+    return due
 
 
 def across_switch(record):

@@ -4,10 +4,13 @@ import asyncio
 import contextlib
 import itertools
 import time
+from collections import deque
 
 PLAIN_KEYS = 200
 CHATS = 40
 LONGEST_CHAIN = 2600  # crosses two boundaries between runs
+MEMORIES = 300  # completions whose exact keys may be reloaded later
+TWISTS = {None: 94, "cancel": 3, "skip": 1, "other keys": 1, "lag": 1}  # in percent
 PATIENCE_S = 3  # for the ranks' answers; a request then goes on with those that it has
 
 
@@ -22,7 +25,8 @@ def leading_hits(done):
 class Traffic:
     def __init__(self, rig, rng):
         self.rig, self.rng, self.setup = rig, rng, rig.setup
-        self.ops, self.blocks = itertools.count(1), itertools.count(PLAIN_KEYS)
+        self.ops, self.blocks = itertools.count(1), itertools.count()
+        self.plain_keys, self.memories = self.new_blocks(PLAIN_KEYS), deque(maxlen=MEMORIES)
         self.chats = [self.new_blocks(rng.randint(1, 60)) for _ in range(CHATS)]
         self.surge = 1
 
@@ -32,20 +36,32 @@ class Traffic:
     async def run(self, seconds):
         """Requests arrive whether or not earlier ones have ended."""
         rng, due = self.rng, time.monotonic()
-        end = due + seconds
+        end = self.end = due + seconds
         while (due := due + rng.expovariate(self.setup.requests_per_s * self.surge)) < end:
             await asyncio.sleep(due - time.monotonic())
             replicas = rng.sample(range(self.setup.replicas), 2 if rng.random() < 0.2 else 1)
             if (luck := rng.random()) < 0.1:
                 requests = [self.write_and_read(replicas[0], self.new_blocks(rng.choice([1, 8])))]
+            elif luck < 0.12:
+                requests = [self.withdraw(replicas[0], self.new_blocks(rng.choice([1, 8])))]
             elif luck < 0.55:
-                keys = rng.sample(range(PLAIN_KEYS), rng.choice([1, 1, 1, 2, 6]))
+                keys = self.some_plain_keys()
                 requests = [self.plain(replica, keys) for replica in replicas]
             else:
                 prompt, answer = self.next_turn()
                 requests = [self.chat(replica, prompt, answer) for replica in replicas]
+            if self.memories and rng.random() < 0.3:
+                requests.append(self.recall(*rng.choice(self.memories)))
             for request in requests:
                 self.rig.spawn(request)
+
+    def some_plain_keys(self):
+        """A key is written once, so new ones keep taking the place of old ones."""
+        chosen = self.rng.sample(range(PLAIN_KEYS), self.rng.choice([1, 1, 1, 2, 6]))
+        for at in chosen:
+            if self.rng.random() < 0.4:
+                (self.plain_keys[at],) = self.new_blocks(1)
+        return [self.plain_keys[at] for at in chosen]
 
     def next_turn(self):
         rng = self.rng
@@ -64,9 +80,8 @@ class Traffic:
     async def plain(self, replica, keys):
         rng = self.rng
         if rng.random() < 0.6:
-            if_absent = rng.random() < 0.2
             for _ in range(2):
-                if whole(await self.call(replica, "offload", keys, if_absent=if_absent)):
+                if whole(await self.call(replica, "offload", keys)):
                     break
         reader = rng.randrange(self.setup.replicas)
         await self.call(reader, rng.choice(["reload", "reload", "lookup"]), keys)
@@ -75,6 +90,29 @@ class Traffic:
         """Plain keys with no rival, read as soon as one rank has reported them stored."""
         if whole(await self.call(replica, "offload", keys, hasty=True)):
             await self.call(self.rng.randrange(self.setup.replicas), "reload", keys)
+
+    async def withdraw(self, replica, keys):
+        """One rank repeats an offload that was stored. Its exact keys are then tried twice."""
+        done = await self.call(replica, "offload", keys, twist="repeat")
+        if whole(done):
+            self.rig.tell((replica, done["rank"]), {"e": "repeat", "op": done["op"]})
+            for pause_s in 4, 15:
+                await asyncio.sleep(pause_s)
+                if time.monotonic() > self.end:
+                    return
+                await self.recall(done["op"], keys, done["exact_keys"], False)
+                await self.call(self.rng.randrange(self.setup.replicas), "reload", keys)
+
+    async def recall(self, op, blocks, keys, placed):
+        """Any replica reloads the exact keys of an earlier operation."""
+        replica = self.rng.randrange(self.setup.replicas)
+        await self.call(replica, "reload", blocks, recalls=op, keys=keys, placed=placed)
+
+    def remember(self, call, done):
+        pairs = zip(reversed(call["blocks"]), reversed(done["exact_keys"]), strict=False)
+        if exact := [(block, key) for block, key in pairs if key][::-1]:
+            placed = call["kind"] == "match" or call["placed"] or bool(call["source"])
+            self.memories.append((call["op"], *map(list, zip(*exact, strict=True)), placed))
 
     async def chat(self, replica, prompt, answer):
         rng, began = self.rng, time.monotonic()
@@ -113,16 +151,16 @@ class Traffic:
                     await self.call(rng.randrange(self.setup.replicas), "match", prompt + answer)
 
     async def call(
-        self, replica, kind, blocks, source=None, start=None, if_absent=False, hasty=False
+        self, replica, kind, blocks, source=None, start=None, hasty=False, twist=None, **exact
     ):
         """Have every rank make one call, and return one rank's report. `source` is the match that
         gives the keys, from `start` on or else by `extend`; for a match, its `after`. A `hasty`
-        caller goes on after the first report."""
+        caller goes on after the first report. `exact` is for `recall`."""
         rig, rng, op = self.rig, self.rng, next(self.ops)
-        twist = rng.choices([None, "cancel", "skip", "other keys", "lag"], [94, 3, 1, 1, 1])[0]
+        twist = twist or rng.choices(list(TWISTS), list(TWISTS.values()))[0]
         odd_rank = rng.randrange(self.setup.ranks)
-        by_id = twist != "lag" and rng.random() < 0.5  # ids must rise, so only a name can lag
-        if twist == "other keys" and (source or len(blocks) < 2):
+        by_id = twist not in ("lag", "repeat") and rng.random() < 0.5  # ids must rise
+        if twist == "other keys" and (source or exact or len(blocks) < 2):
             twist = None
         deadline_s = rng.choice([0.001, 0.005, 0.02, 0.1]) if rng.random() < 0.1 else None
         # The odd rank has that deadline. The others have the same, a later one, or none.
@@ -135,7 +173,8 @@ class Traffic:
             blocks=blocks,
             source=source,
             start=start,
-            if_absent=if_absent,
+            keep=twist == "repeat" or rng.random() < 0.2,
+            **{"recalls": None, "keys": None, "placed": False} | exact,
             by_id=by_id,
             deadline_s=deadline_s,
             others=others,
@@ -165,4 +204,6 @@ class Traffic:
                     ranks.discard(answer["rank"])
                     report = answer if answer["e"] == "done" else report
         del rig.listeners[op]
+        if report and call["keep"] and twist != "other keys":
+            self.remember(call, report)
         return report

@@ -8,22 +8,29 @@ from audit.rank import DAMAGED, slice_of, write_in
 RANKS = 3
 BLOCK, CHAIN, NODE = 7, [300, 301], 1
 WRITE, REWRITE, READ, MISS, OFFLOAD, MATCH, RELOAD = range(1, 8)
+RIVAL = 1.0001
+
+
+def name(write, block):
+    """As an exact key has it."""
+    return 1000 * write + block
 
 
 class Story:
-    """A right record: a plain key is written twice and read, and a chain is stored and found."""
+    """A right record: a plain key is offloaded twice and read, and a chain is stored and found.
+    Both reloads are by exact keys."""
 
     def __init__(self):
         self.events = []
         sizes = {"ranks": RANKS, "slice_bytes": 100, "capacity": 100_000, "node_mbit": 0}
         self.add("setup", 0, store="list", nodes=2, addresses=["a", "b"], evicts=False, **sizes)
         self.call(WRITE, "offload", [BLOCK], "s")
-        self.call(REWRITE, "offload", [BLOCK], "s")
-        self.call(READ, "reload", [BLOCK], "h", writes=[REWRITE])
+        self.call(REWRITE, "offload", [BLOCK], "h", writes=[WRITE])
+        self.call(READ, "reload", [BLOCK], "h", writes=[WRITE])
         self.call(MISS, "match", CHAIN, "mm")
         self.call(OFFLOAD, "offload", CHAIN, "ss", source=MISS)
         self.add("saved", 101, began=80, op=MISS, blocks=CHAIN, places=[NODE] * 2)
-        self.call(MATCH, "match", CHAIN, "hh")
+        self.call(MATCH, "match", CHAIN, "hh", writes=[OFFLOAD] * 2)
         self.call(RELOAD, "reload", CHAIN, "hh", source=MATCH, writes=[OFFLOAD] * 2)
         self.add("closing", 1000)
 
@@ -33,17 +40,25 @@ class Story:
     def call(self, op, kind, blocks, verdicts, source=None, **got):
         """Operation n takes place at 20 n seconds."""
         t, places = 20 * op, [NODE] * len(blocks)
-        plain = {"replica": 0, "deadline_s": None, "twist": None, "if_absent": False}
+        plain = {"replica": 0, "deadline_s": None, "twist": None, "recalls": None}
         self.add("call", t, op=op, kind=kind, blocks=blocks, source=source, **plain)
-        got |= {"verdicts": verdicts, "reasons": [], "keys": "k", "places": places}
+        got |= {"verdicts": verdicts, "reasons": [], "keys": "k", "exact": "e", "places": places}
+        writes = got.get("writes") or [op if verdict == "s" else None for verdict in verdicts]
+        names = [write and name(write, block) for write, block in zip(writes, blocks, strict=True)]
+        got |= {"names": names, "hit_names": list(filter(None, names))}
+        sent = {"generation": "g0", "places": source and places, "asked": names}
         for rank in range(RANKS):
-            self.add("sent", t, op=op, rank=rank, generation="g0", places=source and places)
+            self.add("sent", t, op=op, rank=rank, **sent)
             self.add("done", t + 0.01, op=op, rank=rank, **got)
 
     def change(self, event, op=None, rank=None, **fields):
         for each in self.events:
             if (each["e"], each.get("op")) == (event, op) and rank in (None, each.get("rank")):
                 each.update(fields)
+                if "verdicts" in fields and "names" not in fields:
+                    pairs = zip(each["names"], each["verdicts"], strict=True)
+                    each["names"] = [(n or 1) if v in "sh" else None for n, v in pairs]
+                    each["hit_names"] = list(filter(None, each["names"]))
 
     def drop(self, op, rank, *names):
         gone = [(name, op, rank) for name in names]
@@ -54,9 +69,13 @@ class Story:
         verdicts = ("f" if op in (WRITE, REWRITE, OFFLOAD) else "m") * blocks
         self.change("done", op, verdicts=verdicts, reasons=[reason], writes=[None] * blocks)
 
-    def fault(self, t, what="pause node", replica=None, ranks=(), node=None, loses=None):
+    def fault(self, t, what="pause node", replica=None, ranks=(), node=None, **more):
         self.add("fault", t, end=t + 1, what=what, replica=replica, ranks=ranks, node=node)
-        self.events[-1] |= {"loses": loses, "drops_plain_keys": False}
+        self.events[-1] |= {"loses": None, "changes_map": False} | more
+
+    def rival(self):
+        """A second write of the plain key, at the same time as the first."""
+        self.call(RIVAL, "offload", [BLOCK], "s")
 
     def flagged(self):
         return {flag["rule"] for flag in check(self.events)[1] if not flag["stalled"]}
@@ -65,9 +84,12 @@ class Story:
 WHO = {"replica": 0, "rank": 0}
 DOCTORED = {
     "damaged": lambda s: s.change("done", READ, 1, writes=[DAMAGED]),
-    "mixed": lambda s: s.change("done", READ, 1, writes=[WRITE]),
-    "not_stored": lambda s: s.fail(REWRITE, "cancelled"),
-    "replaced": lambda s: s.change("done", READ, writes=[WRITE]),
+    "mixed": lambda s: (s.rival(), s.change("done", READ, 1, writes=[RIVAL])),
+    "not_stored": lambda s: s.fail(WRITE, "cancelled"),
+    "other_write": lambda s: (s.rival(), s.change("done", READ, writes=[RIVAL])),
+    "unnamed": lambda s: s.change("done", OFFLOAD, names=[None, None]),
+    "other_exact_keys": lambda s: s.change("done", WRITE, 1, exact="other"),
+    "served_withdrawn": lambda s: s.add("repeated", 21, op=WRITE, **WHO),
     "invented": lambda s: s.change("done", MISS, verdicts="hm"),
     "lost_block": lambda s: s.fail(RELOAD, "absent"),
     "lost_prefix": lambda s: s.change("done", MATCH, verdicts="hm"),
@@ -165,15 +187,15 @@ def test_a_fault_excuses_no_wait_that_was_too_long_already(fault_s, excused):
 @pytest.mark.parametrize(("replica", "excused"), [(0, True), (1, False)])
 def test_a_stall_sets_aside_only_its_own_replicas_failures(replica, excused):
     story = Story()
-    story.fail(WRITE, "peer_late")
+    story.fail(REWRITE, "peer_late")
     story.change("done", READ, writes=[DAMAGED])
-    story.add("stall", 20.5, start=19.9, of="rank", replica=replica)
+    story.add("stall", 40.5, start=39.9, of="rank", replica=replica)
     assert story.flagged() == ({"damaged"} if excused else {"damaged", "work_failed"})
 
 
-def test_a_block_that_is_there_is_not_stored_again_if_absent():
+def test_a_block_that_is_there_is_not_stored_again():
     story = Story()
-    story.change("call", REWRITE, if_absent=True)
+    story.change("done", REWRITE, verdicts="s", names=[name(REWRITE, BLOCK)])
     assert story.flagged() == {"lost_block"}
 
 
@@ -197,27 +219,71 @@ def test_a_retirement_excuses_only_its_own_generation(generation, excused):
     assert (story.flagged() == set()) == excused
 
 
-@pytest.mark.parametrize(("down_s", "excused"), [(9, True), (1, False)])
-def test_only_an_evicted_node_moves_ranges_when_etcd_returns(down_s, excused):
+@pytest.mark.parametrize(("evicted", "until_s"), [(False, 135), (True, 125), (True, 135)])
+def test_an_evicted_node_hides_its_blocks_only_until_etcd_can_take_it_back(evicted, until_s):
     story = Story()
     story.fail(RELOAD, "absent")
-    story.fault(70, "kill node", node=NODE, loses="all")
-    story.events[-1]["end"] = 70 + down_s
-    story.fault(80, "kill etcd")
-    story.events[-1]["end"] = 125
-    assert (story.flagged() == set()) == excused
+    story.fault(102, "kill node", node=NODE, changes_map=evicted, end=111)
+    story.fault(112, "kill etcd", end=until_s)
+    assert story.flagged() == (set() if (evicted, until_s) == (True, 135) else {"lost_block"})
 
 
-def test_a_move_excuses_no_replaced_plain_key():
+@pytest.mark.parametrize("by_exact_key", [True, False])
+def test_a_move_excuses_no_other_write_for_an_exact_key(by_exact_key):
+    """K394: the address led to a spare, which took a second write, and then back."""
     story = Story()
-    story.change("done", READ, writes=[WRITE])
-    story.fault(50, "move", node=NODE, loses="all")
-    assert story.flagged() == {"replaced"}
+    story.fault(105, "move", node=NODE, to="spare")
+    story.call(5.5, "offload", CHAIN, "ss", source=MISS)
+    story.fault(115, "move", node=NODE, to="first")
+    asked = [name(5.5, block) for block in CHAIN] if by_exact_key else [None] * 2
+    story.change("sent", RELOAD, asked=asked)
+    assert story.flagged() == ({"other_write"} if by_exact_key else set())
+
+
+@pytest.mark.parametrize(("to", "excused"), [("first", False), ("spare", True), (None, True)])
+def test_a_machine_that_gets_its_address_back_has_its_blocks(to, excused):
+    story = Story()
+    story.fail(RELOAD, "absent")
+    story.fault(103, "move", node=NODE, to="spare")
+    story.fault(106, "move", node=NODE, to=to)
+    assert story.flagged() == (set() if excused else {"lost_block"})
+
+
+@pytest.mark.parametrize(("backup_s", "excused"), [(99, True), (101, True), (104, False)])
+def test_a_restored_node_has_what_was_stored_before_its_backup(backup_s, excused):
+    story = Story()
+    story.fail(RELOAD, "absent")
+    story.fault(106, "restore node", node=NODE, backup=backup_s)
+    assert story.flagged() == (set() if excused else {"lost_block"})
+
+
+def test_a_hit_of_a_match_is_the_write_that_its_offload_named():
+    story = Story()
+    story.call(5.0001, "offload", CHAIN, "ss", source=MISS)
+    story.change("done", RELOAD, writes=[5.0001] * 2, names=[name(5.0001, b) for b in CHAIN])
+    assert story.flagged() == {"other_write"}
+
+
+@pytest.mark.parametrize(
+    ("fault", "flagged"),
+    [
+        ({"t": 21, "node": NODE}, True),
+        ({"t": 21, "node": NODE, "end": 55}, False),
+        ({"t": 21, "what": "kill ranks", "replica": 0, "ranks": [0]}, False),
+        ({"t": 30, "what": "kill ranks", "replica": 0, "ranks": [0]}, True),
+        ({"t": 30, "what": "restore node", "node": NODE, "backup": 20.5}, True),
+    ],
+)
+def test_a_withdrawn_write_is_served_only_until_its_nodes_can_have_been_told(fault, flagged):
+    story = Story()
+    story.add("repeated", 21, op=WRITE, **WHO)
+    story.fault(**fault)
+    assert ("served_withdrawn" in story.flagged()) == flagged
 
 
 def test_a_write_that_one_rank_has_reported_stored_is_no_rival():
     story = Story()
-    story.change("done", REWRITE, 2, t=61)
+    story.change("done", WRITE, 2, t=61)
     story.fail(READ, "rival_write")
     assert {"lost_block", "work_failed"} <= story.flagged()
 
@@ -232,6 +298,10 @@ def test_a_slice_names_its_write_only_if_it_is_whole_and_in_its_place():
 NO_EXCUSES = {
     "another replica died": lambda s: s.fault(99, "kill ranks", replica=1, ranks=[0, 1]),
     "its node was back before": lambda s: s.fault(90, "kill node", node=NODE, loses="all"),
+    "a drain": lambda s: s.add("change", 135, what="drain and join", node=NODE, end=145),
+    "a new address": lambda s: s.fault(120, "readdress node", node=NODE, changes_map=True),
+    "an outage of etcd": lambda s: s.fault(135, "kill etcd", end=145),
+    "a rival": lambda s: s.call(6.9999, "offload", CHAIN, "ff", source=MISS),
     "a stall": lambda s: s.add("stall", 141, start=139, of="executor", replica=0),
     "a deadline": lambda s: s.change("call", RELOAD, deadline_s=5),
 }
@@ -261,14 +331,6 @@ def test_only_what_its_own_node_took_in_excuses_an_eviction(node, excused):
     story.call(5.5, "offload", list(range(400, 410)), "s" * 10, source=MISS)
     story.change("sent", 5.5, places=[node] * 10)
     assert story.flagged() == (set() if excused else {"lost_block", "lost_prefix"})
-
-
-@pytest.mark.parametrize(("node", "excused"), [(NODE, True), (0, False)])
-def test_only_a_move_of_its_own_node_brings_another_write_of_a_placed_key(node, excused):
-    story = Story()
-    story.call(5.5, "offload", CHAIN, "ss", source=MISS)
-    story.fault(105, "move", node=node, loses="all")
-    assert ("replaced" not in story.flagged()) == excused
 
 
 @pytest.mark.parametrize("control_was_slow", [True, False])
