@@ -1,9 +1,8 @@
-"""An address of a fixed list leads to server A, then B, then A again. A has missed B's writes."""
+"""An address of a fixed list leads to server A, then B, then A again. Each takes its own write of
+the same keys. An exact key gives its write or a miss, and neither server loses a block."""
 
-import json
 import os
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -11,35 +10,14 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster, eventually
-from durable import durable_node, put_header, remove_files_of, restart, unseal, witness_of
+from durable import durable_node, restart
 from proxy import Proxy
-from raw import RawClient, block_id
+from writes import FORMS, HASHES, Visitor, Writes, all_of, new_replica
 
-from kvpact import Reason, codes
-from kvpact.linux import own_network
-from kvpact.store import directory
-from kvpact.store.witness import witness_path
-from kvpact.timing import RECOVERY_S, SUSPECT_S, TERM_S
-from kvpact.wire.store_messages import PLACED_IN_LIST, ExecutorGreeting, Lookup, Serial
+from kvpact import Reason
+from kvpact.timing import RECOVERY_S
 
-KEYS = [b"%d" % n for n in range(24)]
-SLOTS = range(len(KEYS))
-
-
-def store(replica, label):
-    for slot in SLOTS:
-        replica.fill(slot, label)
-    eventually(lambda: all(replica.run("offload", KEYS, SLOTS).ok))
-
-
-def reload(replica):
-    """Which keys hit, once every node answers."""
-
-    def attempt():
-        done = replica.run("reload", KEYS, SLOTS)
-        return set(done.reasons) <= {None, Reason.ABSENT} and [list(done.ok)]
-
-    return eventually(attempt)[0]
+MISSES = all_of(None)
 
 
 def move(proxy, node):
@@ -47,18 +25,34 @@ def move(proxy, node):
     proxy.cut()
 
 
-@pytest.mark.parametrize("witness", ["the rank", "the neighbour"])
-def test_a_server_that_comes_back_serves_nothing_that_was_replaced(cluster, witness):
-    """Where the nodes cannot see the move, executors do. Here the nodes are told not to look."""
-    a, b = (cluster.node("64MiB", "--fixed-address") for _ in range(2))
+@pytest.mark.parametrize("form", FORMS)
+def test_the_keys_of_a_second_write_never_give_the_first(cluster, form):
+    """K394."""
+    a, b = cluster.node(), cluster.node()
     proxy = cluster.enter_context(Proxy(a.address))
-    nodes = [proxy.address] + [cluster.node().address] * (witness == "the neighbour")
-    options = {"ranks": 1, "slots": len(KEYS), "store": ",".join(nodes)}
-    reader = writer = cluster.replica(**options)
-    store(writer, "old")
+    replica, writes = new_replica(cluster, proxy.address, ranks=2), Writes(form)
+    first = writes.store(replica, "first")
+    move(proxy, b)
+    second = writes.store(replica, "second")
+    assert writes.named_by(second) == all_of("second")
+    move(proxy, a)
+    assert writes.read(replica, second) == MISSES
+    assert writes.read(replica, first) == writes.read(replica) == all_of("first")
+    move(proxy, b)
+    assert writes.read(replica, first) == MISSES
+    assert writes.read(replica, second) == writes.read(replica) == all_of("second")
+
+
+@pytest.mark.parametrize("witness", ["the rank", "the neighbour"])
+def test_a_server_that_comes_back_serves_only_its_own_writes(cluster, witness):
+    a, b = cluster.node(), cluster.node()
+    proxy = cluster.enter_context(Proxy(a.address))
+    store = ",".join([proxy.address] + [cluster.node().address] * (witness == "the neighbour"))
+    reader = writer = new_replica(cluster, store)
+    old = (writes := Writes()).store(writer, "old")
     eventually(lambda: a.stats().blocks)
     move(proxy, b)
-    store(writer, "new")
+    new = writes.store(writer, "new")
     if witness == "the rank":  # whose executor does not live to see the return
         pid = writer.ranks[0].stats().executor_pid
         os.kill(pid, signal.SIGSTOP)
@@ -67,220 +61,118 @@ def test_a_server_that_comes_back_serves_nothing_that_was_replaced(cluster, witn
     else:
         writer.close()
         move(proxy, a)
-        reader = cluster.replica(**options)
-    hits = reload(reader)
-    assert not all(hits)
-    assert all(reader.holds(slot, "new") for slot in SLOTS if hits[slot])
-    store(reader, "newest")
-    assert all(reload(reader))
+        reader = new_replica(cluster, store)
+    labels = writes.named_by(new)
+    assert "new" in labels
+    assert writes.read(reader, new) == [None if label == "new" else "old" for label in labels]
+    assert writes.read(reader, old) == all_of("old")
+    assert writes.store(reader, "newest") == old
 
 
 @pytest.mark.parametrize("neighbour_misses", ["the reader", "the writer"])
-def test_a_neighbour_that_was_away_still_hears_of_two_servers(cluster, neighbour_misses):
-    """The address leads the reader to one, and the writer to the other."""
-    a, b, neighbour = (cluster.node("64MiB", "--fixed-address") for _ in range(3))
+def test_an_address_that_leads_to_two_servers_at_once(cluster, neighbour_misses):
+    """K2: it leads the reader to one, and the writer to the other. Their neighbour restarts."""
+    a, b, neighbour = (cluster.node() for _ in range(3))
     proxy = cluster.enter_context(Proxy(a.address))
-    options = {"ranks": 1, "slots": len(KEYS), "store": f"{proxy.address},{neighbour.address}"}
-    store(reader := cluster.replica(**options), "old")
+    store, writes = f"{proxy.address},{neighbour.address}", Writes()
+    old = writes.store(reader := new_replica(cluster, store), "old")
     neighbour.kill()
     proxy.target = b.address
     if neighbour_misses == "the reader":
         neighbour.start()
-        reload(reader)
-    writer = cluster.replica(**options, ready=False)
+        writes.read(reader)
+    writer = new_replica(cluster, store, ready=False)
     if neighbour_misses == "the writer":
-        eventually(lambda: Reason.ABSENT in writer.run("lookup", KEYS).reasons)
+        eventually(lambda: Reason.ABSENT in writer.run("lookup", HASHES).reasons)
         neighbour.start()
-    store(writer.wait_ready(), "new")
-    eventually(lambda: all(reload(reader)) and all(reader.holds(slot, "new") for slot in SLOTS))
+    new = writes.store(writer.wait_ready(), "new")
+    assert writes.read(writer, new) == all_of("new") and writes.read(writer, old) == MISSES
+    on_a = [label is None for label in writes.read(reader, new)]
+    assert any(on_a) and [label == "old" for label in writes.read(reader, old)] == on_a
 
 
 def test_a_link_that_breaks_after_a_restart_costs_no_block(cluster):
     node, other = cluster.node(), cluster.node()
     proxy = cluster.enter_context(Proxy(node.address))
-    options = {"ranks": 2, "slots": len(KEYS), "store": f"{proxy.address},{other.address}"}
-    replica = cluster.replica(**options)
+    store, writes = f"{proxy.address},{other.address}", Writes()
+    replica = new_replica(cluster, store, ranks=2)
     node.kill()
     node.start()
-    store(replica, "kept")
+    keys = writes.store(replica, "kept")
     proxy.cut()
-    assert all(reload(replica)) and all(reload(cluster.replica(**options)))
-
-
-def visit(cluster, address, label=None):
-    """A new replica, which knows nothing of the others, writes or reads one key and closes."""
-    replica = cluster.replica(ranks=1, slots=1, store=address)
-    replica.fill(0, label or "nothing")
-    done = replica.run("offload" if label else "reload", [b"key"], [0])
-    found = next((name for name in ("old", "new") if done.ok[0] and replica.holds(0, name)), None)
-    replica.close()
-    return found
+    assert writes.read(replica, keys) == all_of("kept")
+    assert writes.read(new_replica(cluster, store, ranks=2)) == all_of("kept")
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("meanwhile", ["runs", "is paused", "is down"])
-def test_a_node_notices_a_move_that_nobody_is_left_to_tell_of(cluster, tmp_path, meanwhile):
+def test_a_move_that_nobody_is_left_to_tell_of(cluster, tmp_path, meanwhile):
     a, b = durable_node(cluster, tmp_path), cluster.node()
     proxy = cluster.enter_context(Proxy(a.address))
-    assert visit(cluster, proxy.address, "old") == visit(cluster, proxy.address) == "old"
+    old = (visitor := Visitor(cluster, proxy.address)).writes("old")
     leave, come_back = {"is paused": (a.pause, a.resume), "is down": (a.kill, a.start)}.get(
         meanwhile, (lambda: None, lambda: None)
     )
     leave()
     move(proxy, b)
-    assert visit(cluster, proxy.address, "new") == "new"
+    assert visitor.reads(new := visitor.writes("new")) == all_of("new")
     move(proxy, a)
     come_back()
-    assert visit(cluster, proxy.address) is None
-    assert visit(cluster, proxy.address, "new") == visit(cluster, proxy.address) == "new"
+    assert visitor.reads(new) == MISSES
+    assert visitor.reads(old) == visitor.reads() == all_of("old")
 
 
 @pytest.mark.slow
-def test_a_short_pause_or_restart_behind_a_proxy_loses_no_plain_key(cluster, tmp_path):
+@pytest.mark.parametrize("away", ["paused", "down", "cut off"])
+def test_a_long_absence_behind_a_proxy_loses_no_block(cluster, tmp_path, away):
+    """K210: nor does the node wait, when it is back, before it takes new ones."""
     node = durable_node(cluster, tmp_path)
     proxy = cluster.enter_context(Proxy(node.address))
-    assert visit(cluster, proxy.address, "old") == "old"
-    node.pause()
-    time.sleep(TERM_S / 2)
-    node.resume()
-    time.sleep(SUSPECT_S)
-    restart(node)
-    assert visit(cluster, proxy.address) == "old"
+    visitors = [Visitor(cluster, proxy.address, form) for form in FORMS]
+    stored = [visitor.writes("old") for visitor in visitors]
+    proxy.swallowing = away == "cut off"
+    {"paused": node.pause, "down": node.kill, "cut off": proxy.cut}[away]()
+    time.sleep(RECOVERY_S + 2)
+    proxy.swallowing = False
+    {"paused": node.resume, "down": node.start, "cut off": proxy.cut}[away]()
+    back_s = time.monotonic()
+    assert new_replica(cluster, proxy.address).run("offload", [b"new"], [0]).ok == (True,)
+    assert time.monotonic() - back_s < RECOVERY_S
+    for _ in range(2):
+        assert [v.reads(keys) for v, keys in zip(visitors, stored, strict=True)] == [
+            all_of("old")
+        ] * 2
+        restart(node)
 
 
-@pytest.mark.slow
-def test_a_pause_of_five_seconds_behind_a_proxy_loses_no_plain_key(cluster):
-    node = cluster.node()
-    proxy = cluster.enter_context(Proxy(node.address))
-    assert visit(cluster, proxy.address, "old") == "old"
-    node.pause()
-    time.sleep(5)
-    node.resume()
-    time.sleep(TERM_S)
-    assert visit(cluster, proxy.address) == "old"
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(("away", "away_s"), [("paused", 9.5), ("down", 7)])
-def test_under_ten_seconds_away_behind_a_proxy_lose_no_plain_key(cluster, tmp_path, away, away_s):
-    node = durable_node(cluster, tmp_path)
-    proxy = cluster.enter_context(Proxy(node.address))
-    assert visit(cluster, proxy.address, "old") == "old"
-    node.pause() if away == "paused" else node.kill()
-    time.sleep(away_s)
-    node.resume() if away == "paused" else node.start()
-    time.sleep(2 * SUSPECT_S)
-    assert visit(cluster, proxy.address) == "old"
-
-
-@pytest.mark.slow
 @pytest.mark.parametrize("durable", [False, True])
-def test_a_node_that_is_back_empty_at_once_waits_for_no_term(cluster, tmp_path, durable):
+def test_a_node_that_is_back_empty_takes_plain_keys_in_time(cluster, tmp_path, durable):
     node = durable_node(cluster, tmp_path) if durable else cluster.node()
     proxy = cluster.enter_context(Proxy(node.address))
-    replica = cluster.replica(ranks=1, slots=len(KEYS), store=proxy.address)
+    replica, writes = new_replica(cluster, proxy.address), Writes()
+    old = writes.store(replica, "old")
     node.kill()
     for path in tmp_path.iterdir():
         path.unlink()
     node.start()
-    eventually(lambda: all(replica.run("offload", KEYS, SLOTS).ok), RECOVERY_S)
+    assert writes.named_by(writes.store(replica, "new", RECOVERY_S)) == all_of("new")
+    assert writes.read(replica, old) == MISSES
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("moved", [False, True])
-def test_plain_keys_from_before_terms_are_kept_only_on_the_operators_word(cluster, tmp_path, moved):
-    """With --fixed-address a node names its plain keys as release 0.2 did."""
-    node = cluster.node("1MiB", "--data-dir", tmp_path, "--fixed-address")
-    cluster.callback(remove_files_of, node.address)
-    proxy = cluster.enter_context(Proxy(node.address))
-    assert visit(cluster, proxy.address, "old") == "old"
-    node.kill()
-    header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
-    del header["first_stamps"], header["fixed_address"]
-    put_header(tmp_path, text := json.dumps(header).encode())
-    witness = witness_of(node.address)
-    unseal(witness, text)
-    if moved:
-        node.command.remove("--fixed-address")
-        move(proxy, cluster.node())
-        assert visit(cluster, proxy.address, "new") == "new"
-        move(proxy, node)
-    node.start()
-    assert visit(cluster, proxy.address) == (None if moved else "old")
-
-
-def test_an_address_that_came_after_a_directory_of_0_2_was_made_counts_as_moved(
-    tmp_path, monkeypatch
-):
-    now = round(100 * time.monotonic())  # as the kernel stamps an address
-    monkeypatch.setattr(directory, "first_stamps", lambda _: [now - 500, now + 500])
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        directory.DataDirectory(tmp_path, 4096, listener).close()
-        header = json.loads((tmp_path / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
-        put_header(tmp_path, text := json.dumps(header).encode())
-        witness = witness_path(listener)
-        unseal(witness, text)
-        with directory.DataDirectory(tmp_path, 4096, listener) as opened:
-            witness.unlink()
-            assert opened.resumed and opened.first_stamps == [now - 500]
-
-
-def test_a_link_that_outlives_a_move_gets_no_replaced_write_and_is_closed(cluster):
+def test_a_link_that_outlives_a_move_gives_no_other_write(cluster):
     a, b = cluster.node(), cluster.node()
     proxy = cluster.enter_context(Proxy(a.address))
-    reader = cluster.replica(ranks=1, slots=1, store=proxy.address)
-    assert visit(cluster, proxy.address, "old") == "old"
-    assert reader.run("reload", [b"key"], [0]).ok == (True,)
+    reader, visitor = new_replica(cluster, proxy.address), Visitor(cluster, proxy.address)
+    old = visitor.writes("old")
+    assert visitor.read(reader, old) == all_of("old")
     proxy.target = b.address
-    assert visit(cluster, proxy.address, "new") == "new"
-
-    def hits():
-        ok = reader.run("reload", [b"key"], [0]).ok[0]
-        assert not ok or reader.holds(0, "new")
-        return ok
-
-    eventually(hits, 10)  # so it has dialled again
+    new = visitor.writes("new")
+    assert visitor.read(reader, new) == MISSES and visitor.read(reader, old) == all_of("old")
+    proxy.cut()
+    assert visitor.read(reader, new) == all_of("new") and visitor.read(reader, old) == MISSES
 
 
-def test_placed_keys_need_no_term(cluster):
-    node = cluster.node()
-    proxy = cluster.enter_context(Proxy(node.address))
-    replica = cluster.replica(ranks=1, slots=1, store=proxy.address)
-    keys = replica.run("match", [b"hash"]).keys
-    assert all(replica.run("offload", keys, [0]).ok + replica.run("offload", [b"key"], [0]).ok)
-    node.pause()
-    time.sleep(TERM_S)
-    node.resume()
-    eventually(lambda: all(replica.run("reload", keys, [0]).ok))
-    assert not any(replica.run("reload", [b"key"], [0]).ok)
-
-
-def test_a_node_that_cannot_dial_its_address_takes_no_plain_key(cluster):
-    node = cluster.node()
-    with socket.create_server(("127.0.0.1", 0)) as silent:
-        address = f"127.0.0.1:{silent.getsockname()[1]}"
-        greeting = ExecutorGreeting(
-            Serial(bytes(16), 1), address=address, network=own_network()
-        ).encode()
-        with RawClient(node.address, greeting=greeting) as client:
-            time.sleep(1.5 * TERM_S)
-            client.put(block_id("a"), b"plain")
-            assert client.last.codes == bytes([codes.NODE_UNHEALTHY])
-            placed = client.ask(Lookup(1, PLACED_IN_LIST, block_id("a"), False))
-            assert placed.codes == bytes([codes.ABSENT])
-
-
-@pytest.mark.slow
-def test_a_break_behind_a_proxy_for_under_ten_seconds_loses_no_plain_key(cluster):
-    proxy = cluster.enter_context(Proxy(cluster.node().address))
-    assert visit(cluster, proxy.address, "old") == "old"
-    proxy.swallowing = True
-    time.sleep(9.5)
-    proxy.swallowing = False
-    assert visit(cluster, proxy.address) == "old"
-
-
-def test_a_floating_ip_that_was_away_starts_empty(own_network, tmp_path):
+def test_a_floating_ip_that_was_away_costs_no_block(own_network, tmp_path):
     """It runs `float_an_ip` in a network of its own."""
     script = f"import test_address_moves as t; t.float_an_ip({str(tmp_path)!r})"
     folders = os.pathsep.join(map(str, Path(__file__).parents[:2]))
@@ -299,29 +191,12 @@ def float_an_ip(folder):
 
     ip("link set lo up")
     ip("address add 192.0.2.1/32 dev lo")
-    port = os.getpid() % 10_000 + 20_000  # names files in /dev/shm, which other networks share
-    address = f"192.0.2.1:{port}"
     with Cluster() as cluster:
-        node = cluster.add_node("64MiB", "--data-dir", folder, address=f"0.0.0.0:{port}")
-        cluster.callback(remove_files_of, node.address)
+        node = cluster.add_node("64MiB", "--data-dir", folder, address="0.0.0.0:7400")
         node.start()
+        keys = (visitor := Visitor(cluster, "192.0.2.1:7400")).writes("old")
         for leave, come_back in ((node.pause, node.resume), (node.kill, node.start)):
-            for moved, found in ((False, "old"), (True, None)):
-                assert visit(cluster, address, "old") == "old"
-                leave()
-                float_away_and_back() if moved else ip("address replace 192.0.2.1/32 dev lo")
-                come_back()
-                assert visit(cluster, address) == found
-
-
-@pytest.mark.slow
-def test_a_node_that_is_given_a_fixed_address_inherits_no_term(cluster):
-    proxy = cluster.enter_context(Proxy((node := cluster.node()).address))
-    assert visit(cluster, proxy.address, "old") == "old"
-    node.command.append("--fixed-address")
-    restart(node)
-    assert visit(cluster, proxy.address, "new") == "new"
-    node.pause()
-    time.sleep(TERM_S)
-    node.resume()
-    assert visit(cluster, proxy.address) == "new"
+            leave()
+            float_away_and_back()
+            come_back()
+            assert visitor.reads(keys) == visitor.reads() == all_of("old")

@@ -17,7 +17,7 @@ def test_a_node_that_is_far_behind_has_work_shed_and_is_not_blamed(cluster):
     replica = cluster.replica(ranks=1)
     assert replica.run("offload", [b"key"], [0]).ok[0]
     others = [cluster.enter_context(RawClient(node.address)) for _ in range(200)]
-    requests = encode_frame(Lookup(1, 0, bytes(16), False)) * 6000
+    requests = encode_frame(Lookup(1, bytes(16), False)) * 6000
     node.pause()
     for other in others:
         other.sock.settimeout(0)

@@ -7,6 +7,7 @@ import time
 
 import psutil
 from cluster import Cluster
+from writes import keys_sent_unasked
 
 CUT = """
     tc qdisc add dev lo root handle 1: htb
@@ -21,7 +22,7 @@ def play():
     with Cluster() as cluster:
         node = cluster.node()
         doomed, other = cluster.replica(1), cluster.replica(1)
-        assert doomed.run("offload", [b"warm"], [0]).ok == (True,)
+        keys, later_keys = keys_sent_unasked(doomed), other.run("match", [b"key"]).keys
         executor = psutil.Process(doomed.ranks[0].stats().executor_pid)
         links = (link for link in executor.net_connections() if link.raddr)
         (port,) = (link.laddr.port for link in links if node.address.endswith(str(link.raddr.port)))
@@ -29,14 +30,16 @@ def play():
         keeper = executor.parent()
         keeper.suspend()  # so that no successor tells the node a verdict
         try:
-            doomed.submit("offload", [b"key"], [0])
+            doomed.submit("offload", keys, [0])
             time.sleep(0.1)
             executor.kill()
             other.fill(0, "later")
-            assert other.run("offload", [b"key"], [0]).ok == (True,)
+            assert other.run("offload", later_keys, [0]).verdicts == ("stored",)
+            received = node.stats().bytes_in
             subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
             time.sleep(3)  # for the kernel's next try
-            assert other.run("reload", [b"key"], [1]).ok == (True,) and other.holds(1, "later")
+            assert node.stats().bytes_in == received and not node.stats().staged_writes
+            assert other.run("reload", later_keys, [1]).ok == (True,) and other.holds(1, "later")
         finally:
             keeper.resume()
 

@@ -43,7 +43,9 @@ def test_a_successor_reports_what_the_peers_do(
         replica.run("lookup", [b"absent"])  # by now it has handled the signal
         replica.fill(0, point)
         op_id, label = (next(replica.ids), None) if with_ids else (None, point)
-        done = agreed([e.offload(op_id, [key], [0], label=label) for e in replica.ranks])
+        done = agreed(
+            [e.offload(op_id, [key], [0], label=label, if_absent=True) for e in replica.ranks]
+        )
         eventually(lambda: executor.stats().executor_pid != pid)  # noqa: B023
         all_ready(replica)
         assert not done.undecided
@@ -51,6 +53,7 @@ def test_a_successor_reports_what_the_peers_do(
             assert done.ok[0] or point not in ("committed", "reported")
             assert reader.run("reload", [key], [1]).ok == done.ok, point
             assert not done.ok[0] or reader.holds(1, point)
+            assert not done.ok[0] or reader.run("reload", done.exact_keys, [1]).ok[0], point
         elif not done.ok[0]:
             assert reader.run("reload", [key], [1]).ok == (False,)
 
@@ -83,7 +86,7 @@ def test_without_a_majority_a_yes_vote_waits_and_close_hands_it_back(cluster):
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     lonely = replica.ranks[2]
-    submission = lonely.offload(1, [b"a"], [0])
+    submission = lonely.offload(1, [b"a"], [0], if_absent=True)
     with pytest.raises(TimeoutError):
         submission.result(1.5)
     with pytest.raises(TimeoutError, match="refused until"):

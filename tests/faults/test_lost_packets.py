@@ -21,7 +21,7 @@ def slow_reload(cluster):
     """Starts one of four ranks that takes about so long, and returns the proxy with it."""
 
     def start(seconds, stall=False):
-        proxy = cluster.enter_context(Proxy(cluster.node("64MiB", "--fixed-address").address))
+        proxy = cluster.enter_context(Proxy(cluster.node().address))
         replica = cluster.replica(ranks=4, slice_bytes=100_000 * seconds, store=proxy.address)
         assert replica.run("offload", [b"key"], [0]).ok[0]
         proxy.piece_bytes, proxy.bytes_per_s = 2000, 100_000

@@ -2,7 +2,6 @@
 
 import contextlib
 import gc
-import itertools
 import os
 import signal
 import socket
@@ -15,17 +14,19 @@ import psutil
 import pytest
 from cluster import agreed, eventually
 from proxy import DOWN, UP, Proxy
+from writes import new_keys
 
 from kvpact import Verdict
 from kvpact.store.index import MAX_TOMBSTONES
 from kvpact.wire.address import split_address
 
 RECOVERY_S = 10  # promise 6
-KEYS = [b"%d" % n for n in range(64)]
+BLOCKS = 64
+KEYS = [b"%d" % n for n in range(BLOCKS)]
 
 
 def stores_all(replica):
-    return all(replica.run("offload", KEYS, [0] * len(KEYS)).ok)
+    return all(replica.run("offload", new_keys(BLOCKS), [0] * BLOCKS).ok)
 
 
 def keep_failing(replica, seconds):
@@ -48,16 +49,15 @@ def frozen(executors):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("if_absent", [False, True])
-def test_a_frozen_writer_holds_up_no_other_replica(cluster, if_absent):
+def test_a_frozen_writer_holds_up_no_other_replica(cluster):
     node = cluster.node()
     writer, other = cluster.replica(8, peer_timeout_s=60), cluster.replica(8)
     writer.fill(0, "frozen")
     other.fill(0, "other")
-    stuck = [e.offload(1, [b"a"], [0], if_absent=if_absent) for e in writer.ranks[:7]]
+    stuck = [e.offload(1, [b"a"], [0], if_absent=True) for e in writer.ranks[:7]]
     eventually(lambda: node.stats().slices_in == 7)
     with frozen(writer.ranks):
-        assert other.run("offload", [b"a"], [0], if_absent=if_absent).verdicts == (Verdict.STORED,)
+        assert other.run("offload", [b"a"], [0], if_absent=True).verdicts == (Verdict.STORED,)
         assert other.run("reload", [b"a"], [1]).ok == (True,) and other.holds(1, "other")
         assert node.stats().staged_writes == 1  # it did not wait for the frozen write to expire
     stuck[0].cancel()
@@ -75,8 +75,10 @@ def churn(replica, rounds):
             generation = "another" if n % 20 == 1 else None
             batch.append(
                 [
-                    replica.ranks[0].offload(op_id, keys[0], [0] * 4),
-                    replica.ranks[1].offload(op_id, keys[1], [0] * 4, generation=generation),
+                    replica.ranks[0].offload(op_id, keys[0], [0] * 4, if_absent=True),
+                    replica.ranks[1].offload(
+                        op_id, keys[1], [0] * 4, if_absent=True, generation=generation
+                    ),
                 ]
             )
         for submissions in batch:
@@ -126,29 +128,32 @@ def test_transfers_go_on_while_the_scheduler_holds_the_gil(cluster):
 
 @pytest.mark.slow
 def test_a_restarted_node_gets_a_ramp_and_no_backlog(cluster):
-    node, _ = cluster.node(), cluster.node()
+    node, other = cluster.node(), cluster.node()
     replicas = [cluster.replica(2) for _ in range(4)]
 
     def load():
-        """One round at the full load, and whether all of it was stored."""
-        batch = [r.submit("offload", KEYS, [0] * len(KEYS)) for r in replicas for _ in range(4)]
-        return all([all(agreed(submissions).ok) for submissions in batch])  # noqa: C419
+        """One round at the full load: whether all of it was stored, and the node's share in slices.
+        That is what the other node did not get."""
+        before = other.stats().slices_in
+        batch = [r.submit("offload", new_keys(BLOCKS), [0] * BLOCKS) for r in replicas * 4]
+        stored = all([all(agreed(submissions).ok) for submissions in batch])  # noqa: C419
+        return stored, 2 * BLOCKS * len(batch) - (other.stats().slices_in - before)
 
-    assert load()
+    assert load()[0]
     usual = node.stats()
     node.kill()
     end_s = time.monotonic() + 3
     while time.monotonic() < end_s:
-        assert not load()
+        assert not load()[0]
     node.start()
-    sent, deadline_s, healed = [0], time.monotonic() + RECOVERY_S, False
+    rounds, sent, deadline_s, healed = [], 0, time.monotonic() + RECOVERY_S, False
     while not healed:
         assert time.monotonic() < deadline_s
-        healed = load()
-        sent.append(node.stats().slices_in)
-    rounds = [later - earlier for earlier, later in itertools.pairwise(sent)]
-    assert max(rounds) <= 1.1 * usual.slices_in
-    assert 0 < next(filter(None, rounds)) < usual.slices_in / 2  # a ramp, not a step
+        healed, share = load()
+        before, sent = sent, node.stats().slices_in
+        rounds.append((sent - before) / share)
+    assert max(rounds) <= 1.1
+    assert 0 < next(filter(None, rounds)) < 1 / 2  # a ramp, not a step
     assert node.stats().connections <= usual.connections
 
 

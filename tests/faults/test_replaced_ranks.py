@@ -7,6 +7,7 @@ import time
 import pytest
 from cluster import NAMESPACE, eventually
 from proxy import Proxy
+from writes import new_keys
 
 from kvpact import Executor, HostPool
 
@@ -14,7 +15,7 @@ TURNED_AWAY = "has not found this process there"
 
 
 def stores(replica):
-    return replica.run("offload", [b"key"], [0]).ok[0]
+    return replica.run("offload", new_keys(1), [0]).ok[0]
 
 
 @pytest.mark.slow

@@ -15,13 +15,17 @@ import pytest
 from cluster import NAMESPACE, agreed, eventually, slice_of
 from durable import durable_node, flip, restart
 from proxy import DOWN, UP, Proxy
+from writes import new_keys
 
 from kvpact import Executor, HostPool, Namespace, Pressure, Reason, Verdict, derive_key
 
 
 def store(replica, key, label):
+    """Returns the exact key."""
     replica.fill(0, label)
-    assert replica.run("offload", [key], [0]).verdicts == (Verdict.STORED,)
+    done = replica.run("offload", [key], [0])
+    assert done.verdicts == (Verdict.STORED,)
+    return done.exact_keys[0]
 
 
 def reloaded(replica, key):
@@ -47,7 +51,8 @@ def test_ranks_agree_whatever_order_they_call_and_poll_in(cluster):
         ]
         for rank, executor in enumerate(replica.ranks):
             for kind, *arguments in calls[rank:] + calls[:rank]:
-                assert getattr(executor, kind)(step, *arguments).accepted
+                options = {"if_absent": True} if kind == "offload" else {}
+                assert getattr(executor, kind)(step, *arguments, **options).accepted
             if rank == 0 or (rank == 1 and step % 7 == 0):
                 taken[rank] += executor.poll()
         time.sleep(0.04)  # rank 2 goes longer than the peer timeout without a poll
@@ -77,17 +82,19 @@ def test_one_ranks_refusal_fails_the_operation_on_all(cluster):
 
 
 @pytest.mark.parametrize("stored_again", [False, True])
-def test_an_eviction_between_two_ranks_reads_is_a_miss_on_both(cluster, stored_again):
+@pytest.mark.parametrize("exact", [False, True])
+def test_an_eviction_between_two_ranks_reads_is_a_miss_on_both(cluster, stored_again, exact):
     node = cluster.node(2 * 4096)  # one block
     reader, writer = cluster.replica(2, peer_timeout_s=60), cluster.replica(2)
-    store(writer, b"a", "first")
-    early = reader.ranks[0].reload(1, [b"a"], [0])
+    first = store(writer, b"a", "first")
+    keys = [first if exact else b"a"]
+    early = reader.ranks[0].reload(1, keys, [0])
     eventually(lambda: reader.pools[0][0] == slice_of("first", 0, 4096))
     store(writer, b"b", "evicts it")
     if stored_again:
         store(writer, b"a", "second")
     assert node.stats().evicted
-    assert agreed([early, reader.ranks[1].reload(1, [b"a"], [0])]).verdicts == (Verdict.MISS,)
+    assert agreed([early, reader.ranks[1].reload(1, keys, [0])]).verdicts == (Verdict.MISS,)
 
 
 FAR_RANK = """
@@ -99,7 +106,7 @@ pool[0][:] = b"f" * 4096
 with Executor(pool, store=store, ranks=ranks, listen=listen, rank=1, generation="g1",
               namespace=Namespace(model, dtype), peer_timeout_s=20) as executor:
     executor.wait_ready(30)
-    stored = executor.offload(1, [b"a"], [0]).result(20)
+    stored = executor.offload(1, [b"a"], [0], if_absent=True).result(20)
     hit = executor.reload(1, [b"a"], [1]).result(20)
     print(*stored.verdicts, *hit.verdicts, pool[1] == pool[0], flush=True)
     print(executor.stats().executor_pid, flush=True)
@@ -130,7 +137,7 @@ def test_ranks_need_share_no_memory_file_or_address(cluster, tmp_path):
         ) as near,
     ):
         near.wait_ready(30)
-        assert near.offload(1, [b"a"], [0]).result(20).ok == (True,)
+        assert near.offload(1, [b"a"], [0], if_absent=True).result(20).ok == (True,)
         assert near.reload(1, [b"a"], [1]).result(20).ok == (True,) and pool[1] == pool[0]
         assert far.stdout.readline().split() == ["stored", "hit", "True"]
         theirs = shared_files(far.pid, int(far.stdout.readline()))
@@ -142,7 +149,7 @@ def test_ranks_need_share_no_memory_file_or_address(cluster, tmp_path):
 def test_no_block_of_the_old_generation_is_served_after_a_switch(cluster, tmp_path):
     node = durable_node(cluster, tmp_path)
     replica, unswitched = cluster.replica(2), cluster.replica(2)
-    store(replica, b"a", "old weights")
+    exact = store(replica, b"a", "old weights")
     eventually(lambda: node.stats().blocks == 1)
     node.pause()
     in_flight = replica.submit("reload", [b"a"], [1]) + replica.submit("offload", [b"b"], [0])
@@ -154,12 +161,13 @@ def test_no_block_of_the_old_generation_is_served_after_a_switch(cluster, tmp_pa
     for _ in range(2):
         assert reloaded(unswitched, b"a").ok == (True,)  # the old block is still there to leak
         assert reloaded(replica, b"a").ok == reloaded(replica, b"b").ok == (False,)
+        assert replica.run("reload", [exact], [1]).ok == (False,)
         restart(node)
 
 
 @pytest.mark.slow
 def test_blocks_are_shared_only_under_an_equal_identity(cluster):
-    store(replica := cluster.replica(2), b"a", "x")
+    exact = store(replica := cluster.replica(2), b"a", "x")
     others = [
         {"namespace": dataclasses.replace(NAMESPACE, **{field: "float16"})}
         for field in ("model", "dtype", "revision", "layout")
@@ -168,6 +176,7 @@ def test_blocks_are_shared_only_under_an_equal_identity(cluster):
     for options in [*others, {}]:
         other = cluster.replica(**{"ranks": 2} | options)
         assert other.run("lookup", [b"a"]).reasons == (Reason.ABSENT if options else None,)
+        assert other.run("reload", [exact], [0]).ok == (not options,)
         other.close()
     store(replica, derive_key(b"a", "adapter", "salt"), "x")
     variants = [("adapter", "salt"), ("other", "salt"), ("adapter", "other"), ("adapter",)]
@@ -200,12 +209,13 @@ def test_a_transfer_that_was_given_up_touches_no_reused_slot(cluster, kind):
     store(replica, b"a", "stored")
     replica.fill(2, "late")
     proxy.hold(DOWN if kind == "reload" else UP, after_bytes=300_000)
-    assert replica.run(kind, [b"a"], [2]).ok == (False,)
+    assert replica.run(kind, [b"a" if kind == "reload" else b"late"], [2]).ok == (False,)
     assert proxy.held_bytes
     assert kind == "offload" or replica.pools[0][2][:1000] == replica.pools[0][0][:1000]
     replica.fill(2, "refilled")
     proxy.release()
-    assert reloaded(replica, b"a").ok == (False,) or replica.holds(1, "stored")
+    assert reloaded(replica, b"late").ok == (False,)
+    assert reloaded(replica, b"a").ok == (True,) and replica.holds(1, "stored")
     assert replica.holds(2, "refilled")
 
 
@@ -214,7 +224,7 @@ def test_a_transfer_that_was_given_up_touches_no_reused_slot(cluster, kind):
 def test_small_slices_that_were_given_up_are_never_served(cluster, blocks, step):
     proxy = cluster.enter_context(Proxy(cluster.node().address))
     replica = cluster.replica(1, 3 * blocks, 4096, store=proxy.address)
-    keys = [b"%d" % n for n in range(blocks)]
+    keys, late_keys = new_keys(blocks), new_keys(blocks)
     sources, targets = range(0, step * blocks, step), range(2 * blocks, 3 * blocks)
 
     def fill(name):
@@ -225,7 +235,7 @@ def test_small_slices_that_were_given_up_are_never_served(cluster, blocks, step)
     assert all(replica.run("offload", keys, sources).ok)
     fill("late")
     proxy.hold(UP, after_bytes=10_000)
-    late = replica.ranks[0].offload(None, keys, sources)
+    late = replica.ranks[0].offload(None, late_keys, sources, if_absent=True)
     eventually(lambda: proxy.held_bytes)
     late.cancel()
     assert not any(late.result(20).ok)
@@ -233,6 +243,11 @@ def test_small_slices_that_were_given_up_are_never_served(cluster, blocks, step)
     proxy.release()
     eventually(lambda: all(replica.run("reload", keys, targets).ok))
     assert all(map(replica.holds, targets, [f"stored {slot}" for slot in sources]))
+    assert not any(replica.run("reload", late_keys, targets).ok)
+    fill("again")
+    eventually(lambda: all(replica.run("offload", late_keys, sources, if_absent=True).ok))
+    assert all(replica.run("reload", late_keys, targets).ok)
+    assert all(map(replica.holds, targets, [f"again {slot}" for slot in sources]))
 
 
 def test_a_damaged_block_is_dropped_and_can_be_stored_again(cluster, tmp_path):
@@ -263,27 +278,27 @@ def test_slices_on_both_sides_of_a_node_restart_are_no_write(cluster):
     """Each rank's slice is acknowledged, but by different lives of the node."""
     node = cluster.node()
     replica = cluster.replica(2, peer_timeout_s=60)
-    early = replica.ranks[0].offload(100, [b"a"], [0])
+    early = replica.ranks[0].offload(100, [b"a"], [0], if_absent=True)
     eventually(lambda: node.stats().slices_in == 1)
     restart(node)
     eventually(lambda: replica.run("lookup", [b"a"]).reasons == (Reason.ABSENT,))
     eventually(lambda: all(e.stats().nodes == {node.address: 1} for e in replica.ranks))
-    done = agreed([early, replica.ranks[1].offload(100, [b"a"], [0])])
+    done = agreed([early, replica.ranks[1].offload(100, [b"a"], [0], if_absent=True)])
     assert done.reasons == (Reason.INCOMPLETE_WRITE,) and node.stats().slices_in == 1
     assert reloaded(replica, b"a").ok == (False,)
 
 
-def test_a_restart_before_the_publish_does_not_bring_the_replaced_write_back(cluster, tmp_path):
+def test_a_restart_before_the_publish_loses_no_stored_write(cluster, tmp_path):
     node = durable_node(cluster, tmp_path / "data", env={"KVPACT_CRASH_DIR": str(tmp_path)})
     replica = cluster.replica(1)
-    store(replica, b"a", "replaced")
     store(replica, b"b", "kept")
-    eventually(lambda: node.stats().blocks == 2)
+    eventually(lambda: node.stats().blocks == 1)
     (tmp_path / str(node.process.pid)).write_text("completed")
     node.process.send_signal(signal.SIGUSR1)
     node.stats()  # by now it has handled the signal
-    store(replica, b"a", "stored before the kill")
+    exact = store(replica, b"a", "stored before the kill")
     assert node.process.wait(10) == -signal.SIGKILL
     restart(node)
     assert reloaded(replica, b"b").ok == (True,)
-    assert reloaded(replica, b"a").ok == (True,) and replica.holds(1, "stored before the kill")
+    for key in (exact, b"a"):
+        assert reloaded(replica, key).ok == (True,) and replica.holds(1, "stored before the kill")

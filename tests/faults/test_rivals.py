@@ -12,25 +12,30 @@ from kvpact.timing import RECOVERY_S
 
 
 @pytest.mark.parametrize("victim", [0, 1])
-def test_a_rival_whose_sender_is_killed_leaves_the_stored_write(cluster, victim):
+@pytest.mark.parametrize("stored", ["before", "after"])
+def test_a_rival_whose_sender_is_killed_costs_no_stored_write(cluster, victim, stored):
     """The ranks are one shard, so one rank's slices would make the write complete."""
     node = cluster.node()
     replica, reader = (cluster.replica(shard=0, peer_timeout_s=20) for _ in range(2))
-    for pool in replica.pools:
+    for pool in replica.pools + reader.pools:
         pool[0][:], pool[1][:] = b"k" * pool.slice_bytes, b"r" * pool.slice_bytes
-    assert replica.run("offload", [b"a"], [0]).verdicts == (Verdict.STORED,)
+    if stored == "before":
+        assert replica.run("offload", [b"a"], [0]).verdicts == (Verdict.STORED,)
     call, first = (next(replica.ids), [b"a"], [1]), replica.ranks[victim]
-    pid, early = first.stats().executor_pid, first.offload(*call)
+    pid, early = first.stats().executor_pid, first.offload(*call, if_absent=True)
     time.sleep(0.2)
     os.kill(pid, signal.SIGKILL)
     eventually(lambda: first.stats().executor_pid != pid)
-    late = [executor.offload(*call) for executor in replica.ranks if executor is not first]
+    late = [e.offload(*call, if_absent=True) for e in replica.ranks if e is not first]
     assert early.result(20).verdicts == (Verdict.FAILED,)
     for submission in filter(None, late):
         submission.cancel()
         assert submission.result(20).verdicts == (Verdict.FAILED,)
-    assert reader.run("reload", [b"a"], [0]).verdicts == (Verdict.HIT,)
-    assert all(pool[0] == b"k" * pool.slice_bytes for pool in reader.pools)
+    if stored == "after":
+        assert reader.run("reload", [b"a"], [2]).verdicts == (Verdict.MISS,)
+        assert reader.run("offload", [b"a"], [0]).verdicts == (Verdict.STORED,)
+    assert reader.run("reload", [b"a"], [2]).verdicts == (Verdict.HIT,)
+    assert all(pool[2] == b"k" * pool.slice_bytes for pool in reader.pools)
     eventually(lambda: not node.stats().staged_writes, 3)
 
 

@@ -9,7 +9,7 @@ from proxy import DOWN, UP, Proxy
 
 from kvpact import Reason
 from kvpact.chains import owner
-from kvpact.sizes import MAX_KEY_BYTES
+from kvpact.keys import place_of
 from kvpact.timing import RECOVERY_S, VERDICT_S
 
 HASHES = [b"%d" % n for n in range(64)]
@@ -31,8 +31,7 @@ def open_replica(cluster, proxies, slice_bytes):
     def spread_keys():
         """A match leaves out a node that answers a moment later than the others."""
         keys = replica.run("match", HASHES).keys
-        places = (int.from_bytes(key[MAX_KEY_BYTES - 4 : MAX_KEY_BYTES], "little") for key in keys)
-        return len({owner(proxies, place) for place in places}) == len(proxies) and keys
+        return len({owner(proxies, place_of(key)) for key in keys}) == len(proxies) and keys
 
     return replica, eventually(spread_keys)
 

@@ -7,7 +7,7 @@ from cluster import agreed, eventually
 from proxy import UP, Proxy
 
 from kvpact import Verdict
-from kvpact.store.index import EXPIRY_S
+from kvpact.timing import EXPIRY_S
 
 KEYS = [b"key %d" % n for n in range(32)]
 SLOTS = range(len(KEYS))
@@ -56,21 +56,20 @@ def test_the_slices_of_an_open_offload_do_not_expire(cluster):
     node = cluster.node()
     replica = cluster.replica(ranks=2, slots=len(KEYS), peer_timeout_s=60)
     op_id = next(replica.ids)
-    early = replica.ranks[0].offload(op_id, KEYS, SLOTS)
+    early = replica.ranks[0].offload(op_id, KEYS, SLOTS, if_absent=True)
     time.sleep(EXPIRY_S + 2)
-    assert all(agreed([early, replica.ranks[1].offload(op_id, KEYS, SLOTS)]).ok)
+    assert all(agreed([early, replica.ranks[1].offload(op_id, KEYS, SLOTS, if_absent=True)]).ok)
     assert all(replica.run("reload", KEYS, SLOTS).ok) and not node.stats().expired
 
 
 @pytest.mark.parametrize("size", [4096, 256 << 10])
-@pytest.mark.parametrize("if_absent", [(True, False), (False, True), (True, True), (False, False)])
-def test_a_replicas_offloads_of_one_key_take_effect_in_order(cluster, size, if_absent):
+def test_of_a_replicas_two_offloads_of_one_key_the_first_is_stored(cluster, size):
     replica = cluster.replica(ranks=2, slots=3, slice_bytes=size)
     replica.fill(0, "first")
     replica.fill(1, "second")
     for key in KEYS:
-        both = [replica.submit("offload", [key], [n], if_absent=if_absent[n]) for n in (0, 1)]
-        second = Verdict.HIT if if_absent[1] else Verdict.STORED
-        assert [agreed(each).verdicts for each in both] == [(Verdict.STORED,), (second,)]
-        assert replica.run("reload", [key], [2]).ok == (True,)
-        assert replica.holds(2, "first" if if_absent[1] else "second")
+        both = [replica.submit("offload", [key], [n], if_absent=True) for n in (0, 1)]
+        first, second = map(agreed, both)
+        assert (first.verdicts, second.verdicts) == ((Verdict.STORED,), (Verdict.HIT,))
+        assert first.exact_keys == second.exact_keys
+        assert replica.run("reload", [key], [2]).ok == (True,) and replica.holds(2, "first")

@@ -9,6 +9,7 @@ import pytest
 from cluster import agreed
 from proxy import Proxy
 from raw import GENERATION, RawClient, block_id, encode_frame
+from writes import new_keys
 
 from kvpact import Reason, codes
 from kvpact.timing import RECOVERY_S, VERDICT_S
@@ -19,7 +20,7 @@ KEYS, SLOTS, SLICE_BYTES = [b"%d" % n for n in range(8)], range(8), 1 << 20
 
 @pytest.fixture
 def proxy(cluster):
-    with Proxy(cluster.node("64MiB", "--fixed-address").address) as proxy:
+    with Proxy(cluster.node().address) as proxy:
         yield proxy
 
 
@@ -28,12 +29,13 @@ def test_a_node_that_trickles_fails_its_blocks_in_time_and_is_then_sick(cluster,
     replica = cluster.replica(ranks=1, slice_bytes=SLICE_BYTES, store=proxy.address)
     assert all(replica.run("offload", KEYS, SLOTS).ok)
     proxy.piece_bytes, proxy.bytes_per_s = 1000, 40_000
+    keys = KEYS if kind == "reload" else new_keys(len(KEYS))  # which never get through
     began_s = time.monotonic()
-    assert set(agreed(replica.submit(kind, KEYS, SLOTS), 4).reasons) == {Reason.NODE_UNHEALTHY}
+    assert set(agreed(replica.submit(kind, keys, SLOTS), 4).reasons) == {Reason.NODE_UNHEALTHY}
     assert time.monotonic() - began_s < VERDICT_S
     while not 0 < replica.ranks[0].stats().nodes[proxy.address] < 1:  # it is let in by degrees
         assert time.monotonic() - began_s < RECOVERY_S
-        replica.run(kind, KEYS, SLOTS)
+        replica.run(kind, keys, SLOTS)
         time.sleep(0.02)
 
 
@@ -51,17 +53,21 @@ def test_a_replica_whose_link_trickles_keeps_no_other_from_storing_its_blocks(cl
 @pytest.mark.parametrize("kind", ["offload", "reload"])
 @pytest.mark.parametrize(("ranks", "nodes"), [(6, 1), (1, 6)])
 def test_slow_connections_that_share_a_faster_link_are_waited_for(cluster, ranks, nodes, kind):
-    addresses = [cluster.node("64MiB", "--fixed-address").address for _ in range(nodes)]
+    addresses = [cluster.node().address for _ in range(nodes)]
     proxies = [cluster.enter_context(Proxy(address)) for address in addresses]
     store = ",".join(proxy.address for proxy in proxies)
     replica = cluster.replica(ranks, slots=64, slice_bytes=200_000, store=store)
     keys = {}  # one on each node
     for key in (b"%d" % n for n in itertools.count()):
         before = [sum(proxy.sent_up.values()) for proxy in proxies]
-        assert replica.run("offload", [key], [0]).ok[0]
+        assert not replica.run("lookup", [key]).ok[0]
         keys[max(range(nodes), key=lambda n: sum(proxies[n].sent_up.values()) - before[n])] = key
         if len(keys) == nodes:
             break
+    while not all(node.stats().slices_in for node in cluster.nodes):  # so that each link is in use
+        assert replica.run("offload", new_keys(1), [0]).ok[0]
+    if kind == "reload":
+        assert all(replica.run("offload", list(keys.values()), range(nodes)).ok)
     for proxy in proxies:
         proxy.piece_bytes, proxy.bytes_per_s = 2000, 60_000
     assert all(replica.run(kind, list(keys.values()), range(nodes)).ok)
@@ -84,11 +90,11 @@ def test_a_sender_that_never_gives_its_trickle_up_is_overtaken(cluster):
     """As when it is paused, and its kernel goes on sending."""
     address, block = cluster.node().address, block_id("a")
     slow, rival = (Offload(os.urandom(16), GENERATION, 1, 1, SLICE_BYTES) for _ in range(2))
-    put = Put(2, 0, slow, Part(0, 0, SLICE_BYTES), bytes(2), block)
+    put = Put(2, slow, Part(0, 0, SLICE_BYTES), bytes(2), block)
     frame, began_s = io.BytesIO(encode_frame(put, [bytes(SLICE_BYTES)])), time.monotonic()
     with RawClient(address) as sender, RawClient(address) as other:
-        assert sender.ask(Claim(1, 0, slow, bytes(2), block, 60)).codes == bytes([codes.STAGED])
+        assert sender.ask(Claim(1, slow, bytes(2), block, 60)).codes == bytes([codes.STAGED])
         sender.sock.sendall(frame.read(1000))
-        while other.ask(Claim(1, 0, rival, bytes(2), block, 60)).codes != bytes([codes.STAGED]):
+        while other.ask(Claim(1, rival, bytes(2), block, 60)).codes != bytes([codes.STAGED]):
             assert time.monotonic() - began_s < RECOVERY_S
             sender.sock.sendall(frame.read(1000))
