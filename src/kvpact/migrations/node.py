@@ -69,25 +69,27 @@ def upgrade(data_dir: Path | None, address: str, old_store: OldStore | None) -> 
     if data_dir:
         with closing(Folder(data_dir)) as folder:
             folder.check_names((*FILES, *OLD_FILES, NEXT_LEDGER))
-            _upgrade_directory(folder, old_store)
+            _upgrade_directory(folder, address, old_store)
     elif not old_store and (retired := outside.retired_in_a_list(outside.seat_name(address))):
         SavedLogs.in_cache(address).append_log(SOME_LIST, map(retirement, retired))
         outside.remove_files(outside.seat_name(address))
 
 
-def _upgrade_directory(folder: Folder, old_store: OldStore | None) -> None:
-    old = None
+def _upgrade_directory(folder: Folder, address: str, old_store: OldStore | None) -> None:
+    text, version = folder.read(HEADER, MAX_HEADER_BYTES), 1 if folder.status(RETIRED) else 0
     with suppress(*UNREADABLE):
-        old = json.decode(folder.read(HEADER, MAX_HEADER_BYTES), type=OldHeader)
-    if old and 0 < old.kvpact_data_version < FORMAT_VERSION:
+        version = json.decode(text, type=Versioned).kvpact_data_version
+    if 0 < version < FORMAT_VERSION:
+        # Without its header a directory has no blocks, but it still has its retirements.
+        old = OldHeader(version, GRAIN_BYTES, address, os.urandom(ID_BYTES).hex())
+        with suppress(*UNREADABLE):
+            old = json.decode(text, type=OldHeader)
         try:
             _convert(folder, old, old_store)
         except OSError as error:
             folder.remove(NEXT_LEDGER, DIGEST, LOG, f"{LOG}.new")
             message = f"cannot upgrade {folder.path}, which is left as it was: {error.strerror}"
             raise OSError(error.errno, message) from None
-    elif old:
-        return  # of a later format, which the node will refuse
     if folder.status(NEXT_LEDGER):
         folder.remove(*OLD_FILES)
         folder.rename(NEXT_LEDGER, LEDGER)
