@@ -36,8 +36,8 @@ def couriers():
     """Those that the test's executors start. They would go on calling its nodes for minutes."""
     started, start = [], process.start_courier
 
-    def start_and_note(channel_fd):
-        started.append(start(channel_fd))
+    def start_and_note(*arguments):
+        started.append(start(*arguments))
         return started[-1]
 
     with patch.object(process, "start_courier", start_and_note):

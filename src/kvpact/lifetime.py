@@ -14,15 +14,24 @@ STORE_OWNER = "KVPACT_STORE_OWNER"  # a variable with the id of a process that c
 def _has_adopted_us(parent: int) -> bool:
     """A process begins in its parent's session, and leaves it only to lead one of its own."""
     try:
-        return os.getsid(0) not in (os.getpid(), os.getsid(parent))
+        return os.getsid(0) != os.getsid(parent)
     except ProcessLookupError:
         return True
 
 
-def exit_with_parent() -> None:
-    """Send this process SIGTERM when its parent ends, however it ends, or has ended already."""
+def exit_with_parent(named: int | None = None) -> None:
+    """Send this process SIGTERM when its parent ends, however it ends, or has ended already.
+
+    The kernel keeps no trace of a first parent, so only its `named` id is sure to tell it from a
+    process that has adopted this one. Without that, their sessions must tell.
+    """
     parent = os.getppid()
-    adopted = _has_adopted_us(parent)
+    if named is None and os.getsid(0) == os.getpid():
+        raise ValueError(
+            "a process that leads its own session cannot tell whether its parent has ended "
+            "already; give the parent's id, as in --exit-with-parent $$"
+        )
+    adopted = _has_adopted_us(parent) if named is None else parent != named
 
     def watch() -> None:
         while not adopted and os.getppid() == parent:

@@ -5,6 +5,7 @@ import errno
 import math
 import mmap
 import os
+import resource
 import socket
 from collections.abc import Iterator
 from contextlib import suppress
@@ -54,11 +55,14 @@ class Region:
         if size > available:
             needs = f"{name} needs {size:,} bytes of memory ({format_size(size)})"
             raise OSError(errno.ENOMEM, f"{needs}, and {format_size(available)} are available")
-        fd = memfd_create(name)
-        os.ftruncate(fd, size)
-        region = cls(fd)
-        region.use_huge_pages()
-        os.posix_fallocate(fd, 0, size)
+        fd = memory_file(name, size)
+        try:
+            region = cls(fd)
+            region.use_huge_pages()
+            os.posix_fallocate(fd, 0, size)
+        except OSError:
+            os.close(fd)
+            raise
         return region
 
     def use_huge_pages(self) -> None:
@@ -81,6 +85,16 @@ class Region:
             os.close(self.fd)
             self.fd, self.view = -1, memoryview(b"")
             del self._room
+
+
+def memory_file(name: str, size: int) -> int:
+    """A descriptor of so many zeros, none of them allocated yet."""
+    # Asked first, since the SIGXFSZ that comes with the kernel's refusal may end the host.
+    if 0 <= (limit := resource.getrlimit(resource.RLIMIT_FSIZE)[0]) < size:
+        needs = f"{name} is a file of {size:,} bytes in memory"
+        raise OSError(errno.EFBIG, f"{needs}, and `ulimit -f` allows {limit:,}")
+    os.ftruncate(fd := memfd_create(name), size)
+    return fd
 
 
 def kernel_sends_from(fd: int) -> bool:

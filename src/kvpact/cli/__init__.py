@@ -5,6 +5,8 @@ import sys
 from collections.abc import Sequence
 from importlib import import_module
 
+from kvpact.inherited import fill_standard_streams, hear_signals
+
 COMMANDS = (
     "demo",
     "store",
@@ -28,6 +30,8 @@ class _Version(argparse.Action):
 
 
 def main(argv: Sequence[str] | None = None) -> int:
+    fill_standard_streams()
+    hear_signals()
     parser = argparse.ArgumentParser(
         prog="kvpact", description="Offload KV-cache blocks with one agreed verdict across ranks."
     )

@@ -8,6 +8,7 @@ from functools import partial
 from typing import NamedTuple, Protocol, Self
 
 from kvpact.client.slots import SlotClaims
+from kvpact.inherited import fill_standard_streams
 from kvpact.memory import Region
 from kvpact.sizes import MAX_SLICE_BYTES
 
@@ -31,6 +32,7 @@ class HostPool:
 
     def __init__(self, slots: int, slice_bytes: int) -> None:
         self._describe(slots, [Span(0, slice_bytes, slice_bytes)])
+        fill_standard_streams()
         self._adopt(Region.create("kvpact-pool", slots * slice_bytes))
 
     @classmethod
@@ -40,11 +42,13 @@ class HostPool:
         """A pool over an engine's own shared memory, such as a memfd or a file in /dev/shm."""
         pool = cls.__new__(cls)
         pool._describe(slots, spans)
+        fill_standard_streams()
         if isinstance(file, str | os.PathLike):
             fd = os.open(file, os.O_RDWR)
         else:
             fd = os.dup(file if isinstance(file, int) else file.fileno())
         try:
+            _check_not_output(fd)
             _check_layout(pool.slots, pool.spans, os.fstat(fd).st_size)
             pool._adopt(Region(fd))
         except (ValueError, OSError):
@@ -116,6 +120,15 @@ class HostPool:
 
 def _living(references: list[weakref.ref[SlotClaims]], but: object = None) -> list[SlotClaims]:
     return [claims for each in references if each is not but and (claims := each())]
+
+
+def _check_not_output(fd: int) -> None:
+    for stream, name in ((1, "output"), (2, "error")):
+        if os.path.sameopenfile(fd, stream):
+            raise ValueError(
+                f"the pool's file is this process's standard {name}, so whatever is printed would "
+                f"land in its slots; open descriptor {stream} before you make the file"
+            )
 
 
 def _check_layout(slots: int, spans: Sequence[Span], file_bytes: int) -> None:

@@ -20,17 +20,24 @@ from kvpact.client import forks
 from kvpact.client.pool import HostPool
 from kvpact.client.rendezvous import find_peers, seat_of
 from kvpact.client.system import Options
+from kvpact.inherited import fill_standard_streams
 from kvpact.ipc.bells import Bell, EventBell, wait_readable
 from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_bytes
 from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.ipc.records import Config
 from kvpact.linux import memfd_create
+from kvpact.memory import memory_file
 from kvpact.timing import SUSPECT_S
 from kvpact.wire.address import listen_for_scrapes
 
 # Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
+# The alarm ends a keeper whose traceback nobody reads.
 _RUN_KEEPER = """try: from kvpact.executor.__main__ import main; main()
-except Exception as error: print(type(error).__name__ + ":", *str(error).split()); raise"""
+except Exception as error:
+    print(type(error).__name__ + ":", *str(error).split(), flush=True)
+    import os, signal; signal.signal(signal.SIGALRM, lambda *_: os._exit(1))
+    signal.pthread_sigmask(signal.SIG_SETMASK, ()); signal.alarm(1)
+    import traceback; traceback.print_exc(); raise SystemExit(1)"""
 _RUN_COURIER = "from kvpact.executor.process import serve_as_courier; serve_as_courier({})"
 
 log = logging.getLogger(__name__)
@@ -44,6 +51,7 @@ class Linux:
         return os.urandom(count)
 
     def new_bell(self) -> Bell:
+        fill_standard_streams()
         return EventBell()
 
     def wait(self, bells: Sequence[Bell], timeout_s: float) -> None:
@@ -53,11 +61,41 @@ class Linux:
         return ExecutorProcess(config, pool, options)
 
 
+class Launcher:
+    """Starts interpreters that import what this one would, out of Ctrl-C's way.
+
+    Each gets the environment and the working directory of the moment when this was made. So a
+    successor finds the same modules, certificates and cache, whatever the host has changed since.
+    """
+
+    def __init__(self) -> None:
+        try:
+            self._folder = os.getcwd()
+        except OSError:  # it has been removed
+            self._folder = "/"
+        paths = [str(Path(__file__).parents[2])]
+        paths += [path for path in sys.path if path and isinstance(path, str)]  # as imports do
+        absolute = os.pathsep.join(os.path.join(self._folder, path) for path in paths)
+        self._environment = os.environ | {"PYTHONPATH": absolute}
+
+    def start(self, code: str, *arguments: str, **options: Any) -> "subprocess.Popen[bytes]":
+        return subprocess.Popen(
+            [sys.executable, "-S", "-P", "-c", code, *arguments],
+            stdin=subprocess.DEVNULL,
+            cwd=self._folder if os.access(self._folder, os.X_OK) else "/",
+            env=self._environment,
+            process_group=0,
+            **options,
+        )
+
+
 class ExecutorProcess:
     """Holds what each new executor process inherits: the channel, the pool and the ports."""
 
     def __init__(self, config: Config, pool: HostPool, options: Options) -> None:
         self.metrics_address: str | None = None
+        self._launcher = Launcher()
+        fill_standard_streams()
         with ExitStack() as held:
             listener, config.ranks = find_peers(
                 config.rank, options.ranks, options.exchange, options.listen, config.secret
@@ -65,7 +103,9 @@ class ExecutorProcess:
             held.enter_context(listener)
             config.seat = seat_of(listener)
             held.callback(os.close, pool_fd := os.dup(pool.fileno()))
-            held.callback(os.close, channel_fd := memfd_create("kvpact-channel"))
+            limit = config.max_queued_blocks
+            channel_fd = memory_file("kvpact-channel", channel_bytes(limit))
+            held.callback(os.close, channel_fd)
             held.callback((request_bell := EventBell()).close)
             held.callback((result_bell := EventBell()).close)
             # The keeper and the executor end when this pipe closes, as it does with this process.
@@ -79,7 +119,6 @@ class ExecutorProcess:
                     scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
                     forks.listeners.add(scrapes)
                 self._fds.append(held.enter_context(scrapes).fileno())
-            limit = config.max_queued_blocks
             os.posix_fallocate(channel_fd, RINGS_AT, channel_bytes(limit) - RINGS_AT)
             memory = memoryview(mmap.mmap(channel_fd, 0))
             self.channel = Channel(memory, request_bell, result_bell, limit)
@@ -121,7 +160,7 @@ class ExecutorProcess:
 
     def start_courier(self, stay_s: float) -> None:
         try:
-            _put_off_exit(start_courier(self._channel_fd), stay_s)
+            _put_off_exit(start_courier(self._channel_fd, self._launcher), stay_s)
         except OSError as error:
             log.warning("some store nodes will not get their verdicts: %s", error)
 
@@ -133,7 +172,7 @@ class ExecutorProcess:
         self._held.close()
 
     def _start_keeper(self) -> None:
-        self._keeper = _Keeper(self._fds, self._cpus)
+        self._keeper = _Keeper(self._launcher, self._fds, self._cpus)
         self._epoll.register(self._keeper.lifeline, select.EPOLLIN)
 
     def _replace_keeper(self) -> None:
@@ -156,10 +195,10 @@ class ExecutorProcess:
 class _Keeper:
     """The keeper and the executor that it forks. They form a process group, out of Ctrl-C's way."""
 
-    def __init__(self, fds: Sequence[int], cpus: set[int] | None) -> None:
+    def __init__(self, launcher: Launcher, fds: Sequence[int], cpus: set[int] | None) -> None:
         self._closed = False
         with forks.no_fork:  # a child would hold the pipes open, as if it were the keeper
-            self._start(fds)
+            self._start(launcher, fds)
         if cpus is not None:
             try:
                 os.sched_setaffinity(self._process.pid, cpus)
@@ -167,13 +206,14 @@ class _Keeper:
                 self.kill()
                 raise OSError(error.errno, f"cannot run on cpus {sorted(cpus)}") from error
 
-    def _start(self, fds: Sequence[int]) -> None:
+    def _start(self, launcher: Launcher, fds: Sequence[int]) -> None:
+        fill_standard_streams()
         self.lifeline, held = os.pipe()
         """Readable once both processes are gone."""
         self._output = memfd_create("kvpact-keeper-output")
         arguments = map(str, (os.getpid(), *fds))
         try:
-            self._process = _start_python(
+            self._process = launcher.start(
                 _RUN_KEEPER, *arguments, stdout=self._output, pass_fds=[*fds, held]
             )
         except OSError:
@@ -197,32 +237,26 @@ class _Keeper:
 
     def last_words(self) -> tuple[int, bytes]:
         """Once it is gone: its exit status, and what it printed."""
-        return self._process.wait(), os.pread(self._output, os.fstat(self._output).st_size, 0)
+        output = os.pread(self._output, os.fstat(self._output).st_size, 0)
+        if self._process.returncode is None:
+            try:
+                os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOWAIT)
+            except ChildProcessError:  # the host ignores SIGCHLD, or reaps every child itself
+                self._process.returncode = 1 if output else -signal.SIGKILL
+        return self._process.wait(), output
 
     def _close(self) -> None:
         os.close(self.lifeline)
         os.close(self._output)
 
 
-def _start_python(code: str, *arguments: str, **options: Any) -> "subprocess.Popen[bytes]":
-    """An interpreter that imports what this one would, out of Ctrl-C's way."""
-    paths = [str(Path(__file__).parents[2])]
-    paths += [path for path in sys.path if path and isinstance(path, str)]  # as imports do
-    return subprocess.Popen(
-        [sys.executable, "-S", "-P", "-c", code, *arguments],
-        stdin=subprocess.DEVNULL,
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
-        process_group=0,
-        **options,
-    )
-
-
-def start_courier(channel_fd: int) -> "subprocess.Popen[bytes]":
+def start_courier(channel_fd: int, launcher: Launcher) -> "subprocess.Popen[bytes]":
     """It holds no port, pool or output of the rank, so nothing that follows need wait for it."""
     with forks.no_fork:
+        fill_standard_streams()
         silent = subprocess.DEVNULL
         code = _RUN_COURIER.format(channel_fd)
-        return _start_python(code, stdout=silent, stderr=silent, pass_fds=[channel_fd])
+        return launcher.start(code, stdout=silent, stderr=silent, pass_fds=[channel_fd])
 
 
 def _put_off_exit(courier: "subprocess.Popen[bytes]", timeout_s: float) -> None:

@@ -14,19 +14,20 @@ from select import PIPE_BUF
 
 from msgspec import msgpack
 
-from kvpact import crashpoints
-from kvpact.client.process import start_courier
-from kvpact.executor.process import Inheritance, serve
+from kvpact import crashpoints, logs
+from kvpact.client.process import Launcher, start_courier
+from kvpact.executor.process import STOP_SIGNALS, Inheritance, serve
+from kvpact.inherited import start_afresh
 from kvpact.ipc import records
 from kvpact.ipc.bells import EventBell, wait_readable
 from kvpact.ipc.channel import HEARTBEAT_NS, OWES_VERDICTS, STATE, Channel
 from kvpact.ipc.failure import report_exit
-from kvpact.logs import log_to_stderr
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, SWEEP_S
 from kvpact.wire.loop import spare_the_collector
 
-# A supervisor sends these to every process of a unit, and the rank needs its executor to close.
-STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+# A supervisor sends these to every process of a unit or a job. They are meant for the rank, which
+# needs its executor even to close.
+IGNORED_SIGNALS = (*STOP_SIGNALS, signal.SIGUSR1, signal.SIGUSR2)
 
 log = logging.getLogger(__name__)
 
@@ -74,21 +75,24 @@ def run_executor(
         serve(channel, config, fds, rank_fd)
     except BaseException as error:
         log.exception("the executor process failed")
+        logs.drain()  # first, since the keeper kills it once it has the cause
         cause = " ".join(f"{type(error).__name__}: {error}".split())
         os.write(keeper_fd, cause.encode(errors="replace")[:PIPE_BUF])
         return 1
+    logs.drain()
     return 0
 
 
 def main() -> None:
-    for number in STOP_SIGNALS:
+    for number in IGNORED_SIGNALS:
         signal.signal(number, signal.SIG_IGN)
+    start_afresh()
     rank_pid, rank_fd, memory, request_bell, result_bell, *fds = map(int, sys.argv[1:])
     channel = Channel(
         memoryview(mmap.mmap(memory, 0)), EventBell(request_bell), EventBell(result_bell)
     )
     config = msgpack.decode(channel.config.get() or b"", type=records.Config)
-    log_to_stderr(f"rank {config.rank}", "WARNING")
+    logs.log_to_stderr(f"rank {config.rank}", "WARNING")
     if not os.environ.get("KVPACT_LOG"):
         logging.getLogger("kvpact.identity").setLevel(logging.INFO)
     # A batch process does not preempt the scheduler that wakes it.
@@ -97,9 +101,8 @@ def main() -> None:
     spare_the_collector()
     keep(channel, config, Inheritance(*fds), rank_pid, rank_fd)
     if channel.words[OWES_VERDICTS] and not rank_lives(rank_pid, rank_fd):
-        for number in STOP_SIGNALS:  # or it would inherit that they are ignored
-            signal.signal(number, signal.SIG_DFL)
-        start_courier(memory)
+        start_courier(memory, Launcher())
+    logs.drain()
     os._exit(0)
 
 

@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import signal
 import socket
 import time
 from functools import partial
@@ -12,6 +13,7 @@ from msgspec import msgpack
 
 from kvpact.executor.courier import Courier
 from kvpact.executor.service import Service
+from kvpact.inherited import start_afresh
 from kvpact.ipc.bells import EventBell
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
@@ -23,6 +25,7 @@ from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
 
+STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 WORKER_THREADS = 2
 # Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after a
 # call that is slow anyway, the executor looks for requests by itself for one tick, and submits
@@ -81,6 +84,9 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
 
 
 def serve_as_courier(channel_fd: int) -> None:
+    for number in STOP_SIGNALS:  # which its keeper ignores, and its rank may
+        signal.signal(number, signal.SIG_DFL)
+    start_afresh()
     channel = Channel(memoryview(mmap.mmap(channel_fd, 0)), EventBell(), EventBell())
     config, loop = msgpack.decode(channel.config.get() or b"", type=Config), Loop()
     network = TcpNetwork(loop, Pump(loop, 1), config.secret)

@@ -9,11 +9,11 @@ from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
 from kvpact import codes
-from kvpact.client.generations import has_generation
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Pressure
 from kvpact.client.stats import read_stats
-from kvpact.ipc.channel import CODES, OUTCOMES, STATE, Channel
+from kvpact.ipc.channel import CODES, HEARTBEAT_NS, OUTCOMES, STATE, SWITCHING, Channel
 from kvpact.ipc.records import MATCH, OFFLOAD, READY, RELOAD, Config, Readiness
+from kvpact.timing import SUSPECT_S
 
 LATENCY_BUCKETS_S = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5)
 
@@ -30,7 +30,7 @@ class ExecutorMetrics(Collector):
     def __init__(
         self, config: Config, channel: Channel, readiness: Callable[[], Readiness]
     ) -> None:
-        self._channel, self._words = channel, channel.words
+        self._words = channel.words
         self._readiness = readiness
         self._limit = config.max_queued_blocks
         replica = os.environ.get("KVPACT_REPLICA") or config.ranks[0]
@@ -53,7 +53,9 @@ class ExecutorMetrics(Collector):
         self._timers[kind].observe(time.monotonic() - taken_s)
 
     def collect(self) -> Iterator[Metric]:
-        formed = self._words[STATE] == READY and has_generation(self._channel)
+        # This thread answers even if the loop is stuck, and the scheduler then refuses all work.
+        turning = time.monotonic_ns() - self._words[HEARTBEAT_NS] < SUSPECT_S * 1e9
+        formed = turning and self._words[STATE] == READY and not self._words[SWITCHING]
         stats = read_stats(self._words, self._readiness(), formed, self._limit, None)
         for name, about, value in (
             ("ready", "1 while the rank takes work.", stats.ready),

@@ -23,6 +23,7 @@ class _Handler(WSGIRequestHandler):
 
 
 def serve_scrapes(listener: socket.socket, collector: Collector) -> None:
+    listener.setblocking(True)  # a host's `socket.setdefaulttimeout` would have made it poll
     registry = CollectorRegistry()
     registry.register(collector)
     ProcessCollector(registry=registry)
