@@ -13,6 +13,7 @@ from msgspec import msgpack
 
 from kvpact.executor.courier import Courier
 from kvpact.executor.service import Service
+from kvpact.executor.transfer.log_file import LogFile
 from kvpact.inherited import start_afresh
 from kvpact.ipc.bells import EventBell
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
@@ -90,7 +91,8 @@ def serve_as_courier(channel_fd: int) -> None:
     channel = Channel(memoryview(mmap.mmap(channel_fd, 0)), EventBell(), EventBell())
     config, loop = msgpack.decode(channel.config.get() or b"", type=Config), Loop()
     network = TcpNetwork(loop, Pump(loop, 1), config.secret)
-    courier = Courier(network, channel, config, Region.create("kvpact-spare", mmap.PAGESIZE))
+    spare = Region.create("kvpact-spare", mmap.PAGESIZE)
+    courier = Courier(network, channel, config, spare, LogFile(config.store))
     # A program that runs a store of its own names itself, since its nodes will never return.
     owner = os.environ.get(STORE_OWNER, str(os.getpid()))
     while (sleep_s := courier.turn()) is not None and os.path.exists(f"/proc/{owner}"):
