@@ -27,8 +27,6 @@ PIECE_BLOCKS = 16
 LANE_BLOCKS = 256  # that each node gets of a run of full length
 PLACES = 1 << 32
 
-NO_MAP = bytes(8)
-
 Piece = tuple[int, int]
 """A place and a count of consecutive blocks."""
 PIECE = struct.Struct("<II")

@@ -58,6 +58,8 @@ PEERS_WORD_S: Final = 0.7
 """On a slow link a rank bears that silence this much longer, if its peers hear the node."""
 PROBE_GAP_S: Final = 0.6
 """The longest gap between attempts to reach a node that is away. It never grows."""
+MAP_LAG_S: Final = 0.5
+"""An offload waits this long for a node that turns it away by an earlier map."""
 RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
 IDLE_LINK_S: Final = 120.0
@@ -115,6 +117,7 @@ assert SUSPECT_S + 64 * PROPOSER_STAGGER_S + OVERDUE_S < VERDICT_S, "any rank ca
 assert 10 * HEARTBEAT_S < VERDICT_S, "a named offload's ten hops fit, over links that barely lag"
 assert PEER_TIMEOUT_S + 3 * OVERDUE_S < VERDICT_S, "so do the three that tell of a late rank"
 assert 4 * HEARTBEAT_S < NODE_SILENCE_S < STILL_S, "a silent node is named before operations end"
+assert MAP_LAG_S + OVERDUE_S < STILL_S, "an offload goes on past a node that lags"
 assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots and the verdict"
 assert NODE_SILENCE_S + PEERS_WORD_S + OVERDUE_S < VERDICT_S, "also on a slow link that is cut"
 assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that moves is not quiet"

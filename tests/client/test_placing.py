@@ -134,7 +134,6 @@ class Nodes:
             held = held.partition(b"\0")[0].ljust(len(held), b"\0")
         reach = index.published.walk(blocks, held, successors, self.now, 0.0)
         reach.offload_wait_s = reach.reload_wait_s = self.waits_s[node]
-        reach.copy_pass = 1
         answered(reach)
 
 

@@ -88,6 +88,20 @@ def test_all_ranks_write_a_block_to_one_node_and_tell_it_the_verdict(seed):
         assert all(node.verdicts.count(tag) == len(ranks) for node in writers)
 
 
+def test_ranks_do_not_split_at_a_holder_that_has_yet_to_learn_that_it_owned_the_range():
+    store, block = Store("aaaa"), block_id(0, 1)
+    store.move(0, "b")
+    late = Rank(store)
+    store.move(0, "c")
+    store.nodes["a"].version, store.nodes["c"].version = 2, 3
+    early = Rank(store)
+    first = early.start(CLAIM, [block])
+    store.run(0.2)
+    store.nodes["b"].version = 2
+    assert late.finish(late.start(CLAIM, [block])).codes == early.finish(first).codes
+    assert [name for name, node in store.nodes.items() if node.staged[b"t" * 16]] == ["b"]
+
+
 def test_an_offload_waits_for_an_owner_that_lacks_the_map_but_not_for_ever():
     store = Store("aaaa")
     store.move(0, "b")

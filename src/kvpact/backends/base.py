@@ -7,7 +7,6 @@ Everything is called on the loop's thread, and the listener is never called back
 
 import dataclasses
 from array import array
-from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum, auto
@@ -99,7 +98,6 @@ class Task(Struct, eq=False, gc=False):
     moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
     unwatched_s: float = 0.0  # the most that any of its nodes' silences has been prolonged by
-    told_s: float = 0.0  # `moved_s`, as last passed on to those that wait for this task
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
     abstainer: tuple[int, int] = (0, 1)  # this rank and their number, for the verdict UNDECIDED
@@ -108,10 +106,7 @@ class Task(Struct, eq=False, gc=False):
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
     batches: "dict[Batch, None]" = field(default_factory=dict)  # that the task still waits for
-    claim: "Batch | None" = None  # the one that is being made
-    unclaimed: "deque[Batch]" = field(default_factory=deque)  # those that follow it
     nodes: dict[str, Sequence[int]] = field(default_factory=dict)  # an offload's positions on each
-    held_s: dict[str, float] = field(default_factory=dict)  # see `executor.transfer.holds`
 
     _blocks: list[bytes] | None = None
 

@@ -44,6 +44,7 @@ from kvpact.executor.replica.roll_call import Present, RollCall
 from kvpact.executor.replica.shortage import LoopUse
 from kvpact.executor.replica.welcome import LoadNews
 from kvpact.executor.scheduler import SchedulerLink
+from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.undecided import Comparison, Undecided
 from kvpact.health.tracker import HealthMessage
@@ -96,6 +97,7 @@ class Service:
         listener: Any,
         now_ns: Callable[[], int],
         new_region: Callable[[int], Region],
+        log_copy: LogCopy | None = None,
     ) -> None:
         """`now_ns` is the scheduler's clock. `new_region` gives that many bytes of memory."""
         self.scheduler = SchedulerLink(channel)
@@ -139,8 +141,8 @@ class Service:
             on_health=lambda report: self._health.report(report),
             on_told=lambda handle: self.operations.stop_waiting_for_nodes(handle),
             offloads=Table(channel.offloads),
-            notes=channel.notes,
             scheduler=config.scheduler,
+            log_copy=log_copy,
         )
         self._nodes, self._verdicts = self._transfers.nodes, self._transfers.verdicts
         self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)

@@ -29,11 +29,10 @@ MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 24)
 _WORDS_BYTES = 4 << 10
 _SMALL_CELL_BYTES = 4 << 10
 _LARGE_CELL_BYTES = 512 << 10
-_NOTES_BYTES = 64 << 10
 OFFLOADS_BYTES = 32 << 20  # of which only the pages in use take memory
 _CELLS = (*[_SMALL_CELL_BYTES] * 2, *[_LARGE_CELL_BYTES] * 2)
 _WRITES_BYTES = -(-WRITES_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE  # likewise
-_PARTS = (_WORDS_BYTES, *_CELLS, _NOTES_BYTES, OFFLOADS_BYTES, _WRITES_BYTES)
+_PARTS = (_WORDS_BYTES, *_CELLS, OFFLOADS_BYTES, _WRITES_BYTES)
 RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
 _MATCH_REQUEST_BYTES = 1200  # for the sixteen hashes that matches have for a block of the limit
@@ -64,7 +63,7 @@ class Channel:
         for size in _PARTS:
             parts.append(memory[:size])
             memory = memory[size:]
-        words, roster, generation, config, readiness, self.notes, offloads, writes = parts
+        words, roster, generation, config, readiness, offloads, writes = parts
         self.writes = writes  # the executor's `Writes`
         self.offloads = offloads  # the executor's `Table` of those whose nodes lack the verdict
         self.words = words.cast("Q")

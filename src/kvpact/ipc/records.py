@@ -43,8 +43,6 @@ class Submit(RingRecord, tag=0):
     after: Cursor | None = None
     draw: int = 0  # this rank's part in the visit that a match's keys will name
     deadline_ns: int = 0  # on the scheduler's clock; 0 for none
-    if_absent: bool = True
-    map_ids: bytes = b""
 
 
 class Refused(RingRecord, tag=1):

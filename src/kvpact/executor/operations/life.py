@@ -199,10 +199,10 @@ class Operations:
             self._cast(operation, Vote(operation.id, operation.digest, yes))
         elif call.kind != MATCH:
             self._transfers.start(*self._build(operation, call.op_id))
-        elif self._transfers.owners:
+        elif self._transfers.backend.owners:
             assert isinstance(call, Submit)
             after, done = call.after.tail if call.after else None, partial(self._walked, operation)
-            walk = Walk(self._transfers, self._prompts, *self._tasks.chain(call), after, done)
+            walk = Walk(self._transfers.walks, self._prompts, *self._tasks.chain(call), after, done)
             self._walks[operation.handle] = walk
             walk.start()
         else:
@@ -337,7 +337,7 @@ class Operations:
         self._review_s = now + HEARTBEAT_S / 2
         for operation in [op for op in self.open.values() if op.stage is not VOTED]:
             moved_s = self._moved_s(operation)
-            if operation.stage is WAITING or (operation.task and operation.task.claim):
+            if operation.stage is WAITING or self._transfers.claims.current(operation.task):
                 self._announce_delay(operation)
             if operation.handle not in self.open or now - moved_s <= NODE_SILENCE_S:
                 continue

@@ -67,6 +67,9 @@ class Owner(Protocol):
     def lost(self, batch: Batch, code: int) -> None:
         """It will get no more answers, and touches no slot any more."""
 
+    def next_claims(self, task: Task) -> Sequence[Batch]:
+        """Those that the offload has yet to submit."""
+
     def settled(self, node: str, task: Task) -> None:
         """The node has acknowledged the task's verdict, or has left the store."""
 
@@ -515,7 +518,8 @@ class Nodes:
         """An offload claims one node after another. If several are silent, it must not find that
         out one silence after another, or it would end before it came to those that are well."""
         flying = (*quiet.questions.flying, *quiet.offloads.flying)
-        for address in dict.fromkeys(later.node for b in flying for later in b.task.unclaimed):
+        later = [claim.node for batch in flying for claim in self._owner.next_claims(batch.task)]
+        for address in dict.fromkeys(later):
             if address in self.members:
                 node = self._use(address)
                 is_due = self._loop.now - node.heard_s > HEARTBEAT_S

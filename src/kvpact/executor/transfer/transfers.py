@@ -1,25 +1,16 @@
 """From a task's blocks to batches on their nodes, and from the answers to one code a block.
 
 It leaves out the blocks of nodes that are sick or recovering, takes an offload through its claims,
-and follows blocks that are changing nodes (see `routes.py`). `Operations` decides when a task has
+and follows blocks that are changing nodes (see `detours.py`). `Operations` decides when a task has
 had long enough.
 
 Whatever a node says, a read that wants one write gets a hit only with that write's stamp.
-
-An offload that meets a rival waits for the rival's verdict. So that no two wait for each other,
-all claim one node after another, in one order: by the node's index in the route, then by address.
 """
 
 from array import array
-from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import compress
-from math import inf
-from operator import attrgetter
-from typing import Any
-
-from msgspec.structs import replace
 
 from kvpact import codes
 from kvpact.backends.base import (
@@ -37,6 +28,8 @@ from kvpact.backends.base import (
     pick,
     put_at,
 )
+from kvpact.executor.transfer.claims import Claims
+from kvpact.executor.transfer.detours import NO_NODE, Detours
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
@@ -67,23 +60,7 @@ from kvpact.wire.store_messages import (
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
 RECENT_OFFLOADS, FLOODED_SHARE = 16, 1 / 3  # if nodes shed more, the whole store is overloaded
 
-_UNROUTED = ""  # the node of a batch whose blocks wait to begin their routes again
 _MOVED = codes.whole(codes.MOVED)
-_claim_order = attrgetter("hop", "node")
-
-
-def _flags(*some: int) -> bytes:
-    return bytes(code in some for code in range(256))
-
-
-# The codes with which a block goes on along its route. Slices that were lost may have arrived.
-_GO_ON = {
-    CLAIM: _flags(codes.MOVED, codes.NODE_UNHEALTHY),
-    OFFER: _flags(codes.MOVED),
-    PUT: _flags(codes.MOVED),
-    GET: _flags(codes.MOVED, codes.NODE_UNHEALTHY, codes.ABSENT),
-    LOOKUP: _flags(codes.MOVED, codes.NODE_UNHEALTHY, codes.ABSENT),
-}
 
 
 class Transfers:
@@ -97,7 +74,6 @@ class Transfers:
         on_health: Callable[[Trouble | Healed], None],
         on_told: Callable[[int], object],
         offloads: Table,
-        notes: object = None,  # unused
         scheduler: int = 0,
         log_copy: LogCopy | None = None,
     ) -> None:
@@ -105,33 +81,28 @@ class Transfers:
         self._pool = slots
         self._on_done = on_done
         self._holds = Holds(network.clock)
-        self._detours: list[Batch] = []  # unrouted, until the next tick or their `map_version`
+        self.claims = Claims()
         self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
         opener = partial(open_backend, store)
         self.nodes = Nodes(opener, rank, network, slots, scheduler, log_copy, self, on_health)
         self.walks = Walks(self.nodes)
         self.backend = self.nodes.backend
+        self._detours = Detours(self.backend, self._loop, self._go_to, self._end)
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told)
-
-    def __getattr__(self, name: str) -> Any:  # until `life.py` uses `walks`
-        return getattr(self.walks, name)
 
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
-        busy = self._holds.tasks or self._detours
-        return self.nodes.idle and self.verdicts.idle and self.walks.idle and not busy
+        routed = self.walks.idle and self._detours.idle
+        return self.nodes.idle and self.verdicts.idle and self._holds.idle and routed
 
     def tick(self, verdicts_can_come: bool) -> None:
         """A replica that cannot reach verdicts holds no writes, so that others may write them."""
         self.verdicts.tick()
         self.nodes.tick(alone=not verdicts_can_come, owes_unsent=not self.verdicts.idle)
         self.walks.tick()
-        detours, self._detours = self._detours, []
-        for unrouted in detours:
-            if unrouted in unrouted.task.batches:
-                self._begin_again(unrouted)
+        self._detours.tick()
         if verdicts_can_come:
             for node, tasks in self._holds.due().items():
                 self._hold(node, tasks)
@@ -162,7 +133,7 @@ class Transfers:
         """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
         task.pool, task.identity = task.pool or self._pool, self.walks.identity
         task.flooded = self._shed_share > FLOODED_SHARE
-        unrouted = Batch(task, _UNROUTED, step, range(len(task.codes)))  # until it has all batches
+        unrouted = Batch(task, NO_NODE, step, range(len(task.codes)))  # until it has all batches
         task.batches[unrouted] = None
         groups, maps = first_nodes(self.backend, task, self.nodes.shares), self.backend.maps
         if task.offload:
@@ -187,7 +158,8 @@ class Transfers:
         must not give up first: it would blame the node, and never get to those that are well.
 
         A claim may queue for as long as its slices could, since no request waits for it."""
-        if task and task.claim and not task.troubled and self.nodes.is_behind_a_slice(task.claim):
+        claim = self.claims.current(task)
+        if claim and not claim.task.troubled and self.nodes.is_behind_a_slice(claim):
             return STILL_S + LONGEST_WAIT_S
         batches = task.batches if task else self.walks.batches
         late_s = max([self.nodes.unwatched_s(batch.node) for batch in batches], default=0.0)
@@ -207,8 +179,8 @@ class Transfers:
         if code == codes.OVERLOADED and task.offload and not task.stopped:
             self._shed_share += 1 / RECENT_OFFLOADS
         task.stopped = task.stopped or code
-        while task.unclaimed:
-            task.fail(task.unclaimed.pop().positions, task.stopped)
+        for batch in self.claims.give_up(task):
+            task.fail(batch.positions, task.stopped)
         grace_s = TICK_S if code == codes.DEADLINE else NODE_SILENCE_S / 4
         for batch in list(task.batches):
             if batch in task.batches and self.nodes.withdraw(batch, grace_s):
@@ -216,8 +188,11 @@ class Transfers:
 
     def settle(self, task: Task, verdict: bytes) -> None:
         """The offload has ended. Give its verdict to its nodes, now or once they can be reached."""
-        self._holds.tasks.pop(task, None)
+        self._holds.forget(task)
         self.verdicts.give(task, verdict)
+
+    def next_claims(self, task: Task) -> Sequence[Batch]:
+        return self.claims.waiting(task)
 
     def settled(self, node: str, task: Task) -> None:
         self.verdicts.acknowledged(node, task)
@@ -246,12 +221,12 @@ class Transfers:
         task.answered_s = now
         if claims and contested:
             task.long_transfer_s = max(task.long_transfer_s, now - batch.rival_long_s)
-            self._pass_on_progress(task)
+            for node in self._holds.to_tell_of_progress(task):
+                self._hold(node, [task])
         if contested and not claims:
             task.patient = False  # one wait for each operation, not one for each batch
         if batch.answered == len(batch.positions):
-            if batch.trip:
-                self._follow_routes(batch, batch.trip)
+            self._detours.follow(batch)
             if claims:
                 self._after_claim(batch)
             self._end(batch)
@@ -274,19 +249,17 @@ class Transfers:
         be sure that none of a batch counts before all of it has arrived."""
         batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
         batch.task.troubled = True
-        if batch.trip:
-            self._follow_routes(batch, batch.trip)
+        self._detours.follow(batch)
         self._end(batch)
 
     def _end(self, batch: Batch) -> None:
         task = batch.task
-        if batch is task.claim:
-            task.claim = None
-        if task.unclaimed and not task.claim:
+        if task.offload:
+            self.claims.ended(batch)
             self._claim_next(task)
         del task.batches[batch]
         if not task.batches:
-            if task.held_s:
+            if task.offload:
                 self._holds.withdraw_doubtful(task, self.nodes.is_busy)
             self._on_done(task)
 
@@ -312,61 +285,10 @@ class Transfers:
             for start in range(0, len(positions), size)
         ]
         if step is CLAIM:
-            task.unclaimed = deque(sorted([*task.unclaimed, *batches], key=_claim_order))
+            self.claims.line_up(batches)
         else:
             for batch in batches:
                 self._submit(batch)
-
-    def _follow_routes(self, batch: Batch, trip: Trip) -> None:
-        """The batch is about to end. Ask elsewhere for the blocks that its node has not got."""
-        task, maps = batch.task, self.backend.maps
-        assert maps
-        found = bytes(pick(task.codes, batch.positions))
-        same_maps = trip.map_version == maps.version >= batch.map_version
-        if same_maps and not (maps.is_moving or codes.MOVED in found):
-            return
-        if not (left := list(compress(batch.positions, found.translate(_GO_ON[batch.step])))):
-            return
-        task.fail(left, task.stopped or codes.NODE_UNHEALTHY)
-        if task.stopped:
-            return
-        if codes.NODE_UNHEALTHY in found:
-            trip = replace(trip, is_blind=True)
-        elif batch.map_version < maps.version:
-            trip = replace(trip, met_earlier_map=True)
-        is_late = batch.map_version > maps.version and maps.awaits(batch.map_version, batch.node)
-        if is_late or trip.map_version != maps.version:
-            return self._detour(batch, left, trip)
-        later = nodes_at(self.backend, task, left, batch.hop + 1)
-        self._go_to(batch, later, batch.hop + 1, trip)
-        if at_end := sorted(set(left).difference(*later.values())):
-            self._end_routes(batch, at_end, trip, codes.MOVED in found)
-
-    def _end_routes(self, batch: Batch, left: list[int], trip: Trip, moved: bool) -> None:
-        """No node on these blocks' routes has them, or takes them."""
-        now = self._loop.now
-        if batch.task.offload:  # its owner will soon have the map
-            again = moved and now < trip.repeated_s + NODE_SILENCE_S
-        else:  # a node with an earlier map may have moved them backwards along the route
-            again = trip.met_earlier_map and batch.hop > 0 and trip.repeated_s == inf
-        if again:
-            self._detour(batch, left, replace(trip, repeated_s=min(trip.repeated_s, now)))
-        elif not (batch.task.offload or trip.is_blind):
-            batch.task.fail(left, codes.ABSENT)
-
-    def _detour(self, batch: Batch, left: list[int], trip: Trip) -> None:
-        unrouted = Batch(batch.task, _UNROUTED, batch.step, left, trip=trip)
-        unrouted.map_version, batch.task.batches[unrouted] = batch.map_version, None
-        self._detours.append(unrouted)
-
-    def _begin_again(self, unrouted: Batch) -> None:
-        maps = self.backend.maps
-        assert maps and unrouted.trip
-        if unrouted.map_version > maps.version and maps.awaits(unrouted.map_version):
-            return self._detours.append(unrouted)
-        groups = nodes_at(self.backend, unrouted.task, unrouted.positions, 0)
-        self._go_to(unrouted, groups, 0, Trip(maps.version, unrouted.trip.repeated_s))
-        self._end(unrouted)
 
     def _go_to(self, batch: Batch, groups: dict[str, list[int]], hop: int, trip: Trip) -> None:
         """Take up the batch's work at other nodes."""
@@ -418,27 +340,18 @@ class Transfers:
         was_last = batch.final or (out_of_time and not self.backend.grants_turns)
         if contested and not (was_last or task.stopped):
             again = _with_code(positions, block_codes, codes.RIVAL_WRITE)
-            task.unclaimed.appendleft(Batch(task, node, CLAIM, again, batch.hop, batch.trip))
-
-    def _pass_on_progress(self, task: Task) -> None:
-        """This offload waits for a rival that has got further. Tell the nodes on which it has
-        staged writes, so that offloads which wait for it there go on waiting."""
-        if task.moved_s > task.told_s + HEARTBEAT_S / 2:
-            task.told_s = task.moved_s
-            for node in task.held_s:
-                self._hold(node, [task])
+            self.claims.repeat(Batch(task, node, CLAIM, again, batch.hop, batch.trip))
 
     def _claim_next(self, task: Task) -> None:
         """Those of nodes that have gone fail at once."""
-        while task.unclaimed:
-            batch = task.unclaimed.popleft()
+        while batch := self.claims.begin_next(task):
             if self.nodes.is_up(batch.node):
-                task.claim, batch.step = batch, OFFER if self._worth_offering(batch) else CLAIM
+                batch.step = OFFER if self._worth_offering(batch) else CLAIM
                 return self._submit(batch)
             task.fail(batch.positions, codes.NODE_UNHEALTHY)
             task.troubled = True
-            if batch.trip:
-                self._follow_routes(batch, batch.trip)
+            self._detours.follow(batch)
+            self.claims.ended(batch)
 
 
 def _note_hits(task: Task, positions: Sequence[int], found: bytes, stamps: "array[int]") -> None:
