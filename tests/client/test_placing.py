@@ -1,5 +1,6 @@
 """Where walks put blocks and read them, on many nodes' indexes and with no I/O."""
 
+from array import array
 from collections import Counter
 from dataclasses import dataclass
 from itertools import groupby, pairwise
@@ -258,7 +259,8 @@ def test_holes_end_the_hits_and_one_request_fills_them(count, seed):
         places = nodes.serve(hashes).places
         holes = nodes.rng.sample(range(length), 3)
         for at in holes:
-            nodes.indexes[nodes.node(places[at])].published.drop([block_id(hashes[at], places[at])])
+            published = nodes.indexes[nodes.node(places[at])].published
+            published.drop([block_id(hashes[at], places[at])], array("Q", [0]))
         again = nodes.serve(hashes)
         assert (again.hits, again.miss) == (min(holes), codes.ABSENT)
         assert again.places == places  # so the blocks that were left are not stored twice

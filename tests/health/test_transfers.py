@@ -163,7 +163,7 @@ def test_a_paused_node_fails_its_blocks_after_one_silence_and_then_at_once(grant
     assert rank.done_s[first] - began_s < NODE_SILENCE_S + 0.05
     assert list(first.codes) == [codes.NODE_UNHEALTHY, codes.HIT]
     for _ in range(50):
-        assert rank.start(GET, (0, 1)) in rank.done_s and not rank.transfers.usable(0)
+        assert rank.start(GET, (0, 1)) in rank.done_s and not rank.transfers.walks.usable(0)
         rank.run(0.1)
 
 
@@ -207,7 +207,7 @@ def test_operations_that_give_up_early_do_not_hide_a_silent_node():
         if task not in rank.done_s:
             rank.transfers.stop(task, codes.DEADLINE)
         assert task in rank.done_s
-    assert not rank.transfers.usable(0)
+    assert not rank.transfers.walks.usable(0)
 
 
 def test_a_restarted_node_serves_every_reload_before_it_takes_every_offload():

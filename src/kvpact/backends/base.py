@@ -88,6 +88,7 @@ class Task(Struct, eq=False, gc=False):
     deadline_s: float = inf  # the caller's, on the loop's clock
     taken_s: float = 0.0  # when the executor took the call
     operation: tuple[int, int, int] = (0, 0, 0)  # an offload's epoch, series and id
+    earlier: bytes = b""  # as in `Put`
     successors: bytes = b""  # for a walk
     # Empty, or a stamp for each block. A read wants that one write, or with 0 any. An offload
     # makes a copy of that write, which keeps the stamp.

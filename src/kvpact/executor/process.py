@@ -51,8 +51,9 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     network = TcpNetwork(loop, Pump(loop, WORKER_THREADS, sends_offloads=True), config.secret)
     listener = socket.socket(fileno=fds.listener)
     new_region = partial(Region.create, "kvpact-copies")
+    pool, log_file = Region(fds.pool), LogFile(config.store)
     service = Service(
-        network, channel, config, Region(fds.pool), listener, time.monotonic_ns, new_region
+        network, channel, config, pool, listener, time.monotonic_ns, new_region, log_file
     )
     if fds.metrics is not None:
         from kvpact.metrics.executor import ExecutorMetrics

@@ -49,6 +49,8 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     miss = cut_short or (codes.NODE_UNHEALTHY if silent else codes.ABSENT)
     stamps = b"".join([question.stamps(start, stop) for question, start, stop in sources])
     plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss, stamps)
+    if plan.pieces:
+        tail.last_place = plan.pieces[-1][0]
     return MatchResult(plan, _copies(answers, sources) if sources else [])
 
 

@@ -405,6 +405,8 @@ class Operations:
         result = _match_result(verdict) if verdict.plan else None
         if isinstance(call, Submit) and codes.any_yes(verdict.codes):
             crashpoints.reach("committed")
+        if result and isinstance(call, Submit):
+            self._tasks.lineages.note(result.plan, call.after)
         if task and task.offload:
             if verdict.stamps and isinstance(call, Submit):
                 self._deliver(Stamps(verdict.handle, verdict.stamps))

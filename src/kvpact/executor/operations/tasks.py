@@ -11,6 +11,7 @@ from kvpact import codes
 from kvpact.backends._blocks import block_ids
 from kvpact.backends.base import CLAIM, GET, LOOKUP, Slots, Step, Task, own_stamps
 from kvpact.chains import PIECE
+from kvpact.executor.matching.lineages import Lineages
 from kvpact.executor.operations.copier import CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.transfer.transfers import Transfers
@@ -29,6 +30,7 @@ class Tasks:
         self, config: Config, transfers: Transfers, generation_name: Callable[[], str]
     ) -> None:
         self.layout = ShardLayout(0, [0], [1])  # until the replica has formed
+        self.lineages = Lineages()
         self._config = config
         self._generation_name = generation_name
         self._transfers = transfers
@@ -87,6 +89,8 @@ class Tasks:
         )
         if offload:
             task.stamps = own_stamps(task, range(count))
+            if pieces and pool is None:
+                task.earlier = self.lineages.leading_to(pieces[-1][0])
         return task, step
 
     def scope(self, generation: bytes) -> bytes:
