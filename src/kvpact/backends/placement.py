@@ -12,6 +12,10 @@ class Maps(Protocol):
         """Of the map that `owners` comes from. Nodes name theirs in their answers."""
 
     @property
+    def origin(self) -> int:
+        """Tells the store from one of the same name in another etcd. 0 before the first map."""
+
+    @property
     def since(self) -> Sequence[int]:
         """For each entry of `owners`, the version of the map that assigned it."""
 

@@ -8,14 +8,14 @@ from random import SystemRandom
 from typing import TypeVar
 
 from kvpact.membership.client import Client, EtcdError
-from kvpact.membership.confirmations import confirm, who_must_confirm
+from kvpact.membership.confirmations import Outcomes, confirm, who_must_confirm
 from kvpact.membership.errands import Errands
 from kvpact.membership.etcd import Etcd
 from kvpact.membership.etcd_log import EtcdLog
 from kvpact.membership.location import Location
 from kvpact.membership.registry import RESTARTING, Change, Snapshot, publish
 from kvpact.membership.shares import Draft, is_even
-from kvpact.membership.storemap import MapId, StoreMap, Volume, names
+from kvpact.membership.storemap import StoreMap, Volume, names
 from kvpact.membership.timing import ELECTION_S, ROUND_S
 from kvpact.revocations import MAX_ENTRIES, store_id
 from kvpact.timing import TICK_S
@@ -65,21 +65,18 @@ class Admin:
         _patiently(lambda: log.read(self.snapshot().log_head))
         if entry not in log.copy and len(log.copy.entries) >= MAX_ENTRIES:
             raise ValueError(f"a store remembers up to {MAX_ENTRIES} revocations")
-        deadline_s = time.monotonic() + ELECTION_S
+        deadline_s, confirmed = time.monotonic() + ELECTION_S, set[Volume]()
         while True:
             while not _patiently(partial(log.append, [entry])):
                 pass
-            asked = who_must_confirm(snapshot := self.snapshot())
-            outcomes = self._confirm(asked, entry)
-            own = snapshot.map.id if snapshot.map else MapId()
-            # A later map may have other nodes. etcd has it in a moment, even after a restore.
-            later = [v for v, at in outcomes.items() if isinstance(at, MapId) and at.follows(own)]
-            if later and time.monotonic() < deadline_s:
-                time.sleep(ROUND_S / 4)
-                continue
-            outcomes |= dict.fromkeys(later, "it has a later map than this etcd")
-            failed = [(v, why) for v, why in outcomes.items() if isinstance(why, str)]
-            return [ConnectionError(f"{described(volume)}: {why}") for volume, why in failed]
+            snapshot = self.snapshot()
+            asked = [volume for volume in who_must_confirm(snapshot) if volume not in confirmed]
+            outcomes = self._confirm(asked, entry, snapshot)
+            confirmed.update(volume for volume in asked if outcomes[volume] is None)
+            failed = [(volume, why) for volume in asked if (why := outcomes[volume])]
+            if time.monotonic() > deadline_s or not any(why.may_pass for _, why in failed):
+                return [ConnectionError(f"{described(v)}: {why.why}") for v, why in failed]
+            time.sleep(ROUND_S / 4)
 
     def find(self, node: str, prefer_absent: bool = False) -> Volume:
         """Raises ValueError. A node that is absent may have had the address of one that is not."""
@@ -139,19 +136,19 @@ class Admin:
                 return
         raise ValueError(f"{self._location} has no map yet")
 
-    def _confirm(self, volumes: Collection[Volume], entry: bytes) -> dict[Volume, MapId | str]:
-        loop, outcomes = Loop(), dict[Volume, MapId | str]()
+    def _confirm(self, volumes: Collection[Volume], entry: bytes, snapshot: Snapshot) -> Outcomes:
+        loop, outcomes = Loop(), Outcomes()
         network = TcpNetwork(loop, Pump(loop, 1), resolve_secret(None))
         errands = Errands(network, self.store_id)
         for volume in volumes:
-            errands.start(confirm(volume, entry, outcomes))
+            errands.start(confirm(volume, entry, snapshot, outcomes))
         while errands:
             loop.run_once(TICK_S)
             errands.turn()
             loop.flush()
         network.pump.close()
         loop.close()
-        return {volume: outcomes[volume] for volume in volumes}
+        return outcomes
 
     def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> None:
         deadline_s = time.monotonic() + timeout_s

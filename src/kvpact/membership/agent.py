@@ -21,7 +21,7 @@ from kvpact.membership.registry import Record
 from kvpact.membership.rounds import Rounds, step_aside
 from kvpact.membership.storemap import Volume
 from kvpact.membership.threads import start_beside
-from kvpact.membership.timing import ELECTION_S, HURRIED_ROUND_S, LEAVE_S
+from kvpact.membership.timing import HURRIED_ROUND_S, PATIENCE_S
 from kvpact.notes import cache_path, write_note
 from kvpact.revocations import store_id
 from kvpact.store.node import Node
@@ -87,7 +87,7 @@ class Agent:
         self._has_left = True
         if self.member.has_left:
             log.info("drained; exiting")
-        etcd, deadline_s = Etcd(self._client.copy(), self._location.name), self.now() + LEAVE_S
+        etcd, deadline_s = Etcd(self._client.copy(), self._location.name), self.now() + PATIENCE_S
         while not self.member.etcd_trouble and self.now() < deadline_s:
             with suppress(EtcdError):
                 return step_aside(etcd, self._record)
@@ -151,6 +151,6 @@ class Agent:
                 if state != said:
                     log.info("serving in %s as %s", self._location, self._record.volume.name)
                 said, well_s = state, self.now()
-            elif state != said and self.now() > well_s + ELECTION_S / 2:
+            elif state != said and self.now() > well_s + PATIENCE_S:
                 log.warning("serving %s: %s", said := state, trouble)
             time.sleep(gap_s)

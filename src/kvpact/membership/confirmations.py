@@ -1,5 +1,7 @@
 """How an operator learns that a revocation is in force on every node. No I/O and no clock."""
 
+from typing import NamedTuple
+
 from kvpact.membership.errands import Errand, Question
 from kvpact.membership.member import finding_of
 from kvpact.membership.registry import Snapshot
@@ -21,19 +23,34 @@ def who_must_confirm(snapshot: Snapshot) -> list[Volume]:
     return list(volumes.values())
 
 
-def confirm(volume: Volume, entry: bytes, outcomes: dict[Volume, MapId | str]) -> Errand[None]:
-    """The outcome is the node's map, or else why it has not confirmed. Another node may have its
-    address, so it is asked for its name, before and after."""
-    outcomes[volume] = "it could not save the revocation"
-    for request in (AskMap(b""), Revoke(1, entry), AskMap(b"")):
-        answer = yield Question(volume.address, request, ELECTION_S)
+class Unconfirmed(NamedTuple):
+    why: str
+    may_pass: bool = False  # in a moment, so it is worth asking again
+
+
+Outcomes = dict[Volume, Unconfirmed | None]
+
+
+def confirm(volume: Volume, entry: bytes, snapshot: Snapshot, outcomes: Outcomes) -> Errand[None]:
+    """The node is asked who it is, before and after, since its link may be made anew."""
+    why = yield from _recognize(volume, snapshot)
+    if why is None:
+        answer = yield Question(volume.address, Revoke(1, entry), ELECTION_S)
         if isinstance(answer, Refusal):
-            outcomes[volume] = answer.reason
-            return
-        if isinstance(request, Revoke):
-            if not isinstance(answer, Answer) or answer.codes:
-                return
-        elif not ((record := finding_of(answer).record) and record.volume.name == volume.name):
-            outcomes[volume] = "another node has its address"
-            return
-    outcomes[volume] = MapId.unpack(answer.map_id)
+            why = Unconfirmed(answer.reason)
+        elif not isinstance(answer, Answer) or answer.codes:
+            why = Unconfirmed("it could not save the revocation; see its log")
+    outcomes[volume] = why or (yield from _recognize(volume, snapshot))
+
+
+def _recognize(volume: Volume, snapshot: Snapshot) -> Errand[Unconfirmed | None]:
+    news = yield Question(volume.address, AskMap(b""), ELECTION_S)
+    if isinstance(news, Refusal):
+        return Unconfirmed(news.reason)
+    if not ((record := finding_of(news).record) and record.volume.name == volume.name):
+        return Unconfirmed("another node has its address")
+    if news.in_touch and volume.name not in snapshot.records:  # so this etcd may be a drill's copy
+        return Unconfirmed("it follows another etcd", may_pass=True)
+    if MapId.unpack(news.map_id).follows(snapshot.map.id if snapshot.map else MapId()):
+        return Unconfirmed("it has a later map, which may have other nodes", may_pass=True)
+    return None

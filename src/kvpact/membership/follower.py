@@ -58,7 +58,7 @@ class Follower:
         self.nodes: Sequence[str] = ()
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self.since: Sequence[int] = ()  # the version that assigned each range
-        self.version, self.is_moving = 0, False
+        self.origin, self.version, self.is_moving = 0, 0, False
         self.obstacle = f"{location} has not answered yet"
         self.scope, self._store_id = location.scope, store_id(location.scope)
         self.maps = self
@@ -176,7 +176,8 @@ class Follower:
             self._finder.remember(nodes)
         if self._source and self._source.address not in nodes:
             self._move_on(0)
-        self._id, self.version, self.obstacle = store_map.id, store_map.version, ""
+        self._id, self.obstacle = store_map.id, ""
+        self.origin, self.version, _ = store_map.id
         self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
         self.since, self._holders = store_map.since, store_map.holders()
         self.is_moving = bool(self._holders)

@@ -21,7 +21,7 @@ from kvpact.membership.handover import Giver, Ranges, Taker
 from kvpact.membership.registry import Record, read_record
 from kvpact.membership.silences import Finding
 from kvpact.membership.storemap import MapId, StoreMap, names, unpack_map
-from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, PARTING_S, ROUND_S
+from kvpact.membership.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, PARTING_S, PATIENCE_S, ROUND_S
 from kvpact.revocations import Log, split_entries
 from kvpact.store.logs import Logs
 from kvpact.store.member import Asker
@@ -75,7 +75,7 @@ class Member:
         self._taker = Taker(ranges, shelf, lambda: self._loop.now)
         self._packed_map, self._map_id, self._latest = b"", MapId(), MapId()
         self._packed_record = json.encode(record)  # as of its last round
-        self._etcd_s = -inf  # when etcd last answered
+        self._started_s, self._etcd_s = self._loop.now, -inf  # and when etcd last answered
         self._has_etcds_log = self._has_tried_peers = self._is_caught_up = False
         self._merged_from: set[str] = set()  # addresses
         self._asking: set[str] = set()
@@ -114,6 +114,10 @@ class Member:
     def has_left(self) -> bool:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
         return self._was_in and self._loop.now > self._out_s + PARTING_S
+
+    def admits(self, origin: int) -> bool:
+        """Whether the caller's map may be of this store, and not of a namesake in another etcd."""
+        return not origin or self._map_id.origin in (0, origin)
 
     def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
         return self._ranges.elsewhere(blocks)
@@ -201,6 +205,7 @@ class Member:
         own = self._record.volume
         peers = {m.address for m in current.members if m.name != own.name} - {own.address}
         has_most = 2 * (len(peers & self._merged_from) + 1) > len(peers) + 1
+        has_most &= self._loop.now > self._started_s + PATIENCE_S
         if has_most or (self._has_etcds_log and (self._merged_from or self._has_tried_peers)):
             self._is_caught_up = True
             self._errands.start(self._giver.run())
@@ -216,7 +221,9 @@ class Member:
                 peers.discard(self._record.volume.address)
                 if not self._is_caught_up:
                     peers -= self._merged_from
-                    count = MOST_PEERS_ASKED if self._loop.now > CALL_TIMEOUT_S else count
+                    count = (
+                        MOST_PEERS_ASKED if self._loop.now > self._started_s + ROUND_S else count
+                    )
                 for address in self._rng.sample(sorted(peers), min(len(peers), count)):
                     self._asking.add(address)
                     self._errands.start(self._consult(address))
@@ -226,8 +233,9 @@ class Member:
         news = yield Question(address, AskMap(self._map_id.pack()))
         if isinstance(news, MapNews):
             self._hear_map(news.packed_map)
-            is_kin = MapId.unpack(news.map_id).origin in (0, self._map_id.origin)
-            if is_kin and (yield from self._merge_log_of(address)):
+            if self.admits(MapId.unpack(news.map_id).origin) and (
+                yield from self._merge_log_of(address)
+            ):
                 self._merged_from.add(address)
         self._asking.discard(address)
         self._has_tried_peers |= not self._asking
@@ -251,7 +259,9 @@ class Member:
         while address in self._findings:
             answer = yield Question(address, AskMap(self._map_id.pack()))
             if address in self._findings:
-                self._findings[address] = finding_of(answer)
+                origin = MapId.unpack(answer.map_id).origin if isinstance(answer, MapNews) else 0
+                found = finding_of(answer) if self.admits(origin) else Finding(refused=True)
+                self._findings[address] = found
             yield None
             yield ROUND_S
 

@@ -23,8 +23,8 @@ CRASH_S: Final = 5.25
 restart changes no map. One that is only silent keeps them for RECOVERY_S."""
 RESTART_S: Final = 60
 """A node that stops for a planned restart keeps its ranges this long."""
-LEAVE_S: Final = 2.5 * CALL_TIMEOUT_S
-"""It tries this long to say so, which takes it past two silent members of etcd."""
+PATIENCE_S: Final = 2.5 * CALL_TIMEOUT_S
+"""A node that starts or stops tries etcd this long, which takes it past two silent members."""
 PARTING_S: Final = LONGEST_ROUND_S + 0.2
 """A drained node answers this long after its last map, until every rank has that map too."""
 PIECE_S: Final = 4.0

@@ -85,6 +85,7 @@ class ExecutorGreeting(Plain):
 
     serial: Serial
     store_id: Id
+    origin: int = 0  # of its map, if it has one
 
     def encode(self) -> bytes:
         return FROM_EXECUTOR + msgpack.encode(self)
