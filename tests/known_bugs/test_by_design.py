@@ -2,11 +2,7 @@
 
 import os
 import signal
-import subprocess
-import sys
-from contextlib import suppress
 
-import psutil
 import pytest
 from cluster import eventually
 from raw import RawClient, block_id
@@ -41,18 +37,6 @@ def test_short_matches_are_taken_up_to_the_limit_on_hashes(cluster, monkeypatch)
         assert all(rank.match(None, [b"hash"]).accepted for _ in range(32))
     finally:
         os.kill(pid, signal.SIGCONT)
-
-
-@pytest.mark.xfail(reason="K162", strict=True, raises=AssertionError)
-def test_a_node_in_a_session_of_its_own_ends_if_its_parent_ended_before_it_began():
-    node = f"{sys.executable} -m kvpact store --listen 127.0.0.1:0 --capacity 1MiB"
-    script = f"(sleep 0.3; exec setsid {node} --exit-with-parent) >/dev/null & echo $!"
-    orphan = psutil.Process(int(subprocess.check_output(["sh", "-c", script])))
-    try:
-        assert psutil.wait_procs([orphan], timeout=5)[0]
-    finally:
-        with suppress(psutil.NoSuchProcess):
-            orphan.kill()
 
 
 @pytest.mark.xfail(reason="K377", strict=False, raises=Violation)

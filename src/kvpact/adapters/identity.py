@@ -68,7 +68,8 @@ def save_settings(subject: str, listed: Mapping[str, str], logger: logging.Logge
 def _save_once(subject: str, name: str, text: str, logger: logging.Logger) -> None:
     file = cache_path("settings").with_name("settings") / f"{name}.txt"
     try:
-        file.parent.mkdir(parents=True, exist_ok=True)
+        for folder in (file.parent.parent, file.parent):
+            folder.mkdir(0o700, parents=True, exist_ok=True)
         file.touch(0o600)  # a variable may hold a secret
         file.write_text(text)
     except OSError as error:

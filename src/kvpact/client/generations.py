@@ -11,7 +11,7 @@ restart. Two visits that draw one number cost a refusal, and never a wrong block
 """
 
 from kvpact.identity import ID_BYTES, digest, generation_id
-from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, SWITCHING, Channel
+from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, Channel
 from kvpact.keys import VISIT_BYTES
 
 MAX_NAME_CHARS = 1024
@@ -74,7 +74,3 @@ class Generations:
         self._channel.generation.put(name[:_LOGGED_CHARS].encode(errors="replace"))
         self.name, self.id = name, generation_id(name)
         self._names.add(name)
-
-
-def has_generation(channel: Channel) -> bool:
-    return not channel.words[SWITCHING]

@@ -4,16 +4,13 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import StrEnum, auto
 from functools import lru_cache
-from typing import TYPE_CHECKING, NoReturn
+from typing import NoReturn, Protocol
 
 from kvpact import codes
 from kvpact.chains import Cursor, Piece, Plan
 from kvpact.client._pack import make_keys
 from kvpact.client.arguments import checked_hashes, placed_keys
 from kvpact.keys import NO_ORIGIN, OF_PLAIN, header, origin_of
-
-if TYPE_CHECKING:
-    from kvpact.client.calls import OpenCalls
 
 
 class GenerationError(RuntimeError):
@@ -252,6 +249,14 @@ class Completion:
         return f"<Completion {self.kind} {self.op_id}: {outcomes}>"
 
 
+class _Calls(Protocol):
+    """The open calls of a submission's executor."""
+
+    def done(self, submission: "Submission") -> bool: ...
+    def result(self, submission: "Submission", timeout_s: float | None) -> Completion: ...
+    def cancel(self, submission: "Submission") -> None: ...
+
+
 class Submission:
     """One call. If it was refused, `pressure` says why and its result is all negative."""
 
@@ -279,7 +284,7 @@ class Submission:
 
     def __init__(
         self,
-        calls: "OpenCalls",
+        calls: _Calls,
         kind: Kind,
         op_id: int | None,
         keys: Sequence[bytes],
