@@ -4,9 +4,11 @@ from array import array
 from itertools import count
 
 from kvpact import codes
+from kvpact.revocations import retirement
 from kvpact.store.index import Index
 from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
-from kvpact.store.segment import NO_IDENTITY
+from kvpact.store.segment import NO_IDENTITY, Origin
+from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, SUCCESSOR_BYTES, Offload
 
 BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs
@@ -63,13 +65,38 @@ def complete(index, blocks, size=1, now=0.0, generation=b"g" * 16, identity=NO_I
 
 
 def store(index, blocks, size=1, **names):
+    """Returns the writes' stamps."""
     tag, outcome = complete(index, blocks, size, **names)
     assert set(outcome) == {codes.STORED}
     index.settle(tag, outcome)
+    return stamps_of(tag, len(blocks))
 
 
-def held(index, blocks):
-    return [code == codes.HIT for code in index.find(blocks, index.order)[0]]
+def stamps_of(tag, blocks):
+    return [first_stamp(tag) + at for at in range(blocks)]
+
+
+def hand_over(index, blocks, stamps, written_s=0.0, size=1, generation=b"g" * 16, now=0.0):
+    """As another node does. Each write's one sum is its stamp."""
+    origin = Origin(generation, NO_IDENTITY, size, 1, written_s)
+    if reserved := index.reserve(origin, blocks, array("Q", stamps), now):
+        staging, writes = reserved
+        writes.sums[:] = array("Q", [stamps[at] for at in writes.positions])
+        index.adopt(staging, 0)
+
+
+def revoke(index, *entries, disk=None):
+    if disk:
+        disk.log += entries
+    index.revoke(list(entries))
+
+
+def retire(index, generation, disk=None):
+    revoke(index, retirement(generation), disk=disk)
+
+
+def held(index, blocks, wanted=()):
+    return [code == codes.HIT for code in index.find(blocks, index.order, array("Q", wanted))[0]]
 
 
 def walk(index, blocks, now=0.0):
@@ -94,3 +121,7 @@ def served(index, blocks, wanted=()):
 def run_of(rng, length, place=None):
     place = place or rng.randbytes(4)
     return [place + rng.randbytes(12) for _ in range(length)]
+
+
+def stamps(index, blocks, wanted=()):
+    return [stamp for stamp, _, _ in served(index, blocks, wanted).values()]

@@ -1,10 +1,10 @@
-"""Which of several `if_absent` writes of a block is stored."""
+"""Which of several writes of a block is stored."""
 
 from array import array
 from math import inf
 
 import pytest
-from indexes import BLOCKS, complete, served, store
+from indexes import BLOCKS, complete, hand_over, served, store
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
@@ -14,20 +14,22 @@ from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import Offload
 
 
-def test_if_absent_does_not_wait_for_a_rewrite_but_replaces_an_orphan():
+@pytest.mark.parametrize("is_held", [False, True])
+def test_a_claim_waits_for_no_write_of_a_held_block_and_for_no_orphan(is_held):
     index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
 
     def claim(tag, now):
         staging = index.begin(Offload(bytes([tag]) * 16, b"g" * 16, 1, 1, GRAIN_BYTES), now)
         return index.claim(staging, [0], blocks, now)[0][0]
 
-    store(index, blocks)
     complete(index, blocks)
-    assert claim(3, 0.1) == codes.HIT
-    assert claim(4, 8) == codes.STAGED
+    if is_held:
+        hand_over(index, blocks, [1])
+    assert claim(3, 0.1) == (codes.HIT if is_held else codes.RIVAL_WRITE)
+    assert claim(4, 8) == (codes.HIT if is_held else codes.STAGED)
 
 
-def test_if_absent_never_replaces_a_write_that_may_have_been_reported_stored():
+def test_no_claim_overtakes_a_live_write_that_may_have_been_reported_stored():
     index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
     tag, verdict = complete(index, blocks)
     for now in [step / 10 for step in range(300)]:
@@ -94,7 +96,7 @@ def test_a_rival_that_has_stopped_is_overtaken_by_the_next_in_line_alone():
 def test_nobody_waits_for_a_rival_whose_write_found_no_room():
     index = Index(GRAIN_BYTES)
     first, second = (index.begin(Offload(bytes([n]) * 16, b"g" * 16, 2, 1, 1), 0) for n in (1, 2))
-    arrival = index.stage(first, [0, 1], BLOCKS[:2], 0, 0, if_absent=True)
+    arrival = index.stage(first, [0, 1], BLOCKS[:2], 0, 0)
     assert list(arrival.outcome) == [codes.STAGED, codes.STORE_FULL]
     assert list(index.claim(second, [0, 1], BLOCKS[:2], 0)[0]) == [codes.RIVAL_WRITE, codes.STAGED]
 
@@ -104,7 +106,7 @@ def overtaken(index, blocks):
     staging = index.begin(Offload(b"o" * 16, b"g" * 16, len(blocks), 2, GRAIN_BYTES), 0)
 
     def send(rank=1):
-        arrival = index.stage(staging, list(range(len(blocks))), blocks, rank, rank, True)
+        arrival = index.stage(staging, list(range(len(blocks))), blocks, rank, rank)
         index.staged(arrival, array("Q", [0] * len(blocks)))
         return arrival
 
@@ -114,13 +116,13 @@ def overtaken(index, blocks):
 
 def overtake(index, blocks, tag=b"r" * 16, now=1):
     staging = index.begin(Offload(tag, b"g" * 16, len(blocks), 1, GRAIN_BYTES), now)
-    arrival = index.stage(staging, list(range(len(blocks))), blocks, 0, now, True)
+    arrival = index.stage(staging, list(range(len(blocks))), blocks, 0, now)
     return tag, index.staged(arrival, array("Q", [0] * len(blocks)))
 
 
 @pytest.mark.parametrize("verdict_first", [False, True])
 @pytest.mark.parametrize("rival_stored", [False, True])
-def test_of_two_if_absent_writes_of_a_block_one_is_stored(rival_stored, verdict_first):
+def test_of_two_racing_writes_of_a_block_one_is_stored(rival_stored, verdict_first):
     index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:4]
     finish = overtaken(index, blocks)
     tag, verdict = overtake(index, blocks[1:3])
@@ -154,8 +156,31 @@ def test_an_overtaken_write_that_cannot_wait_fails_for_good():
     assert served(index, blocks)[blocks[0]][0] == first_stamp(tag)
 
 
-def test_only_one_if_absent_write_replaces_an_orphan():
+def test_only_one_write_overtakes_an_orphan():
     index, blocks = Index(16 * GRAIN_BYTES), BLOCKS[:1]
     complete(index, blocks)
     assert overtake(index, blocks, b"1" * 16, 8)[1] == bytes([codes.STORED])
     assert overtake(index, blocks, b"2" * 16, 8)[1] == bytes([codes.RIVAL_WRITE])
+
+
+def test_a_node_gives_up_a_moved_block_only_once_it_has_no_write_of_it():
+    index, (held, staged, absent) = Index(16 * GRAIN_BYTES), BLOCKS[:3]
+    store(index, [held])
+    writer = asking(index, 1, [staged])
+    writer(0)
+    index.obey_map(lambda blocks: blocks)
+    rival = asking(index, 2, [held, staged, absent])
+    assert rival(0) == [codes.HIT, None, codes.MOVED]
+    assert writer(0) == [codes.STAGED] and index.unsettled() == {staged}
+    index.settle(bytes([1]) * 16, codes.whole(codes.CANCELLED))
+    assert rival(0.1) == [codes.HIT, codes.MOVED, codes.MOVED] and not index.unsettled()
+
+
+def test_all_ranks_hear_that_a_block_has_moved_until_the_node_learns_that_it_is_its_own():
+    index, moved = Index(16 * GRAIN_BYTES), set(BLOCKS[:2])
+    index.obey_map(moved.intersection)
+    claim = asking(index, 1, BLOCKS[:3])
+    assert claim(0) == [codes.MOVED, codes.MOVED, codes.STAGED]
+    hand_over(index, BLOCKS[:1], [1])
+    moved.remove(BLOCKS[1])
+    assert claim(0) == [codes.MOVED, codes.STAGED, codes.STAGED]

@@ -10,7 +10,7 @@ from kvpact import Reason
 
 @pytest.mark.parametrize("slice_bytes", [4096, 100_000])
 def test_damage_on_the_way_to_a_reader_loses_no_block(cluster, slice_bytes):
-    proxy = cluster.enter_context(Proxy(cluster.node("1MiB", "--fixed-address").address))
+    proxy = cluster.enter_context(Proxy(cluster.node("1MiB").address))
     replica = cluster.replica(2, 2, slice_bytes, store=proxy.address)
     replica.fill(0, "x")
     assert all(replica.run("offload", [b"a"], [0]).ok)

@@ -1,43 +1,70 @@
-"""A complete write, and the one that it hides, outlast kills and silence until the verdict."""
+"""A complete write outlasts kills and silence until the verdict."""
 
 import random
+from array import array
 
 import pytest
-from indexes import BLOCKS, Disk, complete, held, run_of, served, store
+from indexes import BLOCKS, Disk, complete, held, run_of, stamps, stamps_of, store
 from traffic import Traffic
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
-from kvpact.wire.stamps import first_stamp
 
 ABORT = codes.whole(codes.CANCELLED)
 LONG_S = 3600
 
 
-def stamps(index, blocks):
-    return [stamp for stamp, _, _ in served(index, blocks).values()]
-
-
 @pytest.mark.parametrize("fault", ["kill", "silence", "both"])
 @pytest.mark.parametrize("stored", [False, True])
-def test_a_late_verdict_decides_between_a_write_and_the_one_before(fault, stored):
+def test_a_write_in_doubt_is_served_only_by_its_stamp_until_its_late_verdict(fault, stored):
     disk, blocks = Disk(cells=1000), run_of(random.Random(0), 300)
     index = disk.open(1 << 20)
-    store(index, blocks)
-    old = stamps(index, blocks)
     tag, verdict = complete(index, blocks)
+    own = stamps_of(tag, 300)
     for _ in range(2):
         if fault != "kill":
             index.expire(LONG_S)
         if fault != "silence":
             index = disk.open(1 << 20)
-        assert not any(held(index, blocks))
+        assert stamps(index, blocks, own) == own
+        assert not any(held(index, blocks) + held(index, blocks, own[::-1]))
     index.settle(tag, verdict if stored else ABORT)
     for seen in (index, disk.open(1 << 20)):
-        new = [first_stamp(tag) + at for at in range(300)]
-        assert stamps(seen, blocks) == (new if stored else old)
-        assert seen.snapshot().used_bytes == 300 * GRAIN_BYTES
+        assert stamps(seen, blocks) == stamps(seen, blocks, own) == own * stored
+        assert seen.snapshot().used_bytes == 300 * GRAIN_BYTES * stored
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("first_verdict", ["before", "after", "failed"])
+def test_two_stored_writes_of_a_block_are_both_kept(first_verdict, restarts):
+    """The first writer is silent for so long that a rival overtakes it."""
+    disk, blocks = Disk(cells=1000), run_of(random.Random(0), 300)
+    index = disk.open(1 << 20)
+    first, verdict = complete(index, blocks)
+    index.clock_s = 8
+    second, _ = complete(index, blocks[100:200], now=8)
+    verdicts = [(first, ABORT if first_verdict == "failed" else verdict), (second, verdict)]
+    for each in verdicts if first_verdict == "before" else verdicts[::-1]:
+        index.settle(*each)
+        index = disk.open(1 << 20) if restarts else index
+    earlier, later = stamps_of(first, 300), stamps_of(second, 100)
+    assert stamps(index, blocks[100:200], later) == later
+    if first_verdict == "failed":
+        assert stamps(index, blocks) == later and not stamps(index, blocks, earlier)
+    else:
+        assert stamps(index, blocks, earlier) == earlier
+        assert stamps(index, blocks) == earlier[:100] + later + earlier[200:]
+
+
+def test_the_room_of_a_write_in_doubt_is_not_reused_while_a_reader_has_it():
+    index = Index(GRAIN_BYTES)
+    tag, _ = complete(index, BLOCKS[:1])
+    loan = index.published.lend(index.find(BLOCKS[:1], 0, array("Q", stamps_of(tag, 1)))[1])
+    index.settle(tag, ABORT)
+    assert complete(index, BLOCKS[1:2])[1] == bytes([codes.STORE_FULL])
+    index.published.take_back(loan)
+    store(index, BLOCKS[1:2])
 
 
 class Patient(Traffic):
@@ -59,6 +86,14 @@ class Patient(Traffic):
         self.lossless = False
         self.sent.append(self.verdicts[-1])
 
+    def step(self):
+        before = dict(self.stored)
+        super().step()
+        self.going = {stamp: write.block for stamp, write in before.items()}
+        self.coming = self.stored.keys() - before.keys()  # in the step, so not at all its instants
+        self.check_kills()
+        self.going = {}
+
     def check_kills(self):
         kills, self.kills = self.kills, []
         for disk in kills:
@@ -68,31 +103,31 @@ class Patient(Traffic):
             for writer in self.writers:
                 index.settle(writer.offload.tag, ABORT)
             self.check(index, alive=False)
-            assert all(held(index, list(self.newest)))
+            assert self.exact_hits(index).keys() >= self.stored.keys() - self.coming
+            assert all(
+                held(index, [self.stored[s].block for s in self.stored.keys() - self.coming])
+            )
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_no_stored_write_is_lost_to_a_kill_at_any_instant(seed, monkeypatch):
-    monkeypatch.setattr(Index, "retire", lambda *_: True)
+def test_no_stored_write_is_lost_to_a_kill_at_any_instant(seed):
     traffic = Patient(seed)
     for _ in range(200):
         traffic.step()
-        traffic.retired.clear()
-        traffic.check_kills()
     assert traffic.hits
 
 
-def test_nobody_waits_for_an_orphan_and_a_new_write_replaces_it():
+def test_nobody_waits_for_an_orphan_and_a_new_write_is_served_before_it():
     index = Index(1 << 20)
     tag, verdict = complete(index, BLOCKS)
     index.expire(LONG_S)
     assert index.find(BLOCKS, index.order)[0] == bytes([codes.ABSENT]) * len(BLOCKS)
     assert index.holdings(BLOCKS, index.order, ()) == (bytes(len(BLOCKS)), set())
     assert not index.awaited(BLOCKS, index.order) and not index.awaits_verdicts
-    store(index, BLOCKS[:2], now=LONG_S)
-    new = stamps(index, BLOCKS[:2])
+    index.clock_s = LONG_S
+    new = store(index, BLOCKS[:2], now=LONG_S)
     index.settle(tag, verdict)
-    assert stamps(index, BLOCKS) == new + [first_stamp(tag) + at for at in range(2, len(BLOCKS))]
+    assert stamps(index, BLOCKS) == new + stamps_of(tag, len(BLOCKS))[2:]
 
 
 def test_a_full_node_evicts_an_orphan_first_but_spares_the_newest_tenth():

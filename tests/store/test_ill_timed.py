@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 import psutil
 import pytest
 from cluster import eventually
-from indexes import store
+from indexes import retire, store
 from msgspec import msgpack
 from raw import GENERATION, RawClient, block_id, encode_frame, get_request
 
@@ -57,8 +57,8 @@ def test_a_reload_whose_link_was_reset_before_its_turn_keeps_no_space():
     node._opened(link, b"")
     link.handler.on_frame(msgpack.encode(get_request(1, BLOCK, size)), array("Q"), 0)
     node.turn()
-    node.index.retire(GENERATION)
-    assert link.closed and not node.outbound.jobs and node.stats().used_bytes == 0
+    retire(node.index, GENERATION)
+    assert link.closed and not node.context.outbound.jobs and node.stats().used_bytes == 0
 
 
 def test_reads_that_wait_for_a_verdict_get_no_link_closed(cluster):
@@ -66,7 +66,7 @@ def test_reads_that_wait_for_a_verdict_get_no_link_closed(cluster):
     readers = [cluster.enter_context(RawClient(node.address)) for _ in range(20)]
     with RawClient(node.address) as writer:
         writer.put(BLOCK, b"without a verdict")
-    lookups = b"".join(encode_frame(Lookup(n, 0, BLOCK, patient=True)) for n in range(500))
+    lookups = b"".join(encode_frame(Lookup(n, BLOCK, patient=True)) for n in range(500))
     with paused(node):
         for reader in readers:
             reader.sock.sendall(lookups)

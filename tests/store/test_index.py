@@ -1,9 +1,22 @@
 """The index under random traffic, and what its ledger would give back after a kill anywhere."""
 
 import random
+from array import array
 
 import pytest
-from indexes import BLOCKS, CELLS, Disk, complete, held, run_of, served, store, walk
+from indexes import (
+    BLOCKS,
+    CELLS,
+    Disk,
+    complete,
+    hand_over,
+    held,
+    retire,
+    run_of,
+    served,
+    store,
+    walk,
+)
 from traffic import Traffic
 
 from kvpact import codes
@@ -14,47 +27,31 @@ from kvpact.timing import EXPIRY_S
 
 @pytest.mark.parametrize("durable", [False, True])
 @pytest.mark.parametrize("seed", range(20))
-def test_only_the_newest_stored_write_is_served_and_no_space_leaks(seed, durable):
+def test_readers_get_the_write_they_name_or_the_latest_and_no_space_leaks(seed, durable):
     traffic = Traffic(seed, durable)
     for _ in range(600):
         traffic.step()
         traffic.check(traffic.index, alive=True)
-    assert traffic.hits
+    assert traffic.hits and traffic.twins and traffic.completed > 20
     index = traffic.index
     for loan, _ in traffic.lent:
         index.published.take_back(loan)
     for arrival in traffic.in_flight():
         index.broken_off(arrival)
     index.expire(traffic.now + EXPIRY_S + 1)
-    index.retire(traffic.generation)
+    retire(index, traffic.generation)
     stats = index.snapshot()
     assert (stats.used_bytes, stats.staged_bytes, stats.staged_writes, stats.blocks) == (0,) * 4
     assert not index.published.holdings and not index.published.policy.held_segments
 
 
-def test_blocks_written_before_another_server_answered_are_dropped_and_later_ones_kept():
-    disk = Disk()
-    index = disk.open(1 << 20)
-    for second, block in enumerate(BLOCKS[:3]):
-        index.clock_s = second
-        store(index, [block])
-    index = disk.open(1 << 20)
-    index.clock_s = 1
-    tag, verdict = complete(index, BLOCKS[3:4])
-    index.displace(1.5)
-    index.settle(tag, verdict)
-    for seen in (disk.copy().open(1 << 20), index):
-        seen.drop_displaced(BLOCKS[:4])
-        assert held(seen, BLOCKS[:4]) == [False, False, True, False]
-
-
 def test_long_offloads_and_their_fork_points_come_back_after_a_restart():
     rng, disk = random.Random(0), Disk(cells=1000)
     index, chain = disk.open(1 << 20), run_of(rng, 300)
-    store(index, chain)
+    stamps = store(index, chain)
     for length in (5, 5, 128, 128, 200, 200):
         walk(index, chain[:length] + run_of(rng, 1))
-    index.published.drop(chain[250:251])
+    index.published.drop(chain[250:251], array("Q", stamps[250:251]))
     again = disk.open(1 << 20)
     assert served(again, chain) == served(index, chain) and len(served(again, chain)) == 299
     reach = walk(again, chain[:257])
@@ -80,7 +77,7 @@ def test_a_full_ledger_evicts(length):
 def test_a_ledger_that_is_one_change_behind_is_not_believed():
     disk = Disk()
     index = disk.open(1 << 20)
-    store(index, BLOCKS)
+    store(index, BLOCKS[1:])
     earlier = bytes(disk.memory)
     complete(index, BLOCKS[:1])
     disk.memory[:] = earlier
@@ -91,8 +88,9 @@ def test_a_ledger_that_is_one_change_behind_is_not_believed():
 def test_a_damaged_ledger_is_refused_or_reads_as_it_did():
     rng, disk = random.Random(0), Disk()
     index = disk.open(1 << 20)
-    for at in [*range(0, len(BLOCKS), 2)] * 2:
-        store(index, BLOCKS[at : at + 3])
+    for number, at in enumerate([*range(1, len(BLOCKS), 2)] * 2, 1):
+        blocks = BLOCKS[at : at + 3]
+        hand_over(index, blocks, range(10 * number, 10 * number + len(blocks)), number)
     complete(index, BLOCKS[:1])
     refused = 0
     for _ in range(1500):

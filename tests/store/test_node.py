@@ -1,19 +1,19 @@
-"""What a real node tells its clients about itself and its neighbours."""
+"""What a real node tells its clients about itself and its blocks."""
 
 import os
 import time
+from array import array
 
 import pytest
 from raw import GENERATION, RawClient, block_id, encode_frame
 
 from kvpact import codes
-from kvpact.timing import NODE_SILENCE_S
+from kvpact.timing import NODE_SILENCE_S, QUIET_S
+from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import (
-    PLACED_IN_LIST,
+    SUCCESSOR_BYTES,
     Answer,
     AskIdentities,
-    AskState,
-    Displaced,
     Echo,
     Identify,
     Identities,
@@ -22,9 +22,9 @@ from kvpact.wire.store_messages import (
     Part,
     Ping,
     Put,
-    Seen,
+    Reach,
     Settle,
-    Sightings,
+    Walk,
     Working,
 )
 
@@ -47,52 +47,9 @@ def test_a_node_lists_the_identities_that_it_holds_and_those_in_use(cluster):
         assert client.receive(Identities).identities == [unused]
 
 
-def clock_of(client):
-    return client.ask(AskState(1, time.time())).state.clock_s
-
-
-def test_a_neighbour_tells_all_who_asked_when_another_server_appears(cluster):
-    node = cluster.node("1MiB")
-    with RawClient(node.address) as early, RawClient(node.address) as late:
-        now = clock_of(early)
-        for client, server, age_s, expected in [
-            (early, A, 50, [A]),
-            (late, C, 100, [A, C]),
-            (late, A, 50, [A, C]),
-        ]:
-            client.send(Seen(1, "x:1", server, now - age_s))
-            assert [server for server, _ in client.receive(Sightings).servers] == expected
-        late.send(Seen(1, "x:1", B, now))
-        told = early.receive(Sightings)
-        assert (told.id, [server for server, _ in told.servers]) == (0, [B, A])
-
-
-def test_a_displaced_node_drops_only_the_plain_keys_that_it_had_before(cluster):
-    with RawClient(cluster.node("1MiB").address) as client:
-        long_ago = clock_of(client) - 1000
-        client.store(A, b"old")
-        client.store(C, b"placed")
-        client.ask(Displaced(1, long_ago))
-        assert client.get(A, 3) == b"old"
-        client.ask(Displaced(1, clock_of(client)))
-        client.store(B, b"new")
-        client.ask(Displaced(1, long_ago))
-        assert (client.get(A, 3), client.get(B, 3)) == (None, b"new")
-        assert client.ask(Lookup(1, PLACED_IN_LIST, C, False)).codes == bytes([codes.HIT])
-
-
-def test_news_of_another_server_that_was_held_up_costs_no_newer_block(cluster):
-    with RawClient(cluster.node("1MiB").address) as client:
-        news = Displaced(1, clock_of(client))
-        time.sleep(0.3)
-        client.store(A, b"new")
-        client.ask(news)
-        assert client.get(A, 3) == b"new"
-
-
 def test_a_node_says_that_it_works_while_a_frame_arrives_slowly(cluster):
     offload = Offload(os.urandom(16), GENERATION, 1, 1, 3000)
-    frame = encode_frame(Put(7, 0, offload, Part(0, 0, 3000), bytes(2), A), [bytes(3000)])
+    frame = encode_frame(Put(7, offload, Part(0, 0, 3000), bytes(2), A), [bytes(3000)])
     with RawClient(cluster.node("1MiB").address) as client:
         client.send(Identify(b"i" * 16, GENERATION, ""))
         client.sock.sendall(frame[:1000])
@@ -114,15 +71,18 @@ def test_the_last_slice_of_an_overtaken_write_waits_for_its_rivals_verdict(
     cluster, verdict, answer
 ):
     offload = Offload(b"o" * 16, GENERATION, 1, 2, 2)
-    first, last = (Put(7, 0, offload, Part(n, n, 1), bytes(2), A, True) for n in range(2))
+    first, last = (Put(7, offload, Part(n, n, 1), bytes(2), A) for n in range(2))
     with RawClient(cluster.node("1MiB").address) as client:
         assert client.ask(first, [b"x"]).codes == bytes([codes.STAGED])
+        time.sleep(QUIET_S)  # so that a rival may overtake it
         rival = client.put(A, b"yy")
+        assert client.last.codes == bytes([codes.STORED])
         then = Settle(rival, bytes([verdict])) if verdict else Ping(1)
         client.sock.sendall(encode_frame(last, [b"x"]) + encode_frame(then))
         while getattr(client.receive(Answer | Working), "id", None) != last.id:
             pass
         assert client.last.codes == bytes([answer])
+        assert client.last.stamps == packed(first_stamp(rival) * (answer == codes.HIT))
 
 
 @pytest.mark.parametrize(
@@ -140,7 +100,7 @@ def test_a_read_waits_for_a_verdict_that_is_held_up_on_its_writers_link(
     node = cluster.node("1MiB")
     with RawClient(node.address) as writer, RawClient(node.address) as reader:
         tag = writer.put(A, b"x")
-        reader.send(Lookup(1, 0, A, patient=True))
+        reader.send(Lookup(1, A, patient=True))
         writer.receive(Echo)  # the usual wait is over
         for message in writer_sends(tag):
             writer.send(message)
@@ -148,3 +108,32 @@ def test_a_read_waits_for_a_verdict_that_is_held_up_on_its_writers_link(
         while isinstance(reader.receive(Answer | Working), Working):
             pass
         assert reader.last.codes == bytes([answer])
+
+
+def packed(*stamps):
+    return array("Q", stamps).tobytes()
+
+
+@pytest.mark.parametrize("size", [3, 1 << 20], ids=["unasked", "in turns"])
+def test_a_read_that_names_a_write_gets_that_one_or_none_and_never_waits(cluster, size):
+    node = cluster.node()
+    with RawClient(node.address) as client:
+        stored, in_doubt = client.store(A, b"a" * size), first_stamp(client.put(B, b"b" * size))
+        assert [client.get(A, size, stamp) for stamp in (stored, in_doubt)] == [b"a" * size, None]
+    with RawClient(node.address) as client:
+        assert client.get(B, size, in_doubt) == b"b" * size
+        assert client.last.stamps == packed(in_doubt)
+        assert client.get(B, size, stored) is None and client.get(B, size) is None
+        answer = client.ask(Lookup(1, A + A + B + B, True, packed(0, in_doubt, in_doubt, stored)))
+        assert list(answer.codes) == [codes.HIT, codes.ABSENT, codes.HIT, codes.ABSENT]
+        assert answer.stamps == packed(stored, 0, in_doubt, 0)
+
+
+def test_a_walk_gives_the_stamps_of_its_hits_also_after_it_has_waited(cluster):
+    node = cluster.node("1MiB")
+    with RawClient(node.address) as writer, RawClient(node.address) as reader:
+        stamp, tag = writer.store(C, b"c"), writer.put(A, b"a")
+        walk = encode_frame(Walk(1, A + B + C, bytes(3 * SUCCESSOR_BYTES)))
+        reader.sock.sendall(walk + encode_frame(Settle(tag, bytes([codes.STORED]))))
+        assert reader.receive(Reach).stamps == packed(stamp)
+        assert reader.receive(Reach).stamps == packed(first_stamp(tag), stamp)

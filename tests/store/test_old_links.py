@@ -7,7 +7,8 @@ import pytest
 from raw import GENERATION, RawClient, block_id
 
 from kvpact import codes
-from kvpact.linux import own_network
+from kvpact.revocations import store_id
+from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import (
     Answer,
     ExecutorGreeting,
@@ -20,16 +21,15 @@ from kvpact.wire.store_messages import (
 )
 
 BLOCK = block_id("key")
+CAPACITY_BYTES = 4 << 20
 
 
 @pytest.fixture
 def link(cluster):
-    address = cluster.node().address
+    address = cluster.node(str(CAPACITY_BYTES)).address
 
     def link(number, caller=b"c" * 16):
-        greeting = ExecutorGreeting(
-            Serial(caller, number), address=address, network=own_network()
-        ).encode()
+        greeting = ExecutorGreeting(Serial(caller, number), store_id(address)).encode()
         return cluster.enter_context(RawClient(address, greeting=greeting))
 
     return link
@@ -46,15 +46,17 @@ def arrives_late(link, request, slices=()):
 def test_a_late_duplicate_neither_hides_nor_replaces_a_newer_write(link, size, with_verdict):
     first, second = b"1" * size, b"2" * size
     offload = Offload(os.urandom(16), GENERATION, 1, 1, size)
-    put = Put(1, 0, offload, Part(0, 0, size), bytes(2), BLOCK)
+    put = Put(1, offload, Part(0, 0, size), bytes(2), BLOCK)
     stuck_with_slices, stuck_with_verdict, latest = link(1), link(2), link(3)
     assert latest.ask(put, [first]).codes == bytes([codes.STORED])
     latest.settle(offload.tag)
+    latest.store(block_id("evicts it"), bytes(CAPACITY_BYTES))
     latest.store(BLOCK, second)
 
     arrives_late(stuck_with_slices, put, [first])
     if with_verdict:
         arrives_late(stuck_with_verdict, Settle(offload.tag, bytes([codes.STORED]), 1))
+    assert latest.get(BLOCK, size, first_stamp(offload.tag)) is None
     assert latest.get(BLOCK, size) == second
 
 

@@ -4,7 +4,7 @@ import random
 from array import array
 
 import pytest
-from indexes import BLOCKS, complete, held, run_of, store
+from indexes import BLOCKS, complete, hand_over, held, run_of
 
 from kvpact import codes
 from kvpact.store.arena import GRAIN_BYTES
@@ -104,8 +104,8 @@ def test_a_node_full_of_writes_without_verdicts_spares_the_newest_tenth(offloads
 
 def test_a_failed_rival_that_fills_the_node_leaves_the_stored_block_for_10_s():
     rng, index = random.Random(0), Index(100 * GRAIN_BYTES)
-    store(index, BLOCKS[:1])
     tag, _ = complete(index, run_of(rng, 98) + BLOCKS[:1])
+    hand_over(index, BLOCKS[:1], [1])
     assert complete(index, run_of(rng, 5), now=8)[1] == bytes([codes.STORED]) * 5
     index.settle(tag, codes.whole(codes.CANCELLED))
     assert held(index, BLOCKS[:1]) == [True]

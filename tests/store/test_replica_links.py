@@ -10,7 +10,7 @@ from statistics import quantiles
 
 import pytest
 
-from kvpact.store.node import OFFLOAD_STRETCH
+from kvpact.store.context import OFFLOAD_STRETCH
 from kvpact.store.turns import Rank, Transfer, Turns
 from kvpact.timing import LONGEST_QUEUE_S, TICK_S
 from kvpact.wire.store_messages import TICKETS, Job

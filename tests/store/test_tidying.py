@@ -9,16 +9,19 @@ from types import SimpleNamespace
 import pytest
 from cluster import eventually
 from durable import durable_node, restart
-from indexes import Disk, complete, held, run_of, served, store
+from indexes import Disk, complete, hand_over, held, retire, revoke, run_of, served, stamps, store
 from msgspec import msgpack
 from raw import RawClient, block_id
+from raw import retire as retire_at
 
+from kvpact import codes
+from kvpact.revocations import withdrawal
 from kvpact.store import published
 from kvpact.store.arena import GRAIN_BYTES
 from kvpact.store.index import Index
 from kvpact.store.node import Node
 from kvpact.store.published import TURN_WORK
-from kvpact.wire.store_messages import Ask, Grant, Job, Part, Retire
+from kvpact.wire.store_messages import Ask, Grant, Job, Part
 
 OLD, NEW = b"o" * 16, b"n" * 16
 MANY = 20 * TURN_WORK  # segments
@@ -49,7 +52,7 @@ def test_a_retired_generation_is_gone_at_once_though_its_space_comes_back_slowly
     disk = Disk(cells=4 * MANY)
     index = disk.open(4 << 20)
     old, new = fill(index, generation=OLD), fill(index, 10, generation=NEW)
-    index.retire(OLD)
+    retire(index, OLD, disk)
     assert segments(index) >= MANY - MOST_AT_ONCE
     for seen in (disk.copy().open(4 << 20), index):
         assert not any(held(seen, old[::7])) and all(held(seen, new))
@@ -73,19 +76,23 @@ def test_a_full_node_makes_room_from_retired_blocks_before_live_ones():
     index = Index((MANY + 10) * GRAIN_BYTES)
     live = fill(index, 10, generation=NEW)
     fill(index, generation=OLD)
-    index.retire(OLD)
+    retire(index, OLD)
     fill(index, MANY // 2, generation=NEW)
     assert all(held(index, live))
 
 
-def test_a_restart_does_not_bring_back_blocks_that_another_server_may_have_replaced():
+def test_withdrawn_writes_are_gone_at_once_and_after_a_kill_in_the_middle_of_their_sweep():
     disk = Disk(cells=4 * MANY)
     index = disk.open(4 << 20)
     blocks = fill(index)
-    index.displace(index.clock_s - 9)
+    withdrawn = stamps(index, blocks[:-10])
+    revoke(index, *[withdrawal(stamp, 1) for stamp in withdrawn], disk=disk)
+    assert segments(index) >= MANY - MOST_AT_ONCE
     for seen in (disk.copy().open(4 << 20), index):
-        seen.drop_displaced(blocks)
-        assert list(served(seen, blocks)) == blocks[-10:]
+        assert not any(held(seen, blocks[:-10:7], withdrawn[::7]))
+        assert list(served(seen, blocks[1::2])) == blocks[-9::2]
+        finish_tidying(seen)
+        assert seen.snapshot().used_bytes == 10 * GRAIN_BYTES
 
 
 def test_a_resumed_node_serves_and_stores_before_it_has_read_its_records():
@@ -95,13 +102,13 @@ def test_a_resumed_node_serves_and_stores_before_it_has_read_its_records():
     index = disk.open(capacity_bytes)
     assert segments(index) <= MOST_AT_ONCE
     assert served(index, blocks[-5:]) == {block: before[block] for block in blocks[-5:]}
-    complete(index, blocks[-6:-5])
+    assert complete(index, blocks[-6:-5])[1] == bytes([codes.HIT])
     index.clock_s = MANY
     new = fill(index, 9)
     assert segments(index) <= MOST_AT_ONCE
     finish_tidying(index)
     new += fill(index, 90)
-    kept = blocks[100:-6] + blocks[-5:] + new
+    kept = blocks[99:] + new
     for seen in (disk.copy().open(capacity_bytes), index):
         assert list(served(seen, blocks + new)) == kept
 
@@ -113,29 +120,42 @@ def test_unfinished_jobs_never_change_an_answer(seed, monkeypatch):
     rng, disk, roomy = random.Random(seed), Disk(cells=3000), seed % 2
     capacity_bytes = (5000 if roomy else 250) * GRAIN_BYTES
     index, generation = disk.open(capacity_bytes), OLD
-    chains, model = [run_of(rng, 8) for _ in range(30)], {}
-    for step in range(700):
+    chains, model = [run_of(rng, 8) for _ in range(30)], {}  # each block's writes, by stamp
+    for step in range(1, 700):
         index.clock_s, choice = step, rng.random()
         blocks = rng.choice(chains)[rng.randrange(8) :][: rng.randint(1, 8)]
-        index.drop_displaced(blocks)
         if choice < 0.5:
-            store(index, blocks, rng.choice([1, 1500]), generation=generation)
-            written = served(index, blocks)
-            model |= {block: (written[block], generation, step) for block in blocks}
+            size = rng.choice([1, 1500])
+            if absent := [block for block in blocks if not held(index, [block])[0]]:
+                blocks, new = absent, store(index, absent, size, generation=generation)
+            else:
+                new = list(range(10 * step, 10 * step + len(blocks)))
+                hand_over(index, blocks, new, step, size, generation)
+            for block, stamp in zip(blocks, new, strict=True):
+                model.setdefault(block, {})[stamp] = served(index, [block], [stamp])[block]
         elif choice < 0.85:
-            found, expected = served(index, blocks), {b: model[b][0] for b in blocks if b in model}
-            assert found == expected if roomy else all(found[b] == expected[b] for b in found)
-        elif choice < 0.94:
+            for block in blocks:
+                writes = model.get(block, {})
+                latest, allowed = served(index, [block]).get(block), [None, *writes.values()]
+                assert latest in (allowed[-1:] if roomy else allowed)
+                for stamp, write in writes.items():
+                    found = served(index, [block], [stamp]).get(block)
+                    assert found == write or not (found or roomy)
+        elif choice < 0.92:
             index.tidy()
-        elif choice < 0.95:
-            index.retire(generation)
+        elif choice < 0.93:
+            retire(index, generation, disk)
             model, generation = {}, rng.randbytes(16)
         elif choice < 0.96:
-            index.displace(before := step - rng.randrange(100))
-            model = {block: write for block, write in model.items() if write[2] >= before}
+            gone = {
+                stamp: b for b, writes in model.items() for stamp in writes if rng.random() < 0.5
+            }
+            revoke(index, *[withdrawal(stamp, 1) for stamp in gone], disk=disk)
+            for stamp, block in gone.items():
+                del model[block][stamp]
         else:
             index = disk.open(capacity_bytes)
-    index.retire(generation)
+    retire(index, generation)
     finish_tidying(index)
     assert (index.snapshot().used_bytes, index.snapshot().blocks) == (0, 0)
     assert not index.arena.scattered
@@ -149,7 +169,7 @@ def test_a_running_node_finishes_its_jobs_with_no_request_to_prompt_it(cluster, 
     restart(node)
     with RawClient(node.address) as client:
         assert client.get(block_id(MANY - 1), 3) == b"old"
-        client.ask(Retire(1, OLD))
+        retire_at(node.address, OLD)
         assert client.get(block_id(MANY - 2), 3) is None
     eventually(lambda: node.stats().used_bytes == 0)
 

@@ -8,7 +8,8 @@ from random import Random
 
 import pytest
 
-from kvpact.store.node import OFFLOAD_STRETCH, RELOAD_STRETCH, RELOAD_WIDENING
+from kvpact.store.context import OFFLOAD_STRETCH, RELOAD_STRETCH
+from kvpact.store.node import RELOAD_WIDENING
 from kvpact.store.turns import Rank, Transfer, Turns
 from kvpact.timing import LONGEST_QUEUE_S, LONGEST_WAIT_S, TICK_S
 from kvpact.wire import store_messages

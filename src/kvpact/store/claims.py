@@ -100,7 +100,7 @@ class Claims:
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
         if staging in self._standing_by:
             return self._is_too_deep(self._standing_by[staging][1])
-        return self._judge(staging, block, self._stamps([block])[0] > 0, now) == _WAIT
+        return self._judge(staging, block, self.stamps([block])[0] > 0, now) == _WAIT
 
     def writers(self, blocks: list[bytes]) -> set[Staging]:
         """The offloads that have won any of these blocks, or have a complete write of one."""
@@ -117,13 +117,14 @@ class Claims:
         """STAGED for each claimed write that may become complete, and otherwise why not."""
         return bytes(
             self._objection(staging, block, stamp > 0, now) or codes.RIVAL_WRITE
-            for block, stamp in zip(blocks, self._stamps(blocks), strict=True)
+            for block, stamp in zip(blocks, self.stamps(blocks), strict=True)
         )
 
     def all_unknown(self, blocks: list[bytes]) -> bool:
         return self._lines.keys().isdisjoint(blocks) and self.none_written(blocks)
 
-    def _stamps(self, blocks: list[bytes]) -> list[int]:
+    def stamps(self, blocks: list[bytes]) -> list[int]:
+        """Of each block's latest published write."""
         stamps = [0] * len(blocks)  # no write has stamp 0
         for at, segment, start, stop in self._published.stretches(blocks):
             stamps[at : at + stop - start] = segment.stamps[start:stop]
@@ -138,7 +139,7 @@ class Claims:
         now: float,
     ) -> tuple[bytes, list[bytes]]:
         outcome, present, awaited = bytearray(), [], []
-        for position, block, stamp in zip(positions, blocks, self._stamps(blocks), strict=True):
+        for position, block, stamp in zip(positions, blocks, self.stamps(blocks), strict=True):
             code = staging.answers.get(position)
             # The rank may have had a later map than the node, which has caught up since.
             if code is None or (code == codes.MOVED and block not in elsewhere):
@@ -179,7 +180,7 @@ class Claims:
         return bool(ahead)
 
     def _ahead_of(self, staging: Staging, blocks: list[bytes], now: float) -> set[Staging]:
-        pairs = zip(blocks, self._stamps(blocks), strict=True)
+        pairs = zip(blocks, self.stamps(blocks), strict=True)
         return self.writers([b for b, at in pairs if self._judge(staging, b, at > 0, now) == _WAIT])
 
     def _call_larger_ones(self, count: int, now: float) -> None:
@@ -192,7 +193,7 @@ class Claims:
             del standing_by[other]
             if not self._stands_by(other, blocks, now):
                 self._awaited[other] = self._ahead_of(other, blocks, now)
-                for block, stamp in zip(blocks, self._stamps(blocks), strict=True):
+                for block, stamp in zip(blocks, self.stamps(blocks), strict=True):
                     if not stamp:
                         self._line_up(other, block, _WAIT)
 

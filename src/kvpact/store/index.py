@@ -18,7 +18,7 @@ it decides once for all of them.
 from array import array
 from collections import ChainMap, OrderedDict
 from collections.abc import Callable, Collection, Container
-from itertools import groupby, repeat
+from itertools import groupby
 from math import inf
 from operator import itemgetter
 
@@ -81,7 +81,7 @@ class Index:
         self._orphans = Orphans()  # which are not among `_stagings`
         self._by_tag = ChainMap(self._stagings, self._orphans.by_tag)
         self._claims = Claims(self.published, self._in_doubt, self._by_tag)
-        self._open_positions = 0  # the answers and writes of all stagings and orphans
+        self._open_positions = 0  # the answers of all stagings and orphans
         self._room = Room(
             self.arena,
             self.published,
@@ -113,6 +113,7 @@ class Index:
                 offload = Offload(tag, origin.generation, keys, origin.ranks, origin.size)
                 staging = self._stagings[tag] = Staging(offload, origin, stamp, 0, -inf)
             self._count_in(staging, writes := staging.restore(segment, order))
+            self._grant(staging, writes.positions)
             self.published.policy.taken_bytes += len(writes.ids) * footprint(origin.size)
             self._begin_doubt(staging, writes)
         self.published.restore(saved)
@@ -230,9 +231,7 @@ class Index:
         self._open_positions += len(staging.answers)
         if present:
             self.published.touch(present, self.clock_s)
-        if staging.stamps:
-            return outcome, array("Q", map(staging.stamps.get, positions, repeat(0))).tobytes()
-        return outcome, bytes(8 * len(positions))
+        return outcome, staging.hit_stamps(positions)
 
     def join(
         self, offload: Offload, positions: list[int], blocks: list[bytes], rank: int, now: float
@@ -290,7 +289,6 @@ class Index:
                 outcome[at] = codes.INCOMPLETE_WRITE
             else:
                 outcome[at:stop] = bytes([codes.STORE_FULL]) * (stop - at)
-                self._open_positions += len({*batch[0]} - staging.answers.keys())
                 staging.answer(batch[0], codes.STORE_FULL)
                 self._claims.found_no_room(staging, batch[1])
             at = outcome.find(codes.STAGED, at)
@@ -335,6 +333,10 @@ class Index:
                     arrival.held_back += ((at + start, writes),)
                 elif code != codes.STAGED:
                     staging.answer(writes.positions, code)
+                if code == codes.HIT:
+                    stamps = self._claims.stamps(writes.ids)
+                    staging.stamps.update(zip(writes.positions, stamps, strict=True))
+                    arrival.stamps = staging.hit_stamps(arrival.positions)
                 outcome = self._complete(staging, writes) if code == codes.STAGED else code
                 arrival.outcome[at + start : at + stop] = bytes([outcome]) * (stop - start)
                 start = stop
@@ -409,6 +411,7 @@ class Index:
             return None
         staging.origin, staging.originals = origin, dict(enumerate(stamps))
         if writes := self._allocate(staging, list(wanted.values()), list(wanted), now):
+            self._grant(staging, writes.positions)
             return staging, writes
         self.abandon(staging)
         return None
@@ -495,11 +498,9 @@ class Index:
             found.sort(key=itemgetter(0))
         return bytes(outcome), found
 
-    def may_serve_any(self, blocks: list[bytes], wanted: "Numbers | None") -> bool:
-        """False only if a read of these would miss."""
-        return not self._claims.none_written(blocks) or bool(
-            wanted and self.published.exactly(blocks, wanted)
-        )
+    def may_serve_any(self, blocks: list[bytes]) -> bool:
+        """False only if every read of these would miss."""
+        return not self._claims.none_written(blocks)
 
     def awaited(self, blocks: list[bytes], order: int) -> list[Staging]:
         """The offloads whose verdicts may turn a miss of that reader's into a hit."""
@@ -564,10 +565,14 @@ class Index:
             self._count_in(staging, writes)
         return writes
 
+    def _grant(self, staging: Staging, positions: list[int]) -> None:
+        """For writes that came with no claim."""
+        self._open_positions += len({*positions} - staging.answers.keys())
+        staging.answer(positions, codes.STAGED)
+
     def _count_in(self, staging: Staging, writes: Writes) -> None:
         count = len(writes.ids)
         staging.writes.update(dict.fromkeys(writes.positions, writes))
-        self._open_positions += count
         self.stats.staged_writes += count
         self.stats.staged_bytes += count * staging.origin.size
 
@@ -589,19 +594,14 @@ class Index:
         return self._stagings.get(tag)
 
     def _evict(self, staging: Staging, writes: Writes, count: int) -> None:
-        positions = staging.positions
         self.stats.evicted += count
         self._take_out(staging, writes, count)
-        if staging.offload.tag in self._orphans.by_tag:
-            self._orphans.positions += staging.positions - positions
-            if not staging.writes:
-                self.abandon(staging)
+        if staging.offload.tag in self._orphans.by_tag and not staging.writes:
+            self.abandon(staging)
 
     def _take_out(self, staging: Staging, writes: Writes, count: int) -> None:
         """As `_give_up`, for the first `count` of them. The others can still be published."""
-        self._open_positions -= len(staging.answers) + count
         gone = staging.evict(writes, count)
-        self._open_positions += len(staging.answers)
         self._claims.release(staging, gone.ids)
         self.stats.staged_writes -= count
         self.stats.staged_bytes -= count * staging.origin.size
@@ -670,7 +670,7 @@ class Index:
         """Returns its writes."""
         del self._stagings[staging.offload.tag]
         staging.closed = True
-        self._open_positions -= len(staging.answers) + len(staging.writes)
+        self._open_positions -= len(staging.answers)
         self.stats.staged_writes -= len(staging.writes)
         self.stats.staged_bytes -= len(staging.writes) * staging.origin.size
         self._claims.release(staging, staging.claimed)

@@ -120,14 +120,13 @@ class Offloads:
         now = node.loop.now
         answer, batch = Answer(put.id, start=put.start), (positions, blocks, part.rank, now)
         if arrival := None if node.stopping else index.join(put.offload, *batch):
-            answer.stamps = arrival.stamps
             extents = slice_extents(index.arena, arrival.starts, part)
         elif isinstance(staging := self._begin(put), int):
             answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count)
             extents = [(DISCARD, slice_bytes)] * count
         else:
             arrival = index.stage(staging, *batch, originals)
-            answer.stamps, extents = arrival.stamps, self._targets(arrival, part)
+            extents = self._targets(arrival, part)
         if arrival:
             arrival.staging.senders[part.rank] = self._channel
         node.receiving[self] = self._arriving_s = now
@@ -229,7 +228,7 @@ class Offloads:
             if transfer.job is None:
                 del self._transfers[answer.id]
         if arrival:
-            answer.codes = index.staged(arrival, sums)
+            answer.codes, answer.stamps = index.staged(arrival, sums), arrival.stamps
         index.stats.slices_in += len(sums)
         index.stats.bytes_in += len(sums) * slice_bytes
         if arrival and arrival.held_back:
@@ -256,6 +255,6 @@ class Offloads:
             self._working_s = now
             self._channel.send(Working())
         if not arrival.held_back:
-            answer.codes = bytes(arrival.outcome)
+            answer.codes, answer.stamps = bytes(arrival.outcome), arrival.stamps
             self._channel.answer(answer)
         return not arrival.held_back

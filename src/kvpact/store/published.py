@@ -98,15 +98,15 @@ class Published:
         self._unread_bytes = self._unread_blocks = 0
         self._sweep_cursor: int | None = None  # among the runs, while some may be revoked
         self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
-        self._superseded: dict[tuple[bytes, int], Segment] = {}  # by id and stamp
+        self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
         self._walks = Walks()
-        self._sums = 0
+        self._listed_blocks = self._sums = 0
         self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
         self._least_eviction_bytes = int(capacity_bytes * LEAST_EVICTION_SHARE)
 
     @property
     def blocks(self) -> int:
-        return len(self.segments) + len(self._superseded) + self._unread_blocks
+        return self._listed_blocks + self._unread_blocks
 
     def limit_memory(self, most_bytes: int) -> None:
         """Where memory is short, hold fewer small blocks rather than be killed."""
@@ -132,16 +132,20 @@ class Published:
         """Revoked ones may count."""
         if self._unread:
             self._read_early(self._unread, blocks)
-        return self.segments.first(blocks) is not None
+        return self.segments.first(blocks) is not None or self._any_superseded(blocks)
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The latest write of each held one. The caller may split or remove each as it comes."""
         if self._unread:
             self._read_early(self._unread, blocks)
+        if self._superseded:
+            self._promote(blocks)
         at = 0
         while found := self.segments.first(blocks, at):
             at, segment = found
-            if self._sweep_cursor is None or not self._drop_revoked(segment):
+            if self._sweep_cursor is not None and self._drop_revoked(segment):
+                self._promote(blocks)
+            else:
                 start, stop = locate(segment.packed_ids, blocks, at)
                 yield at, segment, start, stop
                 at += stop - start
@@ -156,8 +160,8 @@ class Published:
             else:
                 same = [n for n, stamp in enumerate(wanted) if stamp in (0, held[n])]
                 found += [(at + n, segment, start + n, start + n + 1) for n in same]
-        if self._any_superseded(zip(blocks, stamps, strict=True)):
-            found += self._superseded_among(zip(blocks, stamps, strict=True))
+        if self._any_superseded(blocks):
+            found += self._superseded_among(blocks, stamps)
             found.sort(key=itemgetter(0))
         return found
 
@@ -366,30 +370,35 @@ class Published:
                 chain += [segment for segment in run if segment.used_at == last_used_at]
         return chain
 
-    def _any_superseded(self, writes: Iterable[tuple[bytes, int]]) -> bool:
-        return bool(self._superseded) and not self._superseded.keys().isdisjoint(writes)
+    def _any_superseded(self, blocks: list[bytes]) -> bool:
+        return bool(self._superseded) and not self._superseded.keys().isdisjoint(blocks)
 
-    def _superseded_among(self, writes: Iterable[tuple[bytes, int]]) -> Iterator[Stretch]:
-        for at, write in enumerate(writes):
-            if write in self._superseded:
-                self._drop_revoked(self._superseded[write])
-            if segment := self._superseded.get(write):
-                start = segment.ids.index(write[0])
+    def _superseded_among(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Stretch]:
+        for at, (block, stamp) in enumerate(zip(blocks, stamps, strict=True)):
+            if segment := self._superseded.get(block, {}).get(stamp):
+                self._drop_revoked(segment)
+            if segment := self._superseded.get(block, {}).get(stamp):
+                start = segment.ids.index(block)
                 yield at, segment, start, start + 1
+
+    def _promote(self, blocks: list[bytes]) -> None:
+        """Where a block's latest write has gone, the one before takes its place."""
+        for block in filter(self._superseded.__contains__, blocks):
+            if block not in self.segments:
+                segment = max(self._superseded[block].values(), key=lambda s: s.origin.written_s)
+                start = segment.ids.index(block)
+                self._rename(self._narrow(segment, start, start + 1), superseded=False)
 
     def _make_way(self, new: Segment) -> list[Segment]:
         """The parts of it that are to be listed. Of two writes of a block the earlier becomes
         superseded, and a write that is here already is freed."""
-        if self.segments.first(new.ids) is None and not self._any_superseded(new.writes):
+        if self.segments.first(new.ids) is None and not self._any_superseded(new.ids):
             return [new]
         fates = [self._fate(write, new.origin.written_s) for write in new.writes]
         outdated, at = list(compress(new.ids, [fate == _LATEST for fate in fates])), 0
         while found := self.segments.first(outdated, at):
             at, held = found
-            held = self._narrow(held, *locate(held.packed_ids, outdated, at))
-            self.segments.remove(held.packed_ids)
-            held.superseded = True
-            self._name(held)
+            self._rename(self._narrow(held, *locate(held.packed_ids, outdated, at)), True)
         parts: list[Segment] = []
         for fate, same in groupby(reversed(fates)):
             at = new.count - len(list(same))
@@ -404,7 +413,8 @@ class Published:
     def _fate(self, write: tuple[bytes, int], written_s: float) -> int:
         block, stamp = write
         held = self.segments.get(block)
-        if write in self._superseded or (held and held.stamps[held.ids.index(block)] == stamp):
+        is_latest = held and held.stamps[held.ids.index(block)] == stamp
+        if is_latest or stamp in self._superseded.get(block, ()):
             return _REPEATED
         return _EARLIER if held and held.origin.written_s > written_s else _LATEST
 
@@ -506,9 +516,23 @@ class Published:
 
     def _name(self, segment: Segment) -> None:
         if segment.superseded:
-            self._superseded.update(dict.fromkeys(segment.writes, segment))
+            for block, stamp in segment.writes:
+                self._superseded.setdefault(block, {})[stamp] = segment
         else:
             self.segments.put(segment.packed_ids, segment)
+
+    def _unname(self, segment: Segment) -> None:
+        if not segment.superseded:
+            return self.segments.remove(segment.packed_ids)
+        for block, stamp in segment.writes:
+            del self._superseded[block][stamp]
+            if not self._superseded[block]:
+                del self._superseded[block]
+
+    def _rename(self, segment: Segment, superseded: bool) -> None:
+        self._unname(segment)
+        segment.superseded = superseded
+        self._name(segment)
 
     def _list(self, segment: Segment) -> None:
         origin, count = segment.origin, segment.count
@@ -521,6 +545,7 @@ class Published:
             untrack(run)
         segment.untrack()
         self.work += 1 + count // BLOCKS_A_WORK
+        self._listed_blocks += count
         self._sums += len(segment.sums)
         holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
         holding.blocks += count
@@ -529,16 +554,13 @@ class Published:
     def _remove(self, segment: Segment, evicted: bool = False) -> None:
         origin, count = segment.origin, segment.count
         self.policy.remove(segment, remember=evicted and not segment.superseded)
-        if segment.superseded:
-            for write in segment.writes:
-                del self._superseded[write]
-        else:
-            self.segments.remove(segment.packed_ids)
+        self._unname(segment)
         run = self._runs[segment.place]
         run.remove(segment)
         if not run:
             self._runs.remove(segment.place)
         self.work += 1 + count // BLOCKS_A_WORK
+        self._listed_blocks -= count
         self._sums -= len(segment.sums)
         holding = self.holdings[origin[:2]]
         holding.blocks -= count

@@ -193,14 +193,14 @@ class Reloads:
         return outcome, stamps.tobytes(), stretches
 
     def _begin(self, get: Get, order: int, may_wait: bool) -> bool:
-        index, outbound, (blocks, wanted) = self._index, self._node.outbound, _asked(get)
+        index, outbound, blocks = self._index, self._node.outbound, _asked(get)[0]
         if self._channel.link.closed:  # as in `_answer`
             return True
         if may_wait and index.awaited(_open_to_any(get), order):
             return False
         size_bytes = get.awaited_bytes + len(blocks) * get.part.slice_bytes
         small = len(blocks) <= get.most_slices and size_bytes <= outbound.unasked_bytes
-        if small or not index.may_serve_any(blocks, wanted):  # a miss needs no turn
+        if small or not index.may_serve_any(blocks):  # a miss needs no turn
             self._answer(get, order, None)
             return True
         on_turn = partial(self._take_turn, get, order)

@@ -1,7 +1,7 @@
 """One offload's writes on a node, from their first slice to their verdict."""
 
 from array import array
-from itertools import compress
+from itertools import compress, repeat
 from math import inf
 from typing import Any
 
@@ -67,6 +67,12 @@ class Staging(Struct, eq=False, gc=False):
 
     def answer(self, positions: list[int], code: int) -> None:
         self.answers.update(dict.fromkeys(positions, code))
+
+    def hit_stamps(self, positions: list[int]) -> bytes:
+        """As in an answer: the held write's stamp at each HIT, and otherwise 0."""
+        if not self.stamps:
+            return bytes(8 * len(positions))
+        return array("Q", map(self.stamps.get, positions, repeat(0))).tobytes()
 
     def stamps_at(self, positions: list[int]) -> Numbers:
         """Of its own writes."""
@@ -154,4 +160,4 @@ class Staging(Struct, eq=False, gc=False):
     @property
     def positions(self) -> int:
         """What it counts for against the limits on the node's own memory."""
-        return STAGING_POSITIONS + len(self.answers) + len(self.writes)
+        return STAGING_POSITIONS + len(self.answers)
