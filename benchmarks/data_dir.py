@@ -4,13 +4,12 @@ a resume takes.
     python benchmarks/data_dir.py [--resume CAPACITY]
 
 It gives frames to a full node with no sockets and no slices, and counts CPU time. A request is one
-walk, an `if_absent` offload by 8 ranks with its verdict, and a reload by 8 ranks.
+walk, an offload by 8 ranks with its verdict, and a reload by 8 ranks.
 """
 
 import argparse
 import os
 import random
-import socket
 import statistics
 import tempfile
 import time
@@ -26,7 +25,6 @@ from kvpact.sizes import parse_size
 from kvpact.store.directory import DataDirectory
 from kvpact.store.index import Index
 from kvpact.store.node import Node
-from kvpact.store.witness import witness_path
 from kvpact.wire.store_messages import SUCCESSOR_BYTES, Get, Job, Offload, Part, Put, Settle, Walk
 
 RANKS = 8
@@ -54,7 +52,7 @@ def session_of(index):
     )
     opened_by = []
     node = Node(network, None, None, index, time.monotonic)
-    node.outbound.path.turn_bytes = 1 << 30  # so that no reload waits for a turn
+    node.context.outbound.path.turn_bytes = 1 << 30  # so that no reload waits for a turn
     opened_by[0](link, b"")
     return link.handler
 
@@ -67,10 +65,10 @@ def frames_of_a_request(blocks, slice_bytes, reload=True):
     parts = [Part(rank, rank * slice_bytes, slice_bytes) for rank in range(RANKS)]
     job = Job(os.urandom(16), blocks * offload.block_bytes, patience_s=1)
     requests = [
-        Walk(1, 0, ids, os.urandom(SUCCESSOR_BYTES * blocks)),
-        *[Put(1, 0, offload, part, packed, ids, if_absent=True) for part in parts],
+        Walk(1, ids, os.urandom(SUCCESSOR_BYTES * blocks)),
+        *[Put(1, offload, part, packed, ids) for part in parts],
         Settle(offload.tag, bytes([codes.STORED]) * blocks, 1),
-        *[Get(1, 0, job, part, ids, blocks, True, not part.rank) for part in parts if reload],
+        *[Get(1, job, part, ids, blocks, True, not part.rank) for part in parts if reload],
     ]
     return [
         (msgpack.encode(request), array("Q", positions if isinstance(request, Put) else []))
@@ -91,14 +89,8 @@ def spend(session, blocks, requests, slice_bytes=512, reload=True):
 @contextmanager
 def directories(capacity_bytes):
     """Gives a function that opens the one directory, each time as a restarted node would."""
-    with (
-        tempfile.TemporaryDirectory(dir="/dev/shm") as folder,
-        socket.create_server(("127.0.0.1", 0)) as sock,
-    ):
-        try:
-            yield lambda: DataDirectory(Path(folder), capacity_bytes, sock)
-        finally:
-            witness_path(sock).unlink(missing_ok=True)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield lambda: DataDirectory(Path(folder), capacity_bytes)
 
 
 def request_costs():

@@ -21,11 +21,13 @@ from kvpact.harness.cluster import LocalStore
 from kvpact.lifetime import exit_with_parent
 from kvpact.membership.client import Client
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.history import Memory
-from kvpact.membership.lease import Applicant, LeaseKeeper
 from kvpact.membership.location import parse_location
+from kvpact.membership.member import View
+from kvpact.membership.registry import Record, Report
 from kvpact.membership.rounds import Rounds
-from kvpact.membership.storemap import encode_map
+from kvpact.membership.storemap import MapId, Volume, encode_map, names
+from kvpact.membership.timing import LONGEST_ROUND_S
+from kvpact.revocations import Log
 
 PROCESSES = 16
 SAMPLE_S = 15
@@ -37,20 +39,51 @@ def address_of(number):
     return f"node{number:04}:7400"
 
 
-def be_nodes(url, numbers, running, lapses):
+class EmptyNode:
+    """All that `Rounds` asks of a member and of its host. It has no blocks, and no port."""
+
+    now = staticmethod(time.monotonic)
+
+    def __init__(self, address):
+        self.log, self.etcd_trouble, self.map, self._packed_map = Log(), "", None, b""
+        self._volume = Volume(address, address, 1)
+
+    @property
+    def has_left(self):
+        return self.map and self._volume.name in names(self.map.drained) - names(self.map.members)
+
+    def view(self):
+        map_id = self.map.id if self.map else MapId()
+        record = Record(self._volume, self._volume.name, report=Report(map_id.version))
+        return View(record, self.map, self._packed_map, map_id, self.log.sum, 0)
+
+    def hear_etcd(self, current, packed_map, entries):
+        self.map, self._packed_map, self.etcd_trouble = current, packed_map, ""
+
+    def probe(self, addresses):
+        return {}
+
+    def on_loop(self, call):
+        return call()
+
+    def save_map(self, packed_map):
+        pass
+
+    def prepare(self, etcd):
+        pass
+
+
+def be_nodes(url, numbers, running, troubles):
     """Each node starts and stops with its entry in `running`."""
 
     def be_node(number):
         while not running[number]:
             time.sleep(0.1)
-        address = address_of(number)
-        keeper = LeaseKeeper(Applicant(address, address, 1), Memory(), False, SystemRandom())
-        etcd = Etcd(Client(location), location.name, time.monotonic)
-        rounds = Rounds(etcd, keeper, address, time.monotonic, lambda _: None, lambda *_: None)
-        while running[number] and not keeper.drained:
-            until_s = keeper.lease.until_s
+        node = EmptyNode(address_of(number))
+        rounds = Rounds(Etcd(Client(location), location.name), node, node, SystemRandom())
+        while running[number] and not node.has_left:
             time.sleep(rounds.run_one())
-            lapses[number] += 0 < until_s < time.monotonic() and not keeper.leaving
+            troubles[number] += bool(node.etcd_trouble)
 
     exit_with_parent()
     location = parse_location(url)
@@ -69,10 +102,10 @@ def measure(store, nodes):
     for member in etcd.members.values():
         member.start()
     admin = etcd.admin()
-    running, lapses = (_spawn.Array("q", nodes + 1, lock=False) for _ in range(2))
+    running, troubles = (_spawn.Array("q", nodes + 1, lock=False) for _ in range(2))
     groups = {"etcd": [p for member in etcd.members.values() for p in member.itself()]}
     groups["nodes"] = [
-        start(be_nodes, etcd.url, range(index, nodes + 1, PROCESSES), running, lapses)
+        start(be_nodes, etcd.url, range(index, nodes + 1, PROCESSES), running, troubles)
         for index in range(PROCESSES)
     ]
 
@@ -93,7 +126,7 @@ def measure(store, nodes):
             f"cores: {', '.join(cores)}; etcd up to "
             f"{max(p.memory_info().rss for p in groups['etcd']) >> 20} MiB a member; map of "
             f"{len(encode_map(last)):,} bytes, shares {max(shares) / min(shares) - 1:.1%} apart; "
-            f"{sum(lapses)} rounds without a lease so far; load average {os.getloadavg()[0]:.0f}",
+            f"{sum(troubles)} rounds in trouble so far; load average {os.getloadavg()[0]:.0f}",
             flush=True,
         )
 
@@ -122,9 +155,10 @@ def measure(store, nodes):
     for member in etcd.members.values():
         member.start()
     groups["etcd"] = [p for member in etcd.members.values() for p in member.itself()]
-    with sample("etcd returns after 10 s, until all serve"):
-        while not admin.snapshot().waiting:
-            time.sleep(0.02)
+    with sample("etcd returns after 10 s, until all have reached it"):
+        rounds = None
+        while rounds != (rounds := sum(troubles)):
+            time.sleep(LONGEST_ROUND_S)
         until_all_follow(nodes - 1)
 
 

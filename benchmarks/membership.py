@@ -31,6 +31,7 @@ SCENARIOS = {
     "back": ("15 pause node:0 for=15", 43, 53),
     "cut-off": ("15 isolate node:0 for=15; 15 isolate replica:0 for=15", 43, 50),
     "restart": ("15 stop node:0 for=20", 40, 50),
+    "readdress": ("15 readdress node:* over=16", 35, 45),
     "pause": ("15 pause node:0 for=3", 25, 35),
     "flapping": (FLAPS, 45, 52),
     "flapping-pauses": (";".join(f"{15 + 3.5 * n} pause node:0 for=3" for n in range(7)), 45, 52),

@@ -22,7 +22,6 @@ import tempfile
 import time
 from contextlib import ExitStack
 from itertools import count
-from pathlib import Path
 
 from kvpact import Executor, HostPool, Namespace
 from kvpact.cli import main as kvpact_main
@@ -69,7 +68,7 @@ class Node:
         self._command = [sys.executable, "-m", __spec__.name, "node", "--listen", self.address]
         self._command += ["--capacity", str(capacity_bytes), "--exit-with-parent", *flags]
         self.start()
-        stack.callback(self._remove)
+        stack.callback(self.kill)
 
     def start(self):
         self.process = subprocess.Popen(self._command, stdout=subprocess.PIPE, text=True)
@@ -95,11 +94,6 @@ class Node:
             f"{over:.0f} took over {TARGET_S * 1e3:.0f} ms of CPU time",
             flush=True,
         )
-
-    def _remove(self):
-        self.kill()
-        for path in Path("/dev/shm").glob(f"kvpact-*-{self.address.split(':')[1]}-{HOST}"):
-            path.unlink()
 
 
 class Replica:

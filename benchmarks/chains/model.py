@@ -91,7 +91,7 @@ class Nodes:
             for node, ids, positions in self._by_node(hashes, places):
                 index = self.indexes[node]
                 offload = Offload(next(_tags).to_bytes(16), b"g", len(hashes), 1, BLOCK_BYTES)
-                arrival = index.stage(index.begin(offload, 0), positions, ids, 0, 0, True)
+                arrival = index.stage(index.begin(offload, 0), positions, ids, 0, 0)
                 index.staged(arrival, array("Q", [0] * len(ids)))
                 staged.append((index, offload))
                 self.moved[node] += len(arrival.starts)

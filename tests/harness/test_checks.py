@@ -461,6 +461,7 @@ def test_a_node_carries_only_what_the_map_took_from_another(
         ("3 kill node:0 for=7; 18 pause node:1 for=1", 29),  # the return waits for node 1
         ("3 kill node:0 for=7; 21 pause node:1 for=1", 20),
         ("3 readdress node:0 for=7", 20),
+        ("3 isolate node:0 for=10; 3 partition node:0 for=10", 23),
     ],
 )
 @pytest.mark.parametrize(("after_s", "expected"), [(-0.1, set()), (0.1, {"unreadable"})])
@@ -481,7 +482,7 @@ def test_an_evicted_nodes_blocks_may_miss_only_until_it_is_back(
     [
         "7 pause node:0 for=3",
         "1 pause node:0 for=9.9",
-        "1 isolate node:0 for=9.9",
+        "1 isolate node:0 for=11",
         "1 isolate node:0 for=5; 6 pause node:0 for=4.9",
         "1 pause node:0 for=4; 6.5 pause node:0 for=4",
         "1 pause node:0 for=4; 5 pause node:1 for=4",
