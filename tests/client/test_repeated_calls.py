@@ -153,3 +153,12 @@ def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
     replica, _ = repeat_unheard(cluster)
     assert not any_hit(replica)
     eventually(lambda: not cluster.nodes[0].stats().blocks)
+
+
+@pytest.mark.xfail(reason="K1", strict=False, raises=AssertionError)
+def test_a_retry_that_follows_a_repeat_at_once_stores_its_block(cluster):
+    """It hits the first attempt, which is withdrawn a moment later."""
+    replica = cluster.replica(2)
+    store_two_attempts(replica, None, "request")()
+    retries = [e.offload(None, [b"key"], [1], label="retry", if_absent=True) for e in replica.ranks]
+    assert all(agreed(retries).ok) and any_hit(replica)

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from kvpact.ipc.writes import MAX_WRITES, WRITES_BYTES, Write, Writes
+from kvpact.ipc.writes import MAX_WRITES, WRITES_BYTES, Writes
 
 
 def test_it_finds_the_latest_write_of_an_attempt_until_that_is_forgotten_or_too_old():
@@ -11,7 +11,7 @@ def test_it_finds_the_latest_write_of_an_attempt_until_that_is_forgotten_or_too_
     writes, added = Writes(memory), []
     assert writes.latest(attempts[0]) is None
     for number in range(5 * MAX_WRITES // 2):
-        attempt, write = rng.choice(attempts), Write(rng.randbytes(16), rng.randbytes(16))
+        attempt, write = rng.choice(attempts), rng.randbytes(16)
         assert writes.add(attempt, write) == number
         added.append((attempt, (number, write)))
     forgotten = {rng.randrange(len(added)) for _ in range(MAX_WRITES // 2)}

@@ -19,10 +19,10 @@ def test_a_flood_leaves_nine_tenths_of_the_goodput(seed):
 
 
 @pytest.mark.xfail(reason="K181", strict=True, raises=AssertionError)
-def test_a_rewrite_whose_whole_replica_died_leaves_the_stored_write_readable(cluster):
+def test_a_write_whose_whole_replica_died_before_telling_its_node_is_readable(cluster):
+    """Its ranks may have reported it `stored`. Only a reader with its exact key can prove that."""
     address, block = cluster.node().address, block_id("a")
     with RawClient(address) as writer:
-        writer.store(block, b"old")
         writer.put(block, b"new")
     with RawClient(address) as reader:
         eventually(lambda: reader.get(block, 3), timeout_s=12)

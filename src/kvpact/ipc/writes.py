@@ -1,21 +1,14 @@
 """Which write each of a rank's latest offloads made, and how often the call was repeated. It is in
 shared memory, and outlives any executor process. It has one user at a time."""
 
-from typing import NamedTuple
-
 from kvpact.identity import ID_BYTES
 
 MAX_WRITES = 1 << 15  # twice the names that a scheduler remembers
 _WORD_BYTES = 8
 _ATTEMPTS_BYTES = MAX_WRITES * ID_BYTES
-_REPEATS_AT = _WORD_BYTES + 3 * _ATTEMPTS_BYTES
+_REPEATS_AT = _WORD_BYTES + 2 * _ATTEMPTS_BYTES
 WRITES_BYTES = _REPEATS_AT + MAX_WRITES * _WORD_BYTES
 _NONE = bytes(ID_BYTES)
-
-
-class Write(NamedTuple):
-    tag: bytes
-    scope: bytes  # from which its blocks' ids are derived
 
 
 class Writes:
@@ -23,15 +16,15 @@ class Writes:
         """`memory` is all zeroes, or as an earlier user left it."""
         self._count = memory[:_WORD_BYTES].cast("Q")
         self._attempts = memory[_WORD_BYTES:][:_ATTEMPTS_BYTES]
-        self._writes = memory[_WORD_BYTES + _ATTEMPTS_BYTES : _REPEATS_AT]
+        self._tags = memory[_WORD_BYTES + _ATTEMPTS_BYTES : _REPEATS_AT]
         self._repeats = memory[_REPEATS_AT:WRITES_BYTES].cast("Q")
 
-    def add(self, attempt: bytes, write: Write) -> int:
+    def add(self, attempt: bytes, tag: bytes) -> int:
         """In place of the oldest. Returns a number for `forget`."""
         number = self._count[0]
         at = number % MAX_WRITES * ID_BYTES
         self._attempts[at : at + ID_BYTES] = attempt
-        self._writes[2 * at : 2 * (at + ID_BYTES)] = write.tag + write.scope
+        self._tags[at : at + ID_BYTES] = tag
         self._repeats[number % MAX_WRITES] = 0
         self._count[0] = number + 1
         return number
@@ -50,8 +43,8 @@ class Writes:
             at = number % MAX_WRITES * ID_BYTES
             self._attempts[at : at + ID_BYTES] = _NONE
 
-    def latest(self, attempt: bytes) -> tuple[int, Write] | None:
-        """With its number."""
+    def latest(self, attempt: bytes) -> tuple[int, bytes] | None:
+        """Its number, and its write's tag."""
         count = self._count[0]
         attempts = self._attempts[: count * ID_BYTES].tobytes()
         oldest_at = count % MAX_WRITES * ID_BYTES
@@ -59,6 +52,5 @@ class Writes:
             at := attempts.rfind(attempt, oldest_at)
         ) < 0:
             return None
-        write = self._writes[2 * at : 2 * (at + ID_BYTES)].tobytes()
         age = (count - 1 - at // ID_BYTES) % MAX_WRITES
-        return count - 1 - age, Write(write[:ID_BYTES], write[ID_BYTES:])
+        return count - 1 - age, self._tags[at : at + ID_BYTES].tobytes()

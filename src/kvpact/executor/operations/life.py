@@ -60,7 +60,7 @@ from kvpact.ipc.records import (
     Stamps,
     Submit,
 )
-from kvpact.ipc.writes import Write, Writes
+from kvpact.ipc.writes import Writes
 from kvpact.timing import (
     BRIEF_WAIT_S,
     HEARTBEAT_S,
@@ -212,8 +212,7 @@ class Operations:
         task, operation.step = self._build(operation, operation.id)
         task.operation, layout = (operation.epoch, *operation.id), self._tasks.layout
         if isinstance(call := operation.call, Submit) and task.offload and self._member.size > 1:
-            write = Write(task.offload.tag, self._tasks.scope(call.generation))
-            self.repeats.begun(operation.handle, call, write)
+            self.repeats.begun(operation.handle, call, task.offload.tag)
         if layout.shared:
             if layout.sender(layout.part.rank, operation.digest[0]) != layout.rank:
                 operation.step = None

@@ -19,7 +19,7 @@ from xxhash import xxh3_128_digest
 from kvpact import codes
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import RELOAD, Submit
-from kvpact.ipc.writes import Write, Writes
+from kvpact.ipc.writes import Writes
 from kvpact.timing import OVERDUE_S, PEER_TIMEOUT_S
 from kvpact.wire.store_messages import Id
 
@@ -65,9 +65,9 @@ class Repeats:
         self._held: dict[int, None] = {}  # reloads
         self._answered_s = -inf
 
-    def begun(self, handle: int, offload: Submit, write: Write) -> None:
+    def begun(self, handle: int, offload: Submit, tag: bytes) -> None:
         """Before this rank sends a slice of it, or votes."""
-        self._unended[handle] = self._writes.add(_attempt(offload), write)
+        self._unended[handle] = self._writes.add(_attempt(offload), tag)
 
     def ended(self, handle: int, verdict: bytes) -> None:
         """An operation has its verdict, and an offload's nodes have been given it."""
@@ -85,7 +85,7 @@ class Repeats:
     def add(self, handle: int, call: Submit, now: float) -> None:
         if (first := self._writes.latest(attempt := _attempt(call))) is None:
             return  # so this rank has voted for no write of it
-        number, (tag, _) = first
+        number, tag = first
         self._verdicts.prepare_withdrawal(tag, len(call.lengths))
         question = RepeatCount(attempt, tag, self._writes.count_repeat(number), asks=True)
         repeat = self.open[handle] = _Repeat(question, _keys(call), now, number, set(self._peers))
@@ -99,8 +99,8 @@ class Repeats:
 
     def receive(self, peer: int, heard: RepeatCount, now: float) -> None:
         if heard.asks and (first := self._writes.latest(heard.attempt)):
-            number, write = first
-            if write.tag == heard.tag and self._writes.repeats(number) >= heard.count:
+            number, tag = first
+            if tag == heard.tag and self._writes.repeats(number) >= heard.count:
                 self._send([peer], RepeatCount(heard.attempt, heard.tag, heard.count, asks=False))
                 self._answered_s = now
         for handle, repeat in list(self.open.items()):
