@@ -10,7 +10,8 @@ from client.test_placing import Nodes
 from kvpact import codes
 from kvpact.chains import WIDTH, Groups, homes, owner
 from kvpact.executor.matching.past_homes import MAX_DEPTH, PastHomes
-from kvpact.membership import storemap
+from kvpact.membership import shares
+from kvpact.membership.storemap import Volume
 from kvpact.sizes import MIN_RANGES
 from kvpact.store.index import Index
 
@@ -59,52 +60,72 @@ def test_no_stored_block_is_absent_while_the_node_with_the_fork_point_is_slow(ho
     assert found.hits == len(rest) or found.miss != codes.ABSENT
 
 
+def first_map(names, rng):
+    return shares.first_map([Volume(name, name, 1) for name in names], rng)
+
+
+def steps(store_map, wanted, rng):
+    """Each map on the way to fair shares for these nodes."""
+    while True:
+        draft = shares.Draft(store_map)
+        for name in sorted(set(wanted) - draft.members.keys()):
+            draft.admit(Volume(name, name, 1))
+        draft.even_out(wanted, list(draft.members))
+        if not (store_map := draft.finish(rng)):
+            return
+        yield store_map
+
+
+def past_homes(store_map):
+    nodes = store_map.nodes
+    owners = [nodes[index] for index in store_map.owners]
+    return PastHomes(owners, store_map.since, Groups(MIN_RANGES, WIDTH))
+
+
 def maps(rng):
-    """A store that gains, drains and evicts nodes."""
-    capacities = {f"n{n}": 1 for n in range(rng.choice((2, 4, 12)))}
-    yield (store_map := storemap.first_map(capacities, rng))
+    """A store that gains, drains and evicts nodes, and that some of the evicted return to."""
+    wanted, evicted = [f"n{n}" for n in range(rng.choice((2, 4, 12)))], []
+    yield (store_map := first_map(wanted, rng))
     for number in range(8):
-        if len(capacities) > 2 and rng.random() < 0.4:
-            del capacities[victim := rng.choice(sorted(capacities))]
+        if len(wanted) > 2 and rng.random() < 0.4:
+            wanted.remove(victim := rng.choice(wanted))
             if rng.random() < 0.5:
-                yield (store_map := storemap.evict(store_map, [victim], capacities, rng))
+                (draft := shares.Draft(store_map)).evict(victim, wanted)
+                evicted.append(victim)
+                yield (store_map := draft.finish(rng))
         else:
-            capacities[f"new{number}"] = 1
-        while changed := storemap.step(store_map, capacities, (), rng):
-            yield (store_map := changed)
+            wanted.append(evicted.pop() if evicted and rng.random() < 0.5 else f"new{number}")
+        for store_map in steps(store_map, wanted, rng):  # noqa: B020
+            yield store_map
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_a_home_is_asked_for_as_long_as_any_of_its_lanes_has_not_moved(seed):
+def test_a_home_is_asked_whatever_maps_follow(seed):
+    """By every walk while any of its lanes has not moved, and otherwise for a missing block."""
     rng, groups = Random(seed), Groups(MIN_RANGES, WIDTH)
     heads, used, asked_counts = [rng.randbytes(8) for _ in range(100)], {}, []
     for store_map in maps(rng):
-        owners = [store_map.nodes[index] for index in store_map.owners]
-        past = PastHomes(owners, store_map.since, groups)
+        past = past_homes(store_map)
         for head in heads:
             current, former = past.homes(head)
-            assert len({owner(owners, home) for home in current}) == len(current)
+            assert len({owner(past.owners, home) for home in current}) == len(current)
             asked_counts.append(len(current + former))
-            used |= {(head, home): store_map for home in current}
+            used |= {(head, home): store_map.version for home in current}
         for (head, home), then in used.items():
-            if any(store_map.unmoved(then.id, groups.lanes(home))):
-                assert any(home in places for places in past.homes(head))
+            asked = set().union(*past.homes(head))
+            if any(owner(store_map.since, lane) <= then for lane in groups.lanes(home)):
+                assert home in asked
+            assert home in asked or home in past.deep_homes(head)
     assert set(asked_counts[: len(heads)]) <= {1, 2} and max(asked_counts) <= MAX_DEPTH + 2
 
 
 @pytest.mark.parametrize(("before", "after"), [(2, 3), (3, 2), (12, 13), (13, 12)])
 def test_a_home_is_still_asked_after_its_blocks_have_followed_their_range(before, after):
-    def past_homes():
-        owners = [store_map.nodes[index] for index in store_map.owners]
-        return PastHomes(owners, store_map.since, Groups(MIN_RANGES, WIDTH))
-
     rng = Random(0)
-    store_map = storemap.first_map({f"n{n}": 1 for n in range(before)}, rng)
-    past = past_homes()
+    past = past_homes(first := first_map([f"n{n}" for n in range(before)], rng))
     used = {head: past.homes(head)[0] for head in (rng.randbytes(8) for _ in range(2000))}
-    while changed := storemap.step(store_map, {f"n{n}": 1 for n in range(after)}, (), rng):
-        store_map = changed
-    past = past_homes()
+    *_, last = steps(first, [f"n{n}" for n in range(after)], rng)
+    past = past_homes(last)
     assert all(set(used[head]) <= set().union(*past.homes(head)) for head in used)
 
 
@@ -114,12 +135,11 @@ class MappedNodes(Nodes):
     def __init__(self, count):
         super().__init__(1)
         self.groups, self.indexes = Groups(MIN_RANGES, WIDTH), defaultdict(lambda: Index(1 << 22))
-        self._follow(storemap.first_map({f"n{n}": 1 for n in range(count)}, self.rng))
+        self._follow(first_map([f"n{n}" for n in range(count)], self.rng))
 
     def grow(self, count):
-        capacities = {f"n{n}": 1 for n in range(count)}
-        while changed := storemap.step(self._map, capacities, (), self.rng):
-            self._follow(changed)
+        *_, last = steps(self._map, [f"n{n}" for n in range(count)], self.rng)
+        self._follow(last)
 
     def node(self, place):
         return place % len(self.owners)
@@ -129,8 +149,8 @@ class MappedNodes(Nodes):
 
     def _follow(self, store_map):
         self._map, self.node_count = store_map, len(store_map.nodes)
-        self.owners = [store_map.nodes[index] for index in store_map.owners]
-        self.past_homes = PastHomes(self.owners, store_map.since, self.groups)
+        self.past_homes = past_homes(store_map)
+        self.owners = self.past_homes.owners
 
 
 @pytest.mark.parametrize(("before", "after"), [(2, 12), (3, 30), (4, 5)])
@@ -153,14 +173,3 @@ def test_a_chain_is_found_after_its_lost_fork_point_was_stored_again_with_a_part
     nodes.indexes[nodes.node(places[-1])] = Index(1 << 26)
     store(nodes, chain[:10])
     assert nodes.match(chain).hits == len(chain)
-
-
-@pytest.mark.xfail(strict=True, reason="a map remembers only so many of those that led to it")
-def test_a_placed_key_whose_range_never_moved_is_sent_however_many_maps_have_followed():
-    rng, capacities = Random(0), {"a": 1, "b": 1}
-    first = latest = storemap.first_map(capacities, rng)
-    while latest.version <= first.version + storemap.MAX_REMEMBERED:
-        capacities = {"a": 1, "b": 1} if "c" in capacities else capacities | {"c": 1}
-        while changed := storemap.step(latest, capacities, (), rng):
-            latest = changed
-    assert latest.unmoved(first.id, [latest.since.index(first.version)]) == [True]

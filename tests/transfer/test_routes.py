@@ -133,6 +133,16 @@ def test_a_block_that_a_late_node_moves_backwards_along_its_route_is_found(kind)
     assert read.codes == bytes([codes.HIT]) if kind == "reload" else read[0].held == HELD
 
 
+def test_a_key_hits_however_many_maps_have_followed_its_match():
+    store = filled()
+    rank = Rank(store)
+    for number in range(300):
+        store.move(1, "cd"[number % 2])
+    store.tell_all()
+    task = rank.finish(rank.start(GET, BLOCKS, STAMPS))
+    assert task.codes == bytes([codes.HIT] * len(BLOCKS))
+
+
 def test_a_silent_holder_costs_only_its_own_blocks_and_they_are_not_called_absent():
     store, moved, stuck = Store("aaaa"), block_id(0, 1), block_id(0, 2)
     store.put(stuck, 2)
