@@ -5,6 +5,8 @@ from itertools import count
 import pytest
 from cluster import agreed, eventually
 
+from kvpact.keys import place_of
+
 BLOCKS = 8
 
 
@@ -18,20 +20,20 @@ class CopiedPrompt:
 
     def wait_for_a_copy(self):
         def has_copy():
-            return len({keys[0] for keys in self._found}) > 1
+            return len({place_of(keys[0]) for keys in self.found}) > 1
 
-        self._found = set()
+        self.found = set()
         eventually(lambda: [self.chat() for _ in range(8)] and has_copy())
 
     def chat(self):
         """Returns its hits."""
         done = self._reader.run("match", [*self._hashes, b"chat %d" % next(self._chats)])
         if done.leading_hits:
-            self._found.add(done.keys[: done.leading_hits])
+            self.found.add(done.keys[: done.leading_hits])
         return done.leading_hits
 
     def keeps_its_copies(self):
-        return all(all(self._reader.run("reload", keys, range(BLOCKS)).ok) for keys in self._found)
+        return all(all(self._reader.run("reload", keys, range(BLOCKS)).ok) for keys in self.found)
 
     def repeat(self):
         with pytest.raises(ValueError, match="new label"):
@@ -40,7 +42,7 @@ class CopiedPrompt:
     def is_gone(self):
         """Also for the keys of earlier matches."""
         hits = sum(self.chat() for _ in range(8))
-        reloads = [self._reader.run("reload", keys, range(len(keys))) for keys in self._found]
+        reloads = [self._reader.run("reload", keys, range(len(keys))) for keys in self.found]
         return not hits and not any(any(done.ok) for done in reloads)
 
     def store_again(self):

@@ -220,7 +220,7 @@ def test_a_restarted_node_serves_every_reload_before_it_takes_every_offload():
     reloads = [rank.start(GET, (place, 1)) for place in range(50)]
     rank.run(0.1)
     assert all(map(rank.succeeded, reloads))
-    assert 0 < sum(map(rank.transfers.usable, range(50))) < 50
+    assert 0 < sum(map(rank.transfers.walks.usable, range(50))) < 50
 
 
 @pytest.mark.parametrize("fault", ["none", "forgets", "falls silent"])

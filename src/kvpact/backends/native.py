@@ -46,7 +46,8 @@ class NativeBackend:
         return task.hashes
 
     def client(self, node: str) -> NativeClient:
-        greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id)
+        origin = self.maps.origin if self.maps else 0
+        greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin)
         return NativeClient(node, greeting.encode(), self._context)
 
     def tick(self) -> None:

@@ -204,7 +204,7 @@ class NativeClient:
         else:
             patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self.tell(Claim(request_id, *where, patience_s, _ticket(batch)))
+            self.tell(Claim(request_id, *where, patience_s, _ticket(batch), task.earlier))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not
@@ -297,7 +297,7 @@ class NativeClient:
             sums = salts(task, positions, pick(_NUMBERS, positions), first_stamp(task.offload.tag))
         payload = task.pool.payload(pick(task.slots, positions), sums)
         where = task.offload, task.part, _packed(positions), task.ids_at(positions)
-        put = Put(request_id, *where, start, _wanted(task, positions))
+        put = Put(request_id, *where, start, _wanted(task, positions), task.earlier)
         self._link.send(_encode(put), payload)
         if slices > 1:
             self._frames_s[request_id, start] = self._network.loop.now

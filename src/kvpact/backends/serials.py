@@ -1,7 +1,7 @@
 """Numbers an executor's links to the store, so that a server obeys only the latest.
 
 Bytes on a link that the executor has given up can still arrive, as through a proxy. By then it may
-have repeated them on a new link, and a later write may have replaced theirs.
+have repeated them on a new link, and the slots that they were read from may hold other blocks.
 """
 
 from collections.abc import Callable

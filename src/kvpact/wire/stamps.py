@@ -14,7 +14,3 @@ def stamps_from(first: int, positions: Sequence[int]) -> "array[int]":
     firsts, offsets = array("Q", [first]) * len(positions), array("Q", positions)
     total = int.from_bytes(firsts, "little") + int.from_bytes(offsets, "little")
     return array("Q", total.to_bytes(8 * len(positions), "little"))
-
-
-def is_copy(stamp: int) -> bool:  # unused
-    return stamp >= 1 << 63

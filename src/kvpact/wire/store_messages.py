@@ -1,4 +1,8 @@
-"""What executors and store nodes say to each other. A reply repeats its request's id."""
+"""What executors and store nodes say to each other. A reply repeats its request's id.
+
+A later release may append fields to any message, which this one ignores. It may add requests, each
+with its id as the first field, which this one answers with `Unsupported`.
+"""
 
 from typing import Annotated, get_args
 
@@ -32,6 +36,7 @@ Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
 Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
 Stamps = bytes  # array("Q")
+Places = Annotated[bytes, Meta(max_length=4096)]  # array("I")
 # Under overload the highest are shed first. A conversation's offloads all have the same.
 Ticket = Annotated[int, Meta(ge=1, le=TICKETS)]
 Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
@@ -120,6 +125,7 @@ class Put(Tagged, tag=0):
     blocks: Blocks
     start: int = 0  # among the slices that were asked for; the answer repeats it
     stamps: Stamps = b""  # only for copies, which keep those of their originals
+    earlier: Places = b""  # in a long chain: the places that lead up to the offload, in order
 
 
 class Ask(Tagged, tag=22):
@@ -163,10 +169,11 @@ class Claim(Tagged, tag=1):
 
     id: int
     offload: Offload
-    positions: Annotated[bytes, Meta(max_length=MAX_KEYS * 2)]  # all that it has on this node
+    positions: Annotated[bytes, Meta(max_length=MAX_KEYS * 2)]  # those that it has on this node
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
     patience_s: Age  # it waits for no rival for longer, nor for all this time if that stands still
     ticket: Ticket = TICKETS
+    earlier: Places = b""  # as in `Put`
 
 
 class Lookup(Tagged, tag=26):
@@ -229,7 +236,8 @@ class Ping(Tagged, tag=6):
 
 class Revoke(Tagged, tag=34):
     """Adds to the log of the link's store. The answer comes once the entries are saved and in
-    force. It has a code only if the node could not take them."""
+    force. With the code STORE_FULL they are not in force, and with any other they are not saved.
+    """
 
     id: int
     entries: LogEntries
@@ -414,7 +422,7 @@ class Answer(Tagged, tag=10):
     final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
     rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
     rival_long_s: float | None = None  # likewise, since one had a long transfer under way
-    map_version: int = 0  # the node's
+    map_version: int = 0  # the node's, by which it said MOVED
 
 
 class NodeStats(Struct, tag=11, array_like=True):
@@ -446,7 +454,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     hit_ratio_at_half: float | None = None
     hit_ratio_at_twice: float | None = None
     hit_ratio_at_four_times: float | None = None
-    obstacle: str = ""  # why it serves only placed keys
+    obstacle: str = ""  # why it does not serve, or cannot follow its map
     # The link: "in" carries offloads, and "out" reloads.
     busy_in_s: float = 0.0  # in all: the time with a turn in flight
     busy_out_s: float = 0.0

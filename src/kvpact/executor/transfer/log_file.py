@@ -76,4 +76,4 @@ def _path_for(store: str | Sequence[str]) -> Path:
         return cache_path("revocations", *parsed.nodes)
     if isinstance(parsed, ValkeyStore):
         return cache_path("revocations", "valkey", *parsed.seeds)
-    return cache_path("revocations", str(parsed))
+    return cache_path("revocations", parsed.scope, *parsed.endpoints)
