@@ -85,6 +85,18 @@ def hand_over(index, blocks, stamps, written_s=0.0, size=1, generation=b"g" * 16
         index.adopt(staging, 0)
 
 
+def drop(index, blocks):
+    """The latest write of each."""
+    index.published.drop(blocks, array("Q", [0] * len(blocks)))
+
+
+def offer(index, blocks, size=1):
+    """As `store`, for blocks of which some may be held."""
+    tag, outcome = complete(index, blocks, size)
+    assert set(outcome) <= {codes.STORED, codes.HIT}
+    index.settle(tag, outcome)
+
+
 def revoke(index, *entries, disk=None):
     if disk:
         disk.log += entries

@@ -25,7 +25,7 @@ class Forger(Proxy):
 def test_a_proxy_without_the_secret_cannot_forge_a_slice(cluster):
     proxy = cluster.enter_context(Forger(""))
     environment = {"KVPACT_SECRET": "secret", "KVPACT_ALIASES": proxy.address}
-    proxy.target = cluster.node("1MiB", "--fixed-address", env=environment).address
+    proxy.target = cluster.node("1MiB", env=environment).address
     replica = cluster.replica(1, 2, SIZE, store=proxy.address, secret="secret")
     replica.fill(0, "x")
     assert all(replica.run("offload", [b"a"], [0]).ok)

@@ -14,10 +14,12 @@ from nonsense import Nonsense, mangle
 from raw import RawClient, RawLink, block_id, encode_frame, get_request
 
 from kvpact import codes
+from kvpact.revocations import retirement, store_id, withdrawal
 from kvpact.store.clients import MAX_BACKLOG_BYTES
 from kvpact.timing import RECOVERY_S
 from kvpact.wire.links import Refusal
 from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof
+from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import (
     PURPOSE,
     Answer,
@@ -29,7 +31,7 @@ from kvpact.wire.store_messages import (
     Put,
     Release,
     Request,
-    Retire,
+    Revoke,
 )
 
 A, B = block_id("a"), block_id("b")
@@ -42,8 +44,8 @@ def peak_bytes(node):
 
 def serves(node, size=1000):
     with RawClient(node.address) as client:
-        client.store(B, data := os.urandom(size))
-        return client.get(B, size) == data
+        client.store(block := os.urandom(16), data := os.urandom(size))
+        return client.get(block, size) == data
 
 
 def test_garbage_before_the_handshake(cluster):
@@ -69,6 +71,7 @@ def nonsense_frame(requests):
         request.part.slice_bytes, slices = size, [bytes(size)] * count
         request.positions = array("H", rng.choices([0, 1, 2, 4095], k=count)).tobytes()
         request.blocks = b"".join(bytes([rng.randrange(6)]) * 16 for _ in range(count))
+        request.stamps = rng.choice([b"", b"", rng.randbytes(8 * count)])
         request.offload.block_bytes = rng.choice([size, size, 2 * size, 1 << 32])
     message = msgpack.encode(request)
     data = encode_frame(mangle(rng, message) if rng.random() < 0.03 else message, slices)
@@ -78,7 +81,7 @@ def nonsense_frame(requests):
 @pytest.mark.parametrize("seed", [0, pytest.param(1, marks=pytest.mark.slow)])
 def test_requests_that_mean_nothing(cluster, seed):
     node, rng = cluster.node("200KiB"), random.Random(seed)
-    generations, tags = [], []
+    generations, tags, store = [], [], store_id(node.address)
     requests = Nonsense(
         rng,
         Request,
@@ -91,7 +94,10 @@ def test_requests_that_mean_nothing(cluster, seed):
         most_slices=lambda: rng.choice([1, 3]),
         patience_s=lambda: rng.choice([0.0, 1.0]),
         width=lambda: rng.choice([1.0, 4.0]),
-        tenure=lambda: 0,
+        wanted=lambda: rng.choice([b"", bytes(8), rng.randbytes(8)]),
+        entries=lambda: rng.choice(
+            [withdrawal(first_stamp(rng.choice(tags)), 3), rng.randbytes(32)]
+        ),
         codes=lambda: bytes([codes.STORED] * 3),
         blocks=lambda: bytes([rng.randrange(6)]) * 16,
         positions=lambda: array("H", [rng.randrange(3)]).tobytes(),
@@ -99,15 +105,15 @@ def test_requests_that_mean_nothing(cluster, seed):
     for _ in range(400):
         tags[:], generations[:] = ([rng.randbytes(16) for _ in range(2)] for _ in range(2))
         for n in range(3):
-            with RawClient(node.address) as client:
+            with RawClient(node.address, greeting=store) as client:
                 data = bytes(rng.choice([600, 50_000]))
                 client.settle(client.put(bytes([n]) * 16, data, generation=generations[0]))
                 client.send_last(b"".join(nonsense_frame(requests) for _ in range(12)))
-        with RawClient(node.address) as client:
+        with RawClient(node.address, greeting=store) as client:
             for tag in tags + [bytes([n]) * 16 for n in range(6)]:
                 client.settle(tag, codes.CANCELLED)
             for generation in generations:
-                client.ask(Retire(1, generation))
+                assert not client.ask(Revoke(1, retirement(generation))).codes
     stats = node.stats()
     assert min(stats.published, stats.aborted, stats.slices_out) > 10, stats
     eventually(lambda: node.stats().staged_writes == 0)
@@ -121,7 +127,7 @@ def test_requests_that_mean_nothing(cluster, seed):
 def test_packed_lists_that_do_not_match_close_only_their_link(cluster, positions, blocks):
     node, offload = cluster.node("1MiB"), Offload(bytes(16), b"g" * 16, 2, 1, 1)
     with RawClient(node.address) as client, pytest.raises(ConnectionError):
-        client.ask(Put(1, 0, offload, Part(0, 0, 1), positions, blocks), [b"x"])
+        client.ask(Put(1, offload, Part(0, 0, 1), positions, blocks), [b"x"])
     assert serves(node)
 
 
@@ -188,7 +194,7 @@ def test_a_shortage_of_descriptors_costs_only_the_clients_that_do_not_fit(cluste
 
 def half_a_put(client, size):
     offload = Offload(os.urandom(16), b"g" * 16, 1, 1, size)
-    frame = encode_frame(Put(1, 0, offload, Part(0, 0, size), bytes(2), A), [bytes(size)])
+    frame = encode_frame(Put(1, offload, Part(0, 0, size), bytes(2), A), [bytes(size)])
     client.sock.sendall(frame[: size // 2])
 
 

@@ -1,9 +1,10 @@
 """Strangers and confused peers, at a real executor."""
 
 import contextlib
+import os
 import random
-import resource
 import socket
+import sys
 
 import psutil
 import pytest
@@ -26,7 +27,7 @@ def own_greeting(replica, rank):
 
 
 def still_works(replica):
-    eventually(lambda: all(replica.run("offload", [b"a"], [0]).ok))
+    eventually(lambda: all(replica.run("offload", [os.urandom(8)], [0]).ok))
     return [executor.stats().executor_restarts for executor in replica.ranks] == [0, 0]
 
 
@@ -51,12 +52,13 @@ def test_garbage_and_odd_greetings_do_not_disturb_a_replica(cluster):
 
 
 @pytest.mark.parametrize("proven", [False, True])
-def test_idle_connections_leave_an_executor_its_descriptors(cluster, proven):
-    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    cluster.callback(resource.setrlimit, resource.RLIMIT_NOFILE, (soft, hard))
-    resource.setrlimit(resource.RLIMIT_NOFILE, (256, hard))
+def test_idle_connections_leave_an_executor_its_descriptors(cluster, proven, tmp_path, monkeypatch):
+    cluster.node()
+    python = tmp_path / "python"  # lowers the hard limit, since an executor raises the soft one
+    python.write_text(f'#!/bin/sh\nulimit -n 256\nexec {sys.executable} "$@"\n')
+    python.chmod(0o755)
+    monkeypatch.setattr(sys, "executable", str(python))
     replica = cluster.replica(2)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
     with contextlib.ExitStack() as stack:
         for _ in range(400):
             link = stack.enter_context(RawLink(replica.addresses[0]))
@@ -64,7 +66,7 @@ def test_idle_connections_leave_an_executor_its_descriptors(cluster, proven):
                 link.shake_hands(PURPOSE)
         own_greeting(replica, 0)
         executor = psutil.Process(replica.ranks[0].stats().executor_pid)
-        assert executor.num_fds() < executor.rlimit(psutil.RLIMIT_NOFILE)[0] // 2
+        assert executor.num_fds() < executor.rlimit(psutil.RLIMIT_NOFILE)[0] // 2 == 128
         assert still_works(replica)
 
 
@@ -131,7 +133,7 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
                 roster = form_epoch(link, fake, real)
                 eventually(lambda: executor.stats().epoch == epoch_id(roster))  # noqa: B023
                 op_id = next(replica.ids)
-                executor.offload(op_id, [b"a", b"b"], [0, 0])
+                executor.offload(op_id, [b"a", b"b"], [0, 0], if_absent=True)
                 executor.lookup(None, [b"a"], label=op_id)
                 batch = [messages.message() for _ in range(30)]
                 rng.shuffle(batch)

@@ -1,10 +1,11 @@
 """What walks learn about where chains part."""
 
 import random
+from array import array
 from itertools import pairwise
 
 import pytest
-from indexes import complete, run_of, store, walk
+from indexes import complete, hand_over, run_of, store, walk
 
 from kvpact.store.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S, VIRAL_COPY_GAP_S
 from kvpact.store.index import Index
@@ -53,8 +54,10 @@ def test_an_agent_that_drops_its_last_block_each_turn_makes_no_fork(walker):
 
 def test_a_fork_point_stays_one_when_its_block_is_written_again(walker):
     walker.walk(walker.branch(8)), walker.walk(walker.branch(8))
-    store(walker.index, walker.chain)
-    assert walker.walk(walker.chain).forks == [8]
+    later = list(range(1, len(walker.chain) + 1))
+    hand_over(walker.index, walker.chain, later, written_s=1)
+    reach = walker.walk(walker.chain)
+    assert (reach.forks, list(array("Q", reach.stamps))) == ([8], later)
 
 
 def test_a_block_is_pending_only_while_its_write_may_have_been_agreed(walker):

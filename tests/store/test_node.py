@@ -117,13 +117,16 @@ def packed(*stamps):
 @pytest.mark.parametrize("size", [3, 1 << 20], ids=["unasked", "in turns"])
 def test_a_read_that_names_a_write_gets_that_one_or_none_and_never_waits(cluster, size):
     node = cluster.node()
+
+    def read(block, stamp=0):
+        with RawClient(node.address) as reader:
+            return reader.get(block, size, stamp), reader.last.stamps
+
     with RawClient(node.address) as client:
         stored, in_doubt = client.store(A, b"a" * size), first_stamp(client.put(B, b"b" * size))
-        assert [client.get(A, size, stamp) for stamp in (stored, in_doubt)] == [b"a" * size, None]
-    with RawClient(node.address) as client:
-        assert client.get(B, size, in_doubt) == b"b" * size
-        assert client.last.stamps == packed(in_doubt)
-        assert client.get(B, size, stored) is None and client.get(B, size) is None
+        assert read(A, stored) == (b"a" * size, packed(stored))
+        assert read(B, in_doubt) == (b"b" * size, packed(in_doubt))
+        assert read(A, in_doubt) == read(B, stored) == read(B) == (None, packed(0))
         answer = client.ask(Lookup(1, A + A + B + B, True, packed(0, in_doubt, in_doubt, stored)))
         assert list(answer.codes) == [codes.HIT, codes.ABSENT, codes.HIT, codes.ABSENT]
         assert answer.stamps == packed(stored, 0, in_doubt, 0)

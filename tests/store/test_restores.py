@@ -1,12 +1,11 @@
 """What an operator does to a data directory costs no right answer, and a failed start no block."""
 
-import json
+import os
 import subprocess
 import sys
-import time
 
 import pytest
-from durable import durable_node, put_header, unseal, witness_of
+from durable import durable_node
 from raw import RawClient, block_id
 
 A = block_id("a")
@@ -14,44 +13,46 @@ A = block_id("a")
 
 def store(node, content):
     with RawClient(node.address) as client:
-        client.store(A, content)
+        stamp = client.store(A, content)
     node.kill()
+    return stamp
 
 
-def served(node):
+def served(node, stamp=0):
     node.start()
     with RawClient(node.address) as client:
-        return client.get(A, 3)
+        return client.get(A, 3, stamp)
 
 
-def as_left_by_release_0_2(node, data):
-    header = json.loads((data / "kvpact.json").read_text()) | {"kvpact_data_version": 2}
-    put_header(data, text := json.dumps(header).encode())
-    unseal(witness_of(node.address), text)
+@pytest.mark.parametrize("command", [["chmod", "600"], ["touch"], ["chown", str(os.geteuid())]])
+def test_a_change_of_times_or_modes_loses_no_block(cluster, tmp_path, command):
+    node = durable_node(cluster, tmp_path)
+    store(node, b"old")
+    subprocess.run([*command, *tmp_path.iterdir()], check=True)
+    assert served(node) == b"old"
 
 
-@pytest.mark.parametrize("tidied", [False, True])
-@pytest.mark.parametrize("for_witness", ["-r", "-a"])
-@pytest.mark.parametrize("for_directory", ["-r", "-a"])
-def test_a_backup_from_before_witnesses_were_sealed_does_not_pass_for_current(
-    cluster, tmp_path, for_directory, for_witness, tidied
+@pytest.mark.parametrize("copy", ["-r", "-a"])
+@pytest.mark.parametrize("of_a_running_node", [False, True])
+def test_a_backup_has_its_own_write_and_gives_it_for_no_other(
+    cluster, tmp_path, copy, of_a_running_node
 ):
     data, backup = tmp_path / "data", tmp_path / "backup"
     node = durable_node(cluster, data)
-    witness = witness_of(node.address)
-    store(node, b"old")
-    as_left_by_release_0_2(node, data)
-    backup.mkdir()
-    subprocess.run(["cp", "-a", data, witness, backup], check=True)
-    assert served(node) == b"old"
-    store(node, b"new")
+    old = store(node, b"old")
+    if of_a_running_node:
+        node.start()
+    subprocess.run(["cp", "-a", data, backup], check=True)
+    if not of_a_running_node:
+        node.start()
+    with RawClient(node.address) as client:
+        client.store(block_id("evicts it"), bytes(1 << 20))
+    new = store(node, b"new")
 
-    time.sleep(0.05)  # file times are coarse
-    subprocess.run(["cp", for_directory, backup / data.name, tmp_path], check=True)
-    subprocess.run(["cp", for_witness, backup / witness.name, witness], check=True)
-    if tidied:  # which moves the directory's own time
-        (data / "kvpact.terms").unlink()
-    assert served(node) is None
+    subprocess.run(["cp", copy, "-T", backup, data], check=True)
+    assert served(node, new) is None
+    node.kill()
+    assert served(node, old) == b"old"
 
 
 @pytest.mark.parametrize("limit", ["-v 1000000", "-f 100000"])
@@ -77,12 +78,9 @@ def test_a_start_with_no_room_for_a_thread_loses_no_block(cluster, tmp_path):
     assert failed.returncode == 2 and "ulimit -v" in failed.stderr
 
 
-def test_a_start_with_no_room_for_a_witness_loses_no_block(cluster, tmp_path, own_network):
+def test_a_node_needs_no_room_in_dev_shm(cluster, tmp_path, own_network):
     node = durable_node(cluster, tmp_path)
     store(node, b"old")
     fill = 'mount -t tmpfs -o size=4k tmpfs /dev/shm && echo >/dev/shm/full && exec "$@"'
-    full = ["unshare", "-rm", "sh", "-c", fill, "sh", sys.executable, "-m", "kvpact"]
-    flags = ["--listen", cluster.address(), "--data-dir", tmp_path, "--capacity", "1MiB"]
-    failed = subprocess.run([*full, "store", *flags], capture_output=True, text=True, timeout=30)
-    assert "/dev/shm is full" in failed.stderr
+    node.command[:0] = ["unshare", "-rm", "sh", "-c", fill, "sh"]
     assert served(node) == b"old"

@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from indexes import Disk, complete, held, run_of, served, store, walk
+from indexes import Disk, complete, drop, held, run_of, served, store, walk
 
 from kvpact import codes
 from kvpact.store.index import Index
@@ -38,10 +38,10 @@ def test_blocks_that_outlive_the_rest_of_their_offload_do_not_fill_the_ledger():
         while kills:
             assert served(kills.pop().open(1 << 30), kept) == before
         kept += blocks[:40:13]
-        index.published.drop([block for block in blocks if block not in kept])
+        drop(index, [block for block in blocks if block not in kept])
         for block in kept[-12::5]:  # these are in records that may have been rewritten
             kept.remove(block)
-            index.published.drop([block])
+            drop(index, [block])
     assert all(held(index, kept)) and not index.stats.evicted
     again = disk.open(1 << 30)
     assert served(again, kept) == served(index, kept) and again.snapshot().blocks == len(kept)
@@ -66,7 +66,7 @@ def test_a_kill_while_a_record_is_rewritten_leaves_one_of_the_two(marks_set):
     store(index, blocks)
     for _ in range(2):
         walk(index, blocks[:5] + run_of(rng, 1))
-    index.published.drop(blocks[:2] + blocks[9:])
+    drop(index, blocks[:2] + blocks[9:])
     before, ledger = served(index, blocks), index._persistence
     assert isinstance(ledger, Ledger)
     ledger._marks = Marks(ledger._marks)

@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from indexes import held, run_of, store
+from indexes import held, offer, run_of
 from reuse import agents, chat, passing_fashions, read_twice
 
 from kvpact.store.index import Index
@@ -19,7 +19,7 @@ def replay(chains, capacity_blocks):
         prefix = [*held(index, chain), False].index(False)
         index.published.touch(chain[:prefix], 0)
         if chain[prefix:]:
-            store(index, chain[prefix:], SIZE)
+            offer(index, chain[prefix:], SIZE)
         hits += prefix
     return index.snapshot(), hits / sum(map(len, chains))
 
@@ -43,9 +43,9 @@ def test_a_node_that_has_room_to_spare_expects_nothing_from_more():
     assert not stats.missed_evicted
 
 
-def test_a_replaced_block_is_no_miss_and_an_evicted_one_is_told_from_a_new_one():
+def test_a_held_block_is_no_miss_and_an_evicted_one_is_told_from_a_new_one():
     rng, index = random.Random(0), Index(20 * SIZE)
     first = run_of(rng, 10)
     for blocks in (first, first, run_of(rng, 20), first[:4] + run_of(rng, 3)):
-        store(index, blocks, SIZE)
+        offer(index, blocks, SIZE)
     assert (index.stats.missed_new, index.stats.missed_evicted) == (33, 4)

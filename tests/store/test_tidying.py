@@ -29,7 +29,7 @@ MOST_AT_ONCE = 2 * TURN_WORK
 
 
 def fill(index, count=MANY, **names):
-    rng = random.Random(index.order)
+    rng = random.Random(index.clock_s)
     blocks = [rng.randbytes(16) for _ in range(count)]
     for block in blocks:
         index.clock_s += 1

@@ -13,5 +13,5 @@ def test_windows_widen_only_while_threads_wait_and_most_when_many_of_them_copy()
     node, widenings = Node(network, None, None, Index(1 << 20), lambda: 0.0), []
     for running, waiting in ((6, 0), (1, 1), (6, 1)):
         node.used_cores(running, waiting)
-        widenings.append(node.inbound.path.widening)
+        widenings.append(node.context.inbound.path.widening)
     assert 1 == widenings[0] < widenings[1] < widenings[2]

@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import resource
 import signal
 import threading
 import time
@@ -45,7 +44,14 @@ def add_parser(subparsers: Any) -> None:
     parser.add_argument(
         "--metrics", metavar="[HOST:]PORT", help="serve Prometheus metrics; on loopback by default"
     )
-    parser.add_argument("--exit-with-parent", action="store_true", help="end when the parent does")
+    parser.add_argument(
+        "--exit-with-parent",
+        nargs="?",
+        type=int,
+        default=False,
+        metavar="PID",
+        help="end when the parent does; its PID covers a parent that has ended already",
+    )
     parser.set_defaults(run=run)
 
 
@@ -68,10 +74,9 @@ def _room_for_threads(count: int) -> Iterator[None]:
 
 
 def run(arguments: argparse.Namespace) -> None:
-    from kvpact import crashpoints
+    from kvpact import crashpoints, inherited, logs
     from kvpact.identity import ID_BYTES
     from kvpact.lifetime import exit_with_parent
-    from kvpact.logs import log_to_stderr
     from kvpact.memory import Region, available_bytes
     from kvpact.migrations.node import upgrade
     from kvpact.revocations import store_id
@@ -88,6 +93,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.wire.pump import Pump
     from kvpact.wire.tcp import TcpNetwork
 
+    inherited.start_afresh()
     capacity_bytes = parse_size(arguments.capacity)
     if capacity_bytes < GRAIN_BYTES:
         raise ValueError(f"--capacity is {capacity_bytes} bytes; give a unit, as in 4GiB")
@@ -96,16 +102,14 @@ def run(arguments: argparse.Namespace) -> None:
     if not 1 <= arguments.threads <= 256:
         raise ValueError(f"--threads is 1 to 256, not {arguments.threads}")
     signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # until it serves
-    if arguments.exit_with_parent:
-        exit_with_parent()
+    if arguments.exit_with_parent is not False:
+        exit_with_parent(arguments.exit_with_parent)
     crashpoints.listen()
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     secret = address.resolve_secret(None)
     listener = address.listen(arguments.listen, secret)
     name = address.bound_address(arguments.listen, listener)
     scrapes = None if arguments.metrics is None else address.listen_for_scrapes(arguments.metrics)
-    log_to_stderr(f"store {name}", "INFO")
+    logs.log_to_stderr(f"store {name}", "INFO")
     data_dir = Path(arguments.data_dir).expanduser() if arguments.data_dir else None
     location = old_store = directory = agent = None
     if arguments.join is not None:
@@ -144,10 +148,10 @@ def run(arguments: argparse.Namespace) -> None:
     if location:
         agent = Agent(location, node, network, advertised, directory, old_etcd.upgrade)
     index.stats.started_s = time.time()
-    print(f"listening on {name}", flush=True)
+    logs.announce(f"listening on {name}")
     if scrapes:
         serve_scrapes(scrapes[0], NodeMetrics(node))
-        print(f"metrics on http://{scrapes[1]}/metrics", flush=True)
+        logs.announce(f"metrics on http://{scrapes[1]}/metrics")
     cores.watch(loop, cores.process_use, lambda use: node.used_cores(use.ran, use.waited))
     spare_the_collector()
     # A handler may run inside any Python code, itself included, so this one runs none.
@@ -164,4 +168,5 @@ def run(arguments: argparse.Namespace) -> None:
         node.stalls.look(network.clock())
     if agent:
         agent.leave()
+    logs.drain()
     os._exit(0)  # workers may be in mid-copy

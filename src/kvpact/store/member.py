@@ -26,6 +26,9 @@ class Member(Protocol):
     def trouble(self) -> str:
         """For the operator: the obstacle, or anything lesser."""
 
+    def admits(self, origin: int) -> bool:
+        """Whether an executor with a map of that origin is of this store, and not of a namesake."""
+
     def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
         """Those of these blocks that the map gives to other nodes."""
 

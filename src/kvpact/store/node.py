@@ -29,7 +29,6 @@ from kvpact.wire.store_messages import (
     LogPage,
     NodeGreeting,
     NodeStats,
-    Serial,
 )
 
 MAX_PEER_MESSAGE_BYTES = 1 << 20  # from another node of its map, which hands blocks over
@@ -43,18 +42,18 @@ OFFLOAD_WIDENING, RELOAD_WIDENING = 3, 16
 COPYING_CORES, COPYING_WIDENING = 3, 8
 
 
-def _caller_of(greeting: bytes) -> tuple[bytes, Serial | None]:
-    """The store that a greeting names, if any, and the link's serial if it is an executor's."""
-    store_id, serial = greeting, None
+def _caller_of(greeting: bytes) -> tuple[bytes, ExecutorGreeting | None]:
+    """The store that a greeting names, if any, and all of it if it is an executor's."""
+    store_id, executor = greeting, None
     if greeting.startswith(FROM_EXECUTOR):
         try:
-            caller = msgpack.decode(greeting.removeprefix(FROM_EXECUTOR), type=ExecutorGreeting)
+            executor = msgpack.decode(greeting.removeprefix(FROM_EXECUTOR), type=ExecutorGreeting)
         except DecodeError:
             raise ProtocolError("a greeting that cannot be read") from None
-        store_id, serial = caller.store_id, caller.serial
+        store_id = executor.store_id
     if len(store_id) not in (0, ID_BYTES):
         raise ProtocolError("a greeting that names no store")
-    return store_id, serial
+    return store_id, executor
 
 
 class Node:
@@ -162,22 +161,24 @@ class Node:
         return stats
 
     def _admit(self, greeting: bytes) -> bytes | Refusal:
-        (store_id, serial), member = _caller_of(greeting), self.context.member
+        (store_id, executor), member = _caller_of(greeting), self.context.member
         if self._store_id and store_id not in (b"", self._store_id):
             return Refusal(OF_ANOTHER_STORE, final=False)
-        if serial and member and member.obstacle:
+        if executor and member and member.obstacle:
             return Refusal(STARTING + member.obstacle, final=False)
+        if executor and member and not member.admits(executor.origin):
+            return Refusal(OF_ANOTHER_STORE, final=False)
         if not self.context.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
         log_sum = self.logs.of(store_id).sum
         return msgpack.encode(NodeGreeting(self._volume.id, self._process, log_sum))
 
     def _opened(self, link: Link, greeting: bytes) -> None:
-        store_id, serial = _caller_of(greeting)
+        store_id, executor = _caller_of(greeting)
         session = link.handler = Session(self.context, self._desk, link, store_id)
-        is_peer = self._store_id and store_id and not serial
+        is_peer = self._store_id and store_id and not executor
         link.max_message = MAX_PEER_MESSAGE_BYTES if is_peer else MAX_MESSAGE_BYTES
-        self.context.clients.add(session, serial)
+        self.context.clients.add(session, executor.serial if executor else None)
 
     def _announce(self, store_id: bytes, page: LogPage) -> None:
         self.context.settled = True  # a write that others wait for may have gone

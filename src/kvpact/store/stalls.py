@@ -24,3 +24,8 @@ class Stalls:
             stalled_s = gap_s - TICK_S
             self.total_s += stalled_s
             self.share += (1 - kept) * stalled_s / gap_s
+
+    def open_s(self, clock_s: float) -> float:
+        """The length of a stall that is still going on. Another thread may ask."""
+        gap_s = clock_s - self._looked_s
+        return gap_s - TICK_S if gap_s > 2 * TICK_S else 0.0
