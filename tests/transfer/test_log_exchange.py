@@ -80,6 +80,7 @@ def test_no_two_stores_share_a_copy():
         LogFile(store).add(entries([number]))
     assert [LogFile(store).load() for store in stores] == [entries([n]) for n in range(6)]
     assert LogFile("valkey://:password@a:1").load() == entries([4])
+    assert LogFile("etcd://a:1/x?nodes=c:1").load() == entries([2])
 
 
 def test_ranks_that_add_at_once_lose_no_entry():
