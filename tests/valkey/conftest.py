@@ -10,7 +10,6 @@ from valkey import ResponseError, Valkey
 
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.preparation import prepare
-from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server
 from kvpact.harness.cluster import local_store
 from kvpact.wire.address import split_address
@@ -39,7 +38,7 @@ class ValkeyServer:
     def connect(self, login=""):
         """As an executor that has never seen the store does. Returns what it found."""
         with Server(parse_location(f"valkey://{login}{self.address}"), self.address) as client:
-            return prepare(client, Retirements())
+            return prepare(client)
 
     def calls(self, command):
         found = re.search(rf"_{re.escape(command)}:calls=(\d+)", self.ask("INFO", "all").decode())
@@ -75,14 +74,11 @@ def version(binary):
 
 
 @pytest.fixture
-def rules(version):
-    """The ACL rules that the manual gives for this version."""
+def rules():
+    """The ACL rules that the manual gives."""
     manual = (Path(__file__).parents[2] / "docs/valkey.md").read_text()
     lists = [words.split() for words in re.findall(r"`\n?([~+][^`]*)`", manual)]
-    rules = dict(zip(("server", "cluster", "retire"), lists, strict=True))
-    if version >= 9:
-        rules["cluster"] += re.search(r"`ACL SETUSER USER ([^`]*)`", manual)[1].split()
-    return rules
+    return dict(zip(("server", "cluster", "retire"), lists, strict=True))
 
 
 @pytest.fixture

@@ -17,10 +17,6 @@ FAULTS = """
 """
 
 
-class LateTermError(Exception):
-    """Work was refused, or resumed late."""
-
-
 def bench(*options, statuses=(0,)):
     command = [sys.executable, "-m", "kvpact", "bench", "--json", "--slice-bytes", "8KiB"]
     done = subprocess.run([*command, *map(str, options)], capture_output=True, text=True)
@@ -28,25 +24,16 @@ def bench(*options, statuses=(0,)):
     return json.loads(done.stdout)
 
 
-# It depends on whether the crashed ranks are back before the server is, behind its relay.
-LATE_TERM = pytest.mark.xfail(reason="K260", raises=LateTermError, strict=False)
-
-
-@pytest.mark.parametrize(
-    ("servers", "more"), [pytest.param(1, [], marks=LATE_TERM), (3, ["--if-absent"])]
-)
-def test_the_promises_hold_through_faults_evictions_and_old_snapshots(binary, servers, more):
+@pytest.mark.parametrize("servers", [1, 3])
+def test_the_promises_hold_through_faults_evictions_and_old_snapshots(binary, servers):
     result = bench(
         *("--valkey", binary, "--store-nodes", servers, "--capacity", "24MiB"),
         "--store-options=--save '1 1'",
-        *("--replicas", 2, "--ranks", 3, "--rate", 600, "--rewrite-share", 0.3, *more),
+        *("--replicas", 2, "--ranks", 3, "--rate", 600, "--rewrite-share", 0.3),
         *("--seconds", 28, "--faults", FAULTS),
         statuses=(0, 1),
     )
     broken = {name: check for name, check in result["checks"].items() if check["violations"]}
-    if broken and broken.keys() <= {"replica_stuck", "node_unused", "failed", "taken_for_sick"}:
-        assert result["hit_per_s"] > 0  # the waits after its two restarts span the rest of the run
-        raise LateTermError(broken)
     assert result["violations"] == 0, broken
     assert result["hit_per_s"] > 10
 

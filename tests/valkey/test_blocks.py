@@ -12,7 +12,7 @@ from secret_memory import reopen_over_secret_memory
 
 from kvpact import HostPool, Reason, Span, Verdict, codes
 from kvpact.backends.valkey.keys import write_key
-from kvpact.backends.valkey.library import FUNCTION
+from tests.valkey.steps import complete, evict, found, new_keys, only_block, step, write
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"key %d" % n for n in range(8)]
@@ -26,21 +26,24 @@ def offload(replica, label, keys=KEYS, **options):
     return replica.run("offload", keys, range(len(keys)), **options)
 
 
-def reloads(replica, label):
-    done = replica.run("reload", KEYS, range(8, 16))
+def reloads(replica, label, keys=KEYS):
+    done = replica.run("reload", keys, range(8, 16))
     return all(done.ok) and all(replica.holds(8 + slot, (label, slot)) for slot in SLOTS)
 
 
 @pytest.mark.parametrize(("servers", "slice_bytes"), [(1, 1), (1, [5, 3 << 20, 40_000]), (3, 4096)])
-def test_another_replica_reloads_the_latest_write_at_once(cluster, start, servers, slice_bytes):
+def test_another_replica_reloads_each_write_at_once(cluster, start, servers, slice_bytes):
     store = start(servers, capacity=1 << 30)
     writer, reader = (cluster.replica(store=store.url, slice_bytes=slice_bytes) for _ in range(2))
     assert set(reader.run("reload", KEYS, SLOTS).reasons) == {Reason.ABSENT}
     for label in range(5):
-        assert set(offload(writer, label).verdicts) == {Verdict.STORED}
-        assert reloads(reader, label)
-    assert reader.run("lookup", [*KEYS, b"other"]).ok == (True,) * 8 + (False,)
-    assert len(store.held()) == len(KEYS)
+        done = offload(writer, label, keys := new_keys(label, 8))
+        assert set(done.verdicts) == {Verdict.STORED}
+        assert reloads(reader, label, keys) and reloads(reader, label, done.exact_keys)
+    assert reader.run("lookup", [*keys, b"other"]).exact_keys == (*done.exact_keys, None)
+    again = offload(reader, "another", keys, if_absent=True)
+    assert (set(again.verdicts), again.exact_keys) == ({Verdict.HIT}, done.exact_keys)
+    assert len(store.held()) == 5 * len(KEYS)
     assert len(reader.ranks[0].stats().nodes) == servers
 
 
@@ -72,31 +75,45 @@ def test_the_longest_operation_and_a_repeated_key(cluster, start):
     keys = [b"%d" % n for n in range(4096)]
     assert all(replica.run("offload", keys, range(4096)).ok)
     assert all(replica.run("reload", keys, range(4096)).ok)
-    assert all(offload(replica, "twice", [b"same", b"same"]).ok)
+    assert all(offload(replica, "twice", [b"same", b"same"], if_absent=True).ok)
     assert replica.run("reload", [b"same"], [9]).ok == (True,)
     assert replica.holds(9, ("twice", 0)) or replica.holds(9, ("twice", 1))
 
 
 def test_a_failed_rival_leaves_the_stored_write_and_nothing_else(cluster, start):
     store = start()
-    replica = cluster.replica(store=store.url)
+    replica, keys = cluster.replica(store=store.url), [*KEYS[:4], *new_keys("failed", 4)]
     offload(replica, "kept")
     op_id = next(replica.ids)
-    assert not any(agreed([e.offload(op_id, KEYS, range(8, 16)) for e in replica.ranks[:2]]).ok)
+    calls = [e.offload(op_id, keys, range(8, 16), if_absent=True) for e in replica.ranks[:2]]
+    assert not any(agreed(calls).ok)
     assert reloads(replica, "kept")
     eventually(lambda: len(store.held()) == len(KEYS))
+
+
+def test_an_exact_key_gives_its_own_write_or_a_miss(cluster, start):
+    store = start(2)
+    replica = cluster.replica(store=store.url, slots=32)
+    first = write(replica, "first", KEYS)
+    evict(store)
+    second = write(replica, "second", KEYS)
+    assert found(replica, first) == {None}
+    assert not any(replica.run("lookup", first).ok)
+    mixed = [first[0], second[1], KEYS[2]]
+    assert replica.run("reload", mixed, range(3)).exact_keys == (None, *second[1:3])
 
 
 def test_racing_replicas_never_leave_a_mix(cluster, start):
     store = start(2)
     rivals = [cluster.replica(store=store.url, slice_bytes=65536) for _ in range(2)]
-    for turn in range(20):
+    for turn, key in enumerate(new_keys("raced", 20)):
         for name, replica in enumerate(rivals):
             replica.fill(0, (turn, name))
-        for submissions in [replica.submit("offload", [b"a"], [0]) for replica in rivals]:
-            assert agreed(submissions).ok == (True,)
-        assert rivals[0].run("reload", [b"a"], [1]).ok == (True,)
-        assert rivals[0].holds(1, (turn, 0)) or rivals[0].holds(1, (turn, 1))
+        races = [replica.submit("offload", [key], [0], if_absent=True) for replica in rivals]
+        ends = [agreed(submissions) for submissions in races]
+        assert sorted(done.verdicts[0] for done in ends) == [Verdict.HIT, Verdict.STORED]
+        winner = turn, [done.verdicts[0] for done in ends].index(Verdict.STORED)
+        assert found(rivals[0], [key, *ends[0].exact_keys, *ends[1].exact_keys], winner) == {winner}
 
 
 def test_if_absent_sends_a_raced_prefix_once(cluster, start):
@@ -128,8 +145,8 @@ def test_a_writer_that_was_overtaken_ends_as_hit_and_replaces_nothing(cluster, s
 def test_a_complete_write_is_not_overtaken_while_its_verdict_is_awaited(cluster, start):
     store, keys = start(), [b"%d" % n for n in range(16)]
     rival = cluster.replica(ranks=1, store=store.url, slice_bytes=MIB)
-    with slow_offload(cluster, store, keys, if_absent=True) as (_, submissions):
-        eventually(lambda: any(key.endswith(b"}") for _, key in store.held()))
+    with slow_offload(cluster, store, keys) as (_, submissions):
+        eventually(lambda: any(store[0].ask("HEXISTS", key, "stamp") for _, key in store.held()))
         done = rival.run("offload", keys[:1], [0], if_absent=True)
         assert done.verdicts == (Verdict.HIT,) or done.reasons == (Reason.RIVAL_WRITE,)
         assert set(agreed(submissions).verdicts) == {Verdict.STORED}
@@ -151,18 +168,45 @@ def test_a_write_whose_replica_died_or_is_stuck_keeps_nobody_out_for_long(cluste
     store = start()
     replica = cluster.replica(store=store.url)
     server, key = absent_block(store, replica)
-    server.ask("HSET", write_key(key, 1), "slice", "bytes")
-    assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
+    assert complete(server, key, 1) == codes.STORED
 
     def is_stored():
         if stuck:
-            assert server.ask("FCALL", FUNCTION, 0, "hold", key, f"{1:016x}")[0] == codes.STAGED
+            assert step(server, "hold", key, 1)[0] == codes.STAGED
         return offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
 
     eventually(is_stored, 10)
-    server.ask("FCALL", FUNCTION, 0, "publish", key, f"{1:016x}")  # its verdict, after all
+    step(server, "publish", key, 1)  # its verdict, after all
     assert replica.run("reload", [b"a"], [1]).ok == (True,)
     assert replica.holds(1, ("mine", 0))
+    assert server.ask("HGET", step(server, "get", key, 1)[2], "slice") == b"1"
+
+
+@pytest.mark.parametrize("verdict", ["comes late", "never comes"])
+def test_a_stored_write_whose_verdict_is_held_up_outlasts_a_rival(cluster, start, verdict):
+    """Slices and verdicts have a link each, and the latter is held while the slice arrives."""
+    store = start()
+    rival = cluster.replica(ranks=1, store=store.url, slice_bytes=MIB)
+    proxy = cluster.enter_context(Proxy(store[0].address))
+    writer = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=MIB)
+    writer.fill(0, "first")
+    proxy.bytes_per_s = 5 * MIB
+    submissions = writer.submit("offload", [b"a"], [0])
+    eventually(lambda: max(proxy.sent_up.values()) > 0.3 * MIB)
+    proxy.target = cluster.address()
+    for link in sorted(proxy.sent_up, key=proxy.sent_up.get)[:-1]:
+        proxy.stall(link)
+    first = agreed(submissions).exact_keys
+    assert found(rival, first, "first") == {"first"}
+    second = write(rival, "second", [b"a"])
+    if verdict == "comes late":
+        proxy.target = store[0].address
+        proxy.release()
+        eventually(lambda: store[0].ask("HEXISTS", only_block(store)[1], "spare"))
+    assert found(rival, first, "first") == {"first"}
+    assert found(rival, [*second, b"a"], "second") == {"second"}
+    proxy.target = store[0].address  # so that the writer need not wait to end
+    proxy.release()
 
 
 def test_if_absent_does_not_wait_for_its_own_repeated_key(cluster, start):
@@ -213,7 +257,7 @@ def test_a_full_server_that_does_not_evict_fails_offloads_and_keeps_serving(clus
     offload(replica, "kept")
     assert reloads(replica, "kept")
     store[0].ask("CONFIG", "SET", "maxmemory", 1)
-    assert set(offload(replica, "refused").reasons) == {Reason.STORE_FULL}
+    assert set(offload(replica, "refused", new_keys("refused", 8)).reasons) == {Reason.STORE_FULL}
     assert reloads(replica, "kept")
     assert "allkeys-lru" in capfd.readouterr().err
 
@@ -225,21 +269,22 @@ def test_a_paused_server_gives_slots_back_untouched_and_heals(cluster, start):
     assert reloads(replica, "stored")
     store[0].pause()
     began_s = time.monotonic()
-    pending = replica.submit("reload", KEYS, range(8, 16)), replica.submit("offload", KEYS, SLOTS)
+    keys = new_keys("paused", 8)
+    pending = replica.submit("reload", KEYS, range(8, 16)), replica.submit("offload", keys, SLOTS)
     assert not any(any(agreed(submissions).ok) for submissions in pending)
     assert time.monotonic() - began_s < 2
     replica.fill(8, "mine")
     store[0].resume()
-    eventually(lambda: all(offload(replica, "healed").ok), 10)
+    eventually(lambda: all(offload(replica, "healed", keys, if_absent=True).ok), 10)
     assert replica.holds(8, "mine")
-    assert reloads(replica, "healed")
+    assert reloads(replica, "healed", keys) and reloads(replica, "stored")
 
 
 @pytest.mark.parametrize("servers", [1, 2])
 def test_retire_drops_and_refuses_one_generation(cluster, start, servers):
     store = start(servers)
     old, new = (cluster.replica(store=store.url, generation=name) for name in ("old", "new"))
-    offload(old, "old")
+    exact_keys = offload(old, "old").exact_keys
     offload(new, "new")
 
     def retire(*words):
@@ -251,22 +296,21 @@ def test_retire_drops_and_refuses_one_generation(cluster, start, servers):
     forced = retire("old", "--force")
     assert forced.returncode == 0
     assert f"{servers} of {servers}" in forced.stdout
-    assert not any(old.run("lookup", KEYS).ok)
+    assert not any(old.run("lookup", [*KEYS, *exact_keys]).ok)
     assert reloads(new, "new")
     for server in store:
         server.ask("FLUSHALL")  # as eviction might
-    for if_absent in (False, True):
-        assert set(offload(old, "late", if_absent=if_absent).reasons) == {Reason.RETIRED}
+    assert set(offload(old, "late").reasons) == {Reason.RETIRED}
     assert not any(old.run("lookup", KEYS).ok)
 
 
 @contextmanager
-def slow_offload(cluster, store, keys, **options):
+def slow_offload(cluster, store, keys):
     """Its first block is complete at once, and each further one takes 0.2 s."""
     with Proxy(store[0].address) as proxy:
         writer = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=MIB)
         proxy.bytes_per_s = 5 * MIB
-        yield proxy, writer.submit("offload", keys, range(len(keys)), **options)
+        yield proxy, writer.submit("offload", keys, range(len(keys)), if_absent=True)
 
 
 @pytest.mark.parametrize("blocks", [1, 16])
@@ -292,14 +336,9 @@ def test_a_reader_waits_for_a_verdict_that_is_slow_to_reach_the_server(
 def test_waiting_for_a_verdict_that_never_comes_ends_in_time_and_blames_no_server(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url, slice_bytes=1 << 20)
-    offload(replica, "hidden")
-    assert reloads(replica, "hidden")
-    for key in store[0].ask("KEYS", "*"):
-        store[0].ask("HSET", write_key(key, 1), "slice", "bytes")
-        store[0].ask("HDEL", key, *set(store[0].ask("HKEYS", key)) - {b"state"})  # no bytes move
-        assert (
-            store[0].ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
-        )
+    offload(replica, "evicted")
+    assert reloads(replica, "evicted")
+    put_every_block_in_doubt(store[0])
     began_s = time.monotonic()
     first = replica.submit("reload", KEYS, range(8, 16))
     time.sleep(0.2)  # so that one wait follows another
@@ -309,19 +348,19 @@ def test_waiting_for_a_verdict_that_never_comes_ends_in_time_and_blames_no_serve
     assert set(replica.ranks[0].stats().nodes.values()) == {1}
 
 
-def hide_every_block(server):
-    """As a writer does that dies once its rewrites are complete."""
-    for key in server.ask("KEYS", "*"):
-        server.ask("HSET", write_key(key, 1), "slice", "bytes")
-        assert server.ask("FCALL", FUNCTION, 0, "put", key, f"{1:016x}", 1, "g")[0] == codes.STORED
+def put_every_block_in_doubt(server):
+    """As a writer does that dies once its writes are complete."""
+    for number, key in enumerate(server.ask("KEYS", "*"), 1):
+        server.ask("DEL", key)
+        assert complete(server, key, number) == codes.STORED
 
 
 @pytest.mark.parametrize("kind", ["reload", "lookup"])
 def test_readers_that_queue_behind_each_other_wait_for_a_verdict_together(cluster, start, kind):
     store, count = start(), 400
     replica = cluster.replica(ranks=1, store=store.url, slots=8 * count, slice_bytes=64 << 10)
-    offload(replica, "hidden")
-    hide_every_block(store[0])
+    offload(replica, "evicted")
+    put_every_block_in_doubt(store[0])
     began_s = time.monotonic()
     readers = [
         replica.submit(kind, KEYS, *[range(8 * n, 8 * n + 8)] * (kind == "reload"))
@@ -331,29 +370,31 @@ def test_readers_that_queue_behind_each_other_wait_for_a_verdict_together(cluste
     assert time.monotonic() - began_s < 2
 
 
-def test_a_reader_does_not_fetch_a_hidden_slice_again_and_again(cluster, start):
-    store = start()
-    replica = cluster.replica(ranks=1, store=store.url)
-    offload(replica, "hidden")
-    hide_every_block(store[0])
+def test_a_reader_that_waits_for_a_verdict_fetches_no_slice(cluster, start):
+    store = (server,) = start()
+    replica = cluster.replica(ranks=1, store=store.url, slice_bytes=MIB)
+    offload(replica, "evicted")
+    for number, key in enumerate(server.ask("KEYS", "*"), 1):
+        server.ask("RENAME", key, write_key(key, number))
+        server.ask("HDEL", write_key(key, number), "stamp", "generation")
+        assert step(server, "put", key, number, "g", 2)[0] == codes.STORED
     assert set(replica.run("reload", KEYS, SLOTS).reasons) == {Reason.RIVAL_WRITE}
-    assert b"cmdstat_hmget:calls=%d," % len(KEYS) in store[0].ask("INFO", "commandstats")
+    assert int(server.ask("INFO", "stats").split(b"net_output_bytes:")[1].split()[0]) < MIB
 
 
 def test_a_verdict_that_is_lost_with_its_link_is_sent_again(cluster, start):
     store = start()
     with Proxy(store[0].address) as proxy:
-        replica = cluster.replica(ranks=2, store=f"valkey://{proxy.address}")
+        replica = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=MIB)
         replica.fill(0, "kept")
-        op_id = next(replica.ids)
-        first = replica.ranks[0].offload(op_id, [b"a"], [0])
-        eventually(store.held)
+        proxy.bytes_per_s = 5 * MIB
+        submissions = replica.submit("offload", [b"a"], [0])
+        eventually(lambda: max(proxy.sent_up.values()) > 0.3 * MIB)
         proxy.hold(DOWN)
-        second = replica.ranks[1].offload(op_id, [b"a"], [0])
-        eventually(lambda: len(store.held()) == 2)  # the write is complete
+        eventually(lambda: any(store[0].ask("HEXISTS", key, "stamp") for _, key in store.held()))
         store[0].ask("CLIENT", "PAUSE", 10_000, "WRITE")  # so the verdict will wait, unread
         proxy.release()
-        assert agreed([first, second]).ok == (True,)
+        assert agreed(submissions).ok == (True,)
         eventually(lambda: b"blocked_clients:0" not in store[0].ask("INFO", "clients"))
         store[0].ask("CLIENT", "KILL", "TYPE", "normal")
         store[0].ask("CLIENT", "UNPAUSE")
@@ -368,12 +409,14 @@ def test_a_long_offload_is_kept_alive_or_else_fails(cluster, start, expires):
     replica = cluster.replica(ranks=2, store=store.url, peer_timeout_s=20)
     replica.fill(0, "slow")
     op_id = next(replica.ids)
-    first = replica.ranks[0].offload(op_id, [b"a"], [0])
+    first = replica.ranks[0].offload(op_id, [b"a"], [0], if_absent=True)
     ((server, staged),) = eventually(store.held)
     eventually(lambda: server.ask("TTL", staged) > 0)
     server.ask("PEXPIRE", staged, 1 if expires else 4000)
     eventually(lambda: not 0 <= server.ask("TTL", staged) <= 4)
-    assert agreed([first, replica.ranks[1].offload(op_id, [b"a"], [0])]).ok == (not expires,)
+    assert agreed([first, replica.ranks[1].offload(op_id, [b"a"], [0], if_absent=True)]).ok == (
+        not expires,
+    )
     assert replica.run("reload", [b"a"], [1]).ok == (not expires,)
 
 
@@ -397,7 +440,7 @@ def test_if_absent_overtakes_a_claim_whose_writer_never_finishes(cluster, start)
     store = start()
     replica = cluster.replica(store=store.url)
     server, key = absent_block(store, replica)
-    server.ask("SET", key + b"?", f"{1:016x}")  # a claim that never expires
+    assert step(server, "claim", key, 1, "g")[0] == codes.STAGED
     assert offload(replica, "mine", [b"a"], if_absent=True).verdicts == (Verdict.STORED,)
 
 

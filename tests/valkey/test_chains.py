@@ -7,10 +7,10 @@ from cluster import agreed
 from racing import Race
 
 from kvpact import Verdict
-from kvpact.backends.valkey.keys import block_keys, key_in_slot, write_key
-from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+from kvpact.backends.valkey.keys import block_keys, key_in_slot
 from kvpact.keys import hash_of
 from kvpact.store.forks import Branches
+from tests.valkey.steps import call, complete, publish, step
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -83,26 +83,20 @@ def test_a_walk_counts_leading_blocks_in_any_of_a_servers_hash_slots(start):
     server = start(2)[0]  # it has the lower half
     server.connect()
     own, other, absent, foreign = (key_in_slot(slot, b"0") for slot in (1, 2, 3, 9000))
-    for key in (own, other):
-        write(server, key, 1)
+    publish(server, own, 1)
+    publish(server, other, 2)
 
     def walk(*keys):
-        return server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
+        return call(server, "walk", b" ".join(keys), "go")
 
-    assert walk(own, other, absent, own) == [2, 0, 0, 0]
+    assert walk(own, other, absent, own) == [b"%016x%016x" % (1, 2), 0, 0, 0]
     assert walk(own, foreign) == [0]
-
-
-def write(server, key, stamp):
-    server.ask("HSET", write_key(key, stamp), "slice", "bytes")
-    for step in ("put", "publish"):
-        server.ask("FCALL", FUNCTION, 0, step, key, f"{stamp:016x}", 1, "generation")
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_the_library_walks_as_a_node_does(start, seed):
     server, rng = start()[0], random.Random(seed)
-    server.ask("FUNCTION", "LOAD", LIBRARY)
+    server.connect()
     stored, seen = {}, set()
     for _ in range(400):
         path = [rng.choice(b"aaaaaaaaaaaabbcdefghijklm") for _ in range(rng.randint(1, 4))]
@@ -112,11 +106,12 @@ def test_the_library_walks_as_a_node_does(start, seed):
         if held:
             stored[ids[held - 1]].stopped(ids[held] if held < len(ids) else None, 0.0)
         forks = [n + 1 for n in range(held) if stored[ids[n]].is_fork]
-        answer = server.ask("FCALL", FUNCTION, 0, "walk", b" ".join(keys), "go")
-        assert (answer[0], answer[4:]) == (held, forks)
+        answer = call(server, "walk", b" ".join(keys), "go")
+        assert (len(answer[0]) // 16, answer[4:]) == (held, forks)
         seen.add(len(forks))
         for block, key in zip(ids, keys, strict=True):
             if rng.random() < 0.5:  # which may be a second write of the block
-                write(server, key, rng.getrandbits(62))
+                complete(server, key, ticket := rng.getrandbits(62))
+                step(server, "publish", key, ticket)
                 stored.setdefault(block, Branches())
     assert seen >= {0, 1, 2}

@@ -5,11 +5,11 @@ import re
 import time
 
 import pytest
-from cluster import eventually
+from cluster import agreed, eventually
 from proxy import DOWN, UP, Proxy
 
 from kvpact.backends.valkey.keys import key_in_slot, write_key
-from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+from tests.valkey.steps import call, complete, found, step, write
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 SLICE_BYTES = 256 << 10
@@ -18,6 +18,10 @@ SLICE_BYTES = 256 << 10
 def offload(replica, label):
     replica.fill(0, label)
     return replica.run("offload", [b"a"], [0]).ok == (True,)
+
+
+def sent_bytes(server):
+    return int(re.search(rb"total_net_output_bytes:(\d+)", server.ask("INFO", "stats"))[1])
 
 
 def linked(server):
@@ -29,22 +33,26 @@ def linked(server):
 def test_slices_that_arrive_on_a_replaced_link_make_no_write(cluster, start):
     (server,) = start()
     proxy = cluster.enter_context(Proxy(server.address))
-    replica = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=4096)
-    assert offload(replica, "first")
+    replica = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=SLICE_BYTES)
+    replica.fill(0, "late")
+    proxy.bytes_per_s = 5 << 20
+    submissions = replica.submit("offload", [b"a"], [0])
+    eventually(lambda: max(proxy.sent_up.values()) > 100 << 10)
     for connection in list(proxy.sent_up):
         proxy.stall(connection)
-    assert not offload(replica, "late")
-    # The server forgets the abort, as it does after 16,384 others.
-    for first in range(0, 1 << 15, 1 << 10):
+    proxy.bytes_per_s = math.inf
+    assert agreed(submissions).ok == (False,)
+    write(replica, "other", [b"b"])
+    # The server forgets the abort, as it does after 65,536 others.
+    for first in range(0, 1 << 16, 1 << 10):
         keys = [key_in_slot(0, b"%d" % n) for n in range(first, first + (1 << 10))]
-        eventually(lambda: offload(replica, "newest"))
-        server.ask("FCALL", FUNCTION, 0, "abort", b" ".join(keys), "1" * 16 * len(keys))
+        call(server, "abort", b" ".join(keys), "".join(f"{first + n:016x}" for n in range(1 << 10)))
     hsets = server.calls("hset")
     proxy.release()
     eventually(lambda: server.calls("hset") > hsets)
     time.sleep(0.1)
-    assert replica.run("reload", [b"a"], [1]).ok == (True,)
-    assert replica.holds(1, "newest")
+    assert sum(server.ask("HEXISTS", key, "stamp") for key in server.ask("KEYS", "*")) == 1
+    write(replica, "newest", [b"a"])
     assert all(server.ask("TTL", key) > 0 for key in server.ask("KEYS", "*"))
 
 
@@ -61,18 +69,12 @@ def test_a_sender_that_dies_between_its_slices_leaves_no_key_for_ever(cluster, s
 
 def test_a_complete_write_waits_for_its_verdict_as_long_as_a_block_lives(start):
     (server,) = start()
-    server.ask("FUNCTION", "LOAD", LIBRARY)
-    key = key_in_slot(0, b"block")
-
-    def call(step, stamp):
-        server.ask("FCALL", FUNCTION, 0, step, key, f"{stamp:016x}", 1, "g")
-
-    for stamp in (1 << 32, 2 << 32):
-        server.ask("HSET", write_key(key, stamp), "slice", "bytes")
-        for step in ("put", "put", "hold"):
-            call(step, stamp)
-            assert server.ask("TTL", write_key(key, stamp)) > 365 * 86400
-    call("publish", 2 << 32)
+    server.connect()
+    complete(server, key := key_in_slot(0, b"block"), 1)
+    for name in ("put", "hold"):
+        step(server, name, key, 1, "g", 1)
+        assert server.ask("TTL", write_key(key, 1)) > 365 * 86400
+    step(server, "publish", key, 1)
     assert server.ask("KEYS", "*") == [key]
 
 
@@ -82,11 +84,12 @@ def test_reloads_that_have_ended_are_not_fetched(cluster, start):
     replica = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=SLICE_BYTES)
     assert offload(replica, "first")
     proxy.hold(DOWN)
+    before = sent_bytes(server)
     for _ in range(20):
         assert replica.run("reload", [b"a"], [1], deadline_s=0.01).ok == (False,)
     proxy.release()
     eventually(lambda: replica.run("lookup", [b"a"]).ok == (True,))
-    assert server.calls("hmget") <= 2
+    assert sent_bytes(server) - before < 3 * SLICE_BYTES
 
 
 def test_a_deadline_in_the_middle_of_a_slice_frees_its_slot_and_closes_no_link(cluster, start):
@@ -116,7 +119,7 @@ def test_an_offload_that_has_ended_gives_its_slots_back_while_its_bytes_move(
     assert offload(replica, "first")
     replica.fill(1, "ended")
     proxy.bytes_per_s, sent = 8 << 20, sum(proxy.sent_up.values())
-    (ended,) = replica.submit("offload", [b"a"], [1], **({} if cancelled else {"deadline_s": 0.3}))
+    (ended,) = replica.submit("offload", [b"c"], [1], **({} if cancelled else {"deadline_s": 0.3}))
     (other,) = replica.submit("offload", [b"b"], [0])
     if cancelled:
         eventually(lambda: sum(proxy.sent_up.values()) > sent + (1 << 20))
@@ -128,3 +131,4 @@ def test_an_offload_that_has_ended_gives_its_slots_back_while_its_bytes_move(
     assert other.result(10).ok == (True,)
     assert replica.run("reload", [b"a"], [1]).ok == (True,)
     assert replica.holds(1, "first")
+    assert found(replica, [b"c"]) == {None}

@@ -1,152 +1,216 @@
 """The library against a model, with steps in any order and any key evicted at any time."""
 
 import random
+from binascii import unhexlify
 from dataclasses import dataclass
 
 import pytest
 
 from kvpact import codes
-from kvpact.backends.valkey.keys import block_keys, write_key
-from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+from kvpact.backends.valkey import log
+from kvpact.backends.valkey.errors import ServerError
+from kvpact.backends.valkey.jobs import ELSEWHERE
+from kvpact.backends.valkey.keys import block_keys, key_in_slot, write_key
+from kvpact.backends.valkey.library import LIBRARY
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.server import Server
+from kvpact.revocations import ENTRY, PAGE_ENTRIES, Log, retirement, withdrawal
+from tests.valkey.steps import call, complete, publish, restart, step
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 RANKS = 2
+KEY = key_in_slot(0, b"block")
+
+
+@pytest.fixture
+def server(start):
+    (server,) = start()
+    server.connect()
+    return server
 
 
 @dataclass
 class Write:
+    ticket: int
     stamp: int
     steps: list  # that are still to come: each rank sets its slice, then tells the library
-    order: int = 0
+    is_complete: bool = False
     verdict: str = ""
+    is_told: bool = False
 
 
 class Model:
+    """Writes are those of one offload or of rivals. Some are copies, which share two stamps."""
+
     def __init__(self, server, seed, evictions):
-        self.ask, self.rng, self.evictions = server.ask, random.Random(seed), evictions
-        self.ask("FUNCTION", "LOAD", "REPLACE", LIBRARY)
+        self.server, self.ask = server, server.ask
+        self.rng, self.evictions = random.Random(seed), evictions
+        self.forget()
         self.block = self.rng.randbytes(16)
         (self.key,) = block_keys([self.block], placed=seed % 2)
-        self.writes, self.order, self.hits = {}, 0, 0
+        self.writes, self.hits, self.spacing = [], 0, self.rng.choice([1, 1 << 32])
 
-    def script(self, step, stamp=0):
-        words = step, self.key, f"{stamp:016x}", RANKS, "generation"
-        answer = self.ask("FCALL", FUNCTION, 0, *words)
-        return answer[0], int(answer[1:], 16)
+    def forget(self):
+        """As at a restart, or when the keys have moved to another server."""
+        self.ask("FUNCTION", "LOAD", "REPLACE", LIBRARY)
+
+    def tell(self, name, write):
+        return step(self.server, name, self.key, write.ticket)
 
     def step(self):
         rng = self.rng
         if rng.random() < self.evictions and (keys := self.ask("KEYS", f"*{self.block.hex()}*")):
             self.ask("DEL", rng.choice(sorted(keys)))
+        elif rng.random() < 0.03:
+            self.forget()
         elif not self.writes or rng.random() < 0.1:
             ranks = rng.sample([*range(RANKS)] * 2, 2 * RANKS)
             steps = [(rank, rank in ranks[:i]) for i, rank in enumerate(ranks)]
-            self.writes[len(self.writes) + 1] = Write(len(self.writes) + 1, steps)
+            ticket = (len(self.writes) + 1) * self.spacing
+            self.writes.append(Write(ticket, rng.choice([ticket, ticket, 1001, 1002]), steps))
         else:
-            self.advance(rng.choice([*self.writes.values()][-3:]))
+            self.advance(rng.choice(self.writes[-3:]))
 
     def advance(self, write):
         if write.verdict and (not write.steps or self.rng.random() < 0.5):
-            self.script(write.verdict, write.stamp)
+            self.tell(write.verdict, write)
+            write.is_told = True
         elif not write.verdict and self.rng.random() < 0.05:
             write.verdict = "abort"
         elif write.steps:
             rank, has_set = write.steps.pop(0)
             if not has_set:
-                self.ask("HSET", write_key(self.key, write.stamp), rank, write.stamp)
-            elif self.script("put", write.stamp)[0] == codes.STORED:
-                assert not write.order, "a write became complete twice"
-                self.order = write.order = self.order + 1
+                self.ask("HSET", write_key(self.key, write.ticket), rank, write.stamp)
+                return
+            copied = f"{write.stamp:016x}" * (write.stamp != write.ticket)
+            code, _, _ = step(self.server, "put", self.key, write.ticket, "g", RANKS, copied)
+            if code == codes.STORED:
+                assert not write.is_complete, "a write became complete twice"
+                write.is_complete = True
         else:
-            write.verdict = "publish" if write.order else "abort"
+            write.verdict = "publish" if write.is_complete else "abort"
 
-    def latest(self):
-        stored = [write for write in self.writes.values() if write.verdict == "publish"]
-        return max(stored, key=lambda write: write.order).stamp if stored else None
+    def stored(self, told=False):
+        writes = [write for write in self.writes if write.verdict == "publish"]
+        # Nobody learns a copy's key before its verdict has arrived.
+        return {w.stamp for w in writes if w.is_told or (w.stamp == w.ticket and not told)}
+
+    def read(self, wanted=0):
+        code, stamp, key = step(self.server, "get", self.key, wanted)
+        if code not in (codes.HIT, ELSEWHERE):
+            return None
+        assert self.ask("HMGET", key, *range(RANKS)) == [b"%d" % stamp] * RANKS
+        return stamp
 
     def check(self):
-        code, stamp = self.script("get")
-        if code == codes.HIT:
-            self.hits += 1
-            assert stamp == self.latest()
-            assert self.ask("HMGET", self.key, *range(RANKS)) == [b"%d" % stamp] * 2
+        stamp = self.read()
+        assert stamp in {None, *self.stored(told=True)}
+        assert stamp or self.evictions or not self.stored(told=True)
+        self.hits += bool(stamp)
+        for wanted in self.stored():
+            assert self.read(wanted) in ((wanted, None) if self.evictions else (wanted,))
 
 
 class Abstaining(Model):
     """Rank 0 may abstain at any step, and a write fails only because all ranks have."""
 
-    def abstain(self, stamp, rank):
-        self.ask("FCALL", FUNCTION, 0, "abstain", self.key, f"{stamp:016x}", rank, RANKS)
+    def abstain(self, write, rank):
+        step(self.server, "abstain", self.key, write.ticket, rank, RANKS)
 
-    def script(self, step, stamp=0):
-        if step != "abort":
-            return super().script(step, stamp)
+    def tell(self, name, write):
+        if name != "abort":
+            return super().tell(name, write)
         for rank in self.rng.sample(range(RANKS), RANKS):
-            self.abstain(stamp, rank)
+            self.abstain(write, rank)
 
     def advance(self, write):
         if self.rng.random() < 0.1:
-            self.abstain(write.stamp, 0)
+            self.abstain(write, 0)
         super().advance(write)
 
 
 @pytest.mark.parametrize("kind", [Model, Abstaining])
-@pytest.mark.parametrize("evictions", [0.02, 0.1])
-def test_a_hit_is_always_all_of_the_latest_stored_write(start, evictions, kind):
-    server, hits = start()[0], 0
+@pytest.mark.parametrize("evictions", [0, 0.02, 0.1])
+def test_a_hit_is_all_of_one_stored_write_and_only_eviction_loses_one(server, evictions, kind):
+    hits = with_two_writes = 0
     for seed in range(150):
         model = kind(server, seed, evictions)
         for _ in range(100):
             model.step()
             model.check()
         hits += model.hits
+        with_two_writes += sum(map(bool, map(model.read, model.stored()))) > 1
         server.ask("FLUSHALL")
     assert hits > 300
+    assert evictions or with_two_writes > 5
 
 
-@pytest.mark.parametrize("kind", [Model, Abstaining])
-def test_without_evictions_the_latest_stored_write_hits_once_verdicts_are_in(start, kind):
-    server = start()[0]
-    for seed in range(100):
-        model = kind(server, seed, evictions=0)
-        for _ in range(80):
-            model.step()
-        for write in model.rng.sample([*model.writes.values()], len(model.writes)):
-            while write.steps or not write.verdict:
-                model.advance(write)
-            model.advance(write)
-        latest = model.latest()
-        assert model.script("get") == ((codes.HIT, latest) if latest else (codes.ABSENT, 0))
+def test_any_number_of_failed_rivals_leaves_the_stored_write(server):
+    assert complete(server, KEY, 1) == codes.STORED
+    assert [complete(server, KEY, ticket) for ticket in range(2, 300)] == [codes.STORED] * 298
+    step(server, "publish", KEY, 1)
+    assert step(server, "get", KEY) == (codes.HIT, 1, KEY)
+    for ticket in range(2, 300):
+        step(server, "abort", KEY, ticket)
+    assert step(server, "get", KEY) == (codes.HIT, 1, KEY)
+    assert server.ask("KEYS", "*") == [KEY]
 
 
-def test_any_number_of_failed_rivals_leaves_the_stored_write(start):
-    model = Model(start()[0], 0, evictions=0)
-
-    def put(stamp):
-        for rank in range(RANKS):
-            model.ask("HSET", write_key(model.key, stamp), rank, stamp)
-        return model.script("put", stamp)[0]
-
-    put(1)
-    model.script("publish", 1)
-    rivals = [n << 32 for n in range(1, 300)]
-    assert [put(stamp) for stamp in rivals][:200] == [codes.STORED] * 200
-    for stamp in rivals:
-        model.script("abort", stamp)
-    assert model.script("get") == (codes.HIT, 1)
+def test_an_abort_that_overtakes_its_slices_leaves_no_write(server):
+    step(server, "abort", KEY, 2)
+    assert complete(server, KEY, 2) == codes.CANCELLED
+    assert step(server, "get", KEY)[0] == codes.ABSENT
+    assert not server.ask("KEYS", "*")
 
 
-def test_an_abort_that_overtakes_its_slices_leaves_the_stored_write(start):
-    model = Model(start()[0], 0, evictions=0)
+@pytest.mark.parametrize("end", ["withdrawn", "damaged"])
+def test_a_second_stored_write_takes_the_place_of_the_first(server, end):
+    for name in ("put", "publish"):
+        for ticket in (1, 2):
+            complete(server, KEY, ticket) if name == "put" else step(server, name, KEY, ticket)
+    if end == "withdrawn":
+        call(server, "revoke", log.with_sums([withdrawal(1, 1)]))
+    else:
+        step(server, "drop", KEY, 1)
+    assert step(server, "get", KEY) == (codes.HIT, 2, KEY)
+    assert step(server, "get", KEY, 1)[0] == codes.ABSENT
 
-    def put(stamp, ranks):
-        for rank in ranks:
-            model.ask("HSET", write_key(model.key, stamp), rank, stamp)
-        return model.script("put", stamp)[0]
 
-    put(1, range(RANKS))
-    model.script("publish", 1)
-    model.script("abort", 2)
-    assert put(2, range(RANKS)) == codes.CANCELLED
-    assert model.script("get") == (codes.HIT, 1)
-    assert model.ask("KEYS", "*") == [model.key]
+def test_a_write_in_doubt_is_not_served_once_it_is_withdrawn(server):
+    complete(server, KEY, 1)
+    assert step(server, "get", KEY, 1) == (ELSEWHERE, 1, write_key(KEY, 1))
+    assert step(server, "get", KEY)[0] == codes.RIVAL_WRITE  # that read has published nothing
+    call(server, "revoke", log.with_sums([withdrawal(1, 1)]))
+    assert step(server, "get", KEY, 1)[0] == codes.ABSENT
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_library_reads_the_log_as_a_node_does(server, seed):
+    rng = random.Random(seed)
+    starts = [
+        1 << 62 | rng.getrandbits(46) << 16 | rng.choice([0, 63_000, 65_535]) for _ in "a" * 40
+    ]
+    ranges = [(first, rng.choice([1, 2, 4096, 1 << 60])) for first in starts]
+    unknown = [ENTRY.pack(rng.randrange(3, 1 << 64), rng.randbytes(16), 1) for _ in range(2100)]
+    entries = [withdrawal(*each) for each in ranges] + [retirement(rng.randbytes(16)), *unknown]
+    model = Log(entries)
+    with Server(parse_location(f"valkey://{server.address}"), server.address) as link:
+        log.bring(link, entries + entries[:9])
+        log.save(link)
+    server.ask("SAVE")
+    restart(server)
+    server.connect()
+    pages = [call(server, "read_log", "", skip) for skip in (0, PAGE_ENTRIES, 1 << 20)]
+    assert {(total, unhexlify(page[:32])) for total, page in pages} == {(len(entries), model.sum)}
+    assert sum(len(page) - 32 for _, page in pages) == 2 * ENTRY.size * len(entries)
+    stamps = {first + offset for first, _ in ranges for offset in (-1, 0, 1, 2, 4095, 4096)}
+    for stamp in stamps:
+        publish(server, key := key_in_slot(0, b"%d" % stamp), stamp)
+        assert (step(server, "get", key)[0] == codes.ABSENT) == model.is_withdrawn(stamp)
+
+
+def test_a_damaged_log_is_refused_by_name(server):
+    code = "redis.register_function('kvpact_log_0', function() end)\n-- 0123"
+    server.ask("FUNCTION", "LOAD", f"#!lua name=kvpact_log_0\n{code}")
+    with pytest.raises(ServerError, match="kvpact_log_. is damaged"):
+        server.connect()

@@ -40,6 +40,7 @@ def test_any_login_survives_normalizing(user, password):
         f"redis://:{PASSWORD}@host:1",
         ["host:1", f"valkey://:{PASSWORD}@host:1"],
         "valkey://",
+        "valkey://host:1?fixed-address",
     ],
 )
 def test_a_bad_store_is_refused_without_its_password(store):
@@ -80,6 +81,6 @@ def test_a_clusters_topology_is_read():
         asked="seed:7000",
     )
     assert topology.owners()[9:13] == ["seed:7000", "[::1]:7001", "seed:7000", "[::1]:7001"]
-    assert topology.replicas == ("10.0.0.3:7002",)
-    assert sum(slots.bit_count() for slots in topology.slots.values()) == 16383
+    assert (topology.myself, topology.idle) == ("a", {"c"})
+    assert topology.ranges[-1][:2] == (12, 16382)
     assert len(topology.owners()) == 16384

@@ -2,39 +2,34 @@
 
 import os
 import shutil
-from tempfile import TemporaryDirectory
-from unittest.mock import patch
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from cluster import eventually
 
 from kvpact import Reason
-from kvpact.backends.valkey.library import FUNCTION
+from kvpact.backends.valkey.library import LIBRARY
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import retire
-from kvpact.identity import generation_id
+from tests.valkey.steps import new_keys, restart
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"%d" % n for n in range(16)]
 
 
-def offload(replica):
-    return set(replica.run("offload", KEYS, range(16)).reasons)
+def offload(replica, keys=KEYS):
+    return set(replica.run("offload", keys, range(16), if_absent=True).reasons)
 
 
 def retire_old(store):
-    """From another machine, so that the command's note tells the test's replicas nothing."""
-    with TemporaryDirectory() as cache, patch.dict(os.environ, XDG_CACHE_HOME=cache):
-        assert retire(parse_location(store.url), "old") == [None] * len(store)
+    """As from another machine: only the command leaves a copy of the log on its own."""
+    assert retire(parse_location(store.url), "old") == [None] * len(store)
 
 
 def straggler(cluster, store):
     return cluster.replica(ranks=1, store=store.url, generation="old")
-
-
-def restart(server):
-    server.kill()
-    server.start()
 
 
 def test_a_restarted_server_hears_of_retirements_from_the_others(cluster, start):
@@ -59,8 +54,7 @@ def test_a_lone_server_hears_of_retirements_from_a_replica_of_any_generation(
     store = (server,) = start()
     replica = cluster.replica(ranks=1, store=store.url, generation="new")
     retire_old(store)
-    looks = server.calls("function|list")
-    eventually(lambda: server.calls("function|list") > looks)
+    eventually(lambda: list(Path(os.environ["XDG_CACHE_HOME"]).glob("kvpact/*")))
     forget(server)
     eventually(lambda: offload(replica) == {None}, 10)
     shutil.rmtree(os.environ["XDG_CACHE_HOME"])  # the straggler is on another machine
@@ -71,8 +65,47 @@ def test_a_block_that_escapes_the_sweep_is_not_served(cluster, start):
     store = (server,) = start()
     replica = straggler(cluster, store)
     assert offload(replica) == {None}
-    server.ask("FCALL", FUNCTION, 0, "retire", "", generation_id("old"))
-    assert not any(replica.run("lookup", KEYS).ok)
+    copies = [(key, 0, server.ask("DUMP", key)) for key in server.ask("KEYS", "*")]
+    exact_keys = replica.run("lookup", KEYS).exact_keys
+    retire_old(store)
+    for keys in (KEYS, exact_keys):
+        for copy in copies:
+            server.ask("RESTORE", *copy, "REPLACE")
+        assert not any(replica.run("lookup", keys).ok)
+
+
+@pytest.mark.parametrize("loss", ["restart", "another rank has loaded the library again"])
+def test_a_rank_that_knows_of_a_retirement_is_never_served_by_a_server_that_lost_it(
+    cluster, start, loss
+):
+    store = (server,) = start()
+    replica = straggler(cluster, store)
+    assert offload(replica) == {None}
+    server.ask("SAVE")
+    copies = [(key, 0, server.ask("DUMP", key)) for key in server.ask("KEYS", "*")]
+    retire_old(store)
+    eventually(lambda: list(Path(os.environ["XDG_CACHE_HOME"]).glob("kvpact/*")))
+    if loss == "restart":
+        restart(server)
+    else:
+        server.ask("FUNCTION", "FLUSH")
+        server.ask("FUNCTION", "LOAD", "REPLACE", LIBRARY)
+        for copy in copies:
+            server.ask("RESTORE", *copy)
+
+    def is_answered():
+        done = replica.run("lookup", KEYS)
+        assert not any(done.ok)
+        return set(done.reasons) <= {Reason.ABSENT, Reason.RETIRED}
+
+    eventually(is_answered, 10)
+
+
+def test_a_retirement_in_one_store_leaves_another_alone(cluster, start):
+    retired, other = start(), start()
+    retire_old(retired)
+    assert offload(straggler(cluster, retired)) == {Reason.RETIRED}
+    assert offload(straggler(cluster, other)) == {None}
 
 
 def test_an_offload_searches_no_list_of_retirements(cluster, start):
@@ -80,8 +113,8 @@ def test_an_offload_searches_no_list_of_retirements(cluster, start):
     retire_old(store)
     replica = cluster.replica(ranks=1, store=store.url, generation="new")
     looks = server.calls("function|list")
-    for _ in range(20):
-        assert offload(replica) == {None}
+    for turn in range(20):
+        assert offload(replica, new_keys(turn, 16)) == {None}
     assert server.calls("function|list") == looks
 
 
@@ -103,7 +136,8 @@ def test_a_full_server_that_evicts_nothing_can_retire(cluster, start, has_librar
 def test_a_machine_remembers_a_retirement_when_all_that_knew_it_have_ended(cluster, start, knower):
     store = (server,) = start()
     if knower == "command":
-        retire(parse_location(store.url), "old")
+        command = sys.executable, "-m", "kvpact", "retire", "old", "--force"
+        subprocess.run([*command, "--store", store.url], check=True)
     else:
         retire_old(store)
         cluster.replica(ranks=1, store=store.url, generation="new").close()

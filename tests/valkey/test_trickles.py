@@ -18,8 +18,8 @@ def test_a_server_that_trickles_fails_its_blocks_in_time(cluster, start, kind):
         replica = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=1 << 20)
         assert replica.run("offload", [b"key"], [0]).ok[0]
         proxy.piece_bytes, proxy.bytes_per_s = 1000, 40_000
-        began_s = time.monotonic()
-        assert agreed(replica.submit(kind, [b"key"], [0]), 4).reasons == (Reason.NODE_UNHEALTHY,)
+        key, began_s = b"key" if kind == "reload" else b"new", time.monotonic()
+        assert agreed(replica.submit(kind, [key], [0]), 4).reasons == (Reason.NODE_UNHEALTHY,)
         assert time.monotonic() - began_s < VERDICT_S
 
 

@@ -1,25 +1,62 @@
 """A block that may mix two attempts is taken back out of the server."""
 
+import os
+import shutil
 import time
 
 import pytest
 from cluster import agreed, eventually
 from prompts import CopiedPrompt
 
-from tests.valkey.test_departures import migrate
+from tests.valkey.steps import KEYS, found, migrate, restart, write
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
 
+def withdraw(writer, meanwhile=lambda: None):
+    """Stores KEYS, and repeats that call on one rank. Returns the write's exact keys."""
+    arguments, options = (None, KEYS, [0] * len(KEYS)), {"label": "a", "if_absent": True}
+    done = agreed([executor.offload(*arguments, **options) for executor in writer.ranks])
+    assert all(done.ok)
+    meanwhile()
+    with pytest.raises(ValueError, match="new label"):
+        writer.ranks[0].offload(*arguments, **options)
+    eventually(lambda: not any(writer.run("lookup", KEYS).ok))
+    return done.exact_keys
+
+
 @pytest.mark.parametrize("servers", [1, 3])
 def test_a_repeat_on_one_rank_withdraws_the_blocks(cluster, start, servers):
-    url, keys = start(servers).url, [b"key %d" % n for n in range(8)]
-    writer, reader = cluster.replica(2, store=url), cluster.replica(2, store=url)
-    assert all(agreed([e.offload(None, keys, range(8), label="a") for e in writer.ranks]).ok)
-    with pytest.raises(ValueError, match="new label"):
-        writer.ranks[0].offload(None, keys, range(8), label="a")
-    eventually(lambda: not any(reader.run("reload", keys, range(8)).ok))
-    assert all(reader.run("offload", keys, range(8), if_absent=True).ok)
+    url = start(servers).url
+    writer, reader = (cluster.replica(2, store=url, slots=32) for _ in "ab")
+    withdrawn = withdraw(writer)
+    assert found(reader, KEYS) == found(reader, withdrawn) == {None}
+    write(reader, "again")
+    assert found(reader, withdrawn) == {None}
+
+
+@pytest.mark.parametrize("knower", ["a running rank", "its machine", "a later snapshot"])
+def test_an_old_snapshot_brings_no_withdrawn_write_back(cluster, start, knower):
+    store = (server,) = start()
+    writer, copies = cluster.replica(2, store=store.url, slots=32), []
+
+    def back_up():
+        server.ask("SAVE")
+        copies.extend((key, 0, server.ask("DUMP", key)) for key in server.ask("KEYS", "*"))
+
+    withdrawn = withdraw(writer, back_up)
+    if knower != "a running rank":
+        writer.close()
+    if knower != "its machine":
+        shutil.rmtree(os.environ["XDG_CACHE_HOME"])
+    if knower == "a later snapshot":
+        for copy in copies:
+            server.ask("RESTORE", *copy, "REPLACE")
+        server.ask("SAVE")
+    restart(server)
+    assert server.ask("DBSIZE") == len(KEYS)
+    reader = writer if knower == "a running rank" else cluster.replica(2, store=store.url, slots=32)
+    assert found(reader, withdrawn) == found(reader, KEYS) == {None}
 
 
 def test_the_copies_of_a_shared_prompt_go_with_it_and_its_next_write_is_copied(cluster, start):
@@ -49,7 +86,6 @@ def test_no_copy_comes_back_with_a_hash_slot_that_moves(cluster, start, moves_fi
     assert prompt.is_gone()
 
 
-@pytest.mark.xfail(reason="K341", strict=True, raises=AssertionError)
 def test_a_sound_copy_follows_its_hash_slot(cluster, start):
     taker, _, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
     prompt = CopiedPrompt(cluster.replica(2, store=store.url), cluster.replica(2, store=store.url))

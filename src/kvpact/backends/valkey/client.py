@@ -1,5 +1,6 @@
 """The client of one Valkey server. Slices go out on its last link, and all else on the first."""
 
+import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import cache, partial
@@ -14,20 +15,21 @@ from kvpact.backends.valkey.jobs import (
     MOVED,
     BatchJob,
     Check,
-    Purge,
+    Open,
+    ReadLog,
+    Revoke,
     WalkJob,
     WriteSteps,
     keys_at,
-    own_stamps,
+    tickets_at,
 )
 from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import SliceFields
-from kvpact.backends.valkey.topology import Topology
-from kvpact.backends.valkey.visits import Visit
 from kvpact.wire.loop import Loop
+from kvpact.wire.store_messages import LogPage
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
 PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to this
@@ -36,17 +38,9 @@ PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to th
 class Cluster(Protocol):
     """Knows all the servers."""
 
-    def prepare(self, server: Server) -> Setup:
-        """Called on a link's thread."""
-
-    def replaced_s(self, server: Server) -> float | None:
-        """As in `Setup`, and likewise on a link's thread."""
-
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
-    def connected(self, client: "ValkeyClient", setups: list[Setup]) -> None: ...
-
-    def adopt(self, topology: Topology) -> None: ...
+    def connected(self, node: str, setup: Setup) -> None: ...
 
     def redirected(self, node: str) -> None: ...
 
@@ -61,10 +55,10 @@ class ValkeyClient:
         self, node: str, location: ValkeyLocation, context: Context, cluster: Cluster
     ) -> None:
         self.node = node
-        self.visit: Visit | None = None  # set once the server may be given work
-        self.process, self.admitted_s = "", inf  # likewise
-        self.links: list[ValkeyLink] = []
-        self.serial = context.serials.draw(node)
+        self.setup: Setup | None = None  # once the server may be given work
+        self.admitted_s, self.log_sum = inf, b""  # likewise
+        self._links: list[ValkeyLink] = []
+        self._serial = context.serials.draw(node)
         self._location = location
         self._context = context
         self._listener = context.listener
@@ -75,18 +69,24 @@ class ValkeyClient:
 
     @property
     def looking_up(self) -> bool:
-        return any(link.looking_up for link in self.links)
+        return any(link.looking_up for link in self._links)
 
     def probe(self) -> None:
-        if not self.links:
+        if not self._links:
             count = 1 + (self._context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
             loop = self._context.network.loop
             assert isinstance(loop, Loop), "links use real sockets"
-            questions = self._cluster.prepare, self._cluster.replaced_s
-            link = partial(ValkeyLink, self._location, self.node, loop, self, *questions)
-            self.links = [link() for _ in range(count)]
-        elif self.visit:
-            self.links[0].add(Check(), partial(self._listener.answered, self.node))
+            self._links = [ValkeyLink(self._location, self.node, loop, self) for _ in range(count)]
+        elif self.setup:
+            self._links[0].add(Check(), partial(self._listener.answered, self.node))
+
+    def read_log(self, known_sum: bytes, skip: int, done: Callable[[LogPage], None]) -> None:
+        job = ReadLog(self._serial, known_sum, skip)
+        self._links[0].add(job, lambda: done(job.page))
+
+    def revoke(self, entries: bytes, done: Callable[[], None]) -> None:
+        job = Revoke(entries, partial(Server, self._location, self.node))
+        self._links[0].add(job, lambda: done() if job.is_saved else None)
 
     def takes_offer(self, slices: int) -> bool:
         return False
@@ -94,30 +94,20 @@ class ValkeyClient:
     def send(self, batch: Batch) -> None:
         task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
         slices = self._slices(task.pool or self._context.slots, task.part.rank)
-        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self.serial)
-        self.links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
+        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self._serial)
+        self._links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
-        if verdict[0] == codes.PURGED:
-            purge = Purge(task.packed_ids)
-            return self.links[0].add(purge, partial(self._purged, purge, done))
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
         for position in task.nodes[self.node]:
             code = verdict[min(position, len(verdict) - 1)]
-            if code == codes.WITHDRAWN:
-                steps[b"drop"].append(position)
-            elif code == codes.UNDECIDED:
+            if code == codes.UNDECIDED:
                 steps[b"abstain %d %d" % task.abstainer].append(position)
             elif code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
-        calls = [(step, keys_at(task, at), own_stamps(task, at)) for step, at in steps.items()]
+        calls = [(step, keys_at(task, at), tickets_at(task, at)) for step, at in steps.items()]
         job = WriteSteps(calls)
-        self.links[0].add(job, partial(self._settled, job, done))
-
-    def _purged(self, job: Purge, done: Callable[[], None]) -> None:
-        if job.cluster_nodes:
-            self._cluster.adopt(Topology.of_cluster(job.cluster_nodes, self.node))
-        done()
+        self._links[0].add(job, partial(self._settled, job, done))
 
     def _settled(self, job: WriteSteps, done: Callable[[], None]) -> None:
         if late := job.turned_away():
@@ -131,15 +121,15 @@ class ValkeyClient:
             (task, [at for at in task.nodes[self.node] if task.codes[at] <= codes.STORED])
             for task in tasks
         ]
-        job = WriteSteps([(b"hold", keys_at(*each), own_stamps(*each)) for each in staged])
+        job = WriteSteps([(b"hold", keys_at(*each), tickets_at(*each)) for each in staged])
 
         def answered() -> None:
             done([_is_held(*each, answer) for each, answer in zip(staged, job.codes, strict=True)])
 
-        self.links[0].add(job, answered)
+        self._links[0].add(job, answered)
 
     def progress(self, writes: bool) -> int:
-        return self.links[-1 if writes else 0].moved // PROGRESS_BYTES
+        return self._links[-1 if writes else 0].moved // PROGRESS_BYTES
 
     def arrived_bytes(self, writes: bool) -> int | None:
         step = Step.PUT if writes else Step.GET
@@ -151,7 +141,7 @@ class ValkeyClient:
         return True
 
     def close(self) -> None:
-        for link in self.links:
+        for link in self._links:
             link.close()
         self._cluster.closed(self)
 
@@ -165,19 +155,26 @@ class ValkeyClient:
         if codes.CHECKSUM in job.codes:
             damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
             keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
-            self.links[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
+            self._links[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
         self._listener.finished(batch, bytes(job.codes), job.stamps)
 
     # What the links report.
 
     def opened(self, setup: Setup) -> None:
         self._setups.append(setup)
-        if len(self._setups) == len(self.links):
-            self._cluster.connected(self, self._setups)
+        if len(self._setups) < len(self._links):
+            return
+        if any(other.process != setup.process for other in self._setups):
+            self.broke("several servers answer at this address; give each its own", False)
+        elif setup.topology.myself in setup.topology.idle:
+            self._cluster.connected(self.node, setup)
+        else:
+            job = Open(self._serial)
+            self._links[0].add(job, partial(self._admit, setup, job))
 
-    def heard(self, at_s: float) -> None:
-        if self.visit:
-            self.visit.answered_s = max(self.visit.answered_s, at_s)
+    def _admit(self, setup: Setup, job: Open) -> None:
+        self.setup, self.admitted_s, self.log_sum = setup, time.monotonic(), job.log_sum
+        self._cluster.connected(self.node, setup)
 
     def broke(self, cause: str, final: bool) -> None:
         self._listener.failed(self.node, cause, final)

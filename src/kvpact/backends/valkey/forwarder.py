@@ -1,4 +1,8 @@
-"""Takes a verdict to its write, if the write's hash slot has been handed over since."""
+"""Takes a verdict to its write, if the write's hash slot has moved since, or is on its way.
+
+It counts as told only once it has arrived. So the executor goes on owing it, and a successor or a
+courier takes it over.
+"""
 
 import time
 from collections import defaultdict
@@ -17,23 +21,17 @@ from kvpact.wire.links import EventLoop
 
 TIMEOUT_S = 0.5
 GAP_S = 0.05
-AWAITED_S = 0.5  # after which `stored` is reported, and the verdict goes on alone
-LIFE_S = 60.0
+LIFE_S = 600.0  # after which a slot's move counts as stuck. Exact keys still find the write
 
 Verdict = tuple[bytes, bytes, int]
-"""A step, a block's key and a write's stamp."""
+"""A step, a block's key and a write's ticket."""
 
 
 @dataclass
 class _Parcel:
     verdicts: list[Verdict]
-    done: Callable[[], None] | None
+    done: Callable[[], None]
     since_s: float
-
-    @property
-    def awaited_s(self) -> float:
-        """A purge must follow the withdrawal that it belongs to."""
-        return LIFE_S if any(step == b"drop" for step, _, _ in self.verdicts) else AWAITED_S
 
 
 class Forwarder:
@@ -65,12 +63,11 @@ class Forwarder:
             arrived = self._deliver({verdict for each in parcels for verdict in each.verdicts})
             now_s = time.monotonic()
             for parcel in parcels:
-                parcel.verdicts = [verdict for verdict in parcel.verdicts if verdict not in arrived]
-                is_over = not parcel.verdicts or now_s - parcel.since_s >= parcel.awaited_s
-                if parcel.done and is_over:
+                is_over = now_s - parcel.since_s >= LIFE_S
+                parcel.verdicts = [v for v in parcel.verdicts if not (is_over or v in arrived)]
+                if not parcel.verdicts:
                     self._call_loop(parcel.done)
-                    parcel.done = None
-            parcels = [each for each in parcels if each.verdicts and now_s - each.since_s < LIFE_S]
+            parcels = [parcel for parcel in parcels if parcel.verdicts]
             time.sleep(GAP_S)
 
     def _deliver(self, verdicts: set[Verdict]) -> set[Verdict]:
@@ -80,10 +77,10 @@ class Forwarder:
         arrived = set()
         for address, some in by_address.items():
             with suppress(ServerError), Server(self._location, address, TIMEOUT_S) as server:
-                for step, key, stamp in some:
+                for step, key, ticket in some:
                     name, *more = step.split()
-                    if server.call(name, key, b"%016x" % stamp, *more, "forwarded")[0] == MOVED:
+                    if server.call(name, key, b"%016x" % ticket, *more)[0] == MOVED:
                         self._redirected(address)
                     else:
-                        arrived.add((step, key, stamp))
+                        arrived.add((step, key, ticket))
         return arrived

@@ -1,36 +1,41 @@
 """A batch or a verdict as Valkey commands. Jobs run on a link's thread.
 
-A reader asks the library which write to serve and fetches its slice in the same round trip. Another
-write may be published in between, so a slice counts only with the stamp that the library named.
+A reader asks the library which write to serve, and in the same round trip fetches its slice from
+the block's key. Only if the write lies under another key does it take a second round trip. A slice
+counts only with the stamp that the library named.
 """
 
 import struct
 import time
+from array import array
 from binascii import hexlify, unhexlify
-from collections.abc import Callable, Sequence
-from functools import cache
+from collections.abc import Callable, Mapping, Sequence
 
 from kvpact import codes
-from kvpact.backends.base import Batch, Step, Task, salts
+from kvpact.backends.base import Batch, Step, Task, own_stamps, pick, salts
+from kvpact.backends.valkey import log
+from kvpact.backends.valkey.errors import FULL, ServerError
 from kvpact.backends.valkey.keys import block_keys, write_key
 from kvpact.backends.valkey.library import FUNCTION
+from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
-from kvpact.linux import own_network
+from kvpact.identity import ID_BYTES
+from kvpact.revocations import split_entries
 from kvpact.timing import NODE_SILENCE_S
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import HELD, Reach, Serial
+from kvpact.wire.stamps import first_stamp, stamps_from
+from kvpact.wire.store_messages import HELD, LogPage, Reach, Serial
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
-ASK_AGAIN = 254  # the call had no time left to relabel the block's hash slot; the next gets further
-GIVE_UP = 255  # the library's code for a rival that is not worth waiting for
+ELSEWHERE = 254  # the library's code for a hit that is not under the block's key
+GIVE_UP = 255  # and for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
+MAX_DETOURS = 4  # of a reload, after a write that is renamed each time just as it is fetched
 
 
 class LinkJob:
     then: Callable[[], None]  # set by the link
-    relabelled = False  # its latest round trip was spent on that
 
     def send(self, stream: Stream) -> None:
         raise NotImplementedError
@@ -41,76 +46,93 @@ class LinkJob:
 
 
 class Check(LinkJob):
-    """A round trip that checks the setup, and says when another server last answered there."""
-
-    def __init__(self, replaced_s: float | None = None) -> None:
-        self.emptied = False  # the server had missed writes, and has dropped its blocks
-        self.sent_s = 0.0
-        self._replaced_s = replaced_s
+    """A round trip that fails unless the server serves keys."""
 
     def send(self, stream: Stream) -> None:
-        self.sent_s = time.monotonic()
-        ago = b"" if self._replaced_s is None else _ms(self.sent_s - self._replaced_s)
-        clocks = b"wall", _ms(time.time()), _monotonic_clock(), _ms(self.sent_s)
-        stream.send([_call(b"check", ago, *clocks)])
-
-    def receive(self, stream: Stream) -> bool:
-        self.emptied = bool(stream.number(b":"))
-        return True
-
-
-class Open(LinkJob):
-    """From now on the server completes no write for the rank's earlier links."""
-
-    def __init__(self, serial: Serial, address_kind: bytes) -> None:
-        self._serial, self._address_kind = serial, address_kind
-
-    def send(self, stream: Stream) -> None:
-        stream.send([_call(b"open", *_words(self._serial), self._address_kind)])
+        stream.send([_call(b"check")])
 
     def receive(self, stream: Stream) -> bool:
         stream.number(b":")
         return True
 
 
-class Purge(LinkJob):
-    def __init__(self, packed_ids: bytes) -> None:
-        self.cluster_nodes = ""  # as CLUSTER NODES gives them, in a cluster
-        self._packed_ids = packed_ids
+class Open(LinkJob):
+    """From now on the server obeys none of the rank's earlier links."""
+
+    log_sum = b""
+
+    def __init__(self, serial: Serial) -> None:
+        self._serial = serial
 
     def send(self, stream: Stream) -> None:
-        stream.send([_call(b"purge", hexlify(self._packed_ids))])
+        stream.send([_call(b"open", *_words(self._serial))])
 
     def receive(self, stream: Stream) -> bool:
-        self.cluster_nodes = stream.read(stream.number(b"$") + 2)[:-2].decode()
+        self.log_sum = unhexlify(stream.string())
+        return True
+
+
+class ReadLog(LinkJob):
+    page: LogPage
+
+    def __init__(self, serial: Serial, known_sum: bytes, skip: int) -> None:
+        self._command = _on_link(serial, b"read_log", hexlify(known_sum), b"%d" % skip)
+
+    def send(self, stream: Stream) -> None:
+        stream.send([self._command])
+
+    def receive(self, stream: Stream) -> bool:
+        stream.number(b"*")
+        total, words = stream.number(b":"), unhexlify(stream.string())
+        self.page = LogPage(0, words[:ID_BYTES], total, words[ID_BYTES:])
+        return True
+
+
+class Revoke(LinkJob):
+    is_saved = False
+
+    def __init__(self, entries: bytes, dial: Callable[[], Server]) -> None:
+        self._entries, self._dial = entries, dial
+
+    def send(self, stream: Stream) -> None:
+        stream.send([_call(b"revoke", log.with_sums(split_entries(self._entries)))])
+
+    def receive(self, stream: Stream) -> bool:
+        try:
+            if stream.number(b":"):
+                with self._dial() as server:
+                    log.save(server)
+            self.is_saved = True
+        except ServerError as error:
+            if str(error) != FULL:  # a full server goes on serving, with the entries in force
+                raise
         return True
 
 
 class WriteSteps(LinkJob):
     """Publishes, aborts, drops or holds some writes."""
 
-    def __init__(self, calls: list[tuple[bytes, list[bytes], list[int]]]) -> None:
-        """Each call is a step, the blocks' keys and the writes' stamps. A step is a name, and
+    def __init__(self, calls: Sequence[tuple[bytes, list[bytes], Sequence[int]]]) -> None:
+        """Each call is a step, the blocks' keys and the writes' tickets. A step is a name, and
         perhaps arguments of its own after spaces."""
         self.codes: list[bytes] = []  # for each call, one a write
         self._calls = calls
 
     def send(self, stream: Stream) -> None:
-        calls = [(step.split(), keys, stamps) for step, keys, stamps in self._calls]
-        stream.send([_for_each_block(s[0], keys, stamps, *s[1:]) for s, keys, stamps in calls])
+        calls = [(step.split(), keys, tickets) for step, keys, tickets in self._calls]
+        stream.send([_call(s[0], *_writes(keys, tickets), *s[1:]) for s, keys, tickets in calls])
 
     def receive(self, stream: Stream) -> bool:
-        counts = [len(keys) for _, keys, _ in self._calls]
-        self.codes = [stream.string(count * ANSWER_BYTES)[:count] for count in counts]
+        self.codes = [stream.string()[: len(keys)] for _, keys, _ in self._calls]
         return True
 
     def turned_away(self) -> list[tuple[bytes, bytes, int]]:
-        """The step, key and stamp of each write whose hash slot is elsewhere."""
+        """The step, key and ticket of each write whose hash slot is elsewhere."""
         return [
-            (step, key, stamp)
-            for (step, keys, stamps), answer in zip(self._calls, self.codes, strict=True)
+            (step, key, ticket)
+            for (step, keys, tickets), answer in zip(self._calls, self.codes, strict=True)
             if MOVED in answer
-            for key, stamp, code in zip(keys, stamps, answer, strict=True)
+            for key, ticket, code in zip(keys, tickets, answer, strict=True)
             if code == MOVED
         ]
 
@@ -144,12 +166,19 @@ class BatchJob(LinkJob):
         positions = [self.batch.positions[i] for i in self._open]
         return positions, keys_at(self._task, positions)
 
-    def _read_answer(self, stream: Stream) -> None:
-        count = len(self._open)
-        answer = stream.string(count * ANSWER_BYTES)
-        stamps = struct.unpack(f">{count}Q", unhexlify(answer[count:]))
+    def _read_answer(self, stream: Stream) -> dict[int, bytes]:
+        """Returns the key of each hit that is not under its block's, by index."""
+        count, answer = len(self._open), stream.string()
+        if len(answer) < (end := count * ANSWER_BYTES):
+            raise ServerError("Valkey gave an answer of the wrong length")
+        stamps = struct.unpack(f">{count}Q", unhexlify(answer[count:end]))
         for i, code, stamp in zip(self._open, answer[:count], stamps, strict=True):
             self.codes[i], self.stamps[i] = code, stamp
+        if len(answer) == end:
+            return {}
+        indexes = [i for i in self._open if self.codes[i] == ELSEWHERE]
+        self.codes = self.codes.replace(codes.whole(ELSEWHERE), codes.whole(codes.HIT))
+        return dict(zip(indexes, answer[end:].split(), strict=True))
 
     def _done_waiting(self) -> bool:
         out_of_time = self._asked_s >= self._patient_until_s  # the answer is no older than that
@@ -165,7 +194,7 @@ class BatchJob(LinkJob):
 
 class _Read(BatchJob):
     def _patience_s(self, queued_for_s: float) -> float:
-        """How long to wait for a newer write's verdict, less the time already spent in the queue.
+        """How long to wait for the verdict on a write, less the time already spent in the queue.
 
         A verdict passes through a link's thread after `stored` has been reported, so on busy cores
         it can be late. A reader thus waits longer than a writer does, but not so long that the
@@ -173,10 +202,14 @@ class _Read(BatchJob):
         """
         return NODE_SILENCE_S - queued_for_s
 
+    def _question(self, positions: list[int], keys: list[bytes]) -> bytes:
+        wanted = pick(self._task.wanted, positions) if self._task.wanted else ()
+        return _on_link(self._serial, b"get", *_writes(keys, wanted))
+
 
 class LookupJob(_Read):
     def send(self, stream: Stream) -> None:
-        stream.send([_for_each_block(b"get", self._asked()[1], [])])
+        stream.send([self._question(*self._asked())])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
@@ -187,8 +220,8 @@ class ClaimJob(BatchJob):
     def send(self, stream: Stream) -> None:
         positions, keys = self._asked()
         assert self._task.offload
-        stamps, generation = own_stamps(self._task, positions), self._task.offload.generation
-        stream.send([_for_each_block(b"claim", keys, stamps, generation)])
+        writes = _writes(keys, tickets_at(self._task, positions))
+        stream.send([_on_link(self._serial, b"claim", *writes, self._task.offload.generation)])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
@@ -196,42 +229,46 @@ class ClaimJob(BatchJob):
 
 
 class GetJob(_Read):
-    """While it waits for a verdict it fetches no slices, or each retry would carry them again."""
-
-    _fetching, _abandoned = True, False
+    _abandoned, _detours = False, 0
+    _elsewhere: Mapping[int, bytes] = {}  # as the last answer had it
 
     def send(self, stream: Stream) -> None:
-        keys = self._asked()[1]
+        positions, keys = self._asked()
         # Replies that wait for this link count against the server's memory, and evict its blocks.
         self._abandoned = self._loan.has_ended
-        if self._abandoned:
-            return
-        fetches = map(self._slices.fetch, keys) if self._fetching else ()
-        stream.send([_for_each_block(b"get", keys, []), *fetches])
+        if not self._abandoned:
+            sources = map(self._elsewhere.get, self._open, keys) if self._elsewhere else keys
+            stream.send([self._question(positions, keys), *map(self._slices.fetch, sources)])
 
     def receive(self, stream: Stream) -> bool:
         if self._abandoned:
             self.codes[:] = codes.whole(codes.CANCELLED) * len(self.codes)
             return True
-        self._read_answer(stream)
-        if not self._fetching:
-            self._fetching = any(self.codes[i] == codes.HIT for i in self._open)
-            return not self._fetching and self._done_waiting()
-        self._fetching = False
+        fetched, self._elsewhere = self._elsewhere, self._read_answer(stream)
         positions, slots = [self.batch.positions[i] for i in self._open], self._task.slots
         salted = salts(self._task, positions, [self.stamps[i] for i in self._open])
+        is_astray = False
         for i, position, salt in zip(self._open, positions, salted, strict=True):
             try:
-                self._read_slice(stream, i, slots[position], salt)
+                if self.codes[i] != codes.HIT:
+                    stream.skip_reply()
+                elif fetched.get(i) != self._elsewhere.get(i):
+                    self.codes[i], is_astray = codes.RIVAL_WRITE, True
+                    stream.skip_reply()
+                else:
+                    code = self._slices.read(
+                        stream, self._loan, slots[position], self.stamps[i], salt
+                    )
+                    if code == codes.ABSENT and i in fetched:  # its verdict may have renamed it
+                        code, is_astray = codes.RIVAL_WRITE, True
+                    self.codes[i] = code
             except RedirectError:
                 self.codes[i] = MOVED
+        if is_astray and self._detours < MAX_DETOURS and codes.RIVAL_WRITE in self.codes:
+            self._detours += 1
+            self._open = [i for i in self._open if self.codes[i] == codes.RIVAL_WRITE]
+            return False
         return self._done_waiting()
-
-    def _read_slice(self, stream: Stream, i: int, slot: int, salt: int) -> None:
-        if self.codes[i] != codes.HIT:
-            stream.skip_reply()
-        else:
-            self.codes[i] = self._slices.read(stream, self._loan, slot, self.stamps[i], salt)
 
 
 class PutJob(BatchJob):
@@ -243,18 +280,19 @@ class PutJob(BatchJob):
         task = self._task
         assert task.offload
         positions, keys = self._asked()
-        stamps = own_stamps(task, positions)
+        tickets = tickets_at(task, positions)
+        stamps = own_stamps(task, positions) if task.wanted else tickets
         self._sending = not (self._sent or self._loan.has_ended)
         if self._sending:
             self._sent, salted = True, salts(task, positions, stamps)
-            for position, key, stamp, salt in zip(positions, keys, stamps, salted, strict=True):
-                self._slices.write(stream, write_key(key, stamp), task.slots[position], stamp, salt)
+            writes = zip(positions, map(write_key, keys, tickets), stamps, salted, strict=True)
+            for position, key, stamp, salt in writes:
+                self._slices.write(stream, key, task.slots[position], stamp, salt)
         if self._sent:
             fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
-            manner = b"if_absent" if task.if_absent else b"replace"
-            details = fields, task.offload.generation, manner, *[b"again"] * self.batch.repeated
-            put = _call(b"on_link", *_words(self._serial), b"put", *_writes(keys, stamps), *details)
-            stream.send([put])
+            details = task.offload.generation, fields, _hex(stamps if task.wanted else ())
+            again = [b"again"] * self.batch.repeated
+            stream.send([_on_link(self._serial, b"put", *_writes(keys, tickets), *details, *again)])
 
     def receive(self, stream: Stream) -> bool:
         if not self._sent:
@@ -275,10 +313,6 @@ class PutJob(BatchJob):
         self._read_answer(stream)
         for i, code in refused.items():
             self.codes[i] = code
-        self.relabelled = ASK_AGAIN in self.codes
-        if self.relabelled:
-            self.codes = self.codes.replace(codes.whole(ASK_AGAIN), codes.whole(codes.RIVAL_WRITE))
-            self._patient_until_s = time.monotonic() + PATIENCE_S
         return self._done_waiting()
 
 
@@ -288,15 +322,18 @@ class WalkJob(_Read):
     def send(self, stream: Stream) -> None:
         keys = b" ".join(block_keys(self._task.blocks, placed=True))
         patient = time.monotonic() < self._patient_until_s
-        stream.send([_call(b"walk", keys, b"wait" if patient else b"go", b"pass")])
+        stream.send([_on_link(self._serial, b"walk", keys, b"wait" if patient else b"go")])
 
     def receive(self, stream: Stream) -> bool:
-        numbers = [stream.number(b":") for _ in range(stream.number(b"*"))]
-        if len(numbers) > 1:
-            count, shared, viral, copy, *forks, copy_pass = numbers
-            held = (HELD * count).ljust(len(self.batch.positions), b"\0")
-            self.reach = Reach(0, held, forks, shared, viral, bool(copy), copy_pass=copy_pass)
-        return bool(numbers)
+        if (length := stream.number(b"*")) == 1:
+            stream.skip_reply()
+        elif length:
+            found = unhexlify(stream.string())
+            stamps = array("Q", struct.unpack(f">{len(found) // 8}Q", found))
+            shared, viral, copy, *forks = (stream.number(b":") for _ in range(length - 1))
+            held = (HELD * len(stamps)).ljust(len(self.batch.positions), b"\0")
+            self.reach = Reach(0, held, forks, shared, viral, bool(copy), stamps=stamps.tobytes())
+        return length > 0
 
 
 JOBS: dict[Step, type[BatchJob]] = {
@@ -308,10 +345,10 @@ JOBS: dict[Step, type[BatchJob]] = {
 }
 
 
-def own_stamps(task: Task, positions: Sequence[int]) -> list[int]:
+def tickets_at(task: Task, positions: Sequence[int]) -> "array[int]":
+    """See rivals.lua."""
     assert task.offload
-    first = first_stamp(task.offload.tag)
-    return [first + position for position in positions]
+    return stamps_from(first_stamp(task.offload.tag), positions)
 
 
 def keys_at(task: Task, positions: Sequence[int]) -> list[bytes]:
@@ -322,22 +359,16 @@ def _call(*arguments: bytes) -> bytes:
     return command(b"FCALL", FUNCTION, b"0", *arguments)
 
 
-def _for_each_block(step: bytes, keys: list[bytes], stamps: list[int], *more: bytes) -> bytes:
-    return _call(step, *_writes(keys, stamps), *more)
+def _on_link(serial: Serial, *arguments: bytes) -> bytes:
+    return _call(b"on_link", *_words(serial), *arguments)
 
 
-def _writes(keys: list[bytes], stamps: list[int]) -> tuple[bytes, bytes]:
-    return b" ".join(keys), hexlify(struct.pack(f">{len(stamps)}Q", *stamps))
+def _writes(keys: list[bytes], numbers: Sequence[int]) -> tuple[bytes, bytes]:
+    return b" ".join(keys), _hex(numbers)
 
 
-def _ms(seconds: float) -> bytes:
-    return b"%d" % (seconds * 1000)
-
-
-@cache
-def _monotonic_clock() -> bytes:
-    """A name that only processes with the same one share."""
-    return own_network().encode()
+def _hex(numbers: Sequence[int]) -> bytes:
+    return hexlify(struct.pack(f">{len(numbers)}Q", *numbers))
 
 
 def _words(serial: Serial) -> tuple[bytes, bytes]:

@@ -12,13 +12,13 @@ KEY_PATTERN = b"kvpact:{*"
 def block_keys(blocks: Iterable[bytes], placed: bool) -> list[bytes]:
     """A placed block lies with its whole run, in the hash slot that the run's place names."""
     if not placed:
-        return [b"kvpact:{%b}" % hexlify(block) for block in blocks]
+        return [b"kvpact:{%b}:" % hexlify(block) for block in blocks]
     return [key_in_slot(hash_slot(block, placed), hexlify(block)) for block in blocks]
 
 
-def write_key(block_key: bytes, stamp: int) -> bytes:
+def write_key(block_key: bytes, ticket: int) -> bytes:
     """Where a write is staged. `blocks.lua` builds the same key."""
-    return b"%b%016x" % (block_key, stamp)
+    return b"%b%016x" % (block_key, ticket)
 
 
 def hash_slot(block: bytes, placed: bool = False) -> int:
@@ -33,12 +33,7 @@ def slot_of_key(key: bytes) -> int:
 
 
 def key_in_slot(slot: int, name: bytes) -> bytes:
-    return b"kvpact:{%b}%b" % (_hash_tags()[slot], name)
-
-
-def retirement(generation: bytes) -> bytes:
-    """The function library that marks a generation as retired on disk. A key could be evicted."""
-    return b"kvpact_retired_" + hexlify(generation)
+    return b"kvpact:{%b}%b:" % (_hash_tags()[slot], name)
 
 
 @cache

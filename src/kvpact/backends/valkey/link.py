@@ -13,25 +13,23 @@ import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from math import inf
 from queue import Empty, SimpleQueue
 from select import EPOLLRDHUP
 from typing import Protocol
 
+from kvpact import logs
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.jobs import Check, LinkJob
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.preparation import Setup
+from kvpact.backends.valkey.preparation import Setup, prepare
 from kvpact.backends.valkey.progress import Progress
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.stream import Stream
-from kvpact.health.pace import LEAST_BYTES
 from kvpact.wire.loop import Loop
 
 FIRST_WAIT_S = 0.001  # before asking again for a block that awaits a verdict
 LONGEST_WAIT_S = 0.016
 IDLE_S = 0.5  # Valkey's shortest `timeout` is 1 s
-UNHEARD_S = 10.0  # a cluster gives a silent server up after 15 s, unless it is set otherwise
 MAX_WAITING_TURNS = 4096  # lists of jobs not yet taken. Nothing else bounds queued verdicts
 REPORT_BYTES = 1 << 20  # waking the loop costs more than reading a little further
 
@@ -40,9 +38,6 @@ class LinkOwner(Protocol):
     """Called on the loop's thread, and never after `close`."""
 
     def opened(self, setup: Setup) -> None: ...
-
-    def heard(self, at_s: float) -> None:
-        """The server was alive at this time, on the machine's monotonic clock."""
 
     def broke(self, cause: str, final: bool) -> None: ...
 
@@ -53,6 +48,7 @@ def start_thread(work: Callable[[], None]) -> None:
             work()
         except BaseException:  # noqa: BLE001
             traceback.print_exc()
+            logs.drain()
             os._exit(70)
 
     threading.Thread(target=run, name="valkey", daemon=True).start()
@@ -60,31 +56,22 @@ def start_thread(work: Callable[[], None]) -> None:
 
 class ValkeyLink:
     def __init__(
-        self,
-        location: ValkeyLocation,
-        address: str,
-        loop: Loop,
-        owner: LinkOwner,
-        prepare: Callable[[Server], Setup],
-        replaced_s: Callable[[Server], float | None],
+        self, location: ValkeyLocation, address: str, loop: Loop, owner: LinkOwner
     ) -> None:
-        self._loop, self._owner, self._prepare = loop, owner, prepare
-        self._replaced_s = replaced_s
-        self._asked_s, self._longest_unheard_s = 0.0, inf
+        self._loop, self._owner = loop, owner
         self._jobs: SimpleQueue[list[LinkJob]] = SimpleQueue()
         self._added: list[LinkJob] = []
         self.looking_up = True  # until the server's name has led to its last address
         self._closed = False
         self._sock: socket.socket | None = None  # the thread's connection
         self._watched: socket.socket | None = None  # the loop's, which follows a moment later
-        self._progress, self._relabellings = Progress(), 0
+        self._progress = Progress()
         self._at_work = threading.Lock()  # held while slots may be touched
         start_thread(partial(self._run, location, address))
 
     @property
     def moved(self) -> int:
-        """Relabelling moves few bytes, but is neither silence nor a trickle."""
-        return self._progress.count() + self._relabellings * LEAST_BYTES
+        return self._progress.count()
 
     def add(self, job: LinkJob, then: Callable[[], None] = lambda: None) -> None:
         """`then` is called on the loop's thread once the job is done."""
@@ -133,9 +120,7 @@ class ValkeyLink:
         try:
             with Server(location, address, on_last_address=self._found) as server:
                 self._found()
-                setup = self._prepare(server)
-                self._asked_s = server.dialled_s
-                self._longest_unheard_s = UNHEARD_S if setup.topology.clustered else inf
+                setup = prepare(server)
                 stream = self._open(server)
                 self._report(partial(self._owner.opened, setup))
                 jobs = self._serve(stream, [])
@@ -143,19 +128,10 @@ class ValkeyLink:
                 with Server(location, address) as server:
                     if server.process() != setup.process:
                         raise ServerError("it has restarted, or another server has its address")
-                    if self._is_long_unheard():
-                        if (self._replaced_s(server) or -inf) > self._asked_s:
-                            raise ServerError("another server has stood in for it")
-                        self._asked_s = server.dialled_s
                     jobs = self._serve(self._open(server), jobs)
         except OSError as error:
             final = isinstance(error, ServerError) and error.final
             self._report(partial(self._owner.broke, error.strerror or str(error), final))
-
-    def _is_long_unheard(self) -> bool:
-        """Whether the cluster may have given the server up, and taken it back, since it last
-        answered here. Its connections outlast that, and only the witnesses know."""
-        return time.monotonic() - self._asked_s > self._longest_unheard_s
 
     def _open(self, server: Server) -> Stream:
         self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
@@ -163,35 +139,32 @@ class ValkeyLink:
         return Stream(server.sock)
 
     def _serve(self, stream: Stream, waiting: list[LinkJob]) -> list[LinkJob]:
-        """Work until the link is closed. If an idle connection is closed or in doubt, return the
-        jobs that are to go on a new one."""
+        """Work until the link is closed. If an idle connection is closed, return the jobs
+        that are to go on a new one."""
         wait_s, used_s = 0.0, time.monotonic()
         while not self._closed:
             jobs = self._take(wait_s if waiting else None) + waiting
             wait_s = min(max(2 * wait_s, FIRST_WAIT_S), LONGEST_WAIT_S) if waiting else FIRST_WAIT_S
-            asked_s = time.monotonic()
-            if self._is_long_unheard() or (asked_s - used_s > IDLE_S and not _answers(stream)):
+            if time.monotonic() - used_s > IDLE_S and not _answers(stream):
                 return [] if self._closed else jobs
             with self._at_work:
                 if not self._closed:
                     waiting = self._exchange(stream, jobs)
-            self._asked_s, used_s = asked_s, time.monotonic()
+            used_s = time.monotonic()
         return []
 
     def _exchange(self, stream: Stream, jobs: list[LinkJob]) -> list[LinkJob]:
         """One round trip. Returns the jobs that want another."""
         for job in jobs:
             job.send(stream)
-        heard = partial(self._owner.heard, time.monotonic())  # an answer can only be later
         stream.flush()
         waiting: list[LinkJob] = []
         done: list[LinkJob] = []
         reported = stream.slice_bytes_read
         for job in jobs:
             (done if job.receive(stream) else waiting).append(job)
-            self._relabellings += job.relabelled
             if done and (job is jobs[-1] or stream.slice_bytes_read - reported > REPORT_BYTES):
-                self._report(heard, *[job.then for job in done])
+                self._report(*[job.then for job in done])
                 done, reported = [], stream.slice_bytes_read
         return waiting
 

@@ -1,4 +1,4 @@
-"""`valkey://[USER:PASSWORD@]HOST:PORT[,HOST:PORT...][?fixed-address]`.
+"""`valkey://[USER:PASSWORD@]HOST:PORT[,HOST:PORT...]`.
 
 No message here repeats any part of it.
 """
@@ -10,7 +10,6 @@ from urllib.parse import quote, unquote
 from kvpact.wire.address import parse_addresses
 
 SCHEME = "valkey://"
-FIXED_ADDRESS = "?fixed-address"
 
 
 @dataclass(frozen=True)
@@ -18,18 +17,15 @@ class ValkeyLocation:
     seeds: tuple[str, ...]
     user: str = field(default="", repr=False)
     password: str = field(default="", repr=False)
-    is_fixed: bool = False  # the operator's word that no other server will ever have the address
 
     def url(self) -> str:
         login = f"{quote(self.user, safe='')}:{quote(self.password, safe='')}@"
-        hosts = ",".join(self.seeds) + FIXED_ADDRESS * self.is_fixed
-        return SCHEME + (login if self.user or self.password else "") + hosts
+        return SCHEME + (login if self.user or self.password else "") + ",".join(self.seeds)
 
 
 def parse_location(store: str) -> ValkeyLocation:
     login, _, hosts = store.strip()[len(SCHEME) :].rpartition("@")
     user, _, password = login.partition(":")
-    is_fixed, hosts = hosts.endswith(FIXED_ADDRESS), hosts.removesuffix(FIXED_ADDRESS)
     try:
         seeds = parse_addresses(hosts.removesuffix("/0").removesuffix("/"))
     except ValueError:
@@ -37,8 +33,8 @@ def parse_location(store: str) -> ValkeyLocation:
     if not seeds or (login and ":" not in login):
         raise ValueError(
             "write a Valkey store as valkey://HOST:PORT or valkey://[USER]:PASSWORD@HOST:PORT, "
-            f"with no database number and no option but {FIXED_ADDRESS}"
+            "with no database number and no options"
         )
     if find_spec("valkey") is None:
         raise ValueError("a valkey:// store needs kvpact's valkey extra: pip install '.[valkey]'")
-    return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password), is_fixed)
+    return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password))

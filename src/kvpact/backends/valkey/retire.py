@@ -3,19 +3,17 @@
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack
-from functools import reduce
-from operator import or_
 from typing import TypeVar
 
+from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import FULL, ServerError
-from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN, retirement
-from kvpact.backends.valkey.library import FUNCTION, empty_library
+from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN
+from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.retirements import Retirements
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
-from kvpact.backends.valkey.upgrade import present_function
 from kvpact.identity import generation_id
+from kvpact.revocations import retirement
 
 KEYS_A_SCAN = 500
 _SWEEP = """#!lua flags=allow-oom,allow-cross-slot-keys
@@ -35,14 +33,11 @@ Outcome = TypeVar("Outcome")
 
 def retire(location: ValkeyLocation, generation: str) -> list[ConnectionError | None]:
     """The outcome on each server."""
-    outcomes = _on_each_server(location, _retire_on, generation)
-    if None in outcomes:
-        Retirements(location).learn([generation_id(generation)])
-    return outcomes
+    return _on_each_server(location, _retire_on, generation)
 
 
 def idle_times(location: ValkeyLocation, generation: str) -> list[ConnectionError | float | None]:
-    """For each server, the seconds since the generation was written there, or None if never."""
+    """For each server, the seconds since the generation was offloaded there, or None if never."""
     return _on_each_server(location, _idle_s, generation)
 
 
@@ -80,28 +75,15 @@ def _reach(location: ValkeyLocation, name: str, addresses: list[str]) -> Server:
 
 
 def _idle_s(server: Server, generation: bytes) -> float | None:
-    idle_ms = _call(server, "idle", generation)
-    return idle_ms / 1000 if idle_ms is not None and idle_ms >= 0 else None
-
-
-def _call(server: Server, *arguments: bytes | str) -> int | None:
-    """Of whichever library it has. A swap would leave a fleet of an earlier release with one that
-    it cannot hand slots over in. None if there is none, or it lacks the request."""
-    if function := present_function(server):
-        try:
-            answer: int = server.ask("FCALL", function, 0, *arguments)
-        except ServerError as error:
-            if function == FUNCTION or "attempt to call" not in str(error):
-                raise
-        else:
-            return answer
-    return None
+    idle_ms = server.call("idle", generation) if server.has_library(FUNCTION) else -1
+    return idle_ms / 1000 if idle_ms >= 0 else None
 
 
 def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
-    """The addresses of every member that any seed knows, and how many hash slots none of them has.
+    """The addresses of every primary that any seed knows, and how many hash slots none of them has.
     One seed may have come back blank, and a member with no slots may be given some later."""
-    members, slots = defaultdict[str, list[str]](list), 0
+    members, slots = defaultdict[str, list[str]](list), set[int]()
+    cause = "no server of the store is a primary"
     for seed in location.seeds:
         try:
             with Server(location, seed) as server:
@@ -110,11 +92,12 @@ def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
             cause = f"could not reach {seed}: {error}"
         else:
             for name, address in [*topology.addresses.items(), (topology.myself, seed)]:
-                members[name].append(address)
-            slots = reduce(or_, topology.slots.values(), slots)
+                if name not in topology.idle:
+                    members[name].append(address)
+            slots.update(*(range(first, last + 1) for first, last, _ in topology.ranges))
     if not members:
         raise ConnectionError(cause)
-    return members, HASH_SLOTS - slots.bit_count()
+    return members, HASH_SLOTS - len(slots)
 
 
 def _retire_on(server: Server, generation: bytes) -> None:
@@ -130,11 +113,9 @@ def _retire_on(server: Server, generation: bytes) -> None:
 
 
 def _refuse(server: Server, generation: bytes) -> None:
-    name = retirement(generation)
-    try:
-        server.ask_with_room([("FUNCTION", "LOAD", "REPLACE", empty_library(name, name))])
-    finally:  # an executor that loads the library later finds the mark
-        _call(server, "retire", "", generation)
+    server.load_library()
+    log.bring(server, [retirement(generation)])
+    log.save(server)
 
 
 def _sweep(server: Server, generation: bytes) -> None:

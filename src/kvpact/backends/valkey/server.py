@@ -4,7 +4,7 @@ import os
 import socket
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from valkey import Connection, exceptions
@@ -13,13 +13,14 @@ from kvpact.backends.valkey.errors import FULL, ServerError, error_from_reply
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.topology import Topology
-from kvpact.backends.valkey.upgrade import Command, replace_earlier_libraries
 from kvpact.wire.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
 TIMEOUT_S = 2.0
 PUT_BACK_S = 60.0
-ROOM_BYTES = 64 << 20  # for a swap of libraries, and what others write in that moment
+ROOM_BYTES = 64 << 20  # for a library, and what others write in that moment
+
+Command = tuple[bytes | str | int, ...]
 
 
 class _Connection(Connection):
@@ -99,25 +100,31 @@ class Server:
                 raise errors[0]
             return replies
 
-    @contextmanager
-    def patient(self, timeout_s: float) -> Iterator[None]:
-        usual_s = self._connection.socket_timeout
-        self.sock.settimeout(timeout_s)
-        try:
-            yield
-        finally:
-            with suppress(OSError):  # it has been closed
-                self.sock.settimeout(usual_s)
-
     def redial(self) -> "Server":
         return Server(self.location, self.address)
 
-    def ask_with_room(self, commands: list[Command]) -> list[Any]:
-        """For one command or one transaction. Valkey loads no function while over `maxmemory`, and
-        with `noeviction` it stays so. The limit is then raised, and put back by the same send.
-        """
+    def load(self, library: bytes) -> None:
+        """Unless the server has one of that name."""
         try:
-            return self.ask_all(commands)
+            self._ask_with_room(("FUNCTION", "LOAD", library))
+        except ServerError as error:
+            if "already exists" not in str(error):
+                raise
+
+    def load_mark(self, name: bytes, comment: bytes = b"") -> None:
+        """A library that matters only by its name and its text. Valkey saves and replicates it with
+        the keys, but never evicts it or moves it away. It wants a function in each."""
+        function = b"redis.register_function('%b', function() end)" % name
+        self.load(b"#!lua name=%b\n%b\n-- %b" % (name, function, comment))
+
+    def has_library(self, name: bytes) -> bool:
+        return bool(self.ask("FUNCTION", "LIST", "LIBRARYNAME", name))
+
+    def _ask_with_room(self, command: Command) -> None:
+        """Valkey loads no function while over `maxmemory`, and with `noeviction` it stays so. The
+        limit is then raised, and put back by the same send."""
+        try:
+            self.ask(*command)
         except ServerError as error:
             if str(error) != FULL:
                 raise
@@ -126,8 +133,7 @@ class Server:
             if not 0 < limit < used + ROOM_BYTES // 2:  # another executor has raised it just now
                 raise
             try:
-                raised = (*setting, used + ROOM_BYTES)
-                return self.ask_all([raised, *commands, (*setting, limit)])[1:-1]
+                self.ask_all([(*setting, used + ROOM_BYTES), command, (*setting, limit)])
             except ServerError as again:
                 if not again.final:
                     self._put_limit_back(used + ROOM_BYTES, limit)
@@ -158,15 +164,6 @@ class Server:
             )
         return Topology.of_one(self.address)
 
-    def meet(
-        self, topology: Topology, name: str, timeout_s: float, stack: ExitStack
-    ) -> tuple["Server", Topology]:
-        """Another member of its cluster, and that one's view."""
-        other = stack.enter_context(Server(self.location, topology.addresses[name], timeout_s))
-        if (seen := other.topology()).myself != name:
-            raise ServerError("another server answers there", vacant=True)
-        return other, seen
-
     def process(self) -> str:
         return self.info("server")["run_id"]
 
@@ -174,15 +171,9 @@ class Server:
         return self.ask("FCALL", FUNCTION, 0, *arguments)
 
     def load_library(self) -> None:
-        """Never with REPLACE, which would end the server's era."""
-        if self.ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION):
-            return
-        if not replace_earlier_libraries(self):
-            try:
-                self.ask_with_room([("FUNCTION", "LOAD", LIBRARY)])
-            except ServerError as error:
-                if "already exists" not in str(error):  # another executor was quicker
-                    raise
+        """Beside those of other releases, since its name is its own."""
+        if not self.has_library(FUNCTION):
+            self.load(LIBRARY)
 
     @contextmanager
     def _explained(self) -> Iterator[None]:
@@ -196,8 +187,7 @@ class Server:
             cause = "the user lacks a permission; docs/valkey.md lists those that kvpact needs"
             failure = ServerError(cause, final=True)
         except exceptions.ReadOnlyError:
-            cause = "unsafe for kvpact: it is a replica; use servers without replicas"
-            failure = ServerError(cause, final=True)
+            failure = ServerError("it is a replica; give an address that leads to its primary")
         except exceptions.OutOfMemoryError:
             failure = ServerError(FULL)
         except exceptions.ResponseError as error:
@@ -205,8 +195,7 @@ class Server:
         except exceptions.InvalidResponse:
             failure = ServerError("it does not answer as Valkey does", final=True)
         except exceptions.ValkeyError as error:
-            refused = isinstance(error.__context__, ConnectionRefusedError)
-            failure = ServerError(str(error), vacant=refused)
+            failure = ServerError(str(error))
         else:
             return
         raise failure from None

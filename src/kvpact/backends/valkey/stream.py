@@ -73,8 +73,8 @@ class Stream:
             raise self.unexpected(line)
         return int(line[1:])
 
-    def string(self, length: int) -> bytes:
-        if self.number(b"$") != length:
+    def string(self) -> bytes:
+        if not 0 <= (length := self.number(b"$")) <= CHUNK_BYTES:
             raise ServerError("Valkey gave an answer of the wrong length")
         return self.read(length + 2)[:length]
 

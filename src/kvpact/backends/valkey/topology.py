@@ -1,7 +1,7 @@
 """Which server holds each hash slot. A wrong topology costs misses only: servers refuse what is
 not theirs."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
@@ -12,16 +12,11 @@ from kvpact.wire.address import join_address, split_address
 class Topology:
     ranges: tuple[tuple[int, int, str], ...]  # first slot, last slot and server, in order
     clustered: bool = False
-    replicas: tuple[str, ...] = ()
     myself: str = ""  # the name in its cluster of the server that was asked
-    # A bit for each hash slot, by the name of every server in the cluster.
-    slots: dict[str, int] = field(default_factory=lambda: {"": (1 << HASH_SLOTS) - 1})
     addresses: dict[str, str] = field(default_factory=dict)  # by name
     members: tuple[str, ...] = ()  # the name of each range's server
     # Names. Replicas and servers that are still being introduced serve nothing.
     idle: frozenset[str] = frozenset()
-    unlinked: frozenset[str] = frozenset()  # from the server that was asked
-    failed: frozenset[str] = frozenset()  # by a majority's word, so they have stopped serving
 
     @classmethod
     def of_one(cls, address: str) -> "Topology":
@@ -30,34 +25,20 @@ class Topology:
     @classmethod
     def of_cluster(cls, cluster_nodes: str, asked: str) -> "Topology":
         """From the answer that the server at `asked` gave to CLUSTER NODES."""
-        ranges, replicas = [], []
-        myself, masks, addresses = "", {}, {}
-        states: dict[str, set[str]] = {}
+        ranges, myself, addresses, idle = [], "", {}, set()
         for line in cluster_nodes.splitlines():
-            name, endpoint, flags, _, _, _, _, link, *slots = line.split()
-            states[name] = {*flags.split(","), link}
+            name, endpoint, flags, _, _, _, _, _, *slots = line.split()
             host, _, port = endpoint.partition("@")[0].rpartition(":")
-            address = join_address(host or split_address(asked)[0], int(port))
+            address = addresses[name] = join_address(host or split_address(asked)[0], int(port))
             if "myself" in flags.split(","):
                 myself = name
-            if "slave" in flags.split(","):
-                replicas.append(address)
+            if {"slave", "handshake"}.intersection(flags.split(",")):
+                idle.add(name)
             slots = [item for item in slots if not item.startswith("[")]  # those are migrations
             ranges += [(*_first_and_last(item), address, name) for item in slots]
-            masks[name], addresses[name] = slot_mask(slots), address
         ranges.sort()
         served, members = tuple(each[:3] for each in ranges), tuple(each[3] for each in ranges)
-        idle, unlinked, failed = (
-            frozenset(name for name, state in states.items() if state & words)
-            for words in ({"slave", "handshake"}, {"disconnected"}, {"fail"})
-        )
-        return cls(
-            served, True, tuple(replicas), myself, masks, addresses, members, idle, unlinked, failed
-        )
-
-    def has_stopped(self, name: str, is_vacant: bool) -> bool:
-        """Whether a member that does not answer is known to serve nobody else either."""
-        return name in self.failed or (is_vacant and name in self.unlinked)
+        return cls(served, True, myself, addresses, members, frozenset(idle))
 
     def moved(self, addresses: Mapping[str, str]) -> "Topology":
         """With other addresses for the servers that are named."""
@@ -78,11 +59,6 @@ class Topology:
         for _, last, server in self.ranges:
             owners += [server] * (last + 1 - len(owners))
         return owners + owners[-1:] * (HASH_SLOTS - len(owners))
-
-
-def slot_mask(ranges: Iterable[str]) -> int:
-    """A bit for each hash slot of ranges that read like "5" or "7-9"."""
-    return sum((2 << last) - (1 << first) for first, last in map(_first_and_last, ranges))
 
 
 def _first_and_last(slots: str) -> tuple[int, int]:

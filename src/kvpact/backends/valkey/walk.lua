@@ -2,7 +2,7 @@
 -- The rules and their names are those of store/forks.py, which says why they are safe.
 -- One is left out: no first copy is put off.
 --
--- Whether a block is a fork point is kept in the block's own key, so it lasts exactly as long as
+-- Whether a block is a fork point is kept in its write's own key, so it lasts exactly as long as
 -- the block. How busy a fork point is matters only for speed, and is kept in a bounded table.
 
 local ENDS_TO_FORK = 3
@@ -21,16 +21,17 @@ end
 local all_walks = {total = 0, at_ms = 0}
 local traffic = bounded_table(4096) -- by fork point
 
--- A walk found `block` and not `next_key`, which is nil if its chain ends there. Until the block is
--- a fork point, `ways` is the count of such ends, followed by the one next key that has been seen.
-local function becomes_fork(block, ways, next_key)
+-- A walk found `block` under `key`, and not `next_key`, which is nil if its chain ends there. Until
+-- the block is a fork point, `ways` is the count of such ends, followed by the one next key that has
+-- been seen.
+local function becomes_fork(block, key, ways, next_key)
   local ends, seen = tonumber(sub(ways, 1, 1)), sub(ways, 2)
   local second_key = next_key and seen ~= '' and seen ~= next_key
   local first_key = seen
   if next_key then seen = next_key else ends = ends + 1 end
   local is_fork = second_key or ends + (seen == '' and 0 or 1) >= ENDS_TO_FORK
   local updated = is_fork and FORK or ends .. seen
-  if updated ~= ways then call('HSET', block, 'ways', updated) end
+  if updated ~= ways then call('HSET', key, 'ways', updated) end
   if is_fork and first_key ~= '' then
     traffic.set(block, {{key = first_key, at_ms = now_ms}, total = 0, at_ms = 0, copied_ms = 0})
   end
@@ -52,20 +53,19 @@ local function pass(block, next_key)
   return fork, #fork == SHARED_CHAINS and now_ms - fork[1].at_ms < SHARED_WINDOW_MS
 end
 
-local last_asked -- the block that a walk has come to
-
 local function walk(blocks, waits)
-  local forks, held, last_ways = {}, 0, FORK
-  for _, block in ipairs(blocks) do
-    last_asked = block
-    local fields = call('HMGET', block, 'state', 'ways') -- which also counts as a use, for the LRU
-    local published, in_doubt = parse_state(block, fields[1])
-    if waits and awaited(in_doubt) then return {} end
-    if published == NO_STAMP or in_doubt ~= '' then break end
-    held, last_ways = held + 1, fields[2] or '0'
-    if last_ways == FORK then forks[#forks + 1] = held end
+  local forks, stamps, last_key, last_ways = {}, {}, nil, FORK
+  for count, block in ipairs(blocks) do
+    local key, stamp, ways = find_any(block)
+    if not key then
+      if waits and is_awaited(block) then return {} end
+      break
+    end
+    stamps[count], last_key, last_ways = stamp, key, ways or '0'
+    if last_ways == FORK then forks[#forks + 1] = count end
   end
-  if last_ways ~= FORK and becomes_fork(blocks[held], last_ways, blocks[held + 1]) then
+  local held = #stamps
+  if last_ways ~= FORK and becomes_fork(blocks[held], last_key, last_ways, blocks[held + 1]) then
     forks[#forks + 1] = held
   end
 
@@ -81,23 +81,19 @@ local function walk(blocks, waits)
   if longest_shared and math.abs(now_ms - longest_shared.copied_ms) >= COPY_GAP_MS then
     copy, longest_shared.copied_ms = 1, now_ms
   end
-  return {held, shared, viral, copy, unpack(forks)}
+  return {table.concat(stamps), shared, viral, copy, unpack(forks)}
 end
 
 -- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
--- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is held,
--- shared, viral and copy, the fork points, and with 'pass' as the last argument the pass, as `Reach`
--- describes them. It is a lone 0 if the walk comes to a block whose slot is elsewhere.
+-- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is the held
+-- blocks' stamps, shared, viral and copy, and the fork points, as `Reach` describes them. It is a
+-- lone 0 if the walk comes to a block whose slot is elsewhere.
 function requests.walk(arguments)
-  checked = false
-  check_once()
+  read_clock()
   local blocks = {}
   for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
   local done, answer = pcall(walk, blocks, arguments[3] == 'wait')
-  if done and answer[1] and arguments[4] == 'pass' then
-    answer[#answer + 1] = purges.pass_to_give()
-  end
   if done then return answer end
-  excuse(last_asked, answer)
+  excuse(answer)
   return {0}
 end

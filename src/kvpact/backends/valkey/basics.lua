@@ -1,0 +1,63 @@
+-- What the library's other files share.
+--
+-- Its variables last from call to call, but not through a restart, and do not follow a hash slot or
+-- reach a replica. So they hold only what saves work, and a copy of the log, which log.py refills.
+
+local call, find, sub = redis.call, string.find, string.sub
+
+-- As in codes.py, and jobs.py for MOVED, ELSEWHERE and GIVE_UP.
+local STAGED, STORED, HIT, ABSENT, RIVAL_WRITE = '\1', '\2', '\3', '\4', '\5'
+local RETIRED, MOVED, CANCELLED, ELSEWHERE, GIVE_UP = '\8', '\9', '\15', '\254', '\255'
+
+local STAMP = 16 -- characters
+local NO_STAMP = string.rep('0', STAMP)
+
+-- The calls that the library serves. Each takes the call's arguments, of which the first names it.
+local requests = {}
+
+local now_ms = 0 -- as of the last `read_clock`
+
+local function read_clock()
+  local clock = call('TIME')
+  now_ms = clock[1] * 1000 + math.floor(clock[2] / 1000)
+end
+
+-- A table that keeps at least its `size` most recently set entries, and at most twice as many.
+local function bounded_table(size)
+  local newer, older, count = {}, {}, 0
+  return {
+    get = function(key) return newer[key] or older[key] end,
+    set = function(key, value)
+      if not newer[key] then
+        if count == size then newer, older, count = {}, newer, 0 end
+        count = count + 1
+      end
+      newer[key] = value
+    end,
+    remove = function(key)
+      if newer[key] then count = count - 1 end
+      newer[key], older[key] = nil, nil
+    end,
+  }
+end
+
+-- What Valkey tells a script whose key is in a hash slot that is elsewhere, or on its way.
+local SIGNS_OF_A_MOVE = {'non local key', 'slot not served', 'during rehashing of the slot'}
+
+-- After a `pcall` has failed, for which only a move is an excuse.
+local function excuse(failure)
+  failure = type(failure) == 'table' and failure or {err = failure}
+  for _, sign in ipairs(SIGNS_OF_A_MOVE) do
+    if find(failure.err, sign, 1, true) then return end
+  end
+  error(failure)
+end
+
+-- Raises unless the server serves keys. Valkey runs a function without keys even then.
+function requests.check()
+  if find(call('INFO', 'cluster'), 'cluster_enabled:1', 1, true)
+    and not find(call('CLUSTER', 'INFO'), 'cluster_state:ok', 1, true) then
+    error({err = 'ERR the cluster is starting, or is down as this server sees it'})
+  end
+  return 0
+end

@@ -1,0 +1,99 @@
+-- This server's copy of the log of revocations. kvpact/revocations.py has its rules and its format.
+-- Everything is in hex here.
+
+local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
+local ENTRY, SUM = 64, 32 -- characters
+local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
+
+local entries, is_saved = {}, {} -- the latter has all the entries as its keys
+local unsaved = 0 -- how many
+local sum = {0, 0, 0, 0}
+local libraries_read = '' -- how many libraries the server had when its saved entries were read
+
+local retired = {} -- true by generation
+-- A stamp is too long for a Lua number. By its first 12 digits: ranges of its last four.
+local withdrawn = {}
+
+local function from_hex(byte)
+  return string.char(tonumber(byte, 16))
+end
+
+local function little_endian(digits)
+  local number = 0
+  for at = #digits - 1, 1, -2 do number = number * 256 + tonumber(sub(digits, at, at + 1), 16) end
+  return number
+end
+
+local function withdraw(subject, count)
+  local start, high = little_endian(sub(subject, 1, 4)), little_endian(sub(subject, 5, STAMP))
+  local stop = start + math.min(count, MAX_KEYS)
+  while stop > 0 do
+    withdrawn[high] = withdrawn[high] or {}
+    table.insert(withdrawn[high], {start, stop})
+    start, stop, high = 0, stop - 65536, high + 1
+  end
+end
+
+local function is_revoked(stamp, generation)
+  if retired[generation] then return true end
+  local ranges = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
+  if not ranges then return false end
+  local low = tonumber(sub(stamp, -4), 16)
+  for _, range in ipairs(ranges) do
+    if range[1] <= low and low < range[2] then return true end
+  end
+  return false
+end
+
+local function add(entry, its_sum)
+  entries[#entries + 1], is_saved[entry], unsaved = entry, false, unsaved + 1
+  for i = 1, 4 do sum[i] = bit.bxor(sum[i], tonumber(sub(its_sum, 8 * i - 7, 8 * i), 16)) end
+  local kind, subject = sub(entry, 1, 16), sub(entry, 17, 48)
+  if kind == RETIREMENT then
+    retired[(string.gsub(subject, '..', from_hex))] = true
+  elseif kind == WITHDRAWAL then
+    withdraw(subject, little_endian(sub(entry, 49)))
+  end
+end
+
+local function log_sum()
+  return bit.tohex(sum[1]) .. bit.tohex(sum[2]) .. bit.tohex(sum[3]) .. bit.tohex(sum[4])
+end
+
+-- `arguments[2]` is entries, each followed by the sum of a log that has only it. 'saved' may follow.
+-- Answers how many of the log's entries are not saved.
+function requests.revoke(arguments)
+  local words = arguments[2]
+  for at = 1, #words, ENTRY + SUM do
+    local entry = sub(words, at, at + ENTRY - 1)
+    if is_saved[entry] == nil then add(entry, sub(words, at + ENTRY, at + ENTRY + SUM - 1)) end
+    if arguments[3] == 'saved' and not is_saved[entry] then
+      is_saved[entry], unsaved = true, unsaved - 1
+    end
+  end
+  return unsaved
+end
+
+-- Answers a page of those.
+function requests.unsaved()
+  local page = {}
+  for _, entry in ipairs(entries) do
+    if not is_saved[entry] and #page < PAGE_ENTRIES then page[#page + 1] = entry end
+  end
+  return table.concat(page)
+end
+
+-- The arguments and the answer are those of `AskLog` and `LogPage`.
+function requests.read_log(arguments)
+  local skip, own = tonumber(arguments[3]), log_sum()
+  local last = own == arguments[2] and 0 or math.min(skip + PAGE_ENTRIES, #entries)
+  return {#entries, own .. table.concat(entries, '', skip + 1, last)}
+end
+
+-- `arguments[2]` may be a new value of `libraries_read`. Answers that, how many libraries there are
+-- now, and how many entries are not saved.
+function requests.log_state(arguments)
+  libraries_read = arguments[2] or libraries_read
+  local libraries = string.match(call('INFO', 'memory'), 'number_of_libraries:(%d+)')
+  return {libraries_read, libraries, unsaved}
+end

@@ -1,0 +1,60 @@
+"""Saves a server's log of revocations, and reads it back. `log.lua` has the copy that is in force.
+
+A key could be evicted, or leave with its hash slot. So entries are saved as the text of function
+libraries, which are in every file that has the server's blocks, and on every replica.
+"""
+
+from binascii import hexlify, unhexlify
+from collections.abc import Sequence
+
+from kvpact.backends.valkey.errors import FULL, ServerError
+from kvpact.backends.valkey.server import Server
+from kvpact.identity import digest
+from kvpact.migrations import valkey as earlier
+from kvpact.revocations import PAGE_ENTRIES, Log, split_entries
+
+_SAVED = b"kvpact_log_"
+
+
+def with_sums(entries: Sequence[bytes]) -> bytes:
+    """As the library takes them. It has no BLAKE2b of its own."""
+    return hexlify(b"".join([entry + Log([entry]).sum for entry in entries]))
+
+
+def bring(server: Server, entries: Sequence[bytes], *manner: str) -> None:
+    """Puts them in force."""
+    for at in range(0, len(entries), PAGE_ENTRIES):
+        server.call("revoke", with_sums(entries[at : at + PAGE_ENTRIES]), *manner)
+
+
+def save(server: Server) -> None:
+    """All entries that are in force."""
+    while page := server.call("unsaved"):
+        server.load_mark(_SAVED + hexlify(digest(page)), page)
+        bring(server, split_entries(unhexlify(page)), "saved")
+
+
+def catch_up(server: Server) -> None:
+    """Puts in force what has been saved, as by an earlier process or a former primary, and saves
+    what is in force."""
+    libraries_read, libraries, unsaved = server.call("log_state")
+    if libraries_read != libraries:
+        bring(server, _saved(server), "saved")
+        bring(server, earlier.marked_retirements(server))
+        _, _, unsaved = server.call("log_state", libraries)
+    try:
+        if unsaved:
+            save(server)
+    except ServerError as error:
+        if str(error) != FULL:  # a full server goes on serving, and this is tried again
+            raise
+
+
+def _saved(server: Server) -> list[bytes]:
+    libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", _SAVED + b"*", "WITHCODE")
+    codes = (fields[fields.index(b"library_code") + 1] for fields in libraries)
+    try:
+        return split_entries(unhexlify(b"".join(code.rpartition(b" ")[2] for code in codes)))
+    except ValueError:
+        cause = f"a function library named {_SAVED.decode()}* is damaged; restore or delete it"
+        raise ServerError(cause, final=True) from None
