@@ -1,121 +1,156 @@
-/* One block on one node: stage, publish, abort, expire and evict, with rival writes and a reload.
- * It follows store/index.py. Writes are numbered from 1, and each has a slice from two ranks.
+/* One block that never changes, on two nodes: rival writes, copies, a withdrawal and a reload.
+ * It follows store/index.py. Writes are numbered from 1, and each has a slice from two ranks. A
+ * write's number is its stamp. The last goes to node 1, as when an address leads elsewhere.
  *
- * The agreement is one step here. Its verdict may reach the node late or never. The reload's two
- * ranks read at different times, and may wait for a verdict. Expiry may come at any moment, which
- * covers every timer of the node. Once, the address may lead to another server, where a write is
- * stored; the node is told so before it answers again.
+ * The agreement is one step here. Its verdict may reach the node late or never, and a rival may
+ * give up waiting for it at any moment, so several writes can be `stored` on one node. The
+ * reload's two ranks read at different times, from either node, with an exact key or without.
  *
- * Checked: a hit is both slices of one write, agreed `stored`, and not one that a later write
- * had replaced before the reload began; and without expiry or eviction, a reload that meets no
- * write in doubt hits once anything is stored.
+ * Checked: a hit is both slices of one write, agreed `stored`, not withdrawn before the reload
+ * began, and the very one that an exact key names. Unless it was evicted or withdrawn, a stored
+ * write is there for its exact key on every node that had it, and for any key once published.
  */
+#define BIT(w) (1 << (w))
 #define IN(set, w) ((set) >> (w) & 1)
-#define ADD(set, w) set = set | 1 << (w)
-#define REMOVE(set, w) set = set & ~(1 << (w))
+#define ADD(set, w) set = set | BIT(w)
+#define REMOVE(set, w) set = set & ~BIT(w)
+#define HOME(w) ((w) == WRITES)
 
 mtype = { OPEN, STORED, FAILED };
 
 mtype verdict[WRITES + 1] = OPEN;
 byte slices[WRITES + 1];  /* how many have arrived */
-byte order[WRITES + 1];   /* of completion; 0 until then */
-byte completions, in_doubt, buried, published;
-byte newest_stored;       /* the highest order among writes agreed `stored` */
-bit lost;                 /* something has expired or been evicted */
+byte buried;              /* writes whose slices are taken no more */
+byte in_doubt[2], published[2], log[2];  /* sets of writes, by node */
+byte renamed;             /* copies on node 1 that lack their original's stamp */
+byte copying, withdrawn;  /* a write, or 0 */
+bit copied;
 
-bit began, blocked;
-byte floor, got[2], readers_done;
+/* Only for the checks: what each node must serve to an exact key, and to any. */
+byte owed_exactly[2], owed[2];
 
-hidden byte i;
+bit began;
+byte wanted, forbidden, got[2], readers_done;
 
-inline drop_earlier(w) {
-  for (i : 1 .. WRITES) {
-    if :: order[i] <= order[w] -> REMOVE(in_doubt, i) :: else fi
-  }
-  skip
+inline lose(node, w) {
+  REMOVE(owed_exactly[node], w); REMOVE(owed[node], w)
+}
+
+inline drop(node, w) {
+  REMOVE(published[node], w); REMOVE(in_doubt[node], w)
 }
 
 proctype write(byte w) {
 end:
   do
-  :: d_step { slices[w] < 2 && !IN(buried, w) ->
+  /* A slice comes. If the block is published by the last, the offload ends as `hit`. */
+  :: d_step { slices[w] < 2 && !IN(buried, w) && (!published[HOME(w)] || !slices[w]) ->
        slices[w]++;
-       if :: slices[w] == 2 -> completions++; order[w] = completions; ADD(in_doubt, w) :: else fi }
-  :: d_step { verdict[w] == OPEN && order[w] ->
-       verdict[w] = STORED;
-       newest_stored = (order[w] > newest_stored -> order[w] : newest_stored) }
+       if :: slices[w] == 2 -> ADD(in_doubt[HOME(w)], w); ADD(owed_exactly[HOME(w)], w) :: else fi }
+  :: d_step { verdict[w] == OPEN && slices[w] == 2 -> verdict[w] = STORED }
   :: d_step { verdict[w] == OPEN -> verdict[w] = FAILED }
   /* Publish. */
-  :: d_step { verdict[w] == STORED && IN(in_doubt, w) ->
-       published = w;
-#ifdef PUBLISH_KEEPS_EARLIER
-       REMOVE(in_doubt, w)
-#else
-       drop_earlier(w)
+  :: d_step { verdict[w] == STORED && IN(in_doubt[HOME(w)], w) ->
+#ifdef PUBLISH_DROPS_EARLIER
+       published[HOME(w)] = 0;
 #endif
-     }
+       REMOVE(in_doubt[HOME(w)], w); ADD(published[HOME(w)], w);
+       if :: !IN(log[HOME(w)], w) -> ADD(owed[HOME(w)], w) :: else fi }
   /* Abort. */
-  :: d_step { verdict[w] == FAILED && !IN(buried, w) -> ADD(buried, w); REMOVE(in_doubt, w) }
-  /* Expire. */
-  :: d_step { slices[w] && !IN(buried, w) ->
-       ADD(buried, w); lost = 1;
-       if
-#ifdef EXPIRY_UNCOVERS
-       :: IN(in_doubt, w) -> REMOVE(in_doubt, w)
-#else
-       :: IN(in_doubt, w) -> published = 0; drop_earlier(w)
-#endif
-       :: else
-       fi }
-  /* Evict. */
-  :: d_step { published == w -> published = 0; lost = 1 }
+  :: d_step { verdict[w] == FAILED && !IN(buried, w) ->
+       ADD(buried, w); drop(HOME(w), w); lose(HOME(w), w) }
+  /* Evict, from either node. */
+  :: d_step { IN(in_doubt[0] | published[0], w) -> drop(0, w); lose(0, w) }
+  :: d_step { IN(in_doubt[1] | published[1], w) -> drop(1, w); lose(1, w) }
+  /* A copy is read from node 0. */
+  :: d_step { !copied && IN(published[0], w) -> copied = 1; copying = w }
+  :: d_step { !withdrawn && verdict[w] == STORED -> withdrawn = w }
   od
 }
 
-proctype elsewhere() {
-  d_step {
-    completions++; newest_stored = completions; lost = 1;
-#ifndef DISPLACED_KEEPS_PUBLISHED
-    published = 0;
+proctype copier() {
+end:
+  d_step { copying ->
+    if
+#ifndef LATE_COPY_IGNORES_LOG
+    :: IN(log[1], copying)
 #endif
-#ifndef DISPLACED_KEEPS_STAGED
-    in_doubt = 0;
-    for (i : 1 .. WRITES) {
-      if :: slices[i] -> ADD(buried, i) :: else fi
-    }
+    :: else ->
+       ADD(published[1], copying); ADD(owed[1], copying); ADD(owed_exactly[1], copying);
+#ifdef COPY_GETS_NEW_STAMP
+       ADD(renamed, copying)
 #endif
-    skip
+    fi;
+    copying = 0
   }
 }
 
-#ifdef HIT_IGNORES_WRITE_IDS
+proctype revoker(bit node) {
+end:
+  d_step { withdrawn ->
+    ADD(log[node], withdrawn); lose(node, withdrawn);
+#ifdef WITHDRAWAL_SPARES_DOUBT
+    REMOVE(published[node], withdrawn)
+#else
+    drop(node, withdrawn)
+#endif
+  }
+}
+
+#ifdef DOUBT_IS_KEPT_FROM_EXACT_KEYS
+#define FOR_EXACT(node) (published[node] & ~(node * renamed))
+#else
+#define FOR_EXACT(node) ((published[node] | in_doubt[node]) & ~(node * renamed))
+#endif
+
+#if defined(SERVED_BEFORE_PUBLISH)
+#define FOR_ANY(node) (published[node] | in_doubt[node])
+#elif defined(STAGED_HIDES_PUBLISHED)
+#define FOR_ANY(node) (in_doubt[node] -> 0 : published[node])
+#else
+#define FOR_ANY(node) published[node]
+#endif
+
+#ifdef WANTED_IS_IGNORED
+#define OFFERED(node) (wanted && !published[node] -> FOR_EXACT(node) & BIT(wanted) : FOR_ANY(node))
+#else
+#define OFFERED(node) (wanted -> FOR_EXACT(node) & BIT(wanted) : FOR_ANY(node))
+#endif
+
+#ifdef HIT_IGNORES_STAMPS
 #define HIT (got[0] && got[1])
 #else
 #define HIT (got[0] && got[0] == got[1])
 #endif
 
+/* Turns a set of up to three writes into any of them, or into 0 if it is empty. */
+inline pick_one(w) {
+  if :: IN(w, 1) -> w = 1 :: IN(w, 2) -> w = 2 :: IN(w, 3) -> w = 3 :: else -> w = 0 fi
+}
+
 proctype reader(bit r) {
-  byte arrival;
-  d_step { if :: !began -> began = 1; floor = newest_stored :: else fi }
-  arrival = completions;
-  d_step {
-    got[r] = published;
-    for (i : 1 .. WRITES) {
-      if
-#ifdef SERVED_BEFORE_PUBLISH
-      :: IN(in_doubt, i) -> got[r] = i
-#else
-      :: IN(in_doubt, i) && order[i] <= arrival -> got[r] = 0; blocked = 1
-#endif
-      :: else
-      fi
-    }
-    assert(got[r] || !floor || blocked || lost);
-    arrival = 0; readers_done++;
+  bit node;
+  byte offered;
+  atomic {
+    if
+    :: !began ->
+       began = 1; forbidden = log[0] & log[1];
+       select(wanted : 0 .. WRITES);
+       /* Only the verdict `stored` gives out an exact key. */
+       if :: verdict[wanted] != STORED -> wanted = 0 :: else fi
+    :: else
+    fi
+  }
+  atomic {
+    if :: node = 0 :: node = 1 fi;
+    offered = OFFERED(node); pick_one(offered); got[r] = offered; offered = 0;
+    assert(got[r] || !(wanted -> IN(owed_exactly[node], wanted) : owed[node]));
+    node = 0; readers_done++;
     if
     :: readers_done == 2 && HIT ->
        assert(got[0] == got[1] && slices[got[0]] == 2 && verdict[got[0]] == STORED);
-       assert(order[got[0]] >= floor)
+       assert(!wanted || got[0] == wanted);
+       assert(!IN(forbidden, got[0]))
     :: else
     fi
   }
@@ -125,6 +160,6 @@ init {
   byte w;
   atomic {
     for (w : 1 .. WRITES) { run write(w) }
-    run reader(0); run reader(1); run elsewhere()
+    run copier(); run revoker(0); run revoker(1); run reader(0); run reader(1)
   }
 }
