@@ -4,10 +4,10 @@ from collections import Counter, defaultdict
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.keys import hash_of, inexact, stamp_of
+from kvpact.keys import hash_of, stamp_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
-from simulation.history import Write
+from simulation.history import Write, block_of
 
 IN_STEP_S = 0.5  # ranks this close together cannot be late for each other
 
@@ -26,7 +26,7 @@ class Audit:
     def run(self):
         self._check_hits_were_stored()
         stored = Counter(
-            (_generation(write.operation), write.key)
+            (_generation(write.operation), block_of(write.key))
             for writes in self._writes.values()
             for write in writes
             if write.stored
@@ -67,7 +67,7 @@ class Audit:
                 check = self._check_exact_miss if stamp_of(key) else self._check_may_be_gone
                 check(operation, key, reason)
             elif verdict is Verdict.STORED and self._undisturbed(operation):
-                self._check_may_be_gone(operation, inexact(key), "absent for an offload")
+                self._check_may_be_gone(operation, key, "absent for an offload")
 
     def _check_present(self, operation, key):
         """The hit's exact key names a stored write, or one that no rank lived to report."""
@@ -86,7 +86,7 @@ class Audit:
     def _check_exact_miss(self, reader, key, reason):
         """An exact key proves its verdict, so neither a rival nor a lost verdict is an excuse."""
         write = self._history.named.get(stamp_of(key))
-        if write and write.key == inexact(key):  # and not the place of a copy
+        if write and block_of(write.key) == block_of(key):  # and not the place of a copy
             wholes = self._deliveries.of(write)
             if not any(self._excuses.gone(whole, reader) for whole in wholes):
                 detail = f"{write} is {reason} at {reader.first.ended_s:.4f} s, in {reader}"
@@ -153,7 +153,9 @@ class Audit:
         return [
             write
             for write in self._writes[hash_of(key)]
-            if write.stored and write.key == key and _generation(write.operation) == generation
+            if write.stored
+            and block_of(write.key) == block_of(key)
+            and _generation(write.operation) == generation
         ]
 
     def _undisturbed(self, reader):

@@ -8,6 +8,7 @@ import sys
 import textwrap
 import time
 from contextlib import contextmanager
+from itertools import count
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -23,10 +24,13 @@ from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
 from kvpact.executor.matching.answers import Answers
 from kvpact.executor.matching.walk import Walk
+from kvpact.executor.operations import life
+from kvpact.executor.operations.tasks import Tasks
 from kvpact.executor.replica.peers import Peers
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.scheduler import SchedulerLink
 from kvpact.executor.transfer.holds import Holds
+from kvpact.executor.transfer.log_exchange import LogExchange
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.verdicts import Verdicts
@@ -35,7 +39,10 @@ from kvpact.keys import is_placed
 from kvpact.store import eviction
 from kvpact.store.clients import Clients
 from kvpact.store.index import Index
+from kvpact.store.logs import Logs
+from kvpact.store.published import Published
 from kvpact.store.turns import Turns
+from kvpact.store.volume import NoVolume
 from kvpact.wire.store_messages import PENDING
 
 
@@ -148,11 +155,18 @@ def current_name_is_accepted():
 
 
 def return_forgets_the_visit():
-    return _edit(Generations, "is_current", 'not self.has_left(self.in_use or "", visit)', "True")
+    return _edit(Generations, "is_current", "self._left_visits.isdisjoint(visits)", "True")
 
 
-def restarted_rank_keeps_its_own_visit():
-    return _edit(Generations, "use", "self._peers_visit()", "0")
+def ranks_keep_their_own_visit():
+    draws = count()
+
+    def unagreed(match_result, verdict):
+        result = match_result(verdict)
+        result.plan.visit = next(draws)
+        return result
+
+    return _wrap(life, "_match_result", unagreed)
 
 
 def submit_sleeps():
@@ -191,7 +205,7 @@ def only_the_leader_publishes():
 
 
 def successor_tells_no_node():
-    return _edit(Verdicts, "_begin_round", "list(task.nodes)", "[]")
+    return _edit(Verdicts, "tick", "self._send(tag)", "del self._debts[tag]; self._remove(tag)")
 
 
 def only_the_sender_aborts():
@@ -308,23 +322,16 @@ def served_before_publish():
     return _wrap(Index, "staged", eager)
 
 
+def expiry_drops_complete_writes():
+    return patch.object(Index, "_orphan", Index.abandon)
+
+
 def restart_forgets_writes_in_doubt():
     def forgetful(start, index, now):
-        index._abandon_where(lambda origin: True)
+        for staging in list(index._stagings.values()):
+            index.abandon(staging)
 
     return _wrap(Index, "start", forgetful)
-
-
-def expiry_drops_later_writes():
-    return _edit(Index, "_give_up", "published.drop(winning)", "published.drop(part.ids)")
-
-
-def incomplete_write_drops_the_stored_one():
-    def careless(give_up, index, staging, writes, part):
-        index.published.drop([] if writes.order else part.ids)
-        return give_up(index, staging, writes, part)
-
-    return _wrap(Index, "_give_up", careless)
 
 
 def later_doubt_hides_a_prefix():
@@ -338,8 +345,60 @@ def later_doubt_hides_a_prefix():
 
 
 def nodes_find_nothing():
-    return patch.object(Index, "find", lambda _, ids, __: (bytes([codes.ABSENT]) * len(ids), []))
+    return patch.object(Index, "find", lambda _, ids, *rest: (bytes([codes.ABSENT]) * len(ids), []))
 
 
 def eviction_has_no_floor():
     return patch.object(eviction, "FLOOR_SHARE", 0)
+
+
+# Exact keys.
+
+
+def exact_keys_take_any_write():
+    """Neither the node nor the reader is told which write is wanted."""
+    return _edit(Tasks, "build", 'b"" if call.kind == OFFLOAD else call.wanted', 'b""')
+
+
+def copies_get_new_stamps():
+    return _edit(Tasks, "build", "call.stamps)", "() if call.kind == OFFLOAD else call.stamps)")
+
+
+def later_write_replaces_the_earlier():
+    return patch.object(Published, "_superseded_among", lambda *args: [])
+
+
+def exact_keys_wait_for_the_verdict():
+    return _disable(Index, "_in_doubt_with")
+
+
+def write_in_doubt_hides_the_stored_one():
+    def timid(find, index, blocks, order, wanted=None):
+        unseen = [bytes(len(block)) if block in index._in_doubt else block for block in blocks]
+        return find(index, blocks if wanted else unseen, order, wanted)
+
+    return _wrap(Index, "find", timid)
+
+
+# The log of revocations.
+
+
+def node_keeps_revoked_blocks():
+    return patch.object(Published, "_drop_revoked", lambda *args: False)
+
+
+def node_does_not_save_its_log():
+    return _disable(NoVolume, "append_log")
+
+
+def node_tells_no_rank():
+    """So a rank learns of a revocation only when it next opens a link."""
+    return _edit(Logs, "add", "range(0, len(new), PAGE_ENTRIES)", "()")
+
+
+def rank_brings_no_log():
+    return _disable(LogExchange, "_bring")
+
+
+def rank_does_not_save_its_log():
+    return _edit(LogExchange, "learn", "if self._copy:", "if False:")

@@ -5,8 +5,8 @@ from contextlib import contextmanager
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.keys import hash_of, inexact, stamp_of
-from simulation.history import Write
+from kvpact.keys import hash_of, stamp_of
+from simulation.history import Write, block_of
 
 COMPLETION_BOUND_S = 2.0
 PEER_TIMEOUT_S = 1.0
@@ -119,11 +119,18 @@ class Checks:
                 self.fail("one write", f"{operation} gives an exact key that names no write of it")
             if operation.kind is not Kind.OFFLOAD and stamp_of(key) not in (0, stamp_of(exact)):
                 self.fail("one write", f"{operation} hits another write than its exact key's")
-            if exact not in (known := self._history.exact_keys[done.generation, inexact(exact)]):
+            if exact not in (known := self._history.exact_keys[done.generation, block_of(exact)]):
                 known.append(exact)
+            self._check_not_revoked(operation, stamp_of(exact))
         for position, verdict in enumerate(call.verdicts):
             if verdict is Verdict.STORED:
                 self._name(exact_keys[position], Write(operation, position))
+
+    def _check_not_revoked(self, operation, stamp):
+        revoked, write = self._history.revoked, self._history.named.get(stamp)
+        for subject in (operation.first.completion.generation, write and write.operation):
+            if subject in revoked and revoked[subject][1] <= operation.began_s:
+                self.fail("revoked", f"{operation} succeeds, though {subject} was revoked")
 
     def _name(self, exact_key, write):
         """A stamp names one write, and a write keeps its stamp wherever it is copied to."""

@@ -40,6 +40,7 @@ class Excuses:
         until_s, host = reader.first.ended_s, whole.delivery.node.host
         return whole.since_s < until_s and (
             self._damaged(whole, until_s)
+            or self._revoked(whole, reader)
             or self.surely_gone(whole, until_s)
             or self._evicted(whole, until_s)
             or (host in self._history.evicting_hosts and self._orphaned(whole, until_s))
@@ -76,6 +77,11 @@ class Excuses:
     def _verdict_delayed(self, delivery, from_s, to_s):
         """By a fault among its writer's ranks and its node."""
         return self.fault_among(delivery.shipment.replica, {delivery.node.host}, from_s, to_s)
+
+    def _revoked(self, whole, reader):
+        revoked = self._history.revoked
+        subjects = (reader.first.completion.generation, *whole.delivery.shipment.operations)
+        return any(each in revoked and revoked[each][0] < reader.first.ended_s for each in subjects)
 
     def _damaged(self, whole, until_s):
         """An executor's copy has the bytes of whichever write of the key it read."""

@@ -147,17 +147,27 @@ class Faults:
 
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
-        self._doom(node.process, crashpoints.NODE_POINTS, lambda: self._kill_node(node, seconds))
+        self._doom(node.process, crashpoints.NODE_POINTS, lambda: self.restart_now(node, seconds))
+
+    def restart_now(self, node, seconds):
+        history = self._world.history
+        self._clock.note("FAULT", node.name, f"dies for {seconds:.3f} s")
+        if node.stats().evicted:
+            history.evicting_hosts.add(node.name)
+        history.deliveries.node_dies(node.process)
+        node.crash()
+        self._clock.after(seconds, node.start)
+        self._mark([node], seconds)
 
     def reboot_node(self, rank, seconds):
         """Its steady clock starts again. Its files stay."""
         if (node := self._rng.choice(self._world.nodes)).process.alive:
-            self._kill_node(node, seconds)
+            self.restart_now(node, seconds)
             self._network.uptimes_s[node.name] = -self._clock.now + self._rng.uniform(1, 30)
 
-    def lose_log(self, rank, seconds, node=None):
-        if (node := node or self._rng.choice(self._world.nodes)).process.alive:
-            self._kill_node(node, seconds)
+    def lose_log(self, rank, seconds):
+        if (node := self._rng.choice(self._world.nodes)).process.alive:
+            self.restart_now(node, seconds)
             node.lose_log()
 
     def put_node_back(self, rank, seconds):
@@ -176,7 +186,7 @@ class Faults:
             self._backed_up.remove(node)
             if node.process.alive:
                 self._clock.note("FAULT", node.name, f"is put back to {made_s:.4f} s")
-                self._kill_node(node, RESTORE_S)
+                self.restart_now(node, RESTORE_S)
                 self._world.history.deliveries.node_put_back(node.name, made_s)
                 self._world.history.counts["nodes put back"] += 1
                 node.restore(backup)
@@ -212,6 +222,12 @@ class Faults:
         node = self._rng.choice(self._world.nodes)
         self._network.cut(*self._rng.sample((rank.name, node.name), 2), seconds)
         self._mark([rank, node], seconds)
+
+    def cut_from_store(self, replica, seconds):
+        for rank in replica.ranks:
+            for node in self._world.nodes:
+                self._network.cut(rank.name, node.name, seconds)
+                self._mark([rank, node], seconds)
 
     def long_node_pause(self, rank, seconds):
         self.pause_node(rank, self._long(seconds))
@@ -328,16 +344,6 @@ class Faults:
             process.doom = (self._rng.choice(points), kill)
         else:
             process.doom = (self._rng.randint(1, self._rng.choice((100, 500))), kill)
-
-    def _kill_node(self, node, seconds):
-        history = self._world.history
-        self._clock.note("FAULT", node.name, f"dies for {seconds:.3f} s")
-        if node.stats().evicted:
-            history.evicting_hosts.add(node.name)
-        history.deliveries.node_dies(node.process)
-        node.crash()
-        self._clock.after(seconds, node.start)
-        self._mark([node], seconds)
 
     def _kill_rank(self, rank):
         delay_s = self._rng.choice(RESTART_DELAYS_S)

@@ -17,6 +17,11 @@ LABEL = struct.Struct("<IHH")  # a slice begins with its operation, position and
 _NOISE = Random(0).randbytes(MAX_SLICE_BYTES + 256)
 
 
+def block_of(key):
+    """Equal for all keys of one generation that lead to the same block of the same node."""
+    return hash_of(key), is_placed(key), place_of(key)
+
+
 def _short(key):
     place = b"@%08x" % place_of(key) if is_placed(key) else b""
     return hash_of(key) + place + (b"#%x" % stamp_of(key) if stamp_of(key) else b"")
@@ -147,7 +152,9 @@ class History:
         self.hits = {}  # the write that a reload got, by operation and position
         self.named = {}  # the write that each stamp has proved to name
         self.stamps = {}  # the reverse
-        self.exact_keys = defaultdict(list)  # as handed out, by generation and inexact key
+        self.exact_keys = defaultdict(list)  # as handed out, by generation and `block_of`
+        # By offload or generation: when its revocation began, and when every node had it.
+        self.revoked = {}
         self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []
         self.overloads = []  # from when to when more was offered than the links carry

@@ -11,7 +11,7 @@ from kvpact import Executor, Kind, Namespace
 from simulation.history import Call, Write
 from simulation.network import address_of
 from simulation.slots import Slots
-from simulation.system import System
+from simulation.system import LogCopy, System
 
 NAMESPACE = Namespace(model="simulated", dtype="bfloat16")
 IDLE_POLL_S = 0.25  # a scheduler without an executor polls unprompted, which starts another
@@ -55,6 +55,7 @@ class Rank:
         self._world = world = replica.world
         self._clock, self._checks, self._setup = world.clock, world.checks, world.setup
         self.poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
+        self.log_copy = LogCopy()
         self._script = deque()  # when, what and with which arguments
         self._latest_weights = self._switches = 0
         self._was_ready = False
@@ -126,7 +127,9 @@ class Rank:
         self._clock.note(self.name, "repeats", offload)
         slots = [0] * len(offload.keys)
         with suppress(ValueError):
-            self.api.offload(offload.op_id, offload.keys, slots, label=offload.label)
+            self.api.offload(
+                offload.op_id, offload.keys, slots, label=offload.label, if_absent=True
+            )
             self._checks.fail("one write", f"a repeat of {offload} did not raise")
 
     def cancel(self, call):

@@ -13,9 +13,11 @@ from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
 from simulation.repeats import repeated_prompts, repeats
 from simulation.replacements import replacements
+from simulation.revocations import revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.starved import starved
+from simulation.two_writes import two_writes
 from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
@@ -128,7 +130,9 @@ def stragglers(clock, ranks):
 
 # In percent of the seeds. Those with none run only by name.
 SCENARIOS = {
-    race: 61.8,
+    race: 56.8,
+    two_writes: 2,
+    revocations: 3,
     replacements: 3,
     starved: 1,
     rollbacks: 1,

@@ -39,6 +39,19 @@ class Bell:
         self.on_ring = None
 
 
+class LogCopy:
+    """The revocations in a machine's cache folder (`kvpact.executor.transfer.log_exchange`)."""
+
+    def __init__(self):
+        self.entries = []
+
+    def load(self):
+        return list(self.entries)
+
+    def add_later(self, entries):
+        self.entries += entries
+
+
 class System:
     """What the scheduler's side asks of the machine (`kvpact.client.system.System`)."""
 
@@ -156,7 +169,7 @@ class CourierProcess(Process):
         self.rank, channel = keeper.system.rank, keeper.channel
         config = msgpack.decode(channel.config.get(), type=Config)
         network = Endpoint(keeper.system.network, self)
-        self._courier = Courier(network, channel, config, new_region(1))
+        self._courier = Courier(network, channel, config, new_region(1), self.rank.log_copy)
         self.pause(self.clock.rng.random() * START_S)
         self.rouse()
 
@@ -238,7 +251,14 @@ class ExecutorProcess(Process):
         network = Endpoint(self.system.network, self)
         now_ns = self.system.now_ns
         self._service = Service(
-            network, channel, config, keeper.region, keeper.listener, now_ns, new_region
+            network,
+            channel,
+            config,
+            keeper.region,
+            keeper.listener,
+            now_ns,
+            new_region,
+            self.rank.log_copy,
         )
         self._member, operations = self._service.member, self._service.operations
         operations.decide = partial(self._decide, operations.decide)

@@ -4,6 +4,7 @@ from itertools import count
 from math import inf
 
 from kvpact import Kind
+from simulation.history import block_of
 
 KINDS = (*[Kind.OFFLOAD] * 3, *[Kind.RELOAD] * 3, Kind.LOOKUP)
 SLIPS = ("skip", "refuse", "other keys", "cancel", "cancel", "late")
@@ -97,7 +98,9 @@ class Traffic:
         generation, known = self._replica.ranks[0].generation, self._world.history.exact_keys
         chosen = keys
         if self.reads_exactly():
-            chosen = tuple(self._rng.choice(known[generation, key] or [key]) for key in keys)
+            chosen = tuple(
+                self._rng.choice(known.get((generation, block_of(key))) or [key]) for key in keys
+            )
         operation = self.new(kind, self.next_id(), chosen)
         operation.generation = generation if chosen != keys else None
         self.spread(operation)

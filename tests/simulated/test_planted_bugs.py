@@ -6,9 +6,11 @@ import pytest
 from planted import assert_caught
 
 from simulation import bugs
+from simulation.revocations import revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.scenarios import conversations, full, long, race, simulate, stragglers
+from simulation.two_writes import two_writes
 
 SEEDS_TO_CATCH_A_BUG = 1500
 LARGE = (128 << 10,)
@@ -52,12 +54,16 @@ RACING_CHAINS = {
     "slice_sizes": (24,),
     "delay_s": 0.02,
 }
+# A tiny node evicts a block between two ranks' reads, and it is written again.
+REWRITES = CALM | {"replicas": 3, "capacity": 3, "keys": 8, "turnover": 0}
+REWRITES |= {"mischief": 0.3, "slips": ["late"], "longest_gap_s": 0.1}
+FORGETFUL_NODES = {"scenario": revocations, "forgetful": "nodes"}
 CHAINS_IN_DOUBT = RACING_CHAINS | {"faults": ["crash_at_verdict"], "fault_clusters": 2}
 CASES = {
     bugs.report_before_majority: ("one outcome", SEALS | FAR | {"faults": ["partition"]}),
     bugs.takeover_drops_accepted: ("one outcome", SEALS),
     bugs.restarted_rank_votes: ("one outcome", SEALS),
-    bugs.hit_ignores_write_ids: ("one write", CALM | {"replicas": 3, "skew_s": 0.01}),
+    bugs.hit_ignores_write_ids: ("one write", REWRITES | {"exact_share": 0}),
     bugs.successor_invents_failed: ("one outcome", under("crash_executor")),
     bugs.silence_goes_unnoticed: ("completion", under("pause", "partition")),
     bugs.silent_links_are_kept: (
@@ -71,7 +77,7 @@ CASES = {
     bugs.ids_repeat_across_epochs: ("one write", {"scenario": stragglers}),
     bugs.current_name_is_accepted: ("no old weights", {"scenario": rollbacks}),
     bugs.return_forgets_the_visit: ("no old weights", {"scenario": rollbacks}),
-    bugs.restarted_rank_keeps_its_own_visit: ("saved means readable", {"scenario": rollbacks}),
+    bugs.ranks_keep_their_own_visit: ("one outcome", {"scenario": rollbacks}),
     bugs.submit_sleeps: ("no waiting", CALM),
     bugs.long_offload_is_not_held: ("recovery", {"scenario": long, "ranks": 1}),
     bugs.verdict_is_sent_once: ("saved means readable", under("reset_at_verdict")),
@@ -91,16 +97,25 @@ CASES = {
     bugs.only_the_sender_aborts: ("saved means readable", SHARED_SHARD),
     bugs.sender_does_not_wait_for_its_twins: ("saved means readable", {"scenario": failed_rival}),
     bugs.stuck_replica_holds_its_writes: ("saved means readable", {"scenario": stuck_replica}),
-    bugs.expiry_drops_later_writes: ("saved means readable", under("crash_at_verdict", replicas=2)),
-    bugs.incomplete_write_drops_the_stored_one: (
-        "saved means readable",
-        under("crash_now", without_id=1, keys=8, own_keys=0, replicas=2, skew_s=0.01, delay_s=0.02),
-    ),
     bugs.restart_forgets_writes_in_doubt: (
         "saved means readable",
         under("restart_node", durable=True, keys=8, replicas=2),
     ),
     bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
+    bugs.expiry_drops_complete_writes: ("saved means readable", {"scenario": two_writes}),
+    bugs.exact_keys_take_any_write: (
+        "one write",
+        under("put_node_back", "lead_address_away", durable=True, turnover=0, keys=3),
+    ),
+    bugs.copies_get_new_stamps: ("one write", {"scenario": revocations, "nodes": 2}),
+    bugs.later_write_replaces_the_earlier: ("saved means readable", {"scenario": two_writes}),
+    bugs.exact_keys_wait_for_the_verdict: ("saved means readable", {"scenario": two_writes}),
+    bugs.write_in_doubt_hides_the_stored_one: ("saved means readable", {"scenario": two_writes}),
+    bugs.node_keeps_revoked_blocks: ("revoked", {"scenario": revocations}),
+    bugs.node_does_not_save_its_log: ("revoked", {"scenario": revocations, "forgetful": "ranks"}),
+    bugs.node_tells_no_rank: ("revoked", FORGETFUL_NODES),
+    bugs.rank_brings_no_log: ("revoked", FORGETFUL_NODES),
+    bugs.rank_does_not_save_its_log: ("revoked", FORGETFUL_NODES),
 }
 
 
