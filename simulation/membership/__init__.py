@@ -1,4 +1,4 @@
-"""The shipped rounds, lease, editor, map and fence, against a stand-in for etcd's gateway."""
+"""A store in etcd under faults. Nodes and ranks run the shipped code; only etcd is a stand-in."""
 
 from simulation.membership.stories import simulate
 from simulation.membership.world import World

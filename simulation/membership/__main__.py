@@ -27,7 +27,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument("--seeds", type=int, default=1, help="how many seeds to run")
     parser.add_argument("--trace", action="store_true", help="print the faults and maps of --seed")
-    parser.add_argument("--story", choices=STORIES, help="by default, the first four in turn")
+    parser.add_argument("--story", choices=STORIES, help="by default, each in turn")
     args = parser.parse_args()
     story, seeds = STORIES.get(args.story), range(args.seed, args.seed + args.seeds)
     if args.trace:

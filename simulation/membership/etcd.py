@@ -5,6 +5,7 @@ it can be put back to a backup.
 """
 
 from kvpact.membership.client import (
+    EtcdError,
     Granted,
     KeptAlive,
     Pair,
@@ -13,13 +14,13 @@ from kvpact.membership.client import (
     StepResult,
     Transacted,
 )
-from kvpact.membership.timing import ALIVE_TTL_S
 
 
 class Server:
     def __init__(self, clock):
         self.clock, self.down_until_s = clock, 0.0
-        self.starts, self.shows_process = 0, True  # a proxy may hide it
+        self.is_full = False  # so it takes no puts
+        self._ttls_s = {}
         self._revision, self._keys, self._expiries = 1, {}, {}  # a key's pair, and its lease
 
     def call(self, path, request, stale=None):
@@ -27,6 +28,7 @@ class Server:
         self._expire()
         if path == "lease/grant":
             lease = self.clock.rng.getrandbits(62)
+            self._ttls_s[lease] = request["TTL"]
             self._renew(lease)
             return Granted(lease)
         if path == "lease/keepalive":
@@ -44,18 +46,20 @@ class Server:
 
     def restore(self, backup):
         """It takes a new process. Leases start again, as they do after any election."""
-        self.starts += 1
+        self._ttls_s |= backup._ttls_s
         self._revision, self._keys, self._expiries = backup._revision, dict(backup._keys), {}
         for lease in backup._expiries:
             self._renew(lease, max(self.down_until_s - self.clock.now, 0))
 
-    def end_leases(self, of_node=""):
+    def end_leases(self):
+        """Those of the nodes' records, as after a pause of its leader."""
         for key, (_, lease) in self._keys.items():
-            if lease and key.endswith(of_node.encode()):
+            if b"/live/" in key:
                 self._expiries[lease] = 0.0
 
     def _renew(self, lease, after_s=0):
-        self._expiries[lease] = self.clock.now + after_s + ALIVE_TTL_S + self.clock.rng.random() / 2
+        after_s += self._ttls_s[lease] + self.clock.rng.random() / 2
+        self._expiries[lease] = self.clock.now + after_s
 
     def _expire(self):
         for lease in [lease for lease, at_s in self._expiries.items() if at_s <= self.clock.now]:
@@ -72,7 +76,9 @@ class Server:
         steps = request.get("success" if succeeded else "failure", ())
         puts = [step["request_put"] for step in steps if "request_put" in step]
         if any("lease" in put and int(put["lease"]) not in self._expiries for put in puts):
-            return None
+            raise EtcdError("etcdserver: requested lease not found")
+        if puts and self.is_full:
+            raise EtcdError("etcdserver: mvcc: database space exceeded")
         revision = self._revision + 1
         results = [self._do(step, revision) for step in steps]
         return Transacted(ReplyHeader(self._revision), succeeded, results)
@@ -90,8 +96,18 @@ class Server:
             pairs = [self._keys[other][0] for other in found[: span.get("limit") or None]]
             return StepResult(Range(pairs, len(found)))
         if kind == "request_put":
-            lease = self._keys[key][1] if span.get("ignore_lease") else int(span.get("lease", 0))
+            lease = int(span.get("lease", 0))
             self._keys[key], self._revision = (Pair(key, revision, span["value"]), lease), revision
         elif self._keys.pop(key, None):
             self._revision = revision
         return StepResult()
+
+
+class Direct:
+    """A gateway that answers at once, whatever faults there are."""
+
+    def __init__(self, server):
+        self._server = server
+
+    def call(self, path, request, _):
+        return self._server.call(path, request)

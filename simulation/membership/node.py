@@ -1,192 +1,169 @@
-"""One node's process. Its blocks are a dictionary, since membership sees only their names."""
+"""One process of the shipped store node, as a member of the store."""
+
+from copy import deepcopy
 
 from greenlet import greenlet
-from msgspec import structs
 
+from kvpact.identity import ID_BYTES
 from kvpact.membership.client import LOCKED_OUT, EtcdError
 from kvpact.membership.etcd import Etcd
-from kvpact.membership.fence import MapFence
-from kvpact.membership.handover import Handover
-from kvpact.membership.history import Memory
-from kvpact.membership.lease import Applicant, LeaseKeeper, keep_ranges
-from kvpact.membership.probes import Finding
-from kvpact.membership.rounds import Rounds
-from kvpact.membership.timing import CALL_TIMEOUT_S, PIECE_S, RESTART_S, ROUND_S
-from kvpact.wire.links import Refusal
-from simulation.membership.shelf import Blocks, Shelf
+from kvpact.membership.member import Member
+from kvpact.membership.registry import Record
+from kvpact.membership.rounds import Rounds, TwinError, step_aside
+from kvpact.membership.storemap import Volume
+from kvpact.membership.timing import CALL_TIMEOUT_S
+from kvpact.revocations import store_id
+from kvpact.store import node as shipped
+from kvpact.store.index import Index
+from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
+from kvpact.store.shelf import Shelf
+from kvpact.store.volume import NoVolume
+from simulation.network import Endpoint, Listener, address_of
+from simulation.process import Process, new_region
 
-CLOCK_DRIFT = 0.02
 NAME = "store"
-UNIX_S = 1.8e9  # when a run begins
-CUTS = ("held", "lost", "reset")  # what becomes of a call that is made during a cut
+STORE_ID = store_id(f"etcd/{NAME}")
+CAPACITY_BYTES = 4 << 20
+LEDGER_CELLS = 1 << 13
+CLOCK_DRIFT = 0.02
+CUTS = ("held", "lost", "reset")  # what becomes of a call to etcd that is made during a cut
 
 
-class DataDirectory:
-    def __init__(self, arena_id):
-        self.blocks, self.retired, self.memory = Blocks(), set(), Memory()
-        self.in_doubt = {}  # by name, the write that awaits its verdict
-        self.suspected_until_s = 0.0  # of a snapshot, as after a step of all dates
-        self.arena_id, self.clock_rate = arena_id, 0  # a machine's processes share a clock
+class Directory:
+    """All that outlives a process."""
 
-    def retire(self, generation, most):
-        self.retired.add(generation)
+    def __init__(self, rng, capacity_bytes):
+        self.volume, self.packed_map = NoVolume(rng.randbytes(ID_BYTES)), b""
+        sizes = capacity_bytes, LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
+        self.files = [new_region(size) for size in sizes]
+        self.stamps = set()  # of the writes that it had when its last process ended
+
+    def copy(self, rng):
+        other = Directory(rng, len(self.files[0].view))
+        other.volume, other.packed_map = deepcopy(self.volume), self.packed_map
+        for target, source in zip(other.files, self.files, strict=True):
+            target.view[:] = source.view
+        other.stamps = set(self.stamps)
+        return other
 
 
 class Node:
-    """It can be paused or killed at any call to etcd, and between a snapshot and its lease."""
+    """It is also the `Host` of its rounds and their gateway, which run in a greenlet."""
 
-    def __init__(self, world, applicant: Applicant, directory=None, note=None):
-        """`note` is a `Memory` that a process without the blocks finds."""
-        self.world, self.applicant, self.address = world, applicant, applicant.address
-        self.directory = directory or DataDirectory(f"arena {len(world.nodes)}")
-        self.alive, self.paused_until_s, self.cut_until_s, self.slow_until_s = True, 0.0, 0.0, 0.0
-        self.stale, self.stale_until_s = None, 0.0
-        self.cut_kind, self.delay_s = "held", 0.0  # of every call
+    def __init__(self, world, host, directory, capacity_bytes=CAPACITY_BYTES):
+        self.world, self.host, self.address = world, host, address_of(host)
+        self.directory, self.capacity_bytes = directory, capacity_bytes
+        self.cut_until_s = self.slow_until_s = self.stale_until_s = 0.0
+        self.cut_kind, self.stale, self.delay_s = "held", None, 0.0
         self.locked_out = False  # etcd turns its login down
-        self.machine_is_up = True  # and so refuses connections once the process is gone
-        self.cut_after_next_s = 0.0  # one more snapshot reaches it, as late as can be
-        rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
-        self._rate = self.directory.clock_rate = self.directory.clock_rate or rate
-        self._frozen_s = self._thaws_s = 0.0  # in all, and when the last freeze ends
-        self.fence = MapFence(self.directory, self.now, lambda: UNIX_S + self.now() / self._rate)
-        self.fence.on_trail = lambda trail: self.keeper.hear(trail, self.now())
-        memory = note or self.directory.memory
-        applicant = applicant._replace(arena_id=self.directory.arena_id)
-        self.keeper = LeaseKeeper(applicant, memory, bool(directory), world.rng)
-        self.directory.memory = self.keeper.memory
-        shelf, rng = Shelf(world, self.directory), world.copy_rng
-        self.handover = Handover(NAME, self.address, shelf, self, self.now, rng)
-        self.keeper.copied = lambda: self.handover.copied
-        self.keeper.misses_giver = lambda: self.handover.misses_giver
-        if last := self.keeper.remembered:
-            held = self.keeper.permit, last.retired, last.map.store_id(NAME)
-            self.keeper.resumes_s = self.now() + ROUND_S
-            self.soon(ROUND_S, self.fence.resume, *held)
+        self.has_left = self.was_refused = False
+        self._rate = 1 + world.rng.uniform(-CLOCK_DRIFT, CLOCK_DRIFT)
+        self._frozen_s = 0.0
+        self.process = Process(world.clock, host)
+        self._listener = Listener(world.network, host)
+        network = Endpoint(world.network, self.process)
+        self.index, region, volume = self._open(directory, network.rng)
+        self.name = volume.id.hex() if directory else self.address
+        self.record = Record(
+            Volume(self.name, self.address, capacity_bytes, bool(directory)),
+            network.rng.randbytes(12).hex(),
+        )
+        self.node = shipped.Node(
+            network, self._listener, region, self.index, network.clock, (), volume, STORE_ID
+        )
+        self._shelf = Shelf(self.node)
+        saved = directory.packed_map if directory else world.cached_maps.get(host, b"")
+        logs = self.node.logs
+        self.member = Member(network, STORE_ID, self.record, logs, self._shelf, saved, world.seeds)
+        self.node.join(self.member)
+        self.process.turn = self._turn
+        self.process.rouse()
+        self._rounds = Rounds(Etcd(self, NAME), self.member, self, network.rng)
         self._thread = greenlet(self._run)
-        self.soon(0, self._thread.switch)
-
-    def now(self):
-        return (max(self.world.clock.now, self._thaws_s) - self._frozen_s) * self._rate
+        self._soon(0)
 
     @property
-    def was_frozen(self):
-        return self._frozen_s > 0
+    def alive(self):
+        return self.process.alive
+
+    @property
+    def serving(self):
+        return self.alive and not self.member.obstacle
+
+    def writes(self):
+        """Each block's id and stamp."""
+        return [write for writes in self._shelf.scan(set) for write in writes]
+
+    def stamps(self):
+        """Those that await their verdicts too."""
+        stagings = self.index._by_tag.values()
+        staged = {each.stamp + position for each in stagings for position in each.writes}
+        return staged | {stamp for _, stamp in self.writes()}
+
+    # Faults.
+
+    def pause(self, seconds):
+        self.process.pause(seconds)
 
     def freeze(self, seconds):
         """Its machine stands still, clocks and all."""
         self.pause(seconds)
-        self._frozen_s, self._thaws_s = self._frozen_s + seconds, self.world.clock.now + seconds
+        self._frozen_s += seconds
 
-    def pause(self, seconds):
-        self.paused_until_s = max(self.paused_until_s, self.world.clock.now + seconds)
-
-    def cut(self, seconds):
-        """From etcd and from the other nodes, but not from clients."""
-        self.cut_until_s = self.world.clock.now + seconds
+    def isolate(self, seconds):
+        """From etcd alone."""
+        self.cut_until_s = max(self.cut_until_s, self.world.clock.now + seconds)
         self.cut_kind = self.world.rng.choice(CUTS)
 
-    def lose_power(self):
-        self.alive = self.machine_is_up = False
+    def kill(self, loses_power=False):
+        """Without power its address is silent, and otherwise it refuses connections."""
+        if not self.alive:
+            return
+        if self.directory:
+            self.directory.stamps = self.stamps()
+        elif not self.has_left:
+            self.world.excuse(self.stamps())
+        self.process.kill(silent_s=30.0 * loses_power)
+        if not loses_power:
+            self._listener.close()
 
-    def stop_for_restart(self):
-        self.alive, until_s = False, max(self.fence.lease.until_s, 0)
-        self.directory.memory = structs.replace(self.directory.memory, leased_until_s=until_s)
-        if change := keep_ranges(self.world.snapshot(), self.applicant, RESTART_S):
-            self.world.operator.commit(change)
+    def stop(self):
+        """As on SIGTERM."""
+        self.kill()
+        if self.world.clock.now >= max(self.cut_until_s, self.world.etcd.down_until_s):
+            step_aside(self.world.direct(), self.record)
 
     def end(self):
         self._thread.throw()
 
-    def soon(self, delay_s, action, *args):
-        self.world.clock.after(delay_s, self._wake, action, args)
+    # As `rounds.Host`.
 
-    def _wake(self, action, args):
-        clock = self.world.clock
-        if clock.now < self.paused_until_s:
-            clock.at(self.paused_until_s + self.world.rng.random() / 1000, self._wake, action, args)
-        elif self.alive:
-            action(*args)
+    def now(self):
+        return (self.world.clock.now - self._frozen_s) * self._rate
 
-    def _sleep(self, seconds):
-        self.soon(seconds, self._thread.switch)
+    def on_loop(self, call):
+        results = []
+
+        def run():
+            results.append(call())
+            self._soon(0)
+
+        self.process.post(run)
         self._thread.parent.switch()
+        return results[0]
 
-    def _run(self):
-        etcd = Etcd(self, NAME, self.now)
-        rounds = Rounds(
-            etcd,
-            self.keeper,
-            self.address,
-            self.now,
-            self._enforce,
-            self._connect,
-            self._look,
-            self._fetch,
-        )
-        while not self.keeper.drained:
-            self._sleep(rounds.run_one())
-        self.alive = False
+    def save_map(self, packed_map):
+        if self.directory:
+            self.directory.packed_map = packed_map
+        else:
+            self.world.cached_maps[self.host] = packed_map
 
-    def _enforce(self, snapshot):
-        if self.directory.memory != self.keeper.memory:
-            self.world.notes[self.address].append(self.keeper.memory)
-        self.directory.memory = self.keeper.memory
-        self._sleep(0.001)
-        store_id = snapshot.map.store_id(NAME) if snapshot.map else b""
-        self.handover.follow(snapshot, snapshot.is_from_etcd and not self.keeper.obstacle)
-        self.fence.apply(self.keeper.lease, self.keeper.permit, snapshot.retired, store_id)
-
-    def _connect(self, address, done):
-        refused = self.world.refuses(address)
-        slowest_s = CALL_TIMEOUT_S if not refused or self.world.clock.chance(0.1) else 0.003
-        self.world.counts["probe"] += 1
-        finding = Finding.REFUSED if refused else Finding.NOTHING
-        if any(node.locked_out for node in self.world.living() if node.address == address):
-            finding, slowest_s = Finding.LOCKED_OUT, 0.003
-        self.soon(self.world.rng.uniform(0, slowest_s), done, finding)
-
-    def _fetch(self, address, store_id, known_map_id, done):
-        now = self.world.clock.now
-        maps = [
-            node.fence.news(known_map_id).packed_map
-            for node in self.world.living()
-            if (node.address, node.fence.store_id) == (address, store_id)
-            and now >= max(self.cut_until_s, node.cut_until_s, node.paused_until_s)
-        ]
-        self.soon(0.003 if maps else CALL_TIMEOUT_S, done, maps[-1] if maps else b"")
-
-    def ask(self, giver, store_id, ask, done):
-        """For copies. Any process that has the address may answer, and either may be paused."""
-        world, rng, waiting = self.world, self.world.copy_rng, [done]
-
-        def finish(answer):
-            if waiting:
-                waiting.pop()(answer)
-
-        def answer(node):
-            if world.clock.now >= max(self.cut_until_s, node.cut_until_s):
-                self.soon(rng.uniform(0, world.piece_s), finish, node.handover.answer(ask))
-
-        nodes = [n for n in world.living() if (n.address, n.fence.store_id) == (giver, store_id)]
-        if node := rng.choice(nodes or [None]):
-            node.soon(rng.uniform(0, world.piece_s), answer, node)
-        self.soon(PIECE_S if node else 0.001, finish, Refusal("no answer", final=False))
-
-    def hang_up(self):
-        """An answer that is on its way still comes."""
-
-    def later(self, delay_s, call):
-        self.soon(delay_s, call)
-
-    def _look(self, found):
-        etcd, now = self.world.etcd, self.world.clock.now
-        answers = etcd.shows_process and now >= max(self.cut_until_s, etcd.down_until_s)
-        delay_s = CALL_TIMEOUT_S if now < self.slow_until_s or not answers else 0.02
-        self.soon(delay_s, found, f"start-{etcd.starts}" if answers else "")
+    def prepare(self, etcd):
+        """No earlier release has been here."""
 
     def call(self, path, request, _):
-        """A call that timed out may still take effect, much later."""
-        world, clock, rng, replies = self.world, self.world.clock, self.world.rng, [None]
+        """To etcd. A call that timed out may still take effect, much later."""
+        world, clock, rng, replies = self.world, self.world.clock, self.world.rng, []
         world.counts["calls to etcd"] += 1
         there_s, back_s = self.delay_s + rng.uniform(0, 0.003), rng.uniform(0, 0.003)
         if self.locked_out:
@@ -197,16 +174,58 @@ class Node:
             raise EtcdError("no answer")
         if clock.now < self.slow_until_s:
             there_s, back_s = 4 * rng.random() ** 8, rng.random() ** 4
-        if self.cut_after_next_s and "compare" not in request and path == "kv/txn":
-            clock.after(0.01, world.etcd.end_leases, self.address)
-            clock.after(0.01, setattr, self, "cut_until_s", clock.now + self.cut_after_next_s)
-            back_s, self.cut_after_next_s = 0.98 * CALL_TIMEOUT_S, 0.0
-        away_until_s = max(self.cut_until_s, world.etcd.down_until_s)
-        there_s += max(world.race(request), away_until_s - clock.now)
+        there_s += max(0, max(self.cut_until_s, world.etcd.down_until_s) - clock.now)
         stale = self.stale if clock.now < self.stale_until_s else None
+
+        def arrive():
+            try:
+                replies.append(world.etcd.call(path, request, stale))
+            except EtcdError as error:
+                replies.append(error)
+
         if there_s < CALL_TIMEOUT_S or clock.chance(0.3):
-            clock.after(there_s, lambda: replies.append(world.etcd.call(path, request, stale)))
+            clock.after(there_s, arrive)
         self._sleep(min(there_s + back_s, CALL_TIMEOUT_S))
-        if replies[-1] is None or there_s + back_s >= CALL_TIMEOUT_S:
+        if not replies or there_s + back_s >= CALL_TIMEOUT_S:
             raise EtcdError("no answer")
-        return replies[-1]
+        if isinstance(replies[0], EtcdError):
+            raise replies[0]
+        return replies[0]
+
+    def _open(self, directory, rng):
+        if directory is None:
+            size = self.capacity_bytes
+            return Index(size), new_region(size), NoVolume(rng.randbytes(ID_BYTES))
+        region, cells, seal = directory.files
+        ledger = Ledger(cells.view, seal.view.cast("Q"))
+        index = Index(self.capacity_bytes, ledger)
+        index.restore(ledger.load())
+        return index, region, directory.volume
+
+    def _turn(self):
+        if self.member.has_left and not self.has_left:
+            self.has_left = True
+            self.world.clock.after(0, self.stop)
+        return self.node.turn()
+
+    def _run(self):
+        try:
+            while True:
+                self._sleep(self._rounds.run_one())
+        except TwinError:
+            self.was_refused = True
+            self.world.clock.after(0, self.kill)
+
+    def _sleep(self, seconds):
+        self._soon(seconds)
+        self._thread.parent.switch()
+
+    def _soon(self, delay_s):
+        self.world.clock.after(delay_s, self._wake)
+
+    def _wake(self):
+        clock = self.world.clock
+        if clock.now < self.process.paused_until_s:
+            clock.at(self.process.paused_until_s + self.world.rng.random() / 1000, self._wake)
+        elif self.alive:
+            self._thread.switch()

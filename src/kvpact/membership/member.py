@@ -144,7 +144,8 @@ class Member:
     # For its rounds.
 
     def view(self) -> View:
-        record = structs.replace(self._record, report=self._giver.report())
+        report = self._giver.report()
+        record = structs.replace(self._record, report=report, has_read_log=self._has_etcds_log)
         self._packed_record = json.encode(record)
         log, current = self.log, self._ranges.map
         return View(record, current, self._packed_map, self._latest, log.sum, len(log.entries))
@@ -233,13 +234,23 @@ class Member:
         news = yield Question(address, AskMap(self._map_id.pack()))
         if isinstance(news, MapNews):
             self._hear_map(news.packed_map)
-            if self.admits(MapId.unpack(news.map_id).origin) and (
-                yield from self._merge_log_of(address)
-            ):
+            is_kin = self.admits(MapId.unpack(news.map_id).origin)
+            if is_kin and (yield from self._merge_log_of(address)) and self._counts(news):
                 self._merged_from.add(address)
         self._asking.discard(address)
         self._has_tried_peers |= not self._asking
         self._check_caught_up()
+
+    def _counts(self, news: MapNews) -> bool:
+        """A peer that has started empty may have forgotten the log. That matters only to a node
+        with blocks from before."""
+        peer, current = finding_of(news).record, self._ranges.map
+        if not self._record.volume.has_directory:
+            return True
+        if peer is None or current is None:
+            return False
+        is_member = peer.volume.name in names(current.members)
+        return peer.has_read_log or (peer.volume.has_directory and is_member)
 
     def _merge_log_of(self, address: str) -> Errand[bool]:
         skip = 0

@@ -40,6 +40,7 @@ class Record(Struct, frozen=True):
     process: str  # random
     formerly: str = ""  # its directory's name in a map by addresses
     report: Report = Report()
+    has_read_log: bool = False  # of etcd
 
 
 @dataclass(frozen=True)
