@@ -127,6 +127,7 @@ class _Rank:
         world, checks = replica.world, SimpleNamespace(require=_require)
         self.replica, self.name, self.index = replica, name, index
         self.rosters, self.in_epoch, self.up = [], False, True  # for `System`
+        self.log_copy = None
         self.slots = Slots(checks, SLOTS, SLICE_BYTES)
         self._system = System(self, world.network, checks)
         self.api = _Executor(

@@ -373,7 +373,9 @@ def nuisance(world):
     end_s = clock.now + STORM_S
     while clock.now < end_s:
         node, seconds = rng.choice(world.living()), rng.choice([3, rng.uniform(0, 3)])
-        kind = rng.choice(["pause", "restart", "planned", "all planned", "outage", "isolate", "full"])
+        kind = rng.choice(
+            ["pause", "restart", "planned", "all planned", "outage", "isolate", "full"]
+        )
         clock.note("fault", kind, node.address, f"{seconds:.1f}")
         if kind == "pause":
             node.pause(seconds)
@@ -446,7 +448,8 @@ def blackout(world):
         clock.after(rng.random(), world.start, node)
     world.wait(1)
     require_writes(world, RECOVERY_S)
-    world.wait(RECOVERY_S)
+    world.load(RECOVERY_S)  # a link that has died shows only when it is used
+    world.wait(RECOVERY_S + 1)
     world.calm_from_s = clock.now
     world.visit("current", world.traffic.read_all)
     world.load(world.etcd.down_until_s + 5 - clock.now)

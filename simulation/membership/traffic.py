@@ -90,7 +90,9 @@ class Traffic:
         done = yield "match", hashes
         hits = done.leading_hits if done else 0
         if hits:
-            exact = [Written(key, w.label) for key, w in zip(done.keys, written[:hits], strict=False)]
+            exact = [
+                Written(key, w.label) for key, w in zip(done.keys, written[:hits], strict=False)
+            ]
             yield from self.read(replica, exact)
         if hits < len(hashes):
             self._judge_miss(written[: hits + 1], began_s, "a match stopped short")

@@ -32,7 +32,7 @@ class MapEditor:
     ) -> Change | None:
         """For a snapshot with every record. `findings` are of the members that have none."""
         current = snapshot.map
-        start = (current.members, current.owners) if current else set(snapshot.records)
+        start = current.id if current else set(snapshot.records)
         if start != self._stepped_from:
             # Before the first map, each new node may be followed by others that started with it.
             self._stepped_from, self._step_s = start, now + (ROUND_S if current else CALL_TIMEOUT_S)
@@ -73,7 +73,8 @@ def next_map(
     _evict(draft, records, overdue, newcomers)
     for name in records.keys() & draft.members.keys():
         report = records[name].report
-        draft.unlist_holder(name, report.clean_at)
+        if may_step:  # there is no hurry, and each new map has ranks ask some nodes again
+            draft.unlist_holder(name, report.clean_at)
         if report.of == len(current.owners):
             draft.list_holder(name, [i for i in report.strays if 0 <= i < report.of])
     if may_step:
