@@ -125,9 +125,9 @@ def filled(python, release, count, binary):
             clients[0].save()
             store.nodes[0].kill()
             store.nodes[0].start()
-        before = {key for client in clients for key in client.keys()}
+        before = {key for client in clients for key in client.scan_iter()}
         play("retired")
-        swept = [(c, key, c.hgetall(key)) for c in clients for key in set(c.keys()) - before]
+        swept = [(c, key, c.hgetall(key)) for c in clients for key in set(c.scan_iter()) - before]
         force = ["--force"] * (release != "0.1")
         run("-m", "kvpact", "retire", "old", "--store", store.url, *force).check_returncode()
         for client, key, fields in swept:  # as if they had been between two servers just then
@@ -155,7 +155,7 @@ def make(folder):
             for count in SERVERS:
                 with filled(python, release, count, binary) as (_, clients):
                     for index, client in enumerate(clients):
-                        for key in client.keys():  # or the snapshot's blocks would expire
+                        for key in set(client.scan_iter()):  # or the snapshot's blocks would expire
                             client.pexpireat(key, client.pexpiretime(key) + CENTURY_MS)
                         client.save()
                         snapshot = Path(client.config_get("dir")["dir"], "dump.rdb")

@@ -13,7 +13,7 @@ LAST_THIRD = 10922, 16383
 AT_ONCE = "--repl-diskless-sync-delay", 0  # a replica's first synchronisation
 
 
-def new_keys(label, count=len(KEYS)):
+def new_keys(label, count=24):
     return [f"{label} {n}".encode() for n in range(count)]
 
 

@@ -212,5 +212,5 @@ def test_the_library_reads_the_log_as_a_node_does(server, seed):
 def test_a_damaged_log_is_refused_by_name(server):
     code = "redis.register_function('kvpact_log_0', function() end)\n-- 0123"
     server.ask("FUNCTION", "LOAD", f"#!lua name=kvpact_log_0\n{code}")
-    with pytest.raises(ServerError, match="kvpact_log_. is damaged"):
+    with pytest.raises(ServerError, match=r"kvpact_log_\* is damaged"):
         server.connect()

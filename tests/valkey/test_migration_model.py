@@ -1,11 +1,12 @@
-"""Migrations that go wrong in any order, while servers are called only now and then.
+"""Migrations that go wrong in any order.
 
 The tests play the executors' part themselves, so they decide what each server gets to see.
 """
 
 import os
 import random
-from contextlib import ExitStack, suppress
+from collections import defaultdict
+from contextlib import suppress
 from functools import partial
 
 import pytest
@@ -13,32 +14,27 @@ from cluster import eventually
 from valkey.exceptions import ResponseError
 
 from kvpact import codes
-from kvpact.backends.valkey import library
-from kvpact.backends.valkey.errors import ServerError
-from kvpact.backends.valkey.handover import take_slots
-from kvpact.backends.valkey.keys import block_keys, write_key
+from kvpact.backends.valkey import library, log
+from kvpact.backends.valkey.jobs import ELSEWHERE, MOVED
+from kvpact.backends.valkey.keys import block_keys
 from kvpact.backends.valkey.keys import slot_of_key as key_slot
-from kvpact.backends.valkey.location import parse_location
-from kvpact.backends.valkey.retirements import Retirements
-from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
+from kvpact.revocations import withdrawal
+from tests.valkey.steps import call, complete, replicated, step
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 SEEDS = int(os.environ.get("KVPACT_MIGRATION_SEEDS", "500"))
 
 
 class Rig:
-    """Three servers. Every read is checked against the latest write that was stored."""
+    """Three servers. Every read is checked against all the writes that were stored."""
 
-    def __init__(self, store, stack, version):
-        self.version = version
-        self.servers, self.location = list(store), parse_location(store.url)
+    def __init__(self, store, version):
+        self.version, self.servers = version, list(store)
         self.names = {server: server.ask("CLUSTER", "MYID") for server in store}
-        self.links = {s: stack.enter_context(Server(self.location, s.address)) for s in store}
-        self.latest, self.stamp, self.runs = {}, 0, 0
+        self.stored, self.stamp, self.runs = defaultdict(list), 0, 0
         for server in store:
-            server.ask("FUNCTION", "LOAD", library.LIBRARY)
-        self.visit()
+            server.connect()
 
     def blocks(self, owner, count=1):
         """Keys in a hash slot that has not been used."""
@@ -62,43 +58,35 @@ class Rig:
 
         return eventually(claimant)[0]
 
-    def call(self, server, *words):
-        return server.ask("FCALL", library.FUNCTION, 0, *words)
-
     def write(self, server, key):
+        """A new write, after the server has evicted any that it had. Returns its stamp, or 0."""
         self.stamp += 1 << 20
-        stamp = f"{self.stamp:016x}"
         try:
-            server.ask("HSET", write_key(key, self.stamp), "slice", self.stamp)
+            server.ask("DEL", key)
+            code = complete(server, key, self.stamp)
         except ResponseError:
-            return False
-        if (code := self.call(server, "put", key, stamp, 1, "g")[0]) == codes.NODE_UNHEALTHY:
-            self.visit(server)
-            code = self.call(server, "put", key, stamp, 1, "g")[0]
-        stored = code == codes.STORED
-        self.call(server, "publish" if stored else "abort", key, stamp)
-        if stored:
-            self.latest[key] = self.stamp
-        return stored
+            return 0
+        if code != codes.STORED:
+            step(server, "abort", key, self.stamp)
+            return 0
+        self.stored[key].append(self.stamp)
+        assert step(server, "publish", key, self.stamp)[0] != MOVED
+        return self.stamp
 
-    def replace_and_evict(self, server, key):
+    def write_and_evict(self, server, key):
         assert self.write(server, key)
         server.ask("DEL", key)
 
     def read(self, server, key):
-        answer = self.call(server, "get", key, "")
-        if answer[0] == codes.HIT:
-            assert int(answer[1:], 16) == self.latest[key], "a replaced write was served"
-        return answer[0] == codes.HIT
-
-    def visit(self, *servers):
-        """As an executor's follower does."""
-        for server in servers or self.servers:
-            take_slots(self.links[server], Retirements())
-
-    def settled_read(self, server, key):
-        self.visit()
-        return self.read(server, key)
+        """The stamp of the write that a key which is not exact gives, or 0."""
+        found = {}
+        for wanted in (0, *self.stored[key]):
+            code, found[wanted], where = step(server, "get", key, wanted)
+            if code in (codes.HIT, ELSEWHERE):
+                assert found[wanted] in ([wanted] if wanted else self.stored[key])
+                assert server.ask("HGET", where, "slice") == b"%d" % found[wanted]
+        assert found[found[0]] == found[0], "its exact key misses"
+        return found[0]
 
     def order(self, server, key, state, other=None):
         names = [self.names[other]] if other else []
@@ -187,138 +175,79 @@ class Rig:
 
 @pytest.fixture
 def rig(start, version):
-    with ExitStack() as stack:
-        store = start(3, "--cluster-ping-interval", "10", "--enable-debug-command", "yes")
-        yield Rig(store, stack, version)
+    store = start(3, "--cluster-ping-interval", "10", "--enable-debug-command", "yes")
+    return Rig(store, version)
 
 
 def test_a_migration_is_abandoned_while_others_finish_untold(rig):
     a, b, c = rig.servers
     (key,), (other,) = rig.blocks(a), rig.blocks(a)
-    assert rig.write(a, key)
+    first = rig.write(a, key)
     rig.leave_copies(a, b, [key])
     rig.move(a, c, other, tell_source=False)
-    rig.replace_and_evict(a, key)
+    rig.write_and_evict(a, key)
     rig.move(a, b, key)
-    assert rig.keys(b, key) == [key]
-    assert not rig.settled_read(b, key)
+    assert rig.read(b, key) == first > 0
 
 
 @pytest.mark.parametrize("options", [(), ("COPY",)])
-def test_keys_are_sent_unannounced_during_another_slots_move(rig, options):
+@pytest.mark.parametrize("reset", [False, True])
+def test_keys_are_sent_unannounced_during_another_slots_move(rig, options, reset):
     a, b, _ = rig.servers
     (key,), (other,) = rig.blocks(a), rig.blocks(a)
-    assert rig.write(a, key)
+    first = rig.write(a, key)
+    if reset:
+        a.ask("CONFIG", "RESETSTAT")
     rig.leave_copies(a, b, [key], *options, marked=False)
     rig.move(a, b, other)
-    rig.replace_and_evict(a, key)
+    rig.write_and_evict(a, key)
     rig.move(a, b, key)
-    assert not rig.settled_read(b, key)
+    assert rig.read(b, key) == first > 0
 
 
-def test_an_old_copy_is_sent_back_to_its_owner(rig):
-    a, b, _ = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
-    rig.leave_copies(a, b, [key])
-    assert rig.write(a, key)
-    rig.send_back(b, a, key)
-    assert not rig.settled_read(a, key)
-
-
-@pytest.mark.parametrize("visited", [False, True])
-def test_an_old_copy_reaches_the_target_after_its_own_write(rig, visited):
+@pytest.mark.parametrize("moves", [False, True])
+def test_an_old_copy_is_sent_back_over_its_owners_own_write(rig, moves):
     a, b, c = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
+    (key,), owner = rig.blocks(a), b if moves else a
+    first = rig.write(a, key)
     rig.leave_copies(a, c, [key], "COPY", marked=False)
-    rig.move(a, b, key)
-    if visited:
-        rig.visit()
-    assert rig.write(b, key)
-    rig.send_back(c, b, key)
-    assert not rig.settled_read(b, key)
+    if moves:
+        rig.move(a, b, key)
+    assert rig.write(owner, key)
+    rig.send_back(c, owner, key)
+    assert rig.read(owner, key) == first > 0
 
 
-@pytest.mark.parametrize("returns", [False, True])
-def test_a_slot_is_written_on_a_detour_that_its_first_server_misses(rig, returns):
-    a, b, c = rig.servers
-    (key,), (other,) = rig.blocks(a), rig.blocks(c)
-    assert rig.write(a, key)
-    rig.leave_copies(a, b, [key], marked=False)
-    if returns:
-        rig.call(a, "check")
-    rig.move(a, c, key)
-    rig.replace_and_evict(c, key)
-    rig.move(c, b, key, tell_source=False)
-    if returns:
-        rig.move(b, a, key)
-        rig.move(c, a, other)
-    assert not rig.settled_read(a if returns else b, key)
+@pytest.mark.parametrize("way", [(2, 1), (2, 1, 0), (2, 0, 1)], ids=str)
+def test_a_slot_is_written_on_a_detour_before_it_meets_its_old_copy(rig, way):
+    source, b, c = rig.servers
+    (key,) = rig.blocks(source)
+    first = rig.write(source, key)
+    rig.leave_copies(source, b, [key], marked=False)
+    for target in (rig.servers[index] for index in way):
+        rig.move(source, target, key, tell_source=source is not c)
+        if (source := target) is c:
+            rig.write_and_evict(c, key)
+    assert rig.read(source, key) == first > 0
 
 
-def test_a_slot_is_written_on_a_round_trip_before_it_moves_to_its_old_copy(rig):
-    a, b, c = rig.servers
-    (key,), (other,) = rig.blocks(a), rig.blocks(c)
-    assert rig.write(a, key)
-    rig.leave_copies(a, b, [key], marked=False)
-    rig.call(a, "check")
-    rig.move(a, c, key)
-    rig.replace_and_evict(c, key)
-    rig.move(c, a, key)
-    rig.move(c, a, other)
-    rig.call(a, "check")
-    rig.move(a, b, key)
-    assert not rig.settled_read(b, key)
-
-
-@pytest.mark.parametrize("reset", [False, True])
-def test_a_slot_is_written_on_a_round_trip_that_its_source_never_hears_of(rig, reset):
+def test_a_slot_is_written_on_a_round_trip_that_its_source_never_hears_of(rig):
     a, b, _ = rig.servers
     (key,) = rig.blocks(a)
-    for _ in range(2):
-        rig.order(a, key, "STABLE")
-    assert rig.write(a, key)
-    if reset:  # so that the trip brings every count back to what it was
-        a.ask("CONFIG", "RESETSTAT")
+    first = rig.write(a, key)
     rig.deafen(a)
     rig.order(b, key, "IMPORTING", a)
     rig.order(a, key, "MIGRATING", b)
     rig.order(b, key, "NODE", b)
-    rig.replace_and_evict(b, key)
+    second = rig.write(b, key)
+    assert (rig.read(a, key), rig.read(b, key)) == (first, second)
+    b.ask("DEL", key)
     rig.order(b, key, "NODE", a)
     rig.order(a, key, "STABLE")
-    assert rig.keys(a, key) == [key]
-    assert not rig.read(a, key)
+    assert second > rig.read(a, key) == first > 0
 
 
-def test_a_source_serves_nothing_of_a_slot_that_its_target_may_have_taken(rig):
-    a, b, _ = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
-    a.ask("HSET", write_key(key, 1), "slice", 1)  # Valkey itself refuses only keys that it lacks
-    rig.deafen(a)
-    rig.order(b, key, "IMPORTING", a)
-    rig.order(a, key, "MIGRATING", b)
-    rig.order(b, key, "NODE", b)
-    assert rig.write(b, key)
-    assert rig.call(a, "put", key, f"{1:016x}", 1, "g")[0] == codes.NODE_UNHEALTHY
-
-
-def test_resetting_the_statistics_hides_no_migration(rig):
-    a, b, _ = rig.servers
-    (key,), (other,) = rig.blocks(a), rig.blocks(a)
-    assert rig.write(a, other)
-    rig.move(a, b, other)
-    assert rig.write(a, key)
-    a.ask("CONFIG", "RESETSTAT")
-    rig.leave_copies(a, b, [key])  # after which every count is what it was
-    rig.replace_and_evict(a, key)
-    rig.move(a, b, key)
-    assert not rig.settled_read(b, key)
-
-
-def test_a_failover_in_mid_migration_brings_nothing_back(rig):
+def test_a_failover_in_mid_migration_keeps_the_block(rig):
     a, b, c = rig.servers
     (key,) = rig.blocks(a)
     assert rig.write(a, key)
@@ -326,245 +255,175 @@ def test_a_failover_in_mid_migration_brings_nothing_back(rig):
     c.ask("CLUSTER", "FLUSHSLOTS")
     c.ask("CLUSTER", "REPLICATE", rig.names[a])
     eventually(lambda: rig.keys(c, key))
-    with pytest.raises(ResponseError, match="replica"):
-        rig.write(a, key)
+    second = rig.write(a, key)
+    replicated(c, a)
     rig.order(b, key, "IMPORTING", a)
     rig.order(a, key, "MIGRATING", b)
     c.ask("CLUSTER", "FAILOVER", "TAKEOVER")
     eventually(lambda: b"role:slave" in a.ask("INFO", "replication"))
     rig.move(c, b, key)
-    for server in (a, c):
-        with pytest.raises(ServerError, match="replica"):
-            rig.visit(server)
-    assert key in rig.keys(b, key)
-    assert not rig.read(b, key)
+    assert rig.read(b, key) == second > 0
 
 
 def test_a_cancelled_export_costs_no_block_while_its_target_is_silent(rig):
     a, b, _ = rig.servers
-    (key,), (other,) = rig.blocks(a), rig.blocks(a)
+    (key, meanwhile), (other,) = rig.blocks(a, 2), rig.blocks(a)
     assert rig.write(a, key)
     b.pause()
     rig.export(a, b, key)
-    assert not rig.write(a, key)
-    assert rig.write(a, other) and rig.read(a, other)
+    assert rig.write(a, meanwhile) and rig.write(a, other) and rig.read(a, other)
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
     assert rig.read(a, key) and rig.write(a, key)
     b.resume()
-    rig.visit()
-    assert rig.read(a, key) and rig.read(a, other)
+    assert rig.read(a, key) and rig.read(a, meanwhile) and rig.read(a, other)
 
 
-@pytest.mark.parametrize("restarted", [False, True])
-def test_one_server_serves_a_slot_whose_export_failed_only_on_its_source(rig, restarted):
-    a, b, c = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
-    rig.deafen(a)
-    rig.export(a, b, key)
-    rig.wait_for(b, b"success")
-    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    if restarted:  # as far as the library can tell: a real restart would end its deafness
-        a.ask("CONFIG", "SET", "cluster-slot-migration-log-max-len", 0)
-        eventually(lambda: not a.ask("CLUSTER", "GETSLOTMIGRATIONS"))
-        a.ask("FUNCTION", "LOAD", "REPLACE", library.LIBRARY)
-    for server in (a, b, a, b, c):
-        rig.visit(server)
-        rig.write(server, key)
-        assert not (rig.read(a, key) & rig.read(b, key))
-    assert rig.read(b, key)
-
-
-def test_one_server_serves_a_slot_whose_target_may_still_take_over(rig):
+def test_an_export_is_cancelled_while_its_target_may_still_take_over(rig):
     a, b, _ = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
+    key, later = rig.blocks(a, 2)
+    first = rig.write(a, key)
     b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 1)
     rig.export(a, b, key)
     rig.wait_for(b, b"failover-granted")
     b.pause()
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    assert rig.write(a, key)
+    assert rig.write(a, later)
     b.resume()
     b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 0)
     rig.wait_until_no_migration_runs()
-    for server in (b, a) * 2:
-        rig.visit(server)
-        assert not (rig.read(a, key) & rig.read(b, key))
     owner = rig.owner(key)
-    assert rig.write(owner, key) and rig.read(owner, key)
+    assert rig.read(owner, key) == first > 0
+    assert rig.write(owner, later) == rig.read(owner, later) > 0
 
 
 @pytest.mark.parametrize("outranks", [False, True])
-def test_a_slot_is_taken_by_hand_with_no_mark_on_its_owner(rig, outranks):
+def test_two_servers_that_own_a_slot_each_serve_their_own_write(rig, outranks):
     a, _, c = rig.servers
     owner, taker = (a, c) if outranks else (c, a)
     (key,) = rig.blocks(owner)
-    assert rig.write(owner, key)
+    first = rig.write(owner, key)
     for server in rig.servers:
         rig.deafen(server)
     rig.order(taker, key, "NODE", taker)
-    for server in (taker, owner) * 2:
-        assert rig.write(server, key) == (server is c)
-        assert rig.read(c, key) and not rig.read(a, key)
+    assert rig.write(taker, key) == rig.read(taker, key) > rig.read(owner, key) == first > 0
 
 
-def test_of_two_servers_that_take_a_slot_at_once_only_one_gets_it(rig):
+@pytest.mark.parametrize("silent", ["source", "third"])
+def test_a_slot_that_has_moved_waits_for_no_other_server(rig, silent):
     a, b, c = rig.servers
     (key,) = rig.blocks(a)
-    for server in rig.servers:
-        rig.deafen(server)
-    rig.order(a, key, "MIGRATING", b)
-    for server in (b, c):
-        rig.order(server, key, "NODE", server)
-    _, epoch, (ticket, (slot,)) = rig.call(b, "wanted")
-    rig.order(c, key, "MIGRATING", a)
-    assert not any(rig.call(server, "yield", epoch, ticket, slot)[0] for server in (a, c))
-    rig.order(c, key, "STABLE")
-    assert rig.write(c, key)
-    rig.call(b, "take", ticket, slot)
-    assert not rig.write(b, key)
-
-
-def test_a_silent_server_that_may_hold_a_slot_keeps_others_from_it(rig):
-    a, b, _ = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
-    a.pause()
-    rig.order(b, key, "NODE", b)
-    assert not rig.write(b, key)
-    a.kill()
-    eventually(lambda: rig.write(b, key))
-
-
-def test_a_slot_that_its_holder_yields_waits_for_no_third_server(rig):
-    a, b, c = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
+    first = rig.write(a, key)
     rig.move(a, b, key)
-    c.pause()
-    rig.visit(b)
-    assert rig.read(b, key)
-
-
-@pytest.mark.parametrize("onward", [False, True])
-def test_a_slot_that_leaves_again_before_it_is_taken_keeps_its_blocks(rig, onward):
-    a, b, c = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
-    rig.move(a, b, key)
-    _, epoch, (ticket, (slot,)) = rig.call(b, "wanted")
-    ((_, legacy),) = rig.call(a, "yield", epoch, ticket, slot)[1]
-    rig.move(b, last := c if onward else a, key)
-    rig.call(b, "take", ticket, b"%d %b" % (slot, legacy))
-    assert rig.settled_read(last, key)
-
-
-def test_taking_slots_touches_none_of_their_keys(rig):
-    a, b, _ = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
-    rig.move(a, b, key)
-    assert rig.settled_read(b, key)
+    (a if silent == "source" else c).pause()
+    assert rig.read(b, key) == first > 0
     assert b.calls("hset") == 0
+    assert rig.write(b, key)
+
+
+def withdraw(rig, stamp):
+    for server in rig.servers:
+        call(server, "revoke", log.with_sums([withdrawal(stamp, 1)]))
 
 
 def test_a_copy_does_not_bring_a_withdrawn_write_back(rig):
     a, b, _ = rig.servers
     (key,) = rig.blocks(a)
-    assert rig.write(a, key)
+    stamp = rig.write(a, key)
     rig.leave_copies(a, b, [key], "COPY")
-    rig.call(a, "drop", key, f"{rig.stamp:016x}")
+    withdraw(rig, stamp)
+    assert not rig.read(a, key)
     rig.send_back(b, a, key)
-    assert not rig.settled_read(a, key)
+    assert rig.keys(a, key) == [key]
+    assert not rig.read(a, key)
 
 
-@pytest.mark.parametrize("steps", [("publish", "drop"), ("drop", "publish")])
-def test_a_write_that_is_withdrawn_while_its_slot_moves_is_never_served(rig, steps):
-    a, b, _ = rig.servers
-    (key,), stamp = rig.blocks(a), f"{1:016x}"
-    a.ask("HSET", write_key(key, 1), "slice", 1)
-    assert rig.call(a, "put", key, stamp, 1, "g")[0] == codes.STORED
-    rig.move(a, b, key, meanwhile=lambda: [rig.call(a, step, key, stamp) for step in steps])
-    rig.latest[key] = 1
-    assert not rig.settled_read(b, key)
-    rig.call(b, "publish", key, stamp)  # from a rank that is late
-    assert not rig.read(b, key)
-
-
-def test_a_reset_that_other_calls_hide_hides_no_migration(rig):
+def test_a_write_that_is_withdrawn_while_its_slot_moves_is_never_served(rig):
     a, b, _ = rig.servers
     (key,) = rig.blocks(a)
-    a.ask("FUNCTION", "LOAD", "#!lua name=other\nredis.register_function('other', function() end)")
-    assert rig.write(a, key)
-    rig.leave_copies(a, b, [key], "COPY", marked=False)
-    before = a.calls("fcall")
-    a.ask("CONFIG", "RESETSTAT")
-    for _ in range(before):
-        a.ask("FCALL", "other", 0)
-    rig.replace_and_evict(a, key)
-    rig.send_back(b, a, key)
-    assert not rig.settled_read(a, key)
+    assert complete(a, key, 1) == codes.STORED
+    rig.stored[key].append(1)
+    rig.move(a, b, key, meanwhile=lambda: (step(a, "publish", key, 1), withdraw(rig, 1)))
+    step(b, "publish", key, 1)  # from a rank that is late
+    assert not rig.read(b, key)
+    assert step(b, "get", key, 1)[0] == codes.ABSENT
+
+
+def cancel_too_late(rig, key):
+    """The second server takes the key's slot over, and the first does not hear of it."""
+    a, b, _ = rig.servers
+    rig.deafen(a)
+    rig.export(a, b, key)
+    rig.wait_for(b, b"success")
+    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
 
 
 @pytest.mark.parametrize("winner", ["target", "source", "third"])
 def test_an_export_is_cancelled_after_its_target_has_taken_over(rig, winner):
     a, b, c = rig.servers
-    (key,) = rig.blocks(a)
-    assert rig.write(a, key)
-    rig.deafen(a)
-    rig.export(a, b, key)
-    rig.wait_for(b, b"success")
-    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    rig.replace_and_evict(b, key)
+    key, kept = rig.blocks(a, 2)
+    first = rig.write(a, key)
+    assert rig.write(a, kept)
+    cancel_too_late(rig, key)
+    rig.write_and_evict(b, key)
+    assert rig.read(a, key) == first > 0
     if winner == "third":
         eventually(lambda: b.ask("CLUSTER", "SLOTS") == c.ask("CLUSTER", "SLOTS"))
         rig.order(c, key, "IMPORTING", b)
+        rig.send(b, c, [kept])
         for server in (c, b):
             rig.order(server, key, "NODE", c)
-    assert rig.keys(a, key) == [key]
-    rig.visit()
-    assert not rig.read(a, key) and not rig.write(a, key)
-
     owner = {"target": b, "source": a, "third": c}[winner]
     if owner is a:
+        b.ask("DEL", kept)  # Valkey lets no slot go that has keys
         rig.order(b, key, "NODE", a)
     else:
         a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -1)
         rig.agree(owner, key)
-    assert not rig.settled_read(owner, key)
-    assert rig.write(owner, key) and rig.read(owner, key)
+    assert rig.read(owner, key) == (first if owner is a else 0)
+    assert rig.read(owner, kept)
+    assert rig.write(owner, key) == rig.read(owner, key) > 0
+
+
+def test_a_cancel_that_comes_too_late_loses_no_write_that_was_complete_before(rig):
+    a, b, _ = rig.servers
+    earlier, awaiting = rig.blocks(a, 2)
+    assert rig.write(a, earlier)
+    assert complete(a, awaiting, 1) == codes.STORED
+    cancel_too_late(rig, earlier)
+    step(a, "publish", awaiting, 1)
+    assert rig.read(b, earlier)
+    assert step(b, "get", awaiting, 1)[:2] == (ELSEWHERE, 1)
 
 
 class Scenario:
-    """Random steps on one hash slot, with other slots moving to blur the servers' counts."""
+    """Random steps on one hash slot, while other slots move too."""
 
     def __init__(self, rig, seed):
         self.rig, self.rng = rig, random.Random(seed)
         self.owner = self.rng.choice(rig.servers)
         self.keys = rig.blocks(self.owner, 3)
         self.inherited_hits = 0  # on another server than took the write
-        self.writers = {}  # by key
+        self.outdated_hits = 0  # of a write that is not the key's latest
+        self.writers = {}  # by stamp
+        self.written = set()  # the keys that the present step has evicted or written
 
     def run(self):
-        """Most runs leave copies early, since a replaced write can come back only from those."""
-        steps = {self.write: 6, self.move: 6, self.send_back: 2, self.abandon: 1, self.visit: 1}
-        steps |= {self.look: 1, self.read: 1, self.move_other: 1}
-        steps |= {self.reset_statistics: 0.3}
+        """Most runs leave copies early, since an earlier write can come back only from those."""
+        steps = {self.write: 6, self.move: 6, self.send_back: 2, self.abandon: 1}
+        steps |= {self.forget: 1, self.move_other: 1}
         if self.rig.version >= 9:
             steps |= {self.move_atomically: 0.2, self.cancel_export: 0.2}
-        attention = self.rng.choice([0, 0, 0.5, 1])  # how often executors come by between steps
-        self.rig.visit()
         for key in self.keys:
             self.write(key)
         chosen = self.rng.choices([*steps], [*steps.values()], k=self.rng.randint(2, 9))
-        for step in (self.abandon, *chosen):
-            step()
-            if self.rng.random() < attention:
-                self.rig.visit()
-                self.read()
-        self.rig.visit()
-        self.read()
+        for each in (self.abandon, *chosen):
+            before = self.read()
+            self.written.clear()
+            each()
+            after = self.read()
+            for key in set(self.keys) - self.written if each != self.abandon else ():
+                is_overwritten = each == self.send_back and after[key]
+                assert is_overwritten or before[key] in (0, after[key]), "a block was lost"
         assert all(self.rig.write(self.owner, key) for key in self.keys)
         assert all(self.rig.read(self.owner, key) for key in self.keys)
 
@@ -573,25 +432,28 @@ class Scenario:
 
     def write(self, first_key=None):
         key = first_key or self.rng.choice(self.keys)
-        if self.rig.write(self.owner, key):
-            self.writers[key] = self.owner
+        self.written.add(key)
+        if stamp := self.rig.write(self.owner, key):
+            self.writers[stamp] = self.owner
             if not first_key and self.rng.random() < 0.7:
                 self.owner.ask("DEL", key)  # evicted
 
     def read(self):
-        for key in self.keys:
-            if self.rig.read(self.owner, key):
-                self.inherited_hits += self.writers[key] is not self.owner
+        stamps = {key: self.rig.read(self.owner, key) for key in self.keys}
+        assert {key for key in stamps if stamps[key]} == {
+            *self.rig.keys(self.owner, self.keys[0])
+        }.intersection(self.keys)
+        for key in filter(stamps.get, stamps):
+            self.inherited_hits += self.writers[stamps[key]] is not self.owner
+            self.outdated_hits += stamps[key] != self.rig.stored[key][-1]
+        return stamps
 
-    def visit(self):
-        self.rig.visit(self.rng.choice(self.rig.servers))
-
-    def look(self):
-        self.rig.call(self.rng.choice(self.rig.servers), "check")
+    def forget(self):
+        self.rng.choice(self.rig.servers).ask("FUNCTION", "LOAD", "REPLACE", library.LIBRARY)
 
     def move(self):
         target, told = self.other(), self.rng.random() < 0.7
-        meanwhile = self.rng.choice([self.look, self.write, self.visit, lambda: None])
+        meanwhile = self.rng.choice([self.forget, self.write, lambda: None])
         self.rig.move(self.owner, target, self.keys[0], told, meanwhile)
         self.owner = target
 
@@ -628,33 +490,14 @@ class Scenario:
         source, target = self.rng.sample(self.rig.servers, 2)
         self.rig.move(source, target, *self.rig.blocks(source), self.rng.random() < 0.5)
 
-    def reset_statistics(self):
-        self.rng.choice(self.rig.servers).ask("CONFIG", "RESETSTAT")
-
 
 @pytest.mark.timeout(600)  # it runs a fixed number of steps, and judges no time
-def test_no_sequence_of_migrations_brings_a_replaced_write_back(rig):
-    inherited_hits = 0
+def test_no_sequence_of_migrations_loses_a_block_or_gives_an_exact_key_another_write(rig):
+    inherited_hits = outdated_hits = 0
     for seed in range(SEEDS):
         print("seed", seed)
         scenario = Scenario(rig, seed)
         scenario.run()
         inherited_hits += scenario.inherited_hits
-    assert inherited_hits > SEEDS / 10
-
-
-def test_a_cancel_that_comes_too_late_loses_no_stored_write(rig):
-    a, b, _ = rig.servers
-    earlier, awaiting, later = rig.blocks(a, 3)
-    assert rig.write(a, earlier)
-    a.ask("HSET", write_key(awaiting, 1), "slice", 1)
-    assert rig.call(a, "put", awaiting, f"{1:016x}", 1, "g")[0] == codes.STORED
-    rig.latest[awaiting] = 1
-    rig.deafen(a)
-    rig.export(a, b, earlier)
-    rig.wait_for(b, b"success")
-    a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    rig.call(a, "publish", awaiting, f"{1:016x}")
-    stored = rig.write(a, later)
-    assert rig.settled_read(b, earlier) and rig.read(b, awaiting)
-    assert rig.read(b, later) == stored
+        outdated_hits += scenario.outdated_hits
+    assert min(inherited_hits, outdated_hits) > SEEDS / 10

@@ -8,35 +8,28 @@ import time
 
 import pytest
 from cluster import eventually
+from proxy import Proxy
 
-from kvpact import ReplicaError
+from kvpact import Reason, ReplicaError
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.link import IDLE_S
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import idle_times, retire
 from kvpact.backends.valkey.server import Server
+from tests.valkey import steps
+from tests.valkey.steps import AT_ONCE, found, name, new_keys, replicated, restart
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 PASSWORD = "p@ss:w/rd-hunter2"
 
 
 def write(replica, label):
-    replica.fill(0, label)
-    eventually(lambda: replica.run("offload", [b"a"], [0]).ok == (True,), 10)
-    assert read(replica, label)
+    """Each label has a key of its own. Returns it, and its exact key."""
+    return [label.encode(), *steps.write(replica, label, [label.encode()])]
 
 
 def read(replica, label):
-    return replica.run("reload", [b"a"], [1]).ok == (True,) and replica.holds(1, label)
-
-
-def settled_read(replica):
-    """The reason for a miss, or None for a hit, once the store answers."""
-
-    def attempt():
-        (reason,) = replica.run("reload", [b"a"], [1]).reasons
-        return [reason] if reason in (None, "absent") else None
-
-    return eventually(attempt, 10)[0]
+    return replica.run("reload", [label.encode()], [1]).ok == (True,) and replica.holds(1, label)
 
 
 def refusal(cluster, url):
@@ -47,7 +40,7 @@ def refusal(cluster, url):
 
 def attach(replica, primary):
     replica.ask("REPLICAOF", primary.host, primary.port)
-    eventually(lambda: b"master_link_status:up" in replica.ask("INFO", "replication"))
+    replicated(replica, primary)
 
 
 def place(store):
@@ -56,53 +49,70 @@ def place(store):
     return owner, store[store[0] is owner], owner.ask("CLUSTER", "KEYSLOT", key)
 
 
-def name(server):
-    return server.ask("CLUSTER", "MYID")
-
-
 @pytest.mark.parametrize("appendonly", ["no", "yes"])
-def test_a_restart_from_an_old_file_brings_no_replaced_write_back(cluster, start, appendonly):
-    store = start(1, "--appendonly", appendonly)
-    replica, server = cluster.replica(store=store.url), store[0]
-    write(replica, "replaced")
-    server.ask("SAVE")
-    server.ask("CONFIG", "SET", "appendonly", "no")
-    write(replica, "lost")
-    server.kill()
-    server.start()
-    assert len(store.held()) == 1
-    assert settled_read(replica) == "absent"
+@pytest.mark.parametrize("servers", [1, 2])
+def test_a_restart_keeps_the_files_blocks_and_gives_no_other_write_for_a_lost_one(
+    cluster, start, appendonly, servers
+):
+    store = start(servers, "--appendonly", appendonly)
+    replica = cluster.replica(store=store.url, slots=32)
+    saved = steps.write(replica, "saved")
+    for server in store:
+        server.ask("SAVE" if appendonly == "no" else "PING")
+        server.ask("CONFIG", "SET", "appendonly", "no")
+    steps.evict(store)
+    lost = steps.write(replica, "lost")
+    for server in store:
+        restart(server)
+    assert found(replica, lost) == {None}
+    assert found(replica, saved, "saved") == found(replica, steps.KEYS, "saved") == {"saved"}
     write(replica, "new")
 
 
-def test_replication_is_refused_from_its_start_and_after_a_failover(cluster, start):
-    first, second = start(1, "--repl-diskless-sync-delay", 0), start()
-    replica = cluster.replica(store=first.url)
-    write(replica, "before")
-    attach(second[0], first[0])
-    assert not read(replica, "before")
-    assert "without replicas" in refusal(cluster, first.url)
-    assert "without replicas" in refusal(cluster, second.url)
-    second[0].ask("REPLICAOF", "NO", "ONE")
-    eventually(lambda: b"connected_slaves:0" in first[0].ask("INFO", "replication"))
-    assert "restart any that had one" in refusal(cluster, first.url)
-    assert "restart any that had one" in refusal(cluster, second.url)
-    first[0].ask("SAVE")  # as Valkey's default persistence does at shutdown
-    first[0].kill()
-    first[0].start()
-    assert b"repl_backlog_active:1" in first[0].ask("INFO", "replication")
-    assert settled_read(replica) == "absent"
-    write(replica, "after the fix")
+@pytest.mark.parametrize("old_primary", ["dies", "is demoted", "goes on"])
+def test_a_lone_servers_failover_keeps_its_blocks_and_its_log(cluster, start, old_primary):
+    (first,), (second,) = start(1, *AT_ONCE), start(1, *AT_ONCE)
+    proxy = cluster.enter_context(Proxy(first.address))
+    replica = cluster.replica(store=f"valkey://{proxy.address}")
+    before = write(replica, "before")
+    attach(second, first)
+    meanwhile = write(replica, "meanwhile")
+    assert retire(parse_location(f"valkey://{first.address}"), "old") == [None]
+    replicated(second, first)
+    with pytest.raises(ServerError, match="it is a replica"):
+        second.connect()
+    second.ask("REPLICAOF", "NO", "ONE")
+    straggler = cluster.replica(ranks=1, store=f"valkey://{second.address}", generation="old")
+    assert straggler.run("offload", [b"a"], [0]).reasons == (Reason.RETIRED,)
+    proxy.target = second.address
+    if old_primary == "goes on":
+        steps.write(cluster.replica(store=f"valkey://{second.address}"), "after", [b"after"])
+        eventually(lambda: read(replica, "after"), 10)
+    else:
+        first.kill() if old_primary == "dies" else attach(first, second)
+        write(replica, "after")
+    assert found(replica, before, "before") == {"before"}
+    assert found(replica, meanwhile, "meanwhile") == {"meanwhile"}
 
 
-def test_a_cluster_with_a_replica_is_refused(cluster, start):
-    store = start(3)
-    slots = (10922, 16383)
-    for server in store:
-        server.ask("CLUSTER", "DELSLOTSRANGE", *slots)
-    store[2].ask("CLUSTER", "REPLICATE", name(store[1]))
-    eventually(lambda: b"slave" in store[0].ask("CLUSTER", "NODES"))
-    assert "remove the replicas" in refusal(cluster, store.url)
+@pytest.mark.parametrize("seed", ["the primary", "the replica"])
+@pytest.mark.parametrize("planned", [False, True])
+def test_a_clusters_failover_keeps_its_blocks(cluster, start, seed, planned):
+    *_, primary, spare = store = start(4, *AT_ONCE, "--cluster-node-timeout", 1000)
+    spare.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 12288, 16383, "NODE", name(primary))
+    eventually(lambda: all(b"slave" in server.ask("CLUSTER", "NODES") for server in store))
+    url = f"valkey://{(primary if seed == 'the primary' else spare).address}"
+    replica = cluster.replica(store=url, slots=32)
+    exact_keys = steps.write(replica, "before")
+    assert retire(parse_location(url), "old") == [None] * 3
+    replicated(spare, primary)
+    spare.ask("CLUSTER", "FAILOVER") if planned else primary.kill()
+    eventually(lambda: b"role:master" in spare.ask("INFO", "replication"))
+    assert spare.ask("DBSIZE")
+    assert (
+        found(replica, exact_keys, "before") == found(replica, steps.KEYS, "before") == {"before"}
+    )
+    steps.write(replica, "after", new_keys("after"))
 
 
 def test_separate_servers_are_not_taken_for_a_cluster(cluster, start):
@@ -167,48 +177,47 @@ def test_a_backup_costs_no_block(cluster, start, binary, tmp_path, servers):
     assert read(replica, "kept")
 
 
-def test_a_server_that_was_a_replica_unseen_brings_no_old_block_back(cluster, start):
+def test_a_server_that_was_a_replica_for_a_moment_keeps_its_blocks(cluster, start):
     first, second = start(1, "--repl-backlog-ttl", 1)[0], start()[0]
     replica = cluster.replica(store=f"valkey://{first.address}")
-    write(replica, "before")
+    keys = write(replica, "before")
     second.pause()
     first.ask("REPLICAOF", second.host, second.port)
     first.ask("REPLICAOF", "NO", "ONE")
     eventually(lambda: b"repl_backlog_active:0" in first.ask("INFO", "replication"))
-    assert first.ask("DBSIZE") == 1
-    assert settled_read(replica) == "absent"
+    assert found(replica, keys, "before") == {"before"}
 
 
-def test_losing_the_library_costs_the_blocks_and_no_more(cluster, start):
+def test_losing_the_library_costs_no_block(cluster, start):
     store = start()
     replica = cluster.replica(store=store.url)
-    write(replica, "before")
+    keys = write(replica, "before")
     store[0].ask("FUNCTION", "FLUSH")
-    assert settled_read(replica) == "absent"
+    assert found(replica, keys, "before") == {"before"}
     write(replica, "after")
 
 
 def test_a_slot_that_migrates_misses_meanwhile_and_is_followed_after(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url)
-    write(replica, "before")
+    keys = write(replica, "before")
     source, target, slot = place(store)
     target.ask("CLUSTER", "SETSLOT", slot, "IMPORTING", name(source))
     source.ask("CLUSTER", "SETSLOT", slot, "MIGRATING", name(target))
-    assert not read(replica, "before")
-    assert replica.run("offload", [b"a"], [0]).ok == (False,)
+    assert read(replica, "before")
     source.ask("MIGRATE", target.host, target.port, store.held()[0][1], 0, 5000)
     assert not read(replica, "before")
+    assert replica.run("offload", keys[:1], [0]).ok == (False,)
     for server in (target, source):
         server.ask("CLUSTER", "SETSLOT", slot, "NODE", name(target))
-    assert settled_read(replica) is None
-    assert replica.holds(1, "before")
-    write(replica, "after")
+    assert found(replica, keys, "before") == {"before"}
+    steps.evict(store)
+    steps.write(replica, "after", keys[:1])
     assert {server.address for server, _ in store.held()} == {target.address}
 
 
 @pytest.mark.parametrize("end", ["success", "cancelled", "failed", "forgotten"])
-def test_an_atomic_migration_stops_its_slot_only_while_it_runs(cluster, start, end):
+def test_an_atomic_migration_costs_no_block_however_it_ends(cluster, start, end):
     store = start(2)
     replica = cluster.replica(store=store.url)
     write(replica, "before")
@@ -216,7 +225,7 @@ def test_an_atomic_migration_stops_its_slot_only_while_it_runs(cluster, start, e
     order = ("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", slot, slot, "NODE", name(target))
     target.pause()
     source.ask(*order)
-    assert not read(replica, "before")
+    assert read(replica, "before")
     if end == "success":
         target.resume()
         eventually(lambda: b"success" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
@@ -227,20 +236,21 @@ def test_an_atomic_migration_stops_its_slot_only_while_it_runs(cluster, start, e
     else:
         target.kill()
         eventually(lambda: b"failed" in source.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
-        write(replica, "before")
+        assert read(replica, "before")
         target.start() if end == "failed" else source.ask("CLUSTER", "FORGET", order[-1])
     eventually(lambda: read(replica, "before"), 10)
-    write(replica, "after")
+    (target if end == "success" else source).ask("FLUSHALL")
+    steps.write(replica, "after", [b"before"])
     if end == "forgotten":
         return
     assert place(store)[0] is (target if end == "success" else source)
     eventually(lambda: set(replica.ranks[0].stats().nodes.values()) == {1}, 10)
 
 
-def test_a_slot_that_is_moved_by_hand_and_back_brings_no_replaced_write_back(cluster, start):
+def test_a_slot_that_is_moved_by_hand_and_back_gives_each_exact_key_its_own_write(cluster, start):
     store = start(2)
     replica = cluster.replica(store=store.url)
-    write(replica, "replaced")
+    key, first = write(replica, "first")
     home, other, slot = place(store)
 
     def hand(source, target):
@@ -250,10 +260,11 @@ def test_a_slot_that_is_moved_by_hand_and_back_brings_no_replaced_write_back(clu
         eventually(lambda: source.ask("CLUSTER", "SLOTS") == target.ask("CLUSTER", "SLOTS"))
 
     hand(home, other)
-    write(replica, "newer")
+    second = steps.write(replica, "second", [key])
     hand(other, home)
     assert home.ask("DBSIZE") == 1
-    assert settled_read(replica) == "absent"
+    assert found(replica, [key, first], "first") == {"first"}
+    assert found(replica, second) == {None}
 
 
 def test_a_cluster_serves_with_a_seed_down_and_forgets_a_server(cluster, start):
@@ -265,7 +276,7 @@ def test_a_cluster_serves_with_a_seed_down_and_forgets_a_server(cluster, start):
     for server in store[1:]:
         server.ask("CLUSTER", "FORGET", f"{1:040x}")
     store[1].ask("CLUSTER", "ADDSLOTSRANGE", 0, 5460)
-    eventually(lambda: all(replica.run("offload", keys, [0] * 64).ok), 10)
+    eventually(lambda: all(replica.run("offload", keys, [0] * 64, if_absent=True).ok), 10)
 
 
 def test_a_password_works_and_is_never_shown(cluster, start, rules, capfd, monkeypatch):
@@ -288,7 +299,7 @@ def test_a_password_works_and_is_never_shown(cluster, start, rules, capfd, monke
     assert "hunter2" not in "".join([*shown, str(caught.value), *capfd.readouterr()])
 
 
-def test_a_cluster_needs_the_documented_permissions_and_skips_no_check(cluster, start, rules):
+def test_a_cluster_needs_the_documented_permissions(cluster, start, rules):
     store = start(2)
     url = f"valkey://ranks:{PASSWORD}@{store[0].address}"
 

@@ -8,17 +8,17 @@ from cluster import eventually
 from proxy import Proxy
 from valkey import ResponseError
 
-from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import retire
 from kvpact.backends.valkey.topology import Topology
+from tests.valkey.steps import new_keys
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"%d" % n for n in range(16)]
 
 
-def stores(replica):
-    return all(replica.run("offload", KEYS, range(16)).ok)
+def stores(replica, keys=KEYS):
+    return all(replica.run("offload", keys, range(16), if_absent=True).ok)
 
 
 def finds(replica):
@@ -42,8 +42,8 @@ def test_the_end_of_a_backups_backlog_costs_no_block(cluster, start, back_up, th
         restart_from_a_snapshot(server)
     else:
         server.ask("CONFIG", "RESETSTAT")
-    eventually(lambda: stores(replica))
-    assert finds(replica)
+    eventually(lambda: finds(replica))
+    eventually(lambda: stores(replica, new_keys("later", 16)))
     assert b"repl_backlog_active:1" in server.ask("INFO", "replication")
     server.ask("CONFIG", "SET", "repl-backlog-ttl", 1)
     eventually(lambda: b"repl_backlog_active:0" in server.ask("INFO", "replication"))
@@ -85,6 +85,17 @@ def test_an_order_that_moves_no_slot_costs_no_block(cluster, start, order):
     assert finds(replica)
 
 
+def test_a_reset_of_the_statistics_after_a_backup_costs_no_block(cluster, start):
+    store = (server,) = start()
+    replica = cluster.replica(ranks=1, store=store.url)
+    server.ask("SAVE")
+    assert stores(replica)
+    assert replica.run("offload", replica.run("match", [b"a"]).keys, [0]).ok == (True,)
+    for _ in range(2):
+        server.ask("CONFIG", "RESETSTAT")
+        assert finds(replica) and replica.run("match", [b"a"]).leading_hits == 1
+
+
 def test_a_new_replica_uses_the_others_once_a_dead_server_is_forgotten(cluster, start):
     *others, dead = store = start(3)
     assert stores(cluster.replica(ranks=1, store=store.url))
@@ -94,42 +105,10 @@ def test_a_new_replica_uses_the_others_once_a_dead_server_is_forgotten(cluster, 
         server.ask("CLUSTER", "FORGET", name)
     replica = cluster.replica(ranks=1, store=store.url)
     assert 0 < sum(replica.run("lookup", KEYS).ok) == kept < len(KEYS)
-    assert sum(replica.run("offload", KEYS, range(16)).ok) == kept
+    assert sum(replica.run("offload", KEYS, range(16), if_absent=True).ok) == kept
     assert set(replica.ranks[0].stats().nodes.values()) == {1}
     others[0].ask("CLUSTER", "ADDSLOTSRANGE", 10922, 16383)
     eventually(lambda: stores(replica), 10)
-
-
-def test_a_server_is_used_again_once_the_one_that_it_emptied_is_removed(cluster, start):
-    """Valkey makes a server that loses its last slot a replica of the one that took it."""
-    taker, other, leaving = store = start(3, "--repl-diskless-sync-delay", 0)
-    replica = cluster.replica(ranks=1, store=store.url)
-    assert stores(replica)
-    leaving.ask("CONFIG", "SET", "cluster-allow-replica-migration", "yes")  # as if it were denied
-    slots, kept = ("SLOTSRANGE", 10922, 16383), len(KEYS) - leaving.ask("DBSIZE")
-    leaving.ask("CLUSTER", "MIGRATESLOTS", *slots, "NODE", taker.ask("CLUSTER", "MYID"))
-    eventually(lambda: b"master_link_status:up" in leaving.ask("INFO", "replication"))
-    name = leaving.ask("CLUSTER", "MYID")
-    assert not finds(replica)
-    leaving.kill()
-    for server in (taker, other):
-        server.ask("CLUSTER", "FORGET", name)
-    eventually(lambda: sum(replica.run("lookup", KEYS).ok) >= kept, 10)
-    eventually(lambda: stores(replica), 10)
-    assert finds(replica)
-
-
-def test_the_log_of_ended_migrations_is_not_read_at_each_call(start):
-    source, target = store = start(2)
-    for server in store:
-        server.ask("FUNCTION", "LOAD", LIBRARY)
-    source.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 0, "NODE", target.ask("CLUSTER", "MYID"))
-    for server in store:
-        eventually(lambda s=server: b"success" in s.ask("CLUSTER", "GETSLOTMIGRATIONS")[0])
-        before = server.calls("cluster|getslotmigrations")
-        for _ in range(50):
-            server.ask("FCALL", FUNCTION, 0, "check")
-        assert server.calls("cluster|getslotmigrations") - before <= 3
 
 
 def test_a_server_is_used_where_it_answers_whatever_address_is_announced(cluster, start):
@@ -139,8 +118,9 @@ def test_a_server_is_used_where_it_answers_whatever_address_is_announced(cluster
     eventually(lambda: stores(replica))
     second.ask("CONFIG", "SET", "cluster-announce-port", cluster.address().rpartition(":")[2])
     asked = sum(server.calls("cluster|nodes") for server in store)
+    turns = itertools.count()
     while sum(server.calls("cluster|nodes") for server in store) < asked + 3:
-        assert stores(replica)
+        assert stores(replica, new_keys(next(turns), 16))
     assert finds(replica)
 
 
@@ -162,7 +142,7 @@ def test_retire_does_not_take_a_blank_server_for_the_cluster(start):
     assert "16384 hash slots" in str(unseen)
     retire(parse_location("valkey://" + ",".join(server.address for server in store)), "g1")
     for server in others:
-        assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_retired_*")
+        assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_log_*")
 
 
 def test_retire_reaches_every_member_through_a_seed_that_leads_to_any(cluster, start):
@@ -172,7 +152,7 @@ def test_retire_reaches_every_member_through_a_seed_that_leads_to_any(cluster, s
     seed._join = lambda near: (setattr(seed, "target", next(turns).address), join(near))
     assert retire(parse_location(f"valkey://{seed.address}"), "g1") == [None] * 3
     for server in store:
-        assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_retired_*")
+        assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_log_*")
 
 
 def test_two_servers_that_are_listed_at_one_address_keep_their_own_slots():
@@ -181,31 +161,6 @@ def test_two_servers_that_are_listed_at_one_address_keep_their_own_slots():
     )
     topology = Topology.of_cluster(lines, "new:1").moved({"a": "new:1", "b": "old:1"})
     assert topology.ranges == ((0, 9, "new:1"), (10, 16383, "old:1"))
-
-
-def test_relabelling_many_full_slots_fails_no_offload(cluster, start):
-    store = start(2)
-    replica = cluster.replica(ranks=1, store=store.url)
-    keys = [b"%d" % n for n in range(64)]
-    assert all(replica.run("offload", keys, [0] * 64).ok)
-    fill = "for n = 1, 5000 do redis.call('HSET', KEYS[1] .. n, 'state', ARGV[1]) end"
-    for server, key in store.held():
-        server.ask("EVAL", fill, 1, key, server.ask("HGET", key, "state"))
-        server.ask("DUMP", key)
-    assert all(replica.run("offload", keys, [0] * 64).ok)
-
-
-def test_a_long_relabelling_is_not_taken_for_a_link_that_trickles(cluster, start):
-    """It takes over 2 s, in which few bytes move."""
-    store = (server, _) = start(2)
-    replica = cluster.replica(ranks=1, store=store.url)
-    keys = [b"%d" % n for n in range(64)]
-    assert all(replica.run("offload", keys, [0] * 64).ok)
-    fill = "for n = 1, 25000 do redis.call('HSET', KEYS[1] .. n, 'state', ARGV[1]) end"
-    for key in server.ask("KEYS", "*"):
-        server.ask("EVAL", fill, 1, key, server.ask("HGET", key, "state"))
-        server.ask("DUMP", key)
-    assert set(replica.run("offload", keys, [0] * 64).reasons) == {None}
 
 
 def test_a_new_member_whose_epoch_collides_costs_no_block(cluster, start):

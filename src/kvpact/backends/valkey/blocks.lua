@@ -158,12 +158,12 @@ end
 
 -- Most aborts in a hash slot that has left are of claims that were turned away, and need not follow.
 function steps.abort(block, ticket)
-  local fate = fates.get(ticket)
-  settle(block, ticket)
   local done, failure = pcall(call, 'DEL', block .. ticket)
-  if done then return end
-  excuse(failure)
-  return fate == BEGUN and MOVED or STAGED
+  if not done then
+    excuse(failure)
+    if fates.get(ticket) == BEGUN then return MOVED end
+  end
+  settle(block, ticket)
 end
 
 -- Rank `arguments[4]` of `arguments[5]` will never report the write's verdict. It cannot have been

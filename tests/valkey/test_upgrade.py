@@ -1,0 +1,256 @@
+"""What earlier releases stored opens whole, and what they had hidden stays hidden."""
+
+import base64
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cluster import eventually
+
+from kvpact import Reason, Verdict, codes
+from kvpact.backends.valkey.keys import key_in_slot
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.retire import retire
+from kvpact.identity import generation_id
+from kvpact.keys import hash_of
+from kvpact.migrations.valkey import _LIBRARIES, DENIED
+from kvpact.notes import cache_path
+from tests.valkey import released
+from tests.valkey.released import CHAINS, KEPT, OUTDATED, RETIRED, REWRITTEN, WITHDRAWN
+from tests.valkey.steps import AT_ONCE, found, name, new_keys, restart, step, write
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+WITH_LIBRARIES = ["0.2", "0.3", "0.4", "0.7"]
+
+
+@pytest.fixture
+def restored(start, version):
+    if version < 9:
+        pytest.skip("the snapshots are of Valkey 9")
+
+    def restored(release, servers=1, *options):
+        released.restore(store := start(servers, *options), release)
+        return store
+
+    return restored
+
+
+@pytest.fixture
+def join(cluster):
+    def join(store, **options):
+        return cluster.replica(
+            released.RANKS, 512, released.SLICE_BYTES, store=store.url, **options
+        )
+
+    return join
+
+
+def assert_reloads(replica, keys):
+    found(replica, keys, *map(hash_of, keys))  # waits until the store answers
+    done = replica.run("reload", keys, range(len(keys)))
+    assert all(done.ok)
+    assert all(replica.holds(slot, hash_of(key)) for slot, key in enumerate(keys))
+    return done.exact_keys
+
+
+def assert_whole(replica, release="0.7"):
+    assert_reloads(replica, assert_reloads(replica, KEPT + REWRITTEN))
+    for hashes in CHAINS if release != "0.1" else ():
+        match = replica.run("match", hashes)
+        assert match.leading_hits == len(hashes)
+        assert_reloads(replica, match.keys)
+    assert found(replica, OUTDATED + WITHDRAWN) == {None}
+
+
+@pytest.mark.parametrize("servers", released.SERVERS)
+@pytest.mark.parametrize("release", released.RELEASES)
+def test_a_releases_snapshot_opens_whole(restored, join, release, servers):
+    store = restored(release, servers)
+    replica = join(store)
+    assert_whole(replica, release)
+    assert set(replica.run("offload", KEPT, [0] * 24, if_absent=True).verdicts) == {Verdict.HIT}
+    write(replica, "new", OUTDATED + WITHDRAWN)
+    straggler = join(store, generation="old")
+    assert not any(straggler.run("lookup", RETIRED).ok)
+    assert set(straggler.run("offload", RETIRED, [0] * 8).reasons) == {Reason.RETIRED}
+
+
+def test_old_blocks_outlast_a_restart_a_reshard_and_the_old_library(restored, join):
+    source, target = store = restored("0.7", 2, *AT_ONCE)
+    replica = join(store)
+    source.ask("FUNCTION", "DELETE", _LIBRARIES[7])
+    source.ask("SAVE")
+    restart(source)
+    assert_whole(replica)
+    source.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 8191, "NODE", name(target))
+    eventually(lambda: b"role:slave" in source.ask("INFO", "replication"))
+    assert_whole(replica)
+
+
+def test_an_old_chain_goes_on_and_can_be_retired(restored, join):
+    store = restored("0.7", 2)
+    replica, longer = join(store), CHAINS[-1] + new_keys("more", 4)
+    assert all(replica.run("offload", replica.run("match", longer).keys[-4:], range(4)).ok)
+    assert replica.run("match", longer).leading_hits == len(longer)
+    assert retire(parse_location(store.url), "g1") == [None, None]
+    assert not any(replica.run("lookup", KEPT).ok)
+
+
+def test_ranks_that_start_together_keep_every_block(restored, join):
+    store = (server,) = restored("0.7")
+    with ThreadPoolExecutor(8) as threads:
+        assert not any(setup.advice for setup in threads.map(lambda _: server.connect(), range(8)))
+    assert_whole(join(store))
+
+
+def test_a_member_that_is_silent_during_the_upgrade_keeps_its_blocks(restored, join):
+    away, other = store = restored("0.7", 2)
+    away.pause()
+    other.connect()
+    away.resume()
+    assert_whole(join(store))
+
+
+def test_the_documented_permissions_suffice_and_fewer_are_named(restored, join, rules):
+    store = (server,) = restored("0.7")
+    server.ask("ACL", "SETUSER", "ranks", "on", ">word", *rules["server"], "-scan")
+    assert server.connect("ranks:word@").advice == DENIED
+    store.url = f"valkey://ranks:word@{server.address}"
+    assert found(join(store), KEPT + OUTDATED) == {None}
+    server.ask("ACL", "SETUSER", "ranks", "+scan")
+    assert_whole(join(store))
+    assert server.ask("ACL", "LOG") == []
+
+
+def test_a_full_server_that_evicts_nothing_is_opened_and_keeps_its_limit(restored, join):
+    store = (server,) = restored("0.7", 1, "--maxmemory-policy", "noeviction")
+    server.ask("CONFIG", "SET", "maxmemory", 1000)
+    assert_whole(join(store))
+    assert server.ask("CONFIG", "GET", "maxmemory")[1] == b"1000"
+
+
+def test_a_retirement_that_only_a_machine_has_noted_holds(restored, join):
+    store = restored("0.7")
+    note = cache_path("retired-on-valkey", store[0].address)
+    note.parent.mkdir(parents=True, exist_ok=True)
+    note.write_text(json.dumps([base64.b64encode(generation_id("g1")).decode()]))
+    assert not any(join(store).run("lookup", KEPT).ok)
+
+
+class Running:
+    """A release's library, from its snapshot, called as that release's replicas did."""
+
+    def __init__(self, store, release):
+        self.store, self.server, self.release = store, store[0], release
+        self.function, self.stamp = _LIBRARIES[int(release[2:])], 1 << 62
+        for server in store:
+            server.ask("FLUSHALL")
+            self.call("check", server=server)
+        if release == "0.7":
+            self.call("retire", 2)
+            for server in store if len(store) > 1 else ():
+                self.take_slots(server)
+
+    def call(self, *words, server=None):
+        return (server or self.server).ask("FCALL", self.function, 0, *words)
+
+    def take_slots(self, server):
+        for ticket, slots in self.call("wanted", server=server)[2:]:
+            self.call("take", ticket, "\n".join(map(str, slots)), server=server)
+
+    def write(self, key, publish=True):
+        """`key` is today's."""
+        self.stamp += 1 << 32
+        stamp = b"%016x" % self.stamp
+        self.server.ask("HSET", key[:-1] + stamp, "slice", "bytes")
+        assert self.call("put", key[:-1], stamp, 1, "g")[0] == codes.STORED
+        if publish:
+            self.call("publish", key[:-1], stamp)
+        return self.stamp
+
+    def end_era(self):
+        """As a replica did that had seen another server answer for this one."""
+        eventually(lambda: self.call("check", 0))
+
+    def hits(self, key):
+        return self.call("get", key[:-1], "")[0] == codes.HIT
+
+
+def served(server, key):
+    return step(server, "get", key)[1]
+
+
+PLAIN = [b"kvpact:{%b}:" % key_in_slot(slot, b"")[8:12] for slot in range(4)]
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize("release", WITH_LIBRARIES)
+def test_a_running_release_says_which_blocks_count(restored, release, servers):
+    old = Running(restored(release, servers), release)
+    outdated, kept, in_doubt, later = PLAIN
+    old.write(outdated)
+    old.end_era()
+    if release == "0.7" and servers > 1:
+        old.take_slots(old.server)
+    stamp = old.write(kept)
+    old.write(in_doubt)
+    old.write(in_doubt, publish=False)
+    old.server.connect()
+    assert [served(old.server, key) for key in PLAIN] == [0, stamp, 0, 0]
+    assert old.hits(kept)
+    assert old.write(later) == served(old.server, later)
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize("release", WITH_LIBRARIES)
+def test_a_server_that_has_just_been_emptied_stays_empty(restored, release, servers):
+    old = Running(restored(release, servers), release)
+    old.write(PLAIN[0])
+    old.end_era()
+    old.server.connect()
+    assert not served(old.server, PLAIN[0])
+
+
+def test_what_0_7_has_withdrawn_or_been_told_is_retired_is_not_read(restored):
+    old = Running(restored("0.7"), "0.7")
+    withdrawn, retired, copy, _ = PLAIN
+    old.call("drop", withdrawn[:-1], b"%016x" % old.write(withdrawn))
+    old.write(retired)
+    old.server.ask("HSET", retired[:-1], "generation", generation_id("unmarked"))
+    old.call("retire", "", generation_id("unmarked"))
+    old.stamp = 1 << 63
+    old.write(copy)
+    old.server.connect()
+    assert not any(served(old.server, key) for key in PLAIN)
+    assert step(old.server, "claim", retired, 1, generation_id("unmarked"))[0] == codes.RETIRED
+
+
+@pytest.mark.parametrize("has_noticed", [False, True])
+def test_plain_keys_behind_a_proxy_outlast_a_time_without_replicas(restored, has_noticed):
+    """Unless 0.7 has dropped them since. Its replicas' term is a moment here."""
+    old = Running(restored("0.7"), "0.7")
+    seconds, _ = old.server.ask("TIME")
+    old.call("dialled", (int(seconds) + 1) * 1000, 1, 500, 0)
+    stamp = old.write(PLAIN[0])
+    eventually(lambda: int(old.server.ask("TIME")[0]) >= int(seconds) + 2)
+    if has_noticed:
+        assert not old.hits(PLAIN[0])
+    old.server.connect()
+    assert served(old.server, PLAIN[0]) == (0 if has_noticed else stamp)
+
+
+@pytest.mark.parametrize("upgraded", ["in the middle", "before any old replica has looked"])
+def test_an_upgrade_during_a_reshard_keeps_the_moving_blocks(restored, upgraded):
+    source, target = store = restored("0.7", 2)
+    old, keys = Running(store, "0.7"), [key_in_slot(0, b"%032x" % n) for n in range(2)]
+    stamps = [old.write(key) for key in keys]
+    target.ask("CLUSTER", "SETSLOT", 0, "IMPORTING", name(source))
+    source.ask("CLUSTER", "SETSLOT", 0, "MIGRATING", name(target))
+    for key in keys:
+        source.ask("MIGRATE", target.host, target.port, key[:-1], 0, 5000)
+        for server in store if upgraded == "in the middle" else ():
+            server.connect()
+    for server in (target, source):
+        server.ask("CLUSTER", "SETSLOT", 0, "NODE", name(target))
+        server.connect()
+    assert [served(target, key) for key in keys] == stamps
