@@ -103,4 +103,6 @@ def test_advertised_addresses_work_behind_proxies(cluster):
     ]
     for executor in executors:
         executor.wait_ready(30)
-    assert agreed([executor.offload(1, [b"a"], [0]) for executor in executors]).ok == (True,)
+    assert agreed([each.offload(1, [b"a"], [0], if_absent=True) for each in executors]).ok == (
+        True,
+    )

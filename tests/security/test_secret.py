@@ -50,6 +50,7 @@ def test_a_wrong_secret_is_named_on_both_sides_and_never_logged(cluster, capfd, 
         cluster.replica(1, secret="guess")
     with RawLink(replica.addresses[0]) as link:
         assert "wrong secret" in link.shake_hands("rank", b"guess").reason
+    replica.close()  # which waits for its log
     log = capfd.readouterr().err
     assert log.count("turned a caller away: wrong secret") == 2  # the node once, the rank once
     assert SECRET not in log

@@ -139,7 +139,7 @@ def test_a_node_takes_no_retirement_to_another_list(cluster, tmp_path, moves):
         spare.kill()
         spare = durable_node(cluster, tmp_path)
     other = cluster.node()
-    listed = f"{spare.address},{other.address}"
+    listed = ",".join(sorted([spare.address, other.address]))
     retire(spare.address, OLD, store=listed)
     for flags in ([], ["--capacity", "2MiB"]):  # it resumes, and then starts empty
         spare.command += flags

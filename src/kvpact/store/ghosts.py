@@ -6,8 +6,7 @@ from msgspec import Struct
 
 from kvpact.identity import ID_BYTES
 from kvpact.store._native import IdTable
-from kvpact.store.lru import Period
-from kvpact.store.segment import Segment, common_length
+from kvpact.store.segment import Period, Segment, common_length
 
 GHOST_COST_BYTES = 400  # of the node's own memory, and one more for each of its blocks
 MAX_EXPIRED_AT_ONCE = 4  # for each new ghost, so that no one eviction pays for thousands

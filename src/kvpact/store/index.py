@@ -40,7 +40,6 @@ from kvpact.wire.stamps import first_stamp
 from kvpact.wire.store_messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload
 
 MAX_TOMBSTONES = 1 << 16
-MAX_RETIRED = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
 MAX_ORPHAN_POSITIONS = 1 << 19
 MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
@@ -169,9 +168,8 @@ class Index:
 
     def follows(self, staging: Staging, earlier: bytes) -> None:
         """As `Put.earlier` says. Call it before the offload takes any room."""
-        if earlier and not staging.earlier:
-            staging.earlier = earlier
-            self.published.keep_heads(earlier)
+        if staging.earlier is None:
+            staging.earlier = earlier if self.published.keep_heads(earlier) else b""
 
     def hold(self, tag: bytes, now: float) -> int:
         """The offload is still open. STAGED if the node has kept its writes."""
@@ -372,7 +370,7 @@ class Index:
         self.stats.published += sum([len(writes.ids) for writes in stored])
         # An offload that repeats a block is its own rival, and `add` takes an id only once.
         for together in [[writes] for writes in stored] if any_rival else [stored]:
-            self.published.add(staging.segments(together), self.clock_s, staging.earlier)
+            self.published.add(staging.segments(together), self.clock_s, staging.earlier or b"")
 
     def abstain(self, tag: bytes, rank: int, ranks: int) -> bool:
         """True if every rank has now given up on the verdict, and so the offload has failed."""

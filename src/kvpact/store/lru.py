@@ -11,6 +11,8 @@ from math import exp
 
 from msgspec import Struct
 
+from kvpact.store.segment import Period
+
 PERIODS_A_CAPACITY = 64
 # Each identity is owed this share of the hits that an LRU would give it. It is under 1, since
 # eviction may give up a few hits now for more later.
@@ -26,10 +28,6 @@ FORGIVEN_SHARE = 0.01
 # Credit fades sooner than debt, or a good period would excuse a long bad one after it.
 CREDIT_HALF_LIFE_TURNOVERS, DEBT_HALF_LIFE_TURNOVERS = 4, 32
 MAX_ACCOUNTS = 1 << 14
-
-
-class Period(Struct, eq=False, gc=False):
-    held_bytes: int = 0  # of the blocks last used in it; 0 once an LRU would have dropped them
 
 
 class _Account(Struct, gc=False):

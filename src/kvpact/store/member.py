@@ -26,6 +26,10 @@ class Member(Protocol):
     def trouble(self) -> str:
         """For the operator: the obstacle, or anything lesser."""
 
+    @property
+    def is_handing_over(self) -> bool:
+        """Whether it may hold blocks that its map gives to others."""
+
     def admits(self, origin: int) -> bool:
         """Whether an executor with a map of that origin is of this store, and not of a namesake."""
 

@@ -146,7 +146,10 @@ class Offloads:
             return codes.NODE_UNHEALTHY
         if use and use.key[0] == offload.generation:
             identity = use.key[1]
-        return self._index.begin(offload, self._node.loop.now, identity)
+        staging = self._index.begin(offload, self._node.loop.now, identity)
+        if request.earlier and not isinstance(staging, int):
+            self._index.follows(staging, request.earlier)
+        return staging
 
     def _would_be_shed(self, claim: Claim) -> bool:
         """Saying so now spares it a round trip, and its rivals a wait. An offload that has begun

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress, groupby
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 
 from kvpact.identity import ID_BYTES
 from kvpact.revocations import Log
@@ -32,6 +32,7 @@ MAX_OPEN_WALKS = 256  # many are never followed by a reload, so the count must n
 AGE_SMOOTHING = 0.02
 LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
 MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
+LARGE_SHARE = 1 / 16  # of the capacity; a chain that has more may come to evict itself
 
 # The node's own memory: what it takes to list blocks, and how much of it they may have.
 BLOCK_COST_BYTES = 88  # its id, start, stamp and ledger entry, and its slot in the table
@@ -200,7 +201,7 @@ class Published:
                 self._record_fork(segment)
 
     def add(self, segments: list[Segment], clock_s: float, earlier: bytes = b"") -> None:
-        """Publish blocks of one offload, whose ids differ. `earlier` is as in `keep_heads`."""
+        """Publish blocks of one offload, whose ids differ. `earlier` has its chain's places."""
         parts, forks = [], []
         for segment in segments:
             if self._persistence:
@@ -220,11 +221,14 @@ class Published:
         self.mark_forks(forks)
         self._trim_listing(clock_s)
 
-    def keep_heads(self, earlier: bytes) -> None:
-        """An offload is about to need room, and these places, end to end, lead up to it in its
-        chain. If that chain must give the room, it is to be from its end."""
-        if chain := self._chain_at(earlier):
-            self.policy.keep_longer(chain, max([segment.used_at for segment in chain]))
+    def keep_heads(self, places: bytes) -> bool:
+        """An offload is about to need room, and its chain has these places, end to end. If that
+        chain must give the room, it is to be from its end. False if it is too small to matter."""
+        chain = self._chain_at(places)
+        if sum([each.total_bytes for each in chain]) <= self._arena.capacity_bytes * LARGE_SHARE:
+            return False
+        self.policy.keep_longer(chain, max([segment.used_at for segment in chain]))
+        return True
 
     def touch(self, blocks: list[bytes], clock_s: float) -> None:
         """The blocks were reloaded, or claimed again. If a walk has just found them, it has already
@@ -368,7 +372,7 @@ class Published:
             if run := self._runs.get(place):
                 last_used_at = max([segment.used_at for segment in run])
                 chain += [segment for segment in run if segment.used_at == last_used_at]
-        return chain
+        return sorted(chain, key=attrgetter("published_at")) if len(starts) > 1 else chain
 
     def _any_superseded(self, blocks: list[bytes]) -> bool:
         return bool(self._superseded) and not self._superseded.keys().isdisjoint(blocks)

@@ -111,8 +111,8 @@ class Reloads:
 
     def drop(self, drop: Drop) -> None:
         """The damage may have happened on the way, or in the reader's own memory."""
-        if drop.part is None or not drop.stamp:
-            raise ProtocolError("a drop that names no slice")
+        if not 0 < drop.stamp < 1 << 64:
+            raise ProtocolError("a drop that names no write")
         published, write = self._index.published, ([drop.block], array("Q", [drop.stamp]))
         if (found := published.exactly(*write)) and (own := self._slices(drop.part, found)):
             own.mix_checksums()

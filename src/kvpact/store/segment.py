@@ -19,7 +19,6 @@ from kvpact.identity import ID_BYTES, split_ids
 from kvpact.store._native import untrack
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.forks import Branches
-from kvpact.store.lru import Period
 
 MAX_SEGMENT_BLOCKS = 256
 RECENT_BATCHES = 64
@@ -33,13 +32,6 @@ def shared_ids(packed: bytes) -> list[bytes]:
     return split_ids(packed)
 
 
-@lru_cache(RECENT_BATCHES)
-def salted(ids: bytes, salts: bytes) -> list[bytes]:
-    """What the index calls these blocks, given a salt for each. Both lie end to end.
-    As with `shared_ids`, nothing may change the list."""
-    return split_ids((int.from_bytes(ids) ^ int.from_bytes(salts)).to_bytes(len(ids)))
-
-
 class Origin(NamedTuple):
     """What all the blocks of one offload have in common."""
 
@@ -48,6 +40,12 @@ class Origin(NamedTuple):
     size: int  # of a block, in bytes
     ranks: int
     written_s: float  # when the offload began here, in Unix time
+
+
+class Period(Struct, eq=False, gc=False):
+    """A stretch of a node's uses of blocks, as `lru.py` counts them."""
+
+    held_bytes: int = 0  # of the blocks last used in it; 0 once an LRU would have dropped them
 
 
 class Segment(Struct, eq=False, gc=False):

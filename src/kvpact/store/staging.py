@@ -51,7 +51,7 @@ class Staging(Struct, eq=False, gc=False):
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
     originals: dict[int, int] = field(default_factory=dict)  # if it makes copies: their stamps
-    earlier: bytes = b""  # the places that lead up to it in a long chain, end to end
+    earlier: bytes | None = None  # once a rank has named them: the places of its chain, if large
     waits: bool = False  # its last claim here left it in line behind a rival
     on_link_s: float = 0.0  # for how long it has queued for this node's link, or moved on it
     long_transfer_s: float = -inf  # when it, or a rival that it waits for, last had one under way
