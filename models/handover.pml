@@ -137,7 +137,8 @@ proctype writer() {
              :: else
           fi;
           staged[owner[step]] = 1; finish()
-       :: else -> if :: step == view || map[owner[step]] > view -> fetch_map() :: else -> step++ fi
+       :: else -> /* MOVED. A writer waits for a node that lags, but not for ever. */
+          if :: step == view || map[owner[step]] > view -> fetch_map() :: else -> step++ fi
        fi }
   :: step == NONE -> break
   od

@@ -108,7 +108,7 @@ def restarted_rank_votes():
 
 
 def hit_ignores_write_ids():
-    return patch.object(tally, "_require_equal", lambda verdict, lists, otherwise: verdict)
+    return _edit(tally, "_name_writes", "len({v.stamps for v in votes}) <= 1", "True")
 
 
 def successor_invents_failed():

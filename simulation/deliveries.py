@@ -25,6 +25,7 @@ class Shipment:
 
     replica: object
     knowers: dict  # the executors that had its name and its verdict, and since when
+    sender: object = None  # the rank that was first to send a slice
     operations: list = field(default_factory=list)  # whose slices were sent under that name
 
 
@@ -77,7 +78,9 @@ class Deliveries:
         if frame.sums and frame.tag == PUT_TAG:
             tag, sender = msgpack.decode(frame.message, type=Put).offload.tag, link.process
             knowers, call = sender.offload_tagged(tag)
-            shipment = self._shipments.setdefault(tag, Shipment(sender.rank.replica, knowers))
+            shipment = self._shipments.setdefault(
+                tag, Shipment(sender.rank.replica, knowers, sender.rank)
+            )
             if call and call.operation not in shipment.operations:
                 shipment.operations.append(call.operation)
         elif frame.tag == SHED_TAG and msgpack.decode(frame.message, type=Shed).for_deadline:

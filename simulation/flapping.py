@@ -15,7 +15,7 @@ from random import Random
 from msgspec import msgpack
 
 from kvpact import Kind
-from kvpact.wire.store_messages import PURPOSE, Displaced, Identify, Ping, Settle
+from kvpact.wire.store_messages import PURPOSE, Identify, Ping, Settle
 from simulation.clock import Clock
 from simulation.network import Endpoint
 from simulation.process import Process
@@ -35,8 +35,8 @@ NAIVE_TIMEOUT_S = 0.5
 MAX_LOAD = 1.1
 MAX_RESUME_S = 5.0
 
-# A verdict is part of its offload, and the other two are part of opening a link.
-_UNCOUNTED = {kind.__struct_config__.tag for kind in (Settle, Identify, Displaced)}
+# A verdict is part of its offload, and the other is part of opening a link.
+_UNCOUNTED = {kind.__struct_config__.tag for kind in (Settle, Identify)}
 
 
 class Client:

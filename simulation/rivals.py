@@ -3,6 +3,7 @@
 from kvpact import Kind
 from simulation.ending import conclude
 from simulation.faults import Faults
+from simulation.history import Write
 from simulation.success import STUCK_RIVAL_S
 from simulation.world import Setup, running
 
@@ -67,9 +68,10 @@ def failed_rival(clock, ranks):
             for rank in writer.ranks:
                 if rank is not early:
                     clock.at(late_s, rank.submit, rival)
-            while not (rival.first or world.history.deliveries.hosts_of(rival)):
+            while not (rival.first or world.history.deliveries.of(Write(rival, 0))):
                 clock.step()
-            faults.strike(death, writer.ranks[0], 0)  # it sends all plain keys
+            for whole in world.history.deliveries.of(Write(rival, 0))[:1]:
+                faults.strike(death, whole.delivery.shipment.sender, 0)
             if not world.finish(rival).ok:
                 world.history.counts["failed rivals"] += 1
                 break

@@ -17,7 +17,7 @@ from simulation.revocations import revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.starved import starved
-from simulation.two_writes import two_writes
+from simulation.two_writes import two_writes, written_between_reads
 from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
@@ -145,6 +145,7 @@ SCENARIOS = {
     stragglers: 2,
     busy: 0.2,  # a seed of these two costs as much as 25 and 100 others
     flooded: 0,
+    written_between_reads: 0,
     repeats: 0,
     repeated_prompts: 0,
 }

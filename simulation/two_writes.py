@@ -45,5 +45,29 @@ def two_writes(clock, ranks):
         return conclude(world, [tuple(chain)] * placed)
 
 
+def written_between_reads(clock, ranks):
+    """Some ranks of a reload read a block. It is evicted and stored again, and then the rest do."""
+    rng = clock.rng
+    with running(clock, Setup(min(max(ranks, 2), 8), replicas=2, capacity_blocks=3)) as world:
+        (writer, reader), keys = world.replicas, world.fresh_keys(1)
+        world.wait_healthy()
+        first = world.store_plain(writer, keys)
+        wanted = first.first.completion.exact_keys if clock.draw("exact", (False, True)) else keys
+        reload = world.history.new(reader, Kind.RELOAD, next(reader.ids), wanted)
+        early = rng.sample(reader.ranks, rng.randrange(1, reader.size))
+        for rank in early:
+            rank.submit(reload)
+        clock.run(clock.now + 0.1)
+        for key in world.fresh_keys(12):
+            world.store_plain(writer, [key])
+            world.finish(world.start(writer, Kind.RELOAD, [key]))
+        world.store_plain(writer, keys)
+        for rank in reader.ranks:
+            if rank not in early:
+                rank.submit(reload)
+        world.finish(reload)
+        return conclude(world)
+
+
 def _some(rng, keys):
     return keys[: rng.randint(1, len(keys))]

@@ -10,7 +10,7 @@ from simulation import bugs
 from simulation.chains import Chains, Conversations
 from simulation.checks import Violation
 from simulation.clock import Clock
-from simulation.deliveries import Delivery, Shipment, Whole
+from simulation.deliveries import Deliveries, Delivery, Shipment, Whole
 from simulation.ending import conclude
 from simulation.excuses import Excuses
 from simulation.faults import Faults
@@ -60,14 +60,19 @@ def without_verdict(faults=(), killed_s=inf):
     executor = Host(host="rank0", killed=killed_s < inf, survived=killed_s == inf, died_s=killed_s)
     replica = SimpleNamespace(ranks=[SimpleNamespace(name=f"rank{n}") for n in range(2)])
     delivery = Delivery(Shipment(replica, {executor: 1}), Host(host="node0", died_s=99))
-    history = History(SimpleNamespace(from_then_on=lambda w: [w], unsettled_blocks=lambda *_: 0))
+    history = History(Deliveries(None, durable=False))
     history.faults = [Fault(set(hosts.split()), from_s, to_s) for hosts, from_s, to_s in faults]
     return history, Whole(delivery, 0, b"", 1)
 
 
+def reader(began_s, ended_s):
+    first = SimpleNamespace(ended_s=ended_s, completion=SimpleNamespace(generation="weights"))
+    return Host(began_s=began_s, first=first)
+
+
 def may_expire(faults, killed_s=inf, until_s=20):
     history, whole = without_verdict(faults, killed_s)
-    return Excuses(history, Setup()).lost(whole, b"key", until_s)
+    return Excuses(history, Setup()).lost(whole, reader(until_s, until_s))
 
 
 @pytest.mark.parametrize(
@@ -88,6 +93,13 @@ def test_only_10_s_of_faults_between_a_verdict_and_its_node_excuse_a_loss(faults
     assert may_expire(faults) == excused
 
 
+def test_no_lost_verdict_excuses_the_miss_of_an_exact_key_unless_the_node_evicts():
+    history, whole = without_verdict(killed_s=1)
+    assert not Excuses(history, Setup()).gone(whole, reader(20, 20))
+    history.evicting_hosts.add("node0")
+    assert Excuses(history, Setup()).gone(whole, reader(20, 20))
+
+
 def test_the_death_of_all_who_had_a_verdict_excuses_a_loss_only_10_s_later():
     assert may_expire([], killed_s=1, until_s=11)
     assert not may_expire([], killed_s=1, until_s=10.9)
@@ -96,8 +108,7 @@ def test_the_death_of_all_who_had_a_verdict_excuses_a_loss_only_10_s_later():
 @pytest.mark.parametrize(("killed_s", "excused"), [(1.5, True), (21, False)])
 def test_a_death_excuses_no_miss_that_came_before_it(killed_s, excused):
     history, whole = without_verdict(killed_s=killed_s)
-    reader = SimpleNamespace(began_s=2, first=SimpleNamespace(ended_s=2.2))
-    assert Excuses(history, Setup()).hidden(whole, reader) == excused
+    assert Excuses(history, Setup()).hidden(whole, reader(2, 2.2)) == excused
     assert may_expire([], killed_s) == excused
 
 
@@ -107,7 +118,7 @@ def test_a_damaged_slice_excuses_no_miss_that_came_before_it(damaged_s, excused)
     offload = history.new(None, Kind.OFFLOAD, 1, [b"key"])
     whole.delivery.shipment.operations.append(offload)
     history.corrupted = {Write(offload, 0): damaged_s}
-    assert Excuses(history, Setup()).lost(whole, b"key", 3) == excused
+    assert Excuses(history, Setup()).lost(whole, reader(3, 3)) == excused
 
 
 def test_a_nodes_death_excuses_no_short_match_of_a_chain_that_was_stored_again():

@@ -1,5 +1,7 @@
 """With no fault, `if_absent` offloads neither stall nor fail."""
 
+from contextlib import contextmanager
+from itertools import permutations
 from random import Random
 
 import pytest
@@ -25,11 +27,15 @@ def test_ranks_may_make_labelled_offloads_of_shared_keys_in_any_order(seed):
             assert world.finish(offload).ok and offload.ended_s - offload.began_s < 0.3
 
 
-def test_a_rank_may_be_late_for_stored_blocks_by_all_of_a_long_peer_timeout(monkeypatch):
+@pytest.fixture
+def long_peer_timeout(monkeypatch):
     opening = simulated_rank._Executor.__init__
     monkeypatch.setattr(
         simulated_rank._Executor, "__init__", lambda *a, **o: opening(*a, **o, peer_timeout_s=30)
     )
+
+
+def test_a_rank_may_be_late_for_stored_blocks_by_all_of_a_long_peer_timeout(long_peer_timeout):
     with running(Clock(0), Setup(ranks=2)) as world:
         world.wait_healthy()
         [replica], keys = world.replicas, world.fresh_keys(3)
@@ -50,7 +56,7 @@ def test_a_burst_of_offloads_that_share_keys_keeps_its_tail():
         pairs = [keys[n : n + 2] for n in range(300)]
         offloads = [world.start(replica, Kind.OFFLOAD, p) for p in pairs]
         assert all(world.finish(offload).ok for offload in offloads)
-        assert offloads[-1].ended_s - offloads[-1].began_s > 3
+        assert sum(o.first.verdicts.count(Verdict.STORED) for o in offloads) == len(keys)
 
 
 LINES = {
@@ -129,36 +135,40 @@ def test_ranks_may_mix_offloads_with_ids_and_labels_in_any_order(seed):
         assert all(offload.first and offload.ok for offload in offloads)
 
 
-def test_an_offload_that_a_plain_one_passes_waits_for_its_slow_verdict():
-    with running(Clock(0), Setup(ranks=3, replicas=2)) as world:
-        world.wait_healthy()
-        (plain, passed), keys = world.replicas, world.fresh_keys(1)
-        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys)
-        for rank in passed.ranks[:2]:
-            rank.submit(offload)
-        world.clock.run(world.clock.now + 0.05)
-        for rank in plain.ranks[1:]:
-            world.network.cut(plain.ranks[0].name, rank.name, 0.4)
-        rival = world.start(plain, Kind.OFFLOAD, keys)
-        world.clock.run(world.clock.now + 0.05)
-        passed.ranks[2].submit(offload)
-        assert world.finish(rival).ok and world.finish(offload).ok
-
-
-def test_slices_that_a_plain_offload_has_passed_wait_as_long_as_a_claim_does():
+@contextmanager
+def overtaken(cut):
+    """Two of an offload's three ranks have sent their slices, and then a rival's write is complete.
+    `cut` keeps its verdict back. Yields both offloads, once the third rank has made its call."""
     with running(Clock(0), Setup(ranks=3, replicas=2)) as world:
         world.wait_healthy()
         world.checks.throttled_until_s = 60
-        (plain, passed), keys = world.replicas, world.fresh_keys(2)
-        offload = world.history.new(passed, Kind.OFFLOAD, next(passed.ids), keys)
-        for rank in passed.ranks[:2]:
+        (quick, slow), keys = world.replicas, world.fresh_keys(2)
+        offload = world.history.new(slow, Kind.OFFLOAD, next(slow.ids), keys)
+        for rank in slow.ranks[:2]:
             rank.submit(offload)
-        world.clock.run(world.clock.now + 0.01)
-        for rank in plain.ranks[1:]:
-            world.network.cut(plain.ranks[0].name, rank.name, 3)
-            world.network.cut(rank.name, plain.ranks[0].name, 3)
-        world.network.cut(plain.ranks[1].name, plain.ranks[2].name, 3)
-        world.start(plain, Kind.OFFLOAD, keys)
-        world.clock.run(world.clock.now + 0.01)
-        passed.ranks[2].submit(offload)
-        assert set(world.finish(offload).first.completion.reasons) == {Reason.RIVAL_WRITE}
+        world.clock.run(world.clock.now + 1.05)
+        cut(world.network, *(rank.name for rank in quick.ranks))
+        rival = world.start(quick, Kind.OFFLOAD, keys)
+        world.clock.run(world.clock.now + 0.05)
+        assert world.history.deliveries.hosts_of(rival) and not rival.first
+        slow.ranks[2].submit(offload)
+        yield world.finish(offload), world.finish(rival)
+
+
+def test_an_overtaken_offload_waits_for_its_rivals_slow_verdict(long_peer_timeout):
+    def cut(network, leader, *followers):
+        for follower in followers:
+            network.cut(leader, follower, 0.4)
+
+    with overtaken(cut) as (offload, rival):
+        assert rival.ok and offload.first.verdicts == (Verdict.HIT,) * 2
+        assert offload.first.completion.exact_keys == rival.first.completion.exact_keys
+
+
+def test_overtaken_slices_wait_as_long_as_a_claim_does(long_peer_timeout):
+    def cut(network, *ranks):
+        for path in permutations(ranks, 2):
+            network.cut(*path, 3)
+
+    with overtaken(cut) as (offload, _):
+        assert set(offload.first.completion.reasons) == {Reason.RIVAL_WRITE}

@@ -1,4 +1,4 @@
-"""Slices that a proxy delivers late, after they were repeated and then replaced."""
+"""Slices that a proxy delivers late, after they were repeated, stored and then evicted."""
 
 from functools import partial
 
@@ -16,18 +16,19 @@ from simulation.world import Setup, running
 
 
 def late_slices(clock, ranks):
-    with running(clock, Setup(ranks, replicas=2)) as world:
+    with running(clock, Setup(ranks, replicas=2, capacity_blocks=4)) as world:
         (writer, other), faults, keys = world.replicas, Faults(world), world.fresh_keys(2)
         world.wait_healthy()
-        world.store_plain(writer, keys)
+        world.store_plain(writer, world.fresh_keys(2))
         clock.run(clock.now + 2)  # a rank repeats what it sent on a link that had been idle
         faults.strike("strand_link", writer.ranks[0], 3)
         world.finish(world.run(writer, Kind.OFFLOAD, keys))
-        world.store_plain(other, keys)
+        for key in world.fresh_keys(12):
+            world.store_plain(other, [key])
         clock.run(clock.now + 5)
         faults.disarm()
-        reload = world.finish(world.run(other, Kind.RELOAD, keys))
-        world.checks.require(reload.ok, "saved means readable", "late slices hid a write", reload)
+        again = world.store_plain(other, keys)
+        world.checks.require(again.ok, "saved means readable", "late slices hold a block", again)
         return conclude(world)
 
 
@@ -35,7 +36,7 @@ run = partial(simulate, scenario=late_slices, seal_ambushes=0)
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_late_slices_hide_no_newer_write(seed):
+def test_late_slices_keep_nobody_from_writing_the_block_again(seed):
     assert run(seed, ranks=1 + seed % 3).counts["faults"]
 
 

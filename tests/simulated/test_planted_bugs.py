@@ -10,7 +10,7 @@ from simulation.revocations import revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.scenarios import conversations, full, long, race, simulate, stragglers
-from simulation.two_writes import two_writes
+from simulation.two_writes import two_writes, written_between_reads
 
 SEEDS_TO_CATCH_A_BUG = 1500
 LARGE = (128 << 10,)
@@ -54,16 +54,13 @@ RACING_CHAINS = {
     "slice_sizes": (24,),
     "delay_s": 0.02,
 }
-# A tiny node evicts a block between two ranks' reads, and it is written again.
-REWRITES = CALM | {"replicas": 3, "capacity": 3, "keys": 8, "turnover": 0}
-REWRITES |= {"mischief": 0.3, "slips": ["late"], "longest_gap_s": 0.1}
 FORGETFUL_NODES = {"scenario": revocations, "forgetful": "nodes"}
 CHAINS_IN_DOUBT = RACING_CHAINS | {"faults": ["crash_at_verdict"], "fault_clusters": 2}
 CASES = {
     bugs.report_before_majority: ("one outcome", SEALS | FAR | {"faults": ["partition"]}),
     bugs.takeover_drops_accepted: ("one outcome", SEALS),
     bugs.restarted_rank_votes: ("one outcome", SEALS),
-    bugs.hit_ignores_write_ids: ("one write", REWRITES | {"exact_share": 0}),
+    bugs.hit_ignores_write_ids: ("one write", {"scenario": written_between_reads}),
     bugs.successor_invents_failed: ("one outcome", under("crash_executor")),
     bugs.silence_goes_unnoticed: ("completion", under("pause", "partition")),
     bugs.silent_links_are_kept: (
@@ -94,7 +91,7 @@ CASES = {
         RACING_CHAINS | {"split_share": 0.8},
     ),
     bugs.later_doubt_hides_a_prefix: ("saved means readable", CHAINS_IN_DOUBT),
-    bugs.only_the_sender_aborts: ("saved means readable", SHARED_SHARD),
+    bugs.only_the_sender_aborts: ("bounded state", SHARED_SHARD),
     bugs.sender_does_not_wait_for_its_twins: ("saved means readable", {"scenario": failed_rival}),
     bugs.stuck_replica_holds_its_writes: ("saved means readable", {"scenario": stuck_replica}),
     bugs.restart_forgets_writes_in_doubt: (

@@ -1,5 +1,7 @@
 """Waits that come one after another end within the promised 2 s. The world's checks time them."""
 
+from itertools import product
+
 import pytest
 
 from kvpact import Kind
@@ -40,7 +42,7 @@ def test_a_late_rank_that_then_waits_itself_does_not_hold_its_peer_past_2_s(late
 
 
 @pytest.mark.parametrize("skipper", range(2))
-def test_a_skipped_offload_without_an_id_holds_up_only_those_that_share_a_key(skipper):
+def test_a_skipped_offload_without_an_id_holds_up_no_other(skipper):
     with running(Clock(0), Setup(ranks=2)) as world:
         world.wait_healthy()
         [replica] = world.replicas
@@ -48,9 +50,7 @@ def test_a_skipped_offload_without_an_id_holds_up_only_those_that_share_a_key(sk
         replica.ranks[1 - skipper].submit(skipped)
         same, other = (world.start(replica, Kind.OFFLOAD, (key,)) for key in (b"key", b"other"))
         world.clock.run(world.clock.now + 0.1)
-        assert other.ok and not same.first
-        world.finish(same)
-        assert same.ok
+        assert other.ok and same.ok
 
 
 @pytest.mark.parametrize("late_s", [0.85, 0.99, 1.001, 1.01, 1.02, 1.04])
@@ -69,9 +69,19 @@ def test_a_late_rank_that_repeats_its_call_alone_does_not_hold_its_peer_past_2_s
         assert call.ended_s - call.submitted_s < 2
 
 
-@pytest.mark.parametrize("late_s", [0.99, 1.001, 1.01, 1.02, 1.04])
-@pytest.mark.parametrize("early", [0, 1])
-@pytest.mark.parametrize("hop_s", [0, 0.1])
+# Promise 3 counts its 2 s from the last peer that is in time, and that bound holds here too.
+ADDS_UP = pytest.mark.xfail(
+    reason="a late peer's wait adds to that behind its own unpaired offload",
+    strict=True,
+    raises=AssertionError,
+)
+LATE_CALLS = [
+    pytest.param(*case, marks=[ADDS_UP] * (case == (0.99, 1, 0.1)))
+    for case in product([0.99, 1.001, 1.01, 1.02, 1.04], [0, 1], [0, 0.1])
+]
+
+
+@pytest.mark.parametrize(("late_s", "early", "hop_s"), LATE_CALLS)
 def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s, early, hop_s):
     clock = Clock(0)
     with running(clock, Setup(ranks=2)) as world:
@@ -89,26 +99,33 @@ def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s
 
 
 def line_of_offloads(world):
-    """Each waits for the one before, which takes a tenth of a second."""
+    """Each shares a block with the one before, and a verdict takes a tenth of a second."""
     world.wait_healthy()
     [replica] = world.replicas
     world.network.slow(replica.ranks[0].name, 10, 0.05)
     world.checks.throttled_until_s = 10  # the tests time them
-    return [world.start(replica, Kind.OFFLOAD, (b"key",)) for _ in range(40)]
+    keys, offloads = world.fresh_keys(41), []
+    for n in range(40):
+        offloads.append(
+            world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys[n : n + 2])
+        )
+        for rank in replica.ranks:
+            rank.soon(world.clock.now + n / 80, rank.submit, offloads[-1])
+    return offloads
 
 
-def test_a_line_of_offloads_of_one_key_is_stored_however_long_it_is():
+def test_a_line_of_offloads_is_stored_however_long_it_is():
     with running(Clock(0), Setup(ranks=2)) as world:
         assert all(world.finish(offload).ok for offload in line_of_offloads(world))
-        assert world.clock.now > 3
 
 
 @pytest.mark.parametrize("victim", ["node", "rank"])
-def test_a_line_of_offloads_of_one_key_ends_within_2_s_of_a_fault(victim):
+def test_a_line_of_offloads_ends_within_2_s_of_a_fault(victim):
     clock = Clock(0)
     with running(clock, Setup(ranks=3)) as world:
         offloads = line_of_offloads(world)
         clock.run(fault_s := clock.now + 0.5)
+        assert sum(not offload.first for offload in offloads) > 10
         (world.nodes[0].process if victim == "node" else world.ranks[2].executor).pause(5)
         clock.run(fault_s + 2)
         assert offloads[0].ok

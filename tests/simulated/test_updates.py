@@ -47,12 +47,13 @@ class Updates:
         [self.replica], self.faults = world.replicas, Faults(world)
         self.faults.disarm()
         self.taken = dict.fromkeys(self.replica.ranks, 0)
+        self.held = dict(self.taken)
 
     def pause(self, seconds):
         self.clock.run(self.clock.now + seconds)
 
     def update(self, rank):
-        self.taken[rank] += 1
+        self.held[rank] = self.taken[rank] = self.taken[rank] + 1
         rank.switch(self.taken[rank])
         self.pause(1)
 
@@ -66,6 +67,7 @@ class Updates:
         if not rank.up and self.clock.chance(0.5):
             self.taken[rank] += 1
             rank.switch(self.taken[rank])
+        self.held[rank] = 0 if self.world.setup.from_checkpoint else self.taken[rank]
         self.pause(4)
 
     def lose_executor(self, rank):
@@ -85,7 +87,7 @@ class Updates:
         """Every rank takes the latest update."""
         latest = max(self.taken.values())
         for rank in self.clock.rng.sample(self.replica.ranks, self.replica.size):
-            self.taken[rank] = latest
+            self.held[rank] = self.taken[rank] = latest
             rank.switch(latest)
             self.pause(1)
             if not self.barrier:
@@ -122,13 +124,13 @@ def test_no_restart_mixes_weights_and_level_ranks_store_again(seed, checkpoint, 
         (True, "update 1, update 0, restart 1, lose_executor 0, call 0, update 1"),
     ],
 )
-def test_a_rank_that_restarts_an_update_ahead_is_not_taken_for_level(seed, checkpoint, story):
+def test_restarted_ranks_store_only_if_they_hold_the_same_weights(seed, checkpoint, story):
     with running(Clock(seed), Setup(2, from_checkpoint=checkpoint)) as world:
         world.wait_healthy()
         stream = Updates(world)
         for step, rank in map(str.split, story.split(", ")):
             getattr(stream, step)(world.ranks[int(rank)])
         stream.pause(4)
-        assert not stream.call()
+        assert stream.call() == (len(set(stream.held.values())) == 1)
         stream.level()
         assert stream.call()

@@ -202,7 +202,10 @@ def test_the_ranks_of_a_reload_that_waits_for_a_verdict_share_one_echo_to_each_w
 def test_a_write_that_all_ranks_report_undecided_leaves_nothing_in_doubt(twice):
     with about_to_write(ranks=3) as (world, writer):
         faults, offload = Faults(world), world.start(writer, Kind.OFFLOAD, KEYS)
+        for rank, other in permutations(writer.ranks, 2):  # all vote, and no vote arrives
+            world.network.cut(rank.name, other.name, 0.1)
         until(world, lambda: world.history.deliveries.hosts_of(offload))
+        world.clock.run(world.clock.now + 0.005)
         faults.crash_executor_now(writer.ranks[0], 0)
         world.clock.run(world.clock.now + 0.01)
         faults.crash_executor_now(writer.ranks[1], 0)

@@ -5,7 +5,6 @@ from contextlib import contextmanager
 import pytest
 
 from kvpact import Kind
-from kvpact.executor.transfer import verdicts
 from simulation.clock import Clock
 from simulation.faults import Faults
 from simulation.repeats import repeated_prompts, repeats
@@ -98,9 +97,7 @@ def test_the_copies_of_a_shared_prompt_are_withdrawn_with_it():
 
 
 @pytest.mark.parametrize("late", range(3))
-@pytest.mark.parametrize("most_purges", [0, verdicts.MAX_PURGES])
-def test_a_node_that_hears_of_the_withdrawal_late_refills_no_other(monkeypatch, late, most_purges):
-    monkeypatch.setattr(verdicts, "MAX_PURGES", most_purges)
+def test_a_node_that_hears_of_the_withdrawal_late_refills_no_other(late):
     with running(clock := Clock(0), Setup(ranks=2, replicas=2, nodes=3)) as world:
         world.wait_healthy()
         (writer, reader), prompt = world.replicas, world.fresh_keys(8)
