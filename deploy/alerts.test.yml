@@ -4,21 +4,33 @@ rule_files: [alerts.yml]
 evaluation_interval: 30s
 
 tests:
-  - name: a dead node and one without a lease, but not a restart
+  - name: a dead node and a stuck one, but not a restart
     interval: 30s
     input_series:
       - {series: 'up{job="kvpact-node", instance="dead"}', values: 1 0x5}
       - {series: 'up{job="kvpact-node", instance="restarted"}', values: 1 1 1 1 0 0 1}
-      - {series: 'kvpact_node_serving{job="kvpact-node", instance="cut"}', values: 1 0x5}
+      - {series: 'kvpact_node_serving{job="kvpact-node", instance="stuck"}', values: 1 0x5}
     alert_rule_test:
       - {alertname: KvpactNodeDown, eval_time: 1m}
       - alertname: KvpactNodeDown
         eval_time: 2m30s
         exp_alerts:
           - exp_labels: {severity: critical, job: kvpact-node, instance: dead}
-            exp_annotations: {summary: "Store node dead does not answer, or has no lease from etcd."}
-          - exp_labels: {severity: critical, job: kvpact-node, instance: cut}
-            exp_annotations: {summary: "Store node cut does not answer, or has no lease from etcd."}
+            exp_annotations: {summary: "Store node dead is down, stuck or not yet serving."}
+          - exp_labels: {severity: critical, job: kvpact-node, instance: stuck}
+            exp_annotations: {summary: "Store node stuck is down, stuck or not yet serving."}
+
+  - name: a node that has lost etcd, but not while etcd restarts
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_node_isolated{instance="cut"}', values: 0 1x7}
+      - {series: 'kvpact_node_isolated{instance="brief"}', values: 0 0 0 0 0 1 1 1}
+    alert_rule_test:
+      - alertname: KvpactNodeIsolated
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: cut}
+            exp_annotations: {summary: "Store node cut serves, but cannot reach etcd."}
 
   - name: a node that flaps, counted once a replica, but not one that healed
     interval: 15s

@@ -6,7 +6,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Store node {{ $labels.instance }} does not answer, or has no lease from etcd."
+          summary: "Store node {{ $labels.instance }} is down, stuck or not yet serving."
+
+      - alert: KvpactNodeIsolated
+        expr: kvpact_node_isolated == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store node {{ $labels.instance }} serves, but cannot reach etcd."
 
       # One long pause leaves the window before the alert fires.
       - alert: KvpactNodeSlow

@@ -78,12 +78,15 @@ class Outlet(io.TextIOBase):
 
     def _write_next(self, most_bytes: int | None = None) -> None:
         line = self._lines.get()
-        if isinstance(line, threading.Event):
-            return line.set()
+        if isinstance(line, bytes):
+            self._write(line[:most_bytes])
         if self._dropped and self._lines.empty():
             dropped, self._dropped = self._dropped, 0
-            line += b"kvpact dropped %d lines, because its output was not being read\n" % dropped
-        unsent = line[:most_bytes]
+            self._write(b"kvpact dropped %d lines, since its output was not being read\n" % dropped)
+        if isinstance(line, threading.Event):
+            line.set()
+
+    def _write(self, unsent: bytes) -> None:
         with suppress(OSError):  # the reader has gone, or the disk is full
             while unsent:
                 try:

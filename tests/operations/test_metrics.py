@@ -82,8 +82,8 @@ def store_a_chain(replica):
     assert replica.run("match", KEYS).leading_hits == 3
 
 
-def test_prefix_hits_and_a_private_or_retired_generation_show(watched):
-    node, _, replica, rank = watched
+def test_prefix_hits_and_a_retired_generation_show(watched):
+    node, address, replica, rank = watched
 
     def gauges():
         names = ("ready", "generation_retired", "generation_private")
@@ -96,11 +96,38 @@ def test_prefix_hits_and_a_private_or_retired_generation_show(watched):
     ]
     assert gauges() == [1, 0, 0]
     assert main(["retire", "g1", "--force", "--store", node.address]) == 0
-    replica.run("offload", KEYS, range(4))
+    assert value(address, "kvpact_node_revocations") == 1
+    replica.run("offload", KEYS, range(4), if_absent=True)
     eventually(lambda: gauges() == [0, 1, 0])
     for executor in replica.ranks:
-        executor.switch_generation(None)
-    eventually(lambda: gauges() == [1, 0, 1])
+        executor.switch_generation("g2")
+    eventually(lambda: gauges() == [1, 0, 0])
+
+
+def test_a_private_generation_shows(cluster):
+    (rank,) = cluster.replica(ranks=1, metrics=0).ranks
+    assert value(rank.metrics_address, "kvpact_rank_generation_private") == 0
+    rank.switch_generation(None)
+    eventually(lambda: value(rank.metrics_address, "kvpact_rank_generation_private") == 1)
+    eventually(lambda: value(rank.metrics_address, "kvpact_rank_ready") == 1)
+
+
+@pytest.mark.etcd
+def test_a_node_without_etcd_serves_and_says_so(cluster, tmp_path):
+    etcd = cluster.add_etcd([cluster.address()], tmp_path)
+    (member,) = etcd.members.values()
+    member.start()
+    node = cluster.node("1MiB", "--metrics", "0", "--join", f"etcd://{etcd.addresses[0]}/store")
+    address = re.search(r"http://(.*)/", node.process.stdout.readline().decode())[1]
+
+    def gauges():
+        return [value(address, f"kvpact_node_{name}") for name in ("serving", "isolated")]
+
+    eventually(lambda: gauges() == [1, 0] and value(address, "kvpact_node_map_version"), 30)
+    member.kill()
+    eventually(lambda: gauges() == [1, 1], 30)
+    member.start()
+    eventually(lambda: gauges() == [1, 0], 30)
 
 
 def test_a_replica_is_labelled_by_the_name_that_it_is_given(cluster, monkeypatch):

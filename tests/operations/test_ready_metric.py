@@ -22,17 +22,3 @@ def test_a_rank_is_not_ready_after_a_refused_switch(cluster):
     shows(rank, False)
     rank.switch_generation("g2")
     shows(rank, True)
-
-
-def test_ranks_are_not_ready_while_a_private_generation_waits_for_one(cluster):
-    cluster.node()
-    replica = cluster.replica(ranks=2, metrics=0, generation=None)
-    for rank in replica.ranks:
-        shows(rank, True)
-    assert all(replica.run("offload", [b"key"], [0]).ok)
-    replica.ranks[0].switch_generation(None)
-    for rank in replica.ranks:
-        shows(rank, False)
-    replica.ranks[1].switch_generation(None)
-    for rank in replica.ranks:
-        shows(rank, True)

@@ -1,11 +1,13 @@
 """A store node's metrics."""
 
+import time
 from collections.abc import Iterator
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from kvpact.store.node import Node
+from kvpact.timing import NODE_SILENCE_S
 from kvpact.wire.store_messages import HIT_RATIOS
 
 _GAUGES = {
@@ -30,7 +32,6 @@ _COUNTERS = {
     "aborted": ("aborted_writes", "Writes whose verdict was failed."),
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
     "evicted": ("evicted_blocks", "Blocks dropped to make room."),
-    "stalled_s": ("stalled_seconds", "Time in which the node could not have answered."),
 }
 # Each has a field of `NodeStats` for either direction of the link.
 _LINK: dict[str, tuple[type[CounterMetricFamily | GaugeMetricFamily], str, str]] = {
@@ -43,11 +44,24 @@ _LINK: dict[str, tuple[type[CounterMetricFamily | GaugeMetricFamily], str, str]]
 class NodeMetrics(Collector):
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._stalled_s = 0.0
 
     def collect(self) -> Iterator[Metric]:
-        stats = self._node.stats()
-        about = "0 while the node holds no lease from etcd, and so serves only placed keys."
-        yield GaugeMetricFamily("kvpact_node_serving", about, self._node.serving)
+        node, stats = self._node, self._node.stats()
+        # This thread answers even if the loop is stuck, and the loop counts a stall only after it.
+        stuck_s = node.stalls.open_s(time.clock_gettime(time.CLOCK_BOOTTIME))  # as its loop reads
+        # The loop may be just between the two, and Prometheus takes any fall for a restart.
+        self._stalled_s = max(self._stalled_s, stats.stalled_s + stuck_s)
+        about = "Time in which the node could not have answered."
+        yield CounterMetricFamily("kvpact_node_stalled_seconds", about, self._stalled_s)
+        member, revoked = node.context.member, node.index.published.revoked
+        for name, about, value in (
+            ("serving", "1 while it answers ranks.", node.serving and stuck_s < NODE_SILENCE_S),
+            ("isolated", "1 while it serves without etcd.", node.serving and bool(stats.obstacle)),
+            ("map_version", "Of its map; 0 without etcd.", member.map_version if member else 0),
+            ("revocations", "Entries in force of the log of revocations.", len(revoked.entries)),
+        ):
+            yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
         for field, about in _GAUGES.items():
             yield GaugeMetricFamily(f"kvpact_node_{field}", about, getattr(stats, field))
         for field, (name, about) in _COUNTERS.items():
