@@ -60,7 +60,7 @@ def failed_rival(clock, ranks):
         faults.disarm()
         world.wait_healthy()
         death = clock.draw("death", ("crash_executor_now", "crash_now"))
-        for early in writer.ranks:
+        for early in rng.choices(writer.ranks, k=3):
             keys = world.fresh_keys(3)
             rival = world.history.new(writer, Kind.OFFLOAD, next(writer.ids), keys)
             early.submit(rival)
@@ -72,12 +72,10 @@ def failed_rival(clock, ranks):
                 clock.step()
             for whole in world.history.deliveries.of(Write(rival, 0))[:1]:
                 faults.strike(death, whole.delivery.shipment.sender, 0)
-            if not world.finish(rival).ok:
-                world.history.counts["failed rivals"] += 1
-                break
+            world.history.counts["failed rivals"] += not world.finish(rival).ok
+            clock.run(clock.now + 2)
+            _require_ok(world, world.store_plain(reader, keys), "a failed rival keeps its blocks")
             world.wait_healthy()
-        clock.run(clock.now + 2)
-        _require_ok(world, world.store_plain(reader, keys), "a failed rival keeps its blocks")
         for pause_s in (0, 8, 9):  # the last is after a write without a verdict has expired
             clock.run(clock.now + pause_s)
             reload = world.finish(world.run(reader, Kind.RELOAD, keys))

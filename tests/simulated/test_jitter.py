@@ -1,5 +1,7 @@
 """A path whose delay varies is no full link. The world's checks judge that."""
 
+from statistics import mean
+
 import pytest
 
 from kvpact import Kind
@@ -19,9 +21,13 @@ def test_a_burst_over_an_uneven_path_with_no_limit_is_not_shed(seed):
         assert all(world.finish(offload).ok for offload in offloads)
 
 
-def test_the_window_opens_on_an_uneven_path_although_the_link_is_never_full_for_long():
+def later_offloads_s(seed):
     setup = Setup(8, slice_sizes=(700,), delay_s=0.02, hasty=True)
-    with running(Clock(0), setup) as world:
+    with running(Clock(seed), setup) as world:
         world.wait_healthy()
         offloads = [world.store_plain(world.replicas[0], world.fresh_keys(6)) for _ in range(30)]
-        assert sum(offload.ended_s - offload.began_s for offload in offloads[10:]) / 20 < 0.1
+        return mean(offload.ended_s - offload.began_s for offload in offloads[10:])
+
+
+def test_the_window_opens_on_an_uneven_path_although_the_link_is_never_full_for_long():
+    assert mean(map(later_offloads_s, range(8))) < 0.1

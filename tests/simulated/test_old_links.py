@@ -6,6 +6,7 @@ import pytest
 from planted import assert_caught
 
 from kvpact import Kind
+from kvpact.executor.transfer.transfers import WINS_BEFORE_OFFERS
 from kvpact.wire.store_messages import Release
 from simulation import bugs
 from simulation.clock import Clock
@@ -19,7 +20,8 @@ def late_slices(clock, ranks):
     with running(clock, Setup(ranks, replicas=2, capacity_blocks=4)) as world:
         (writer, other), faults, keys = world.replicas, Faults(world), world.fresh_keys(2)
         world.wait_healthy()
-        world.store_plain(writer, world.fresh_keys(2))
+        for key in world.fresh_keys(WINS_BEFORE_OFFERS + 1):  # then slices go with their claim
+            world.store_plain(writer, [key])
         clock.run(clock.now + 2)  # a rank repeats what it sent on a link that had been idle
         faults.strike("strand_link", writer.ranks[0], 3)
         world.finish(world.run(writer, Kind.OFFLOAD, keys))

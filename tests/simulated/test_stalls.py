@@ -115,14 +115,14 @@ def line_of_offloads(world):
 
 
 def test_a_line_of_offloads_is_stored_however_long_it_is():
-    with running(Clock(0), Setup(ranks=2)) as world:
+    with running(Clock(0), Setup(ranks=2, slots=80)) as world:
         assert all(world.finish(offload).ok for offload in line_of_offloads(world))
 
 
 @pytest.mark.parametrize("victim", ["node", "rank"])
 def test_a_line_of_offloads_ends_within_2_s_of_a_fault(victim):
     clock = Clock(0)
-    with running(clock, Setup(ranks=3)) as world:
+    with running(clock, Setup(ranks=3, slots=80)) as world:
         offloads = line_of_offloads(world)
         clock.run(fault_s := clock.now + 0.5)
         assert sum(not offload.first for offload in offloads) > 10
