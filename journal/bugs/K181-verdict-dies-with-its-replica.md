@@ -73,3 +73,8 @@ An independent test of the core suspected both, and the simulation showed them. 
 
 - A `close()` in a signal handler stopped the executor without waiting for open offloads. It now ends as it does when its rank has died.
 - A successor sent its inherited verdicts only once some node was linked. If the only node was sick and its prober dead, none ever was. It now probes for itself.
+
+## How it ended
+
+An exact key exists only for a write that was agreed `stored`, so its holder brings the verdict that the node lacks. The node serves a write in doubt to
+that key, and no write hides an earlier one. The argument above still holds for a reader with no exact key, who misses. The test is `tests/store/test_doubts.py`.

@@ -21,3 +21,8 @@ The address that callers dial would not tell the two apart either. In one run a 
 has retired. In the other, S and O are pods of one store that got new addresses, O lost its files, and a straggler stored those blocks before S was up. S and
 O have the same files and get the same messages, and the second run must miss. So the retirements spread. An id for a listed store would make the runs
 differ, but only the operator can give one, and a store in etcd has it. `tests/known_bugs/test_store_node.py` has the first run.
+
+## How it ended
+
+A fixed list now has an id: its addresses. A node keeps a log for each store, and tells a rank only of that rank's store. The price is the second run
+above: a list whose addresses have all changed is a new store, with none of the old blocks and an empty log. The test is `tests/store/test_logs.py`.

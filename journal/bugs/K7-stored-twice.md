@@ -41,3 +41,8 @@ first replica suffers is a loss, as by an early eviction, and no hit is wrong.
 
 So of "written once", "a stuck replica keeps no other out for more than 10 s" and promise 1, one must give. Today it is
 the only one whose breach no reader can see: every hit is still all of one `stored` write, and the latest.
+
+## How it ended
+
+Two offloads of one key can still both be `stored`, and that is no longer a fault. The node keeps both writes, each for its exact key, so the first
+replica loses nothing. See [the write-once index](../write-once-index.md). The test is `tests/store/test_doubts.py`.

@@ -1,0 +1,32 @@
+# A chain that is larger than the store (K396)
+
+## The problem
+
+A prompt of 1,536 blocks was offloaded in chunks to a node that holds 1,024, and came back five times. It never hit. A node evicts a run from its end, but a chain starts a
+new run at every boundary, and a node cannot tell that two runs belong together. So the oldest run went first, which is the chain's head.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| The node detects a loop from its ghosts, and evicts the newest | It would cover plain keys too. But it learns only in the second turn, and changes the policy for every workload. Not built |
+| Keys carry their chain and position | Complete, but it takes the key's spare bytes, and passes through the scheduler's hot path. Not built |
+| The rank declines blocks beyond the store's size | An offload would fail on a healthy store, and the chain does not have the store to itself |
+| **The executor remembers its long matches' places, and an offload names them** | No key changes. The node already knew how to keep a run's earlier segments longer, and now does so for all those places |
+
+The node reorders twice: before it makes room, since a walk has just left the head as the oldest, and when it publishes. It does so only for a chain
+that has over a sixteenth of the node, so ordinary traffic is evicted as before.
+
+The five later turns now hit 864, 864, 858, 858 and 858 blocks. The rest is the newest tenth, which a node must spare, and one chunk.
+
+## What failed
+
+The first form gave each place a pointer to the place before it. It passed on one and two nodes, and hit nothing on four, with matches of 1,024 blocks. A first
+part of exactly one run was not noted. And a run's lanes interleave, so places have no one order. Now a place leads to all its chain's places, and the node
+orders the segments by when it published them.
+
+## Limits
+
+- Plain keys form no chain.
+- Runs that only `extend` has begun are unknown to the executor until a match has covered them, which costs one turn.
+- The prefix ends when any node is full. On six nodes a chain is spread unevenly, and hit 648 of 1,200 blocks.
