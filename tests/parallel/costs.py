@@ -17,15 +17,19 @@ MEASUREMENTS = ROOT / "build/durations"
 LISTED_S = 3  # shorter tests share their file's line
 BATCH_S = 3  # a batch pays once for a fork and for its file's fixtures
 BUSY_SHARE = 0.5  # a test whose other processes use this much of a core gets a second one
+AHEAD_S = 1000  # longer than any test
 
-# Tests that judge load or time, or whose processes must run at the same moment. The first pattern
-# that matches a test's id counts. `@pytest.mark.cores(N)` does the same for a single test.
-CORES = {
+# The cores of tests that run many busy processes. The first pattern that matches an id counts.
+WIDE = {
     "tests/engines/test_vllm_generation.py::TestEightRanks*": 8,
     "tests/engines/test_vllm_generation.py::*key_value_head*": 4,
     "tests/engines/test_vllm_generation.py::*pipeline*": 4,
     "tests/engines/test_vllm_generation.py::TestWeightUpdates*": 4,
     "tests/engines/test_vllm_generation.py::*": 2,
+}
+# The cores of tests that judge load or time. `@pytest.mark.cores(N)` adds a single test. They run
+# together, ahead of all others: a host holds up every core of a virtual machine that is fully busy.
+JUDGING = {
     "tests/harness/test_commands.py::*": 4,
     "tests/harness/test_drills.py::*": 4,
     "tests/harness/test_links.py::*": 4,
@@ -41,6 +45,11 @@ CORES = {
 class Cost(NamedTuple):
     seconds: float
     cores: int
+    judges: bool = False
+
+    @property
+    def priority(self):
+        return self.seconds + AHEAD_S * self.judges
 
 
 class Batch(NamedTuple):
@@ -69,9 +78,11 @@ def cost_of(item, table):
     else:
         cost = table.get(file, Cost(1, 1))
     if marker := item.get_closest_marker("cores"):
-        return Cost(cost.seconds, *marker.args)
-    wanted = (cores for pattern, cores in CORES.items() if fnmatch(item.nodeid, pattern))
-    return Cost(cost.seconds, next(wanted, cost.cores))
+        return Cost(cost.seconds, *marker.args, judges=True)
+    for pattern, cores in (WIDE | JUDGING).items():
+        if fnmatch(item.nodeid, pattern):
+            return Cost(cost.seconds, cores, pattern in JUDGING)
+    return cost
 
 
 def batches_of(items, table):
@@ -79,16 +90,16 @@ def batches_of(items, table):
     batches, filling = [], {}
     for item in items:
         cost, group = cost_of(item, table), item.get_closest_marker("xdist_group")
-        key = group.args if group else (item.path, cost.cores)
+        key = group.args if group else (item.path, cost.cores, cost.judges)
         at = filling.get(key)
         if at is None or (not group and batches[at].cost.seconds + cost.seconds > BATCH_S):
             filling[key] = len(batches)
             batches.append(Batch([item], cost))
         else:
-            earlier, (seconds, cores) = batches[at]
-            total = Cost(seconds + cost.seconds, max(cores, cost.cores))
+            earlier, (seconds, cores, judges) = batches[at]
+            total = Cost(seconds + cost.seconds, max(cores, cost.cores), judges or cost.judges)
             batches[at] = Batch([*earlier, item], total)
-    return sorted(batches, key=lambda batch: -batch.cost.seconds)
+    return sorted(batches, key=lambda batch: -batch.cost.priority)
 
 
 def table_of(measurements):

@@ -79,7 +79,7 @@ class Run:
 
     def _start_next(self):
         cost = self._waiting[0].cost
-        if cores := self._queue.take(cost.cores, cost.seconds):
+        if cores := self._queue.take(cost.cores, cost.priority):
             folder = Path(tempfile.mkdtemp(prefix="", dir=self._folder))
             child = Child(self._waiting.popleft(), cores, folder, list(self._running))
             self._running[child.pipe] = child
