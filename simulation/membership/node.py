@@ -157,6 +157,7 @@ class Node:
             self.directory.packed_map = packed_map
         else:
             self.world.cached_maps[self.host] = packed_map
+        return True
 
     def prepare(self, etcd):
         """No earlier release has been here."""

@@ -2,10 +2,12 @@
 
 import contextlib
 import itertools
+import shutil
 
 import pytest
 from cluster import eventually
 
+from kvpact.cli import main
 from kvpact.harness.cluster import LocalStore
 from kvpact.membership.admin import Admin
 from kvpact.membership.client import Client, EtcdError, Transacted
@@ -44,15 +46,40 @@ class Store:
     def node(self, *flags, url=None):
         return self.cluster.node("64MiB", "--join", url or self.url, *flags)
 
-    def split(self, url, **env):
-        """Two nodes, and a replica that can reach only the first. Those two reach etcd by `url`."""
-        secrets = {"KVPACT_SECRET": "common" * 4, "KVPACT_OLD_SECRET": "private" * 4}
-        near = self.cluster.node("64MiB", "--join", url, env=secrets | env)
-        self.cluster.node("64MiB", "--join", self.url, env={"KVPACT_SECRET": "common" * 4})
-        self.admin.wait_even(2, 30)
-        stale = self.replica(store=url, secret="private" * 4, ready=False)
-        eventually(lambda: all(rank.stats().ready for rank in stale.ranks))
-        return near, stale, self.replica(secret="common" * 4)
+    def durable(self, count, folder):
+        """Nodes with a directory each."""
+        nodes = [self.node("--data-dir", folder / f"node{n}") for n in range(count)]
+        self.admin.wait_even(count, 30)
+        return nodes
+
+    def owners(self):
+        """Each range's, by name."""
+        current = self.map
+        return [current.members[number].name for number in current.owners]
+
+    def share_of(self, node):
+        current = self.map
+        return sum(current.nodes[number] == node.address for number in current.owners)
+
+    def run(self, *arguments):
+        return main([*arguments, "--store", self.url])
+
+    def back_up(self, folder):
+        """Returns what restores it. A copy of the files leaves no sign, as `etcdutl` might."""
+        (member,), live, backup = self.members, folder / "etcd-0", folder / "backup"
+        member.pause()
+        shutil.copytree(live, backup)
+        member.resume()
+
+        def restore(empty=False):
+            member.kill()
+            shutil.rmtree(live)
+            if not empty:
+                shutil.copytree(backup, live)
+            member.start()
+            eventually(lambda: answers(member.address), 30)
+
+        return restore
 
     def nodes(self, count):
         nodes = [self.node() for _ in range(count)]

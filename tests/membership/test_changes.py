@@ -1,174 +1,55 @@
-"""Real nodes, executors and etcd, through every change of membership."""
+"""Real nodes, executors and etcd, while nodes die, pause, move and are cut off."""
 
 import contextlib
-import socket
-import threading
+import shutil
+import subprocess
 import time
 
 import pytest
 from cluster import StoreNode, eventually
-from membership.blocks import KEYS, hits, offload, settled_hits, store_all
+from losing_time import losing_time
+from membership.blocks import COUNT, Chain, all_stored, new_keys, offload, real, stop, store_all
 from proxy import DOWN, UP, Proxy
 
-from kvpact import Reason
-from kvpact.cli import main
-from kvpact.membership.client import Client
+from kvpact.membership.admin import Admin
 from kvpact.membership.location import parse_location
-from kvpact.membership.storemap import MIN_RANGES as RANGES
-from kvpact.membership.storemap import RAMP_STEPS
-from kvpact.membership.timing import LEASE_S
+from kvpact.sizes import MIN_RANGES as RANGES
+from kvpact.timing import RECOVERY_S
 
 
-class Wire:
-    """A TCP proxy that can go silent, as a partition does."""
-
-    def __init__(self, cluster, target):
-        self.open = threading.Event()
-        self.open.set()
-        self._listener = cluster.enter_context(socket.create_server(("127.0.0.1", 0)))
-        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
-        self._target = ("127.0.0.1", int(target.rpartition(":")[2]))
-        cluster.callback(self.open.set)
-        cluster.callback(self._listener.shutdown, socket.SHUT_RDWR)
-        threading.Thread(target=self._accept, daemon=True).start()
-
-    def _accept(self):
-        with contextlib.suppress(OSError):
-            while True:
-                ends = self._listener.accept()[0], socket.create_connection(self._target)
-                for way in (ends, ends[::-1]):
-                    threading.Thread(target=self._carry, args=way, daemon=True).start()
-
-    def _carry(self, source, sink):
-        with source, contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                self.open.wait()
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_RDWR)
-
-
-def test_replicas_share_blocks_and_retire_reaches_a_node_that_was_away(store, tmp_path):
-    away, _ = store.node("--data-dir", tmp_path), store.node()
-    store.admin.wait_even(2, 30)
-    writer, reader = store.replica(), store.replica()
-    assert all(offload(writer, "a").ok)
-    assert hits(reader, "a") == len(KEYS)
-    assert 64 < away.stats().blocks < 192
-
-    away.pause()
-    threading.Timer(3, away.resume).start()
-    assert main(["retire", "g1", "--force", "--store", store.url]) == 0
-    assert settled_hits(reader, "a") == 0
-    assert eventually(lambda: set(offload(writer, "b").reasons) == {Reason.RETIRED})
-
-
-@pytest.mark.slow
-def test_retire_names_a_member_that_stays_paused(store, capsys):
-    paused, other = store.nodes(2)
-    paused.pause()
-    assert main(["retire", "g1", "--force", "--store", store.url]) == 1
-    errors = capsys.readouterr().err
-    assert f"not confirmed by {paused.address}" in errors and other.address not in errors
-
-
-@pytest.mark.slow
-def test_a_node_that_was_down_during_a_retire_never_serves_it_from_its_disk(store, tmp_path):
-    node = store.node("--data-dir", tmp_path)
-    old, new = store.replica(), store.replica(generation="g2")
-    store_all(old, "old")
-    store_all(new, "new")
-    assert hits(new, "new") == len(KEYS)
-    node.kill()
-    assert main(["retire", "g1", "--force", "--store", store.url]) == 1
-    node.start()
-    eventually(lambda: hits(old, "never") or hits(new, "new") == len(KEYS))
-    assert hits(old, "never") == 0
-
-
-@pytest.mark.slow
-def test_a_joining_node_ramps_up_and_takes_only_its_share(store):
-    store.nodes(3)
-    replica = store.replica()
-    store_all(replica, "a")
-    before, pids = store.map, [rank.stats().executor_pid for rank in replica.ranks]
-    newcomer, shares = store.node(), [0]
-    while shares[-1] < RANGES // 4:
-        assert hits(replica, "a") > len(KEYS) * 0.6
-        if (share := store.map.shares().get(newcomer.address, 0)) != shares[-1]:
-            shares.append(share)
-    assert len(shares) == 1 + RAMP_STEPS
-    assert sum(since > before.version for since in store.map.since) == RANGES // 4
-
-    store.admin.wait_even(4, 30)  # until a node has read the last map, the one before looks settled
-    assert settled_hits(replica, "a") == len(KEYS)
-    assert all(offload(replica, "b").ok)
-    assert hits(replica, "b") == len(KEYS)
-    assert 32 < newcomer.stats().published < 96
-    assert [rank.stats().executor_pid for rank in replica.ranks] == pids
-
-
-@pytest.mark.slow
-def test_a_planned_join_loses_no_block(store):
-    store.nodes(2)
-    replica = store.replica()
-    store_all(replica, "a")
-    store.node()
-    store.admin.wait_even(3, 30)
-    assert settled_hits(replica, "a") == len(KEYS)
-
-
-@pytest.mark.slow
-def test_ranges_that_come_back_after_a_drain_bring_their_latest_writes(store):
-    store.nodes(2)
-    replica = store.replica()
-    store_all(replica, "old")
-    guest = store.node()
-    store.admin.wait_even(3, 30)
-    store_all(replica, "new")
-    assert hits(replica, "new") == len(KEYS)
-    assert guest.stats().blocks
-    assert main(["drain", guest.address, "--store", store.url]) == 0
-    assert guest.process.wait(10) == 0
-    assert settled_hits(replica, "new") == len(KEYS)
-    assert guest.address not in replica.ranks[0].stats().nodes
-    assert all(offload(replica, "newer").ok)
-
-
-@pytest.mark.slow
+@real
 @pytest.mark.parametrize(
     ("fault", "heal", "limit_s"), [("kill", "start", 10), ("pause", "resume", 13.5)]
 )
-def test_a_dead_node_is_replaced_in_time_and_its_old_blocks_stay_dead(
+def test_a_dead_node_is_replaced_in_time_and_returns_with_its_blocks(
     store, tmp_path, fault, heal, limit_s
 ):
-    victim, _ = store.node("--data-dir", tmp_path), store.node()
-    store.admin.wait_even(2, 30)
-    replica = store.replica()
-    store_all(replica, "old")
+    victim, _ = store.durable(2, tmp_path)
+    old, owners = store_all(replica := store.replica()), store.owners()
+    chain = Chain(replica)
+    assert old.is_whole(replica)  # so it has the verdicts
     getattr(victim, fault)()
-    store_all(replica, "new", timeout_s=limit_s)
-    assert victim.address not in store.map.nodes
+    new = store_all(replica, limit_s, old.keys)
+    assert victim.address not in store.map.nodes and len(new.writes) > 64
 
     getattr(victim, heal)()
-    while store.map.shares().get(victim.address, 0) < RANGES // 2:
-        assert hits(replica, "new") > 64
+    while store.share_of(victim) < RANGES // 2:
+        assert new.hits(replica) == len(new.writes)
     store.admin.wait_even(2, 30)
-    assert settled_hits(replica, "new") == len(KEYS)
+    assert old.is_whole(replica) and new.is_whole(replica) and chain.is_found(replica)
+    assert store.owners() == owners
 
 
-@pytest.mark.slow
+@real
 def test_pauses_and_flapping_change_nothing_and_lose_nothing(store, tmp_path):
-    flapper, _ = store.node("--data-dir", tmp_path), store.node()
-    store.admin.wait_even(2, 30)
-    replica = store.replica()
-    store_all(replica, "a")
-    before = store.map
+    flapper, _ = store.durable(2, tmp_path)
+    blocks, before = store_all(replica := store.replica()), store.map
     for fault, heal in [(flapper.pause, flapper.resume), (flapper.kill, flapper.start)] * 3:
         fault()
         time.sleep(3)
         heal()
         time.sleep(0.5)
-    assert settled_hits(replica, "a") == len(KEYS)
+    assert blocks.is_whole(replica)
     assert store.map == before
 
 
@@ -191,11 +72,10 @@ def _broken(proxy, how, closed_address):
         proxy.release()
 
 
-@pytest.mark.slow
+@real
 @pytest.mark.parametrize("how", ["held", "lost", "reset"])
 @pytest.mark.parametrize("reach", ["one node", "one node from all", "most nodes"])
 def test_a_link_broken_for_under_ten_seconds_loses_no_block(store, cluster, how, reach):
-    """With most nodes cut off, the other loses its lease too, and calls the roll without them."""
     to_first, to_second, to_last = (
         cluster.enter_context(Proxy(store.members[0].address)) for _ in range(3)
     )
@@ -205,119 +85,243 @@ def test_a_link_broken_for_under_ten_seconds_loses_no_block(store, cluster, how,
     for proxy in (to_second, to_last):
         store.node(url=f"etcd://{proxy.address}/{store.name}")
     store.admin.wait_even(3, 30)
-    replica, before = store.replica(), store.map
-    store_all(replica, "a")
+    blocks, before = store_all(replica := store.replica()), store.map
     others = {"one node": [], "one node from all": [front], "most nodes": [to_second]}[reach]
     with contextlib.ExitStack() as cuts, contextlib.ExitStack() as earlier_cut:
         if reach == "most nodes":
             earlier_cut.enter_context(_broken(to_last, how, closed))
-            time.sleep(LEASE_S)
+            time.sleep(5)
         for proxy in (to_first, *others):
             cuts.enter_context(_broken(proxy, how, closed))
         time.sleep(0.5)
         earlier_cut.close()
         time.sleep(9.4)
-    eventually(lambda: hits(replica, "a") == len(KEYS), 10)
+    eventually(lambda: blocks.hits(replica) == COUNT, 10)
     assert store.map == before
 
 
-@pytest.mark.slow
-def test_an_old_owner_and_a_client_cut_off_together_see_no_replaced_write(store, cluster):
-    wire = Wire(cluster, store.members[0].address)
-    far = f"etcd://{wire.address}/{store.name}"
-    old_owner, stale, current = store.split(far)
-    store_all(current, "old")
-    assert 64 < hits(stale, "old") < 192
+@real
+def test_a_cut_of_etcds_rack_with_a_minority_of_the_nodes_loses_no_block(store, cluster):
+    """The others have no directory, so what they dropped would be gone."""
+    store.node()
+    proxies = [to_etcd := cluster.enter_context(Proxy(store.members[0].address))]
+    for _ in range(2):
+        proxies.append(front := cluster.enter_context(Proxy("")))
+        url = f"etcd://{to_etcd.address}/{store.name}"
+        front.target = store.node("--advertise", front.address, url=url).address
+    store.admin.wait_even(3, 30)
+    old, owners = store_all(replica := store.replica()), store.owners()
+    chain = Chain(replica)
+    for proxy in proxies:
+        proxy.hold(UP, DOWN)
+    eventually(lambda: len(store.map.members) == 1, 16)
+    new = store_all(replica, keys=old.keys)
+    for proxy in proxies:
+        proxy.release()
+    store.admin.wait_even(3, RECOVERY_S)
+    assert old.is_whole(replica) and new.is_whole(replica) and chain.is_found(replica)
+    assert len(new.writes) > COUNT / 2 and store.owners() == owners
 
-    wire.open.clear()
-    eventually(lambda: old_owner.address not in store.map.nodes)
-    store_all(current, "new")
-    assert old_owner.address in stale.ranks[0].stats().nodes
-    assert hits(stale, "new") == 0
-    assert not any(offload(stale, "newer").ok)
-    wire.open.set()
-    store.admin.wait_even(2, 30)
-    store_all(current, "newest")
-    eventually(lambda: hits(stale, "newest") > 64)
+
+@real
+@pytest.mark.parametrize("swapped", [False, True], ids=["new", "swapped"])
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_nodes_that_all_restart_under_other_addresses_keep_everything(
+    store, cluster, tmp_path, swapped, end
+):
+    nodes = store.durable(3, tmp_path)
+    blocks, owners = store_all(replica := store.replica()), store.owners()
+    chain = Chain(replica)
+    assert chain.is_found(replica)
+    stop(*nodes) if end == "stop" else [node.kill() for node in nodes]
+    addresses = [node.address if swapped else cluster.address() for node in nodes]
+    for node, address in zip(nodes, addresses[1:] + addresses[:1], strict=True):
+        node.move_to(address)
+        node.launch()
+    eventually(lambda: all_stored(replica), RECOVERY_S)
+    store.admin.wait_even(3, RECOVERY_S)
+    assert blocks.is_whole(replica) and chain.is_found(replica)
+    assert store.owners() == owners and not store.map.absent
 
 
-@pytest.mark.slow
-def test_a_second_node_under_one_address_waits_until_the_first_has_stopped(store, cluster):
-    (first,) = store.nodes(1)
-    second = store.node("--advertise", first.address)
-    time.sleep(LEASE_S + 1)
-    with pytest.raises(ConnectionError, match="another machine or socket"):
-        second.stats()
+@real
+def test_a_node_with_no_directory_takes_over_the_share_of_its_address(store):
+    first, _ = store.nodes(2)
+    blocks, before = store_all(replica := store.replica()), store.map
+    own = first.stats().blocks
     first.kill()
-    killed_s = time.monotonic()
-
-    def serves():
-        with contextlib.suppress(ConnectionError):
-            return second.stats()
-
-    eventually(serves)
-    assert time.monotonic() - killed_s > LEASE_S
+    first.start()
+    eventually(lambda: all_stored(replica), RECOVERY_S)
+    assert blocks.settled_hits(replica) == COUNT - own and store.map == before
 
 
-def _leader(members):
-    for member in members:
-        client = Client(parse_location(f"etcd://{member.address}/any"))
-        status = client.call("maintenance/status", {}, dict)
-        if status["leader"] == status["header"]["member_id"]:
-            return member
+@real
+def test_a_stand_in_with_an_empty_directory_costs_the_first_node_no_block(store, tmp_path):
+    first, _ = store.durable(2, tmp_path)
+    old, owners = store_all(replica := store.replica()), store.owners()
+    stop(first)
+    first.set_flag("--data-dir", str(tmp_path / "spare"))
+    first.start()
+    new = store_all(replica, RECOVERY_S, old.keys)
+    assert len(new.writes) > 64
+    store.node("--data-dir", tmp_path / "node0")
+    store.admin.wait_even(3, 30)
+    assert old.is_whole(replica) and new.is_whole(replica)
+    assert set(owners) < set(store.owners())
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(("fault", "heal"), [("kill", "start"), ("pause", "resume")])
-def test_losing_etcds_leader_goes_unnoticed(store_on_three, fault, heal):
-    store = store_on_three
-    store.nodes(3)
-    replica, before, leader = store.replica(), store.map, _leader(store.members)
-    for action, seconds in ((fault, 2 * LEASE_S), (heal, LEASE_S + 2)):
-        getattr(leader, action)()
-        end_s = time.monotonic() + seconds
-        while time.monotonic() < end_s:
-            assert all(offload(replica, end_s).ok)
-            assert hits(replica, end_s) == len(KEYS)
-    assert store.map == before
+@real
+@pytest.mark.parametrize("shared", ["address", "directory"])
+def test_a_second_process_with_a_running_nodes_id_or_address_is_refused(
+    store, cluster, tmp_path, shared
+):
+    (first,) = store.durable(1, tmp_path)
+    blocks, before = store_all(replica := store.replica()), store.map
+    shutil.copytree(tmp_path / "node0", tmp_path / "copy")
+    command = [word for word in first.command if word != "--exit-with-parent"]
+    command[command.index(first.address)] = cluster.address()
+    folder = tmp_path / ("copy" if shared == "directory" else "own")
+    command[command.index(str(tmp_path / "node0"))] = str(folder)
+    command += ["--advertise", first.address] * (shared == "address")
+    done = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert done.returncode == 2 and "another running node has" in done.stderr
+    assert blocks.is_whole(replica) and store.map == before
 
 
-@pytest.mark.slow
-@pytest.mark.timeout(180)
-@pytest.mark.parametrize(("fault", "heal"), [("kill", "start"), ("pause", "resume")])
-def test_losing_all_of_etcd_for_a_minute_loses_no_block(store_on_three, fault, heal):
-    store = store_on_three
-    store.nodes(3)
-    replica, before = store.replica(), store.map
-    store_all(replica, "a")
-    for member in store.members:
-        getattr(member, fault)()
-    back_s = time.monotonic() + 60
-    eventually(lambda: hits(replica, "a") == 0, LEASE_S + 1)
-    assert not any(offload(replica, "b").ok)
-    time.sleep(back_s - time.monotonic())
-    for member in store.members:
-        getattr(member, heal)()
-    eventually(lambda: hits(replica, "a") == len(KEYS), 10)
-    time.sleep(2 * LEASE_S)
-    assert store.map == before
+@real
+def test_a_rank_that_has_lost_all_its_nodes_finds_the_new_ones(store):
+    """They are silent, so each would take a while to give up on."""
+    nodes = store.nodes(8)
+    replica = store.replica(ranks=1)
+    for node in nodes:
+        node.pause()
+    newcomer = store.node()
+    eventually(lambda: newcomer.address in store.map.nodes)
+    eventually(lambda: newcomer.address in replica.ranks[0].stats().nodes, RECOVERY_S)
+    eventually(lambda: all_stored(replica), 13.5)
 
 
+@real
+def test_a_machine_that_was_frozen_with_its_clock_keeps_its_blocks(store, cluster, tmp_path):
+    environment, lose = losing_time(tmp_path)
+    frozen = cluster.node("64MiB", "--join", store.url, env=environment)
+    store.node()
+    store.admin.wait_even(2, 30)
+    old = store_all(replica := store.replica())
+    assert old.is_whole(replica)
+    frozen.pause()
+    frozen_s = time.monotonic()
+    new = store_all(replica, 30, old.keys)
+    lose(time.monotonic() - frozen_s)
+    frozen.resume()
+    while frozen.address not in store.map.nodes:
+        assert new.hits(replica) == len(new.writes) > 64
+    store.admin.wait_even(2, 30)
+    assert old.is_whole(replica) and new.is_whole(replica)
+
+
+@real
+@pytest.mark.parametrize("same_name", [False, True], ids=["another name", "another etcd"])
+def test_a_node_of_another_store_at_a_members_address_is_not_used(
+    store, store_alone, same_name, capsys
+):
+    (node,) = store.nodes(1)
+    store_all(replica := store.replica())
+    node.kill()
+    other = (
+        f"etcd://{store_alone.members[0].address}/{store.name}" if same_name else store.url + "x"
+    )
+    node.set_flag("--join", other)
+    node.start()
+    store_all(store.replica(store=other, generation="g2"))
+
+    probed_s = time.monotonic() + 3
+    while time.monotonic() < probed_s:
+        assert not any(offload(replica)[0].ok) and not replica.ranks[0].stats().ready
+        time.sleep(0.05)
+    assert node.stats().blocks == COUNT
+    assert store.run("status", "--interval", "0.05") == 1
+    assert "another store" in capsys.readouterr().out
+
+
+@real
+@pytest.mark.parametrize("wrong", ["an empty etcd", "another store", "a mistyped name"])
+def test_a_node_that_was_started_in_the_wrong_store_costs_no_block(
+    store, store_alone, tmp_path, wrong
+):
+    *_, mover = store.durable(3, tmp_path)
+    blocks, owners = store_all(replica := store.replica()), store.owners()
+    url = f"etcd://{store_alone.members[0].address}/{store.name}"
+    url = store.url + "x" if wrong == "a mistyped name" else url
+    admin = Admin(parse_location(url))
+    if wrong == "another store":
+        other = store.node(url=url)
+        admin.wait_even(1, 30)
+        other.pause()  # or it would be given blocks
+    stop(mover)
+    mover.set_flag("--join", url)
+    mover.start()
+    eventually(lambda: (current := admin.snapshot().map) and mover.address in current.nodes)
+    stop(mover)
+    mover.set_flag("--join", store.url)
+    mover.start()
+    store.admin.wait_even(3, 30)
+    assert blocks.is_whole(replica) and store.owners() == owners
+
+
+@pytest.mark.etcd
 def test_a_node_restarted_without_its_store_serves_none_of_it(store, cluster, capsys):
     (node,) = store.nodes(1)
     replica, listed = store.replica(), cluster.replica(ranks=1, store=node.address, ready=False)
     with pytest.raises(TimeoutError, match=node.address):
         listed.ranks[0].wait_ready(3)
-    assert not any(listed.submit("offload", KEYS[:1], [0])[0].result(10).ok)
+    assert not any(listed.submit("offload", new_keys(1), [0])[0].result(10).ok)
     assert node.stats().slices_in == 0
 
-    assert main(["drain", node.address, "--store", store.url]) == 2
+    assert store.run("drain", node.address) == 2
     assert "no other node" in capsys.readouterr().err
-    assert main(["drain", cluster.address(), "--store", store.url]) == 2
+    assert store.run("drain", cluster.address()) == 2
     assert f"is not in the store, which has {node.address}" in capsys.readouterr().err
 
     node.kill()
     stray = StoreNode(node.address, "1MiB")
     cluster.callback(stray.kill)
-    eventually(lambda: any(offload(replica, "a").ok) or stray.stats().requests > 8)
+    until_s = time.monotonic() + 3
+    while time.monotonic() < until_s:
+        assert not any(offload(replica)[0].ok)
     assert stray.stats().slices_in == 0
+
+
+@real
+def test_a_node_that_is_still_starting_is_not_called_sick(store, cluster, capfd):
+    """It is in the first map, and hears of that only later."""
+    proxy = cluster.enter_context(Proxy(store.members[0].address))
+    replica = store.replica(ready=False)
+    store.node()
+    late = store.node(url=f"etcd://{proxy.address}/{store.name}")
+    eventually(lambda: late.address in store.admin.snapshot().records)
+    proxy.hold(DOWN)
+    eventually(lambda: late.address in replica.ranks[0].stats().nodes)
+    time.sleep(1.2)
+    proxy.release()
+    replica.wait_ready()
+    store_all(replica)
+    assert "is sick" not in capfd.readouterr().err
+
+
+@pytest.mark.etcd
+def test_a_link_that_died_while_idle_costs_no_operation_and_blames_no_node(store, cluster, capfd):
+    """As after a power loss, the rank learns of it only when it next sends something."""
+    front = cluster.enter_context(Proxy(""))
+    front.target = store.node("--advertise", front.address).address
+    replica = store.replica(ranks=3)
+    for _ in range(2):
+        store_all(replica)
+        time.sleep(1)
+        front.hold(UP)
+        submissions = replica.submit("offload", new_keys(), range(COUNT))
+        time.sleep(0.05)
+        front.cut()
+        front.release()
+        assert all(all(submission.result(10).ok) for submission in submissions)
+    assert "is sick" not in capfd.readouterr().err

@@ -4,11 +4,10 @@ import http.server
 import socket
 import subprocess
 import threading
-import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, hits, store_all
+from membership.blocks import store_all
 from proxy import Proxy
 
 from kvpact.membership.admin import Admin
@@ -36,7 +35,7 @@ NONSENSE = [
 
 def open_etcd(url):
     location = parse_location(url)
-    return Etcd(Client(location), location.name, time.monotonic)
+    return Etcd(Client(location), location.name)
 
 
 @pytest.fixture(scope="module")
@@ -118,14 +117,13 @@ def test_a_store_works_with_authentication_on(store_alone, monkeypatch):
     store.nodes(1)
     monkeypatch.setenv("KVPACT_ETCD_USER", "rank")
     replica = store.replica()
-    store_all(replica, "a")
+    store_all(replica)
     monkeypatch.setenv("KVPACT_ETCD_USER", "node")
     store.members[0].kill()  # which ends every token
     store.members[0].start()
     newcomer = store.node()
     store.admin.wait_even(2, 30)
-    store_all(replica, "b")
-    assert hits(replica, "b") == len(KEYS) and newcomer.stats().blocks
+    assert store_all(replica).is_whole(replica) and newcomer.stats().blocks
 
 
 @pytest.mark.etcd
@@ -248,3 +246,13 @@ def test_a_set_up_that_cannot_work_says_what_to_change(
         return advice in str(raised.value)
 
     eventually(explained)
+
+
+@pytest.mark.parametrize("variable", ["CACERT", "CERT", "KEY"])
+def test_a_key_that_is_given_in_place_of_its_path_is_not_printed(variable, monkeypatch):
+    for name in ("CERT", "KEY"):
+        monkeypatch.setenv(f"KVPACT_ETCD_{name}", __file__)
+    monkeypatch.setenv(f"KVPACT_ETCD_{variable}", "-----BEGIN PRIVATE KEY-----\nMIIEvQIBADANBg\n")
+    with pytest.raises(ValueError, match=f"KVPACT_ETCD_{variable}") as raised:
+        parse_location("etcd://127.0.0.1:1/a")
+    assert "MIIE" not in str(raised.value)

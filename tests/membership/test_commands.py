@@ -20,10 +20,21 @@ KEYS = [b"key-%d" % number for number in range(16)]
 
 def test_a_location_has_one_spelling():
     assert normalize_store(" ETCD://B:2, a:1,b:2/Prod/\r\n") == "etcd://a:1,b:2/Prod"
+    assert normalize_store("etcd://a:1/n/?nodes=D:4,c:3") == "etcd://a:1/n?nodes=c:3,d:4"
 
 
 @pytest.mark.parametrize(
-    "text", ["etcd://a:1", "etcd:///n", "etcd://a/n", "etcd://a:1/x/y", "etcd://u:p@a:1/n"]
+    "text",
+    [
+        "etcd://a:1",
+        "etcd:///n",
+        "etcd://a/n",
+        "etcd://a:1/x/y",
+        "etcd://u:p@a:1/n",
+        "etcd://a:1/n?nodes=",
+        "etcd://a:1/n?nodes=b",
+        "etcd://a:1/n?seeds=b:2",
+    ],
 )
 def test_a_bad_location_is_refused(text):
     with pytest.raises(ValueError, match="HOST:PORT"):
@@ -65,7 +76,7 @@ def test_an_executor_says_why_it_has_no_map(store, cluster):
         return str(raised.value)
 
     eventually(lambda: "no node has joined" in cause(replica.ranks[0]))
-    store.admin._commit(Change(put={MAP: b"somebody else's"}))
+    store.admin._etcd.commit(Change(put={MAP: b"somebody else's"}))
     eventually(lambda: "not a kvpact store's" in cause(replica.ranks[0]))
     lost = store.replica(ranks=1, ready=False, store=f"etcd://{cluster.address()}/n")
     eventually(lambda: "Connection refused" in cause(lost.ranks[0]))
@@ -74,8 +85,8 @@ def test_an_executor_says_why_it_has_no_map(store, cluster):
 def test_commands_fail_on_a_wrong_name_or_without_etcd(store, cluster, capsys, monkeypatch):
     assert main(["retire", "g1", "--store", store.url]) == 2
     assert "is its name right" in capsys.readouterr().err
-    assert not store.admin.snapshot().retired
-    monkeypatch.setattr(admin, "LEASE_S", 0)
+    assert not store.admin.snapshot().log_head
+    monkeypatch.setattr(admin, "ELECTION_S", 0)
     assert main(["retire", "g1", "--store", f"etcd://{cluster.address()}/n"]) == 2
     assert "Connection refused" in capsys.readouterr().err
 

@@ -1,8 +1,7 @@
 """When a node answers a question for the map."""
 
-from types import SimpleNamespace
-
-from kvpact.store.followers import Followers
+from kvpact.membership.followers import Followers
+from kvpact.membership.storemap import MapId
 from kvpact.timing import NODE_SILENCE_S
 
 
@@ -11,21 +10,21 @@ class Asker(list):
 
 
 def test_a_question_waits_for_a_new_map_but_not_for_long():
-    source = SimpleNamespace(map_id=b"1", news=lambda _: source.map_id)
-    followers, asker = Followers(source), Asker()
-    followers.turn(0)
+    maps = [first := MapId(1, 1, 1)]
+    followers, asker = Followers(lambda _: maps[-1]), Asker()
+    followers.turn(first, 0)
     for _ in range(2):
-        followers.ask(asker, b"")
-    followers.turn(NODE_SILENCE_S / 8)
-    assert asker == [b"1"]
-    followers.turn(NODE_SILENCE_S / 4)
-    assert asker == [b"1"] * 2
+        followers.ask(asker, MapId())
+    followers.turn(first, NODE_SILENCE_S / 8)
+    assert asker == [first]
+    followers.turn(first, NODE_SILENCE_S / 4)
+    assert asker == [first] * 2
 
-    followers.ask(asker, b"1")
-    source.map_id = b"2"
-    followers.turn(NODE_SILENCE_S / 4)
-    assert asker[2:] == [b"2"]
-    followers.ask(asker, b"2")
+    followers.ask(asker, first)
+    maps.append(second := MapId(1, 2, 1))
+    followers.turn(second, NODE_SILENCE_S / 4)
+    assert asker[2:] == [second]
+    followers.ask(asker, second)
     followers.forget(asker)
-    followers.turn(10)
+    followers.turn(second, 10)
     assert len(asker) == 3

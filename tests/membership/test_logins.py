@@ -7,20 +7,18 @@ import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, settled_hits, store_all
-from membership.test_standing import real, stop
+from membership.blocks import real, stop, store_all
 
 from kvpact.membership import client
 from kvpact.membership.client import Client, EtcdError, Transacted
 from kvpact.membership.follower import Follower
 from kvpact.membership.location import parse_location
-from kvpact.membership.timing import LEASE_S
+from kvpact.membership.timing import ELECTION_S
 from kvpact.wire.address import resolve_secret
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
 from kvpact.wire.tcp import TcpNetwork
-from simulation.membership import World, simulate
-from simulation.membership.stories import SILENT_FAILOVER_S, new_login
+from simulation.membership.stories import SILENT_FAILOVER_S
 
 WRITE = {"success": [{"request_delete_range": {"key": b"nothing"}}]}
 
@@ -116,7 +114,7 @@ def test_a_swamped_member_is_sent_no_login_and_costs_no_token(member):
 
 @pytest.mark.slow
 def test_a_login_that_took_too_long_is_given_more_time(member, monkeypatch):
-    monkeypatch.setattr(client, "LEASE_S", 0.5)
+    monkeypatch.setattr(client, "ELECTION_S", 0.5)
     member.login_s = 0.7
     assert works(Client(member.location), tries=4)
 
@@ -152,14 +150,7 @@ def test_a_frozen_member_costs_a_new_client_no_more_than_a_call(store_on_three, 
     for _ in range(12):
         began_s = time.monotonic()
         assert works(Client(location), tries=4)
-        assert time.monotonic() - began_s < LEASE_S
-
-
-@pytest.mark.parametrize(
-    "seeds", [range(2), pytest.param(range(2, 30), marks=pytest.mark.slow)], ids=["few", "many"]
-)
-def test_nodes_that_are_locked_out_keep_their_share_until_they_have_the_login(seeds):
-    assert all(simulate(seed, story=new_login)["hit"] for seed in seeds)
+        assert time.monotonic() - began_s < ELECTION_S
 
 
 @real
@@ -174,18 +165,18 @@ def test_a_login_that_changes_before_the_nodes_have_it_costs_no_block(
         for name in "ab"
     ]
     store.admin.wait_even(2, 30)
-    store_all(replica := store.replica(), "a")
-    eventually(lambda: store.admin.snapshot().processes)
+    blocks, before = store_all(replica := store.replica()), store.map
     turn_on_authentication(root)
     password = "sesame" if first else "another"
     if not first:
         root.call("auth/user/changepw", {"name": "root", "password": password}, dict)
-    for node, wait_s in zip(nodes, (LEASE_S + 1, SILENT_FAILOVER_S), strict=True):
+    for node, wait_s in zip(nodes, (ELECTION_S + 1, SILENT_FAILOVER_S), strict=True):
         time.sleep(wait_s)
         stop(node)
         node.env |= {"KVPACT_ETCD_USER": "root", "KVPACT_ETCD_PASSWORD": password}
         node.start()
-    assert settled_hits(replica, "a", 30) == len(KEYS)
+    assert blocks.is_whole(replica, 30)
+    assert replica.ranks[0].stats().nodes.keys() == set(before.nodes)
 
 
 @real
@@ -206,40 +197,6 @@ def test_ranks_that_start_together_on_one_machine_share_one_login(store_alone, u
 
     eventually(all_have_the_map, 30)
     assert len(logins) == 1
-
-
-def test_locked_out_nodes_that_are_restarted_together_wait_for_the_slower():
-    world = World(0)
-    try:
-        world.clock.run(3)
-        before, (slow, *others) = world.snapshot().map, world.living()
-        for node in world.living():
-            node.locked_out = True
-        world.clock.run(20)
-        for node in slow, *others:
-            world.restart(node, 20 if node is slow else 1, with_blocks=True)
-        world.clock.run(60)
-        assert world.snapshot().map == before
-    finally:
-        for node in world.nodes:
-            node.end()
-
-
-@pytest.mark.parametrize("seed", range(2))
-def test_locked_out_nodes_keep_their_plain_keys_across_a_restart_of_etcd(seed):
-    def story(world):
-        world.clock.run(3)
-        assert world.everywhere(world.write)
-        for node in (nodes := world.living()):
-            node.locked_out = True
-        world.clock.run(11)
-        world.restore(world.etcd.backup(), 1)
-        for node in nodes:
-            world.restart(node, 1, with_blocks=True)
-            world.clock.run(world.clock.now + 30)
-        assert world.everywhere(world.read)
-
-    simulate(seed, story=story)
 
 
 def test_a_client_leaves_a_member_that_is_slow_but_in_time(user, monkeypatch):

@@ -6,13 +6,9 @@ import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, hits, settled_hits, store_all
+from membership.blocks import stop, store_all
 
 from kvpact.cli import main
-from kvpact.membership.agent import Agent
-from kvpact.membership.location import parse_location
-from kvpact.membership.timing import ALIVE_TTL_S, LEASE_OVER_S
-from kvpact.wire.address import listen, resolve_secret
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
@@ -49,32 +45,35 @@ def test_status_shows_shares_by_capacity_and_misses_a_dead_node_until_it_is_drai
     assert "is its name right?" in capsys.readouterr().err
 
 
-def test_a_planned_restart_or_a_slow_load_keeps_a_nodes_ranges_and_blocks(store, status, tmp_path):
-    _, stopped, loading = nodes = [store.node("--data-dir", tmp_path / name) for name in "abc"]
-    store.admin.wait_even(3, 30)
-    replica, before = store.replica(), store.map
-    store_all(replica, "a")
-    assert hits(replica, "a") == len(KEYS)  # so every node has the verdict before one is killed
-    stopped.process.terminate()
-    loading.kill()
-    with listen(loading.address, resolve_secret(None)) as listener:
-        agent = Agent(parse_location(store.url), listener, loading.address, 1, tmp_path / "c")
-        time.sleep(ALIVE_TTL_S + LEASE_OVER_S)
-        healths = status()[1]  # which waits 2 s for the node that is loading
-        assert [healths[node.address] for node in nodes] == ["ok", "restarting", "down"]
-        agent.leave()
-    stopped.process.wait(10)
-    for node in (stopped, loading):
-        node.start()
-    assert settled_hits(replica, "a") == len(KEYS)
+def test_a_planned_restart_keeps_a_nodes_ranges_and_blocks(store, status, tmp_path):
+    _, stopped, _ = nodes = store.durable(3, tmp_path)
+    blocks, before = store_all(replica := store.replica()), store.map
+    stop(stopped)
+    time.sleep(14)
+    assert [status()[1][node.address] for node in nodes] == ["ok", "restarting", "ok"]
+    stopped.start()
+    assert blocks.is_whole(replica)
 
-    for node in nodes:  # and with nobody left to vouch for them
-        node.process.terminate()
-        assert node.process.wait(10) == 0
+    stop(*nodes)
     for node in nodes:
         node.start()
-    assert settled_hits(replica, "a") == len(KEYS)
+    assert blocks.is_whole(replica)
     assert store.map == before and status()[0] == 0
+
+
+def test_a_node_whose_address_has_passed_to_another_is_given_up_by_its_id(store, tmp_path, capsys):
+    node, _ = store.durable(2, tmp_path)
+    node.kill()
+    node.set_flag("--data-dir", str(tmp_path / "new disk"))
+    node.start()
+    (absent,) = eventually(lambda: store.map.absent)
+    assert store.run("status", "--interval", "0.05") == 1
+    assert f"`kvpact drain --gone {absent.name}`" in capsys.readouterr().out
+    assert store.run("retire", "g1", "--force") == 1
+    assert "another node has its address" in capsys.readouterr().err
+    assert store.run("drain", "--gone", absent.name) == 0
+    assert store.run("retire", "g1", "--force") == store.run("status", "--interval", "0.05") == 0
+    assert node.address in store.map.nodes
 
 
 def test_a_drain_outlasts_restarts_until_it_is_undone(store, status, capsys):
@@ -83,12 +82,7 @@ def test_a_drain_outlasts_restarts_until_it_is_undone(store, status, capsys):
     assert leaver.process.wait(10) == 0
     leaver.start()
 
-    def refusal():
-        with pytest.raises(ConnectionError) as raised:
-            leaver.stats()
-        return str(raised.value)
-
-    eventually(lambda: "kvpact drain --undo" in refusal())
+    eventually(lambda: "kvpact drain --undo" in leaver.stats().obstacle)
     assert leaver.alive and status() == (0, {stayer.address: "ok"})
     assert main(["drain", "--undo", stayer.address, "--store", store.url]) == 2
     assert f"these were: {leaver.address}" in capsys.readouterr().err

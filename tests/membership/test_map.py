@@ -1,6 +1,7 @@
-"""The map's arithmetic."""
+"""The map's arithmetic, and its format."""
 
 import zlib
+from contextlib import suppress
 from math import ceil
 from random import Random
 
@@ -9,56 +10,75 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 
-from kvpact.membership.fence import Lease, MapFence, salts_of
-from kvpact.membership.storemap import (
-    MIN_RANGES,
-    RAMP_STEPS,
-    begin_era,
-    decode_map,
-    encode_map,
-    evict,
-    first_map,
-    is_even,
-    step,
-)
+from kvpact.membership.editor import next_map
+from kvpact.membership.registry import Record, Report
+from kvpact.membership.shares import RAMP_STEPS, Draft, first_map, is_even
+from kvpact.membership.storemap import Volume, encode_map, names, unpack_map
+from kvpact.sizes import MIN_RANGES
 
-names = st.sampled_from([f"n{number}" for number in range(12)])
-stores = st.dictionaries(names, st.integers(1, 4), min_size=1)
+stores = st.dictionaries(
+    st.sampled_from([f"n{n}" for n in range(12)]), st.integers(1, 4), min_size=1
+)
+seeded = settings(max_examples=25, derandomize=True, deadline=None)
 
 
 def equal(count):
-    return {f"10.0.{number // 250}.{number % 250}:7400": 1 for number in range(count)}
+    return {f"n{number}": 1 for number in range(count)}
+
+
+def volumes(capacities):
+    return [Volume(name, f"{name}:1", capacity) for name, capacity in capacities.items()]
+
+
+def running(current, capacities):
+    """Their records, when they have handed over all that they should."""
+    report = Report(clean_at=current.version)
+    return {each.name: Record(each, "process", report=report) for each in volumes(capacities)}
+
+
+def owners(current):
+    return [current.members[number].name for number in current.owners]
 
 
 def moves(old, new):
-    """Each moved range's giver and taker. Exactly those ranges must carry the new version."""
-    times = len(new.owners) // len(old.owners)
-    pairs = [
-        (old.nodes[a], new.nodes[b]) for a, b in zip(old.owners * times, new.owners, strict=True)
-    ]
-    for (giver, taker), before, after in zip(pairs, old.since * times, new.since, strict=True):
-        assert after == (before if giver == taker else new.version)
+    """Each moved range's giver and taker. Exactly those ranges must carry the new version, and
+    list their givers as holders."""
+    times, held = len(new.owners) // len(old.owners), {}
+    pairs = list(zip(owners(old) * times, owners(new), strict=True))
+    for index, (giver, taker) in enumerate(pairs):
+        assert new.since[index] == (
+            old.since[index % len(old.since)] if giver == taker else new.version
+        )
+        if giver != taker:
+            assert index in (held.get(giver) or held.setdefault(giver, new.held_by(giver)))
     return [pair for pair in pairs if pair[0] != pair[1]]
 
 
 def settle(current, wanted, silent=()):
-    """The last map, and the moves of each step towards it."""
-    steps = []
-    while new := step(current, wanted, silent, Random(len(steps))):
+    """The last map, and the moves of each step towards it. The other members are drained."""
+    draft, steps = Draft(current), []
+    everybody = {member.name: member.capacity_bytes for member in current.members} | wanted
+    draft.drained = {name: each for name, each in draft.members.items() if name not in wanted}
+    current = draft.finish(Random(0)) or current
+    awake = {name: capacity for name, capacity in everybody.items() if name not in silent}
+    while new := next_map(current, running(current, awake), (), True, Random(len(steps))):
         steps.append(moves(current, new))
-        assert {taker for _, taker in steps[-1]} <= wanted.keys() & set(current.nodes)
-        assert (new.handover == new.version) == bool(steps[-1])
-        assert not steps[-1] or set(new.givers) == {giver for giver, _ in steps[-1]}
+        assert {taker for _, taker in steps[-1]} <= wanted.keys() & names(current.members)
         assert len(steps) < 200
         current = new
     return current, steps
 
 
-@settings(max_examples=25, derandomize=True, deadline=None)
+def founded(capacities):
+    return first_map(volumes(capacities), Random(0))
+
+
+@seeded
 @given(stores, stores)
 def test_steps_reach_fair_shares_and_no_node_both_gives_and_takes(first, wanted):
-    current, steps = settle(first_map(first, Random(0)), wanted)
-    assert is_even(current, wanted) and decode_map(encode_map(current)) == current
+    current, steps = settle(founded(first), wanted)
+    assert is_even(current) and names(current.members) == wanted.keys() and not current.holdings
+    assert unpack_map(encode_map(current)) == current
     moved = [pair for pairs in steps for pair in pairs]
     assert not {giver for giver, _ in moved} & {taker for _, taker in moved}
 
@@ -66,7 +86,7 @@ def test_steps_reach_fair_shares_and_no_node_both_gives_and_takes(first, wanted)
 @pytest.mark.parametrize("count", [1, 47, 160, 999])
 def test_a_join_and_a_drain_move_only_that_nodes_share(count):
     before = equal(count)
-    joined, steps = settle(first_map(before, Random(0)), before | {"new": 1})
+    joined, steps = settle(founded(before), before | {"new": 1})
     share = len(joined.owners) / (count + 1)
     moved = [taker for pairs in steps for _, taker in pairs]
     assert set(moved) == {"new"} and len(moved) <= ceil(share)
@@ -79,44 +99,77 @@ def test_a_join_and_a_drain_move_only_that_nodes_share(count):
 def test_shares_follow_capacity_within_five_percent_as_a_store_grows(count):
     wanted = {node: 1 + index % 3 for index, node in enumerate(equal(count))}
     for capacities in (equal(count), wanted):
-        current, _ = settle(first_map(equal(40), Random(0)), capacities)
+        current, _ = settle(founded(equal(40)), capacities)
         per_byte = [ranges / capacities[node] for node, ranges in current.shares().items()]
         assert max(per_byte) / min(per_byte) < 1.05
 
 
 def test_a_join_does_not_wait_for_a_silent_member_and_is_finished_later():
     wanted = equal(8) | {"new": 1}
-    silent = next(iter(wanted))
-    current, steps = settle(first_map(equal(8), Random(0)), wanted, [silent])
+    current, steps = settle(founded(equal(8)), wanted, ["n0"])
     assert current.shares()["new"] > 0.85 * MIN_RANGES / 9
-    assert not [pair for pairs in steps for pair in pairs if silent in pair]
-    assert is_even(settle(current, wanted)[0], wanted)
+    assert not [pair for pairs in steps for pair in pairs if "n0" in pair]
+    assert is_even(settle(current, wanted)[0])
 
 
-@settings(max_examples=25, derandomize=True, deadline=None)
-@given(stores, stores)
-def test_an_eviction_moves_only_the_victims_ranges(victims, others):
-    heirs = {node: size for node, size in others.items() if node not in victims} or {"heir": 1}
-    old = first_map(victims | heirs, Random(0))
-    new = evict(old, victims, heirs, Random(0))
-    assert {giver for giver, _ in moves(old, new)} == victims.keys() == set(new.lost)
-    assert is_even(new, heirs)
+def test_a_drain_does_not_wait_for_a_silent_member():
+    current, _ = settle(founded(equal(4)), equal(3), ["n0"])
+    assert names(current.members) == equal(3).keys()
 
 
-def name_by(store_map, block):
-    fence = MapFence(None, lambda: 0, lambda: 1000)
-    fence.lease = Lease(1, salts_of(store_map, "a:1", "contents", True))
-    return fence.names([block])[0]
+@seeded
+@given(stores, stores, st.randoms(use_true_random=False))
+def test_evicted_nodes_get_their_very_ranges_back_in_any_order(victims, others, rng):
+    up = victims | ({n: size for n, size in others.items() if n not in victims} or {"heir": 1})
+    first = current = founded(up)
+    for victim in rng.sample(sorted(victims), len(victims)):
+        del up[victim]
+        old, current = current, next_map(current, running(current, up), [victim], False, Random(0))
+        assert {giver for giver, _ in moves(old, current)} == {victim} and not current.holders()
+    assert names(current.absent) == victims.keys()
+    for victim in rng.sample(sorted(victims), len(victims)):
+        up[victim] = victims[victim]
+        old, current = current, next_map(current, running(current, up), (), False, Random(0))
+        assert {taker for _, taker in moves(old, current)} == {victim}
+    assert owners(current) == owners(first)
 
 
-def test_blocks_of_a_first_release_map_keep_their_names_through_its_upgrade_and_growth():
-    fields = {"version": 9, "nodes": ["a:1"], "handover": 0, "lost": []}
-    fields |= {"owners": [0] * 4096, "since": [7] * 4096}
-    old, block = decode_map(zlib.compress(msgpack.encode(fields))), bytes(range(16))
-    upgraded = begin_era(old, Random(0), keep_blocks=True)
-    grown = step(upgraded, equal(200) | {"a:1": 1}, (), Random(0))
-    assert len(grown.owners) > len(old.owners)
-    assert {name_by(m, block).hex() for m in (old, upgraded, grown)} == {
-        "89e34e60ca9185438245b94163b75753"
-    }
-    assert name_by(begin_era(grown, Random(1)), block) not in (b"", name_by(old, block))
+def test_a_holder_is_listed_until_it_is_clean_by_the_map_that_listed_it():
+    capacities = equal(2) | {"new": 1}
+    current = founded(equal(2))
+    for _ in range(2):
+        old, current = current, next_map(current, running(current, capacities), (), True, Random(0))
+    late = next_map(current, running(old, capacities), (), True, Random(0))
+    assert late.held_by("n0") > current.held_by("n0") > set()
+
+
+def test_a_node_with_blocks_that_no_map_knows_of_is_listed_as_their_holder():
+    current = founded(equal(2))
+    records = running(current, equal(2))
+    report = Report(strays=(0, MIN_RANGES - 1, MIN_RANGES), of=MIN_RANGES)
+    records["n0"] = Record(records["n0"].volume, "process", report=report)
+    new = next_map(current, records, (), False, Random(0))
+    assert new.holders() == {MIN_RANGES - 1: ["n0:1"]}
+
+
+def test_an_editor_keeps_the_fields_of_a_later_release():
+    fields = msgpack.decode(zlib.decompress(encode_map(founded(equal(1))))) | {"racks": {"n0": "a"}}
+    current, _ = settle(unpack_map(zlib.compress(msgpack.encode(fields))), equal(2))
+    assert msgpack.decode(zlib.decompress(encode_map(current)))["racks"] == {"n0": "a"}
+
+
+def test_a_mangled_map_is_refused_or_can_be_used():
+    rng, current = Random(0), founded(equal(3))
+    current = next_map(current, running(current, equal(2)), ["n2"], False, rng)
+    sound, refused = zlib.decompress(encode_map(current)), 0
+    for _ in range(400):
+        data = bytearray(sound)
+        for _ in range(rng.randint(1, 3)):
+            data[rng.choice([rng.randrange(250), -rng.randrange(250)])] = rng.randrange(256)
+        refused += 1
+        with suppress(ValueError):
+            mangled = unpack_map(zlib.compress(data))
+            refused -= 1
+            mangled.holders(), mangled.id.pack()
+            next_map(mangled, running(mangled, equal(3)), (), True, rng)
+    assert 0 < refused < 400

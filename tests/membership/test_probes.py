@@ -6,20 +6,28 @@ import threading
 import pytest
 from proxy import Proxy
 
-from kvpact.membership.probes import Finding, connect_over
+from kvpact.membership.errands import Errands, Question
+from kvpact.membership.member import finding_of
 from kvpact.wire.loop import Loop
 from kvpact.wire.pump import Pump
+from kvpact.wire.store_messages import AskMap
 from kvpact.wire.tcp import TcpNetwork
 
 
 def refuses(address):
     loop, answers = Loop(), []
-    connect_over(TcpNetwork(loop, Pump(loop, 1), b""), address, answers.append)
-    while not answers:
+
+    def probe():
+        answers.append((yield Question(address, AskMap(b""))))
+
+    errands = Errands(TcpNetwork(loop, Pump(loop, 1), b""), b"")
+    errands.start(probe())
+    while errands:
         loop.run_once(0.05)
+        errands.turn()
+        loop.flush()
     loop.close()
-    (answer,) = answers
-    return answer is Finding.REFUSED
+    return finding_of(answers[0]).refused
 
 
 def test_only_an_address_where_nothing_listens_refuses(cluster):

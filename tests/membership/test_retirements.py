@@ -1,66 +1,62 @@
-"""A retirement reaches every node that it can, stays in its store, and costs etcd little."""
+"""A retirement reaches every node that may hold its blocks, and stays in its store."""
 
+import shutil
+import threading
 import time
-from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
-from membership.blocks import offload, store_all
-from membership.test_standing import real, stop
-from store.test_retired_lists import FIRST, is_retired, retire
+from membership.blocks import COUNT, offload, real, stop, store_all
+from proxy import DOWN, UP, Proxy
+from raw import is_retired, retire
 
+from kvpact import Reason
+from kvpact.cli import main
 from kvpact.identity import digest
-from kvpact.membership import registry
 from kvpact.membership.admin import Admin
-from kvpact.membership.client import EtcdError
-from kvpact.membership.etcd import Etcd
+from kvpact.membership.client import Client, Transacted
+from kvpact.membership.etcd_log import EtcdLog
 from kvpact.membership.location import parse_location
-from kvpact.membership.registry import DRAIN, LAST_RETIRED, NODES, RETIRED, Change
-from simulation.clock import Clock
-from simulation.membership.etcd import Server
+from kvpact.revocations import retirement
+from kvpact.timing import RECOVERY_S
 
 
 def test_a_listed_node_with_no_directory_remembers_a_retirement(cluster):
     node = cluster.node()
-    retire(node, FIRST)
+    retire(node.address, digest("first"))
     node.kill()
     node.start()
-    assert is_retired(node, FIRST)
+    assert is_retired(node.address, digest("first"))
+
+
+@pytest.mark.etcd
+def test_replicas_share_blocks_and_retire_reaches_a_node_that_was_away(store, tmp_path):
+    away, _ = store.durable(2, tmp_path)
+    writer, reader = store.replica(), store.replica()
+    blocks = store_all(writer, timeout_s=0)
+    assert blocks.hits(reader) == COUNT and 64 < away.stats().blocks < 192
+
+    away.pause()
+    threading.Timer(3, away.resume).start()
+    assert store.run("retire", "g1", "--force") == 0
+    assert blocks.settled_hits(reader) == 0
+    assert eventually(lambda: set(offload(writer)[0].reasons) == {Reason.RETIRED})
 
 
 @real
-@pytest.mark.parametrize("same_name", [False, True], ids=["another name", "another etcd"])
-def test_a_node_takes_no_retirement_along_to_another_store(store, store_alone, tmp_path, same_name):
-    node = store.node("--data-dir", tmp_path / "a")
-    store.admin.wait_even(1, 30)
-    assert store.admin.retire("g1") == []
-    address = store_alone.members[0].address
-    other = f"etcd://{address}/{store.name}" if same_name else store.url + "x"
-    for old, new in (store.url, other), (other, store.url):
-        stop(node)
-        node.command[node.command.index(old)] = new
-        node.start()
-        Admin(parse_location(new)).wait_even(1, 30)
-        if new == other:
-            store_all(store.replica(store=other), "a")
-    store_all(store.replica(generation="g2"), "b")
-    replica = store.replica(ready=False)
-    eventually(lambda: any(offload(replica, "c").ok) or replica.ranks[0].stats().generation_retired)
-    assert replica.ranks[0].stats().generation_retired
-
-
-@real
-def test_a_node_that_was_drained_without_hearing_of_it_is_told_of_a_retirement(store, monkeypatch):
-    store.nodes(1)
-    asked = []
-    monkeypatch.setattr(
-        "kvpact.membership.admin.ask_nodes",
-        lambda nodes, *_: [asked.append(node) or ConnectionError(node) for node in nodes],
-    )
-    store.admin._commit(Change(put={DRAIN + "127.0.0.1:9": b""}))
-    unconfirmed = store.admin.retire("g1")
-    assert NODES + "127.0.0.1:9" not in store.admin.snapshot().revisions
-    assert "127.0.0.1:9" in asked and len(unconfirmed) == 1
+def test_retire_fails_until_an_evicted_node_has_confirmed_or_is_gone(store, capsys):
+    silent, other = store.nodes(2)
+    silent.pause()
+    assert store.run("retire", "g1", "--force") == 1
+    errors = capsys.readouterr().err
+    assert f"not confirmed by {silent.address}" in errors and other.address not in errors
+    eventually(lambda: store.map.absent)
+    silent.kill()
+    assert store.run("retire", "g1", "--force") == 1  # it may start again
+    assert store.run("drain", silent.address) == 0
+    assert store.run("retire", "g1", "--force") == 1  # it has not heard
+    assert store.run("drain", "--gone", silent.address) == 0
+    assert store.run("retire", "g1", "--force") == 0
 
 
 @real
@@ -72,77 +68,120 @@ def test_retire_fails_while_a_drained_node_that_is_out_of_reach_may_serve(store)
     for node in silent, polite:
         store.admin.wait_drained(node.address, 30)
     assert polite.process.wait(20) == 0
-    (unconfirmed,) = store.admin.retire("g1")
+    (unconfirmed,) = store.admin.revoke(entry := retirement(digest("g1")))
     assert silent.address in str(unconfirmed)
     silent.resume()
     assert silent.process.wait(20) == 0
-    store.admin.start_drain(silent.address)
-    assert store.admin.retire("g1") == []
+    assert store.admin.revoke(entry) == []
 
 
-@pytest.fixture
-def busy_etcd():
-    """With 5,000 retired generations. It counts the keys that it sends, and can fail calls."""
-    server, link = Server(Clock(0, None)), SimpleNamespace(sent=0, calls=0, fails_every=0)
-
-    def call(path, request, _):
-        link.calls += 1
-        if link.fails_every and link.calls % link.fails_every == 0:
-            raise EtcdError("timed out")
-        reply = server.call(path, request)
-        keys = sum(len(r.response_range.kvs) for r in reply.responses if r.response_range)
-        link.sent += keys
-        if keys > 2000:
-            raise EtcdError("timed out")
-        return reply
-
-    link.call, link.server = call, server
-    link.open = lambda: Etcd(link, "s", time.monotonic)
-    link.retired = {digest(number) for number in range(5000)}
-    keys = {RETIRED + generation.hex(): b"" for generation in link.retired}
-    link.open().commit(Change(put=keys | {LAST_RETIRED: b""}))  # as earlier releases did
-    return link
+@real
+def test_a_node_that_has_lost_etcd_confirms_a_retirement(store, cluster):
+    proxy = cluster.enter_context(Proxy(store.members[0].address))
+    node = store.node(url=f"etcd://{proxy.address}/{store.name}")
+    store_all(store.replica())
+    proxy.hold(UP, DOWN)
+    eventually(lambda: not store.admin.snapshot().records)
+    assert store.run("retire", "g1", "--force") == 0 and node.stats().blocks == 0
 
 
-def patient_snapshot(etcd):
-    for _ in range(20):
-        try:
-            return etcd.snapshot()
-        except EtcdError:
-            continue
-    raise AssertionError("it never got a snapshot")
+@real
+@pytest.mark.parametrize("source", ["etcd", "other nodes"])
+def test_an_old_copy_of_a_directory_revives_no_retired_block(
+    store_alone, tmp_path, monkeypatch, source
+):
+    store = store_alone
+    node, *_ = store.durable(1 if source == "etcd" else 3, tmp_path)
+    old, new = store.replica(), store.replica(generation="g2")
+    revoked, kept, own = store_all(old), store_all(new), tmp_path / "node0"
+    old.close(), new.close()  # or they would bring the log
+    stop(node)
+    shutil.copytree(own, tmp_path / "copy")
+    node.start()
+    assert store.run("retire", "g1", "--force") == 0
+    stop(node)
+    shutil.rmtree(own)
+    (tmp_path / "copy").rename(own)
+    if source != "etcd":
+        store.members[0].kill()
+    node.start()
+    eventually(lambda: "awaits" not in node.stats().obstacle, RECOVERY_S)
+    assert sum(each.stats().blocks for each in store.cluster.nodes) == COUNT
+    assert kept.is_whole(store.replica(generation="g2"))
+    assert not revoked.settled_hits(store.replica(ready=False))
 
 
-def test_many_retired_generations_are_read_in_pages_though_calls_fail(busy_etcd):
-    busy_etcd.fails_every = 6
-    assert patient_snapshot(busy_etcd.open()).retired == busy_etcd.retired
+@real
+def test_a_node_that_reaches_neither_etcd_nor_most_nodes_serves_nothing(store_alone, tmp_path):
+    store = store_alone
+    first, second, third = store.durable(3, tmp_path)
+    blocks = store_all(replica := store.replica())
+    store.members[0].kill()
+    for node in (first, second, third):
+        node.kill()
+    first.start()
+    until_s = time.monotonic() + 5
+    while time.monotonic() < until_s:
+        assert not blocks.hits(replica) and "awaits" in first.stats().obstacle
+    second.start()
+    eventually(lambda: blocks.hits(replica) > COUNT / 2, RECOVERY_S)
 
 
-def test_a_retirement_or_a_failure_makes_nobody_read_them_all_again(busy_etcd):
-    node = busy_etcd.open()
-    snapshot, backup = node.snapshot(), busy_etcd.server.backup()
-    busy_etcd.sent, busy_etcd.fails_every = 0, 1
-    with pytest.raises(EtcdError):
-        node.snapshot()
-    busy_etcd.fails_every = 0
-    assert node.commit(registry.retire(snapshot, FIRST, b"name"))
-    assert node.snapshot().retired == busy_etcd.retired | {FIRST}
-    assert busy_etcd.sent < 10
-    busy_etcd.server.restore(backup)
-    assert node.snapshot().retired == busy_etcd.retired
+@real
+def test_a_node_takes_no_retirement_along_to_a_store_of_another_name(store, tmp_path):
+    (node,) = store.durable(1, tmp_path)
+    assert store.run("retire", "g1", "--force") == 0
+    for url in (other := store.url + "x"), store.url:
+        stop(node)
+        node.set_flag("--join", url)
+        node.start()
+        Admin(parse_location(url)).wait_even(1, 30)
+        if url == other:
+            store_all(store.replica(store=other))
+    store_all(store.replica(generation="g2"))
+    replica = store.replica(ready=False)
+    eventually(lambda: any(offload(replica)[0].ok) or replica.ranks[0].stats().generation_retired)
+    assert replica.ranks[0].stats().generation_retired
 
 
-def test_a_generation_that_the_first_release_retired_is_known():
-    server = Server(Clock(0, None))
-    link = SimpleNamespace(call=lambda path, request, _: server.call(path, request))
-    Etcd(link, "s", time.monotonic).commit(Change(put={RETIRED + FIRST.hex(): b"name"}))
-    assert Etcd(link, "s", time.monotonic).snapshot().retired == {FIRST}
+@real
+def test_a_retirement_in_a_copy_leaves_the_nodes_of_the_original_alone(store, store_alone, capsys):
+    """As in a drill of a restore."""
+    store.nodes(2)
+    blocks = store_all(replica := store.replica())
+    prefix = f"/kvpact/{store.name}".encode()
+    read = {"request_range": {"key": prefix + b"/", "range_end": prefix + b"0"}}
+    found = Client(parse_location(store.url)).call("kv/txn", {"success": [read]}, Transacted)
+    pairs = [pair for pair in found.responses[0].response_range.kvs if b"/live/" not in pair.key]
+    puts = [{"request_put": {"key": pair.key, "value": pair.value}} for pair in pairs]
+    copy = f"etcd://{store_alone.members[0].address}/{store.name}"
+    Client(parse_location(copy)).call("kv/txn", {"success": puts}, Transacted)
+    code = main(["retire", "g1", "--force", "--store", copy])
+    assert (code, blocks.hits(replica)) == (1, COUNT)
+    assert "another etcd" in capsys.readouterr().err
 
 
-@pytest.mark.parametrize("is_right", [True, False])
-def test_a_restart_reads_them_all_again_only_if_its_memory_does_not_fit(busy_etcd, is_right):
-    busy_etcd.open().commit(registry.retire(busy_etcd.open().snapshot(), FIRST, b"name"))
-    node, busy_etcd.sent = busy_etcd.open(), 0
-    node.start_from(frozenset(busy_etcd.retired | (set() if is_right else {digest("lost")})))
-    assert node.snapshot().retired == busy_etcd.retired | {FIRST}
-    assert (busy_etcd.sent < 10) == is_right
+@real
+@pytest.mark.timeout(300)
+def test_nodes_that_restart_together_under_a_long_log_keep_their_shares(
+    store_alone, cluster, tmp_path
+):
+    """A slow link stands for an etcd that dozens of nodes read the log from."""
+    store, entries = store_alone, [retirement(digest(number)) for number in range(60_000)]
+    log = EtcdLog(store.admin._etcd)
+    eventually(lambda: log.append(entries), 60)
+    proxy = cluster.enter_context(Proxy(store.members[0].address))
+    url = f"etcd://{proxy.address}/{store.name}"
+    nodes = [store.node("--data-dir", tmp_path / f"node{n}", url=url) for n in range(4)]
+    store.admin.wait_even(4, 120)
+    blocks = store_all(replica := store.replica(), 60)
+    version, proxy.bytes_per_s = store.map.version, 250_000
+    for node in nodes[1:]:
+        node.kill()
+    for node in nodes[1:]:
+        node.launch()
+    for node in nodes[1:]:
+        node.wait_ready()
+    time.sleep(RECOVERY_S)
+    eventually(lambda: not any(node.stats().obstacle for node in nodes), 60)
+    assert store.map.version == version and blocks.is_whole(replica)

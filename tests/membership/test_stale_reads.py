@@ -1,25 +1,18 @@
-"""No replaced write is served when etcd answers reads from the past, as in its issue 20418."""
+"""No block is lost and none revived when etcd answers reads from the past, as in its issue 20418."""
 
 import contextlib
 import http.server
 import json
 import threading
-import time
 import urllib.request
 
 import pytest
 from cluster import eventually
-from membership.blocks import KEYS, hits, settled_hits, store_all
+from membership.blocks import COUNT, store_all
 
-from kvpact import codes
 from kvpact.identity import generation_id
-from kvpact.membership.client import Client
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.location import parse_location
-from kvpact.membership.registry import LAST_RETIRED, RETIRED, Change
-from kvpact.membership.timing import LEASE_OVER_S
-from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import NEEDS_LEASE, Lookup
+from kvpact.membership.etcd_log import EtcdLog
+from kvpact.revocations import retirement
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
@@ -99,58 +92,42 @@ def proxy(store):
         server.shutdown()
 
 
-def test_an_evicted_node_that_still_reads_the_old_map_serves_no_replaced_write(store, proxy):
-    old_owner, stale, current = store.split(proxy.url)
-    store_all(current, "old")
-    assert 64 < hits(stale, "old") < 192
-
+def test_a_node_that_reads_the_past_still_follows_the_map(store, proxy):
+    store.node(url=proxy.url)
+    blocks = store_all(replica := store.replica())
     proxy.freeze()
-    eventually(lambda: old_owner.address not in store.map.nodes, 30)
-    store_all(current, "new")
-    assert old_owner.address in stale.ranks[0].stats().nodes and proxy.stale_reads
-    assert hits(stale, "new") == 0
+    newcomer = store.node()
+    eventually(lambda: len(store.map.members) == 2 and newcomer.stats().blocks > 64, 30)
+    assert blocks.is_whole(replica) and proxy.stale_reads
     proxy.thaw()
     store.admin.wait_even(2, 60)
-    assert settled_hits(current, "new") == len(KEYS)
+    assert blocks.hits(replica) == COUNT
 
 
-def test_an_old_map_from_etcd_gets_nothing_of_a_moved_range_and_is_put_right(store, proxy):
-    (giver,) = store.nodes(1)
-    current = store.replica()
-    store_all(current, "old")
+def test_a_rank_that_gets_an_old_map_from_etcd_is_put_right(store, proxy):
+    store.nodes(1)
+    blocks = store_all(store.replica())
     proxy.freeze()
     store.node()
     store.admin.wait_even(2, 30)
-    store_all(current, "new")
-    places, now = range(0, len(store.map.owners), 16), store.map
-    ids = b"".join(place.to_bytes(16, "little") for place in places)
-    (answer,) = ask_nodes([giver.address], Lookup(1, NEEDS_LEASE, ids, False))
-    kept = [now.nodes[now.owners[place]] == giver.address for place in places]
-    assert [code == codes.ABSENT for code in answer.codes] == kept and not all(kept)
-
-    stale = store.replica(store=proxy.url)
-    eventually(lambda: hits(stale, "new") == len(KEYS))
-    assert proxy.stale_reads
+    assert blocks.is_whole(store.replica(store=proxy.url)) and proxy.stale_reads
 
 
 def test_a_node_that_reads_the_past_misses_no_retirement_and_suspects_no_restore(store, proxy):
     """Nobody tells the node of the retirement, and its reads go back to before the first map."""
     proxy.freeze()
     empty, proxy.revision = proxy.revision, None
-    store.node(url=proxy.url)
+    node = store.node(url=proxy.url)
     retired, kept = store.replica(), store.replica(generation="g2")
-    store_all(retired, "a")
-    store_all(kept, "b")
-    before = store.map
+    old, new, before = store_all(retired), store_all(kept), store.map
 
     proxy.freeze()
-    etcd = Etcd(Client(parse_location(store.url)), store.name, time.monotonic)
-    assert etcd.commit(Change(put={RETIRED + generation_id("g1").hex(): b"", LAST_RETIRED: b""}))
-    time.sleep(LEASE_OVER_S)
-    assert hits(retired, "a") == 0 and proxy.stale_reads
+    assert EtcdLog(store.admin._etcd).append([retirement(generation_id("g1"))])
+    eventually(lambda: node.stats().blocks == COUNT, 5)
+    assert not old.hits(retired) and proxy.stale_reads
 
     proxy.revision, proxy.stale_reads = empty, 0
-    eventually(lambda: proxy.stale_reads > 50)
+    eventually(lambda: proxy.stale_reads > 20)
     proxy.thaw()
-    assert settled_hits(kept, "b") == len(KEYS) and hits(retired, "a") == 0
+    assert new.is_whole(kept) and not old.hits(retired)
     assert store.map == before

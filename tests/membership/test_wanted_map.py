@@ -1,4 +1,4 @@
-"""A rank whose keys name a later map learns it in time, past nodes that do not answer."""
+"""A rank that hears of a later map learns it in time, past nodes that do not answer."""
 
 from math import inf
 from random import Random
@@ -10,9 +10,9 @@ from msgspec import msgpack
 
 from kvpact.membership import follower
 from kvpact.membership.location import parse_location
-from kvpact.membership.storemap import encode_map, first_map, next_version
+from kvpact.membership.shares import first_map, renumbered
+from kvpact.membership.storemap import Volume, encode_map
 from kvpact.membership.timing import CALL_TIMEOUT_S
-from kvpact.membership.trail import Trail
 from kvpact.timing import TICK_S
 from kvpact.wire.store_messages import MapNews
 
@@ -26,7 +26,7 @@ class Network:
         self.loop, self.rng = SimpleNamespace(now=0.0), Random(0)
         self.open = {}  # by attempt: when it ends, and how
         self._times, self._by_node = iter(answer_times), {}
-        self._news = msgpack.encode(MapNews(True, latest.id, encode_map(latest)))
+        self._news = msgpack.encode(MapNews(True, latest.id.pack(), encode_map(latest), b""))
 
     def dial(self, address, purpose, greeting, opened, failed):
         if address not in self._by_node:
@@ -62,16 +62,14 @@ class Network:
     ],
 )
 def test_a_wanted_map_comes_from_the_first_node_that_answers(answer_times, within_s):
-    old = first_map({f"node{n}:1": 1 << 30 for n in range(len(answer_times))}, Random(0))
-    new = next_version(old, Random(1))
-    network = Network(answer_times, new)
-    with mock.patch.object(follower, "Finder") as finder:
-        finder.return_value.noted = Trail()
-        maps = follower.Follower(parse_location("etcd://127.0.0.1:1/a"), network, lambda: None)
+    old = first_map([Volume(f"n{n}", f"n{n}:1") for n in range(len(answer_times))], Random(0))
+    new = renumbered(old, 0, Random(1))
+    network, finder = Network(answer_times, new), mock.Mock()
+    maps = follower.Follower(parse_location("etcd://127.0.0.1:1/a"), network, lambda: None, finder)
     _, _, found, _ = finder.call_args.args
     found(old)
-    while maps.awaits(new.id):
+    while maps.awaits(new.version):
         network.tick()
         maps.tick()
-    assert maps.id == new.id and network.loop.now <= within_s < CALL_TIMEOUT_S
+    assert maps.version == new.version and network.loop.now <= within_s < CALL_TIMEOUT_S
     assert len(network.open) == 1

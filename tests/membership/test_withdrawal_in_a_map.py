@@ -6,9 +6,8 @@ import time
 
 import pytest
 from cluster import agreed, eventually
+from membership.blocks import all_stored
 from prompts import CopiedPrompt
-
-from kvpact.membership.timing import LEASE_S
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 
@@ -18,28 +17,35 @@ def test_a_repeat_on_one_rank_withdraws_the_blocks(store, placed):
     store.nodes(2)
     writer, reader, keys = store.replica(), store.replica(), [b"key %d" % n for n in range(8)]
     keys = writer.run("match", keys).keys if placed else keys
-    assert all(agreed([e.offload(None, keys, range(8), label="a") for e in writer.ranks]).ok)
+    assert all(
+        agreed(
+            [e.offload(None, keys, range(8), if_absent=True, label="a") for e in writer.ranks]
+        ).ok
+    )
     assert all(reader.run("reload", keys, range(8)).ok)
     with pytest.raises(ValueError, match="new label"):
-        writer.ranks[0].offload(None, keys, range(8), label="a")
+        writer.ranks[0].offload(None, keys, range(8), if_absent=True, label="a")
     eventually(lambda: not any(reader.run("reload", keys, range(8)).ok))
 
 
-def test_a_node_whose_lease_has_lapsed_withdraws_the_block_all_the_same(store_alone):
+def test_a_node_that_has_lost_etcd_withdraws_the_block_all_the_same(store_alone):
     [node], [etcd] = store_alone.nodes(1), store_alone.members
     writer, reader, keys = store_alone.replica(), store_alone.replica(), [b"key"]
     assert all(reader.run("offload", [b"other"], [0]).ok)
-    assert all(agreed([e.offload(None, keys, [0], label="a") for e in writer.ranks]).ok)
+    assert all(
+        agreed([e.offload(None, keys, [0], if_absent=True, label="a") for e in writer.ranks]).ok
+    )
     etcd.pause()
     try:
-        eventually(lambda: node.stats().obstacle, 3 * LEASE_S)
+        eventually(lambda: node.stats().obstacle, 15)
         with pytest.raises(ValueError, match="new label"):
-            writer.ranks[0].offload(None, keys, [0], label="a")
+            writer.ranks[0].offload(None, keys, [0], if_absent=True, label="a")
         time.sleep(2)
     finally:
         etcd.resume()
     eventually(lambda: all(reader.run("reload", [b"other"], [0]).ok))
     assert not any(reader.run("reload", keys, [0]).ok)
+    eventually(lambda: store_alone.admin.snapshot().log_head)
 
 
 @pytest.mark.parametrize("placed", [False, True])
@@ -47,16 +53,20 @@ def test_a_withdrawal_that_is_routed_by_an_old_map_leaves_no_copy_and_no_sick_no
     store.nodes(2)
     writer, reader, hashes = store.replica(), store.replica(), [b"key %d" % n for n in range(200)]
     keys = writer.run("match", hashes).keys if placed else hashes
-    assert all(agreed([e.offload(None, keys, range(200), label="a") for e in writer.ranks]).ok)
+    assert all(
+        agreed(
+            [e.offload(None, keys, range(200), if_absent=True, label="a") for e in writer.ranks]
+        ).ok
+    )
     os.kill(pid := writer.ranks[0].stats().executor_pid, signal.SIGSTOP)
     try:
         with pytest.raises(ValueError, match="new label"):
-            writer.ranks[0].offload(None, keys, range(200), label="a")
+            writer.ranks[0].offload(None, keys, range(200), if_absent=True, label="a")
         store.node()
         store.admin.wait_even(3, 30)
     finally:
         os.kill(pid, signal.SIGCONT)
-    eventually(lambda: all(writer.run("offload", [b"other" + h for h in hashes], range(200)).ok))
+    eventually(lambda: all_stored(writer))
     keys = reader.run("match", hashes).keys if placed else keys
     eventually(lambda: not any(reader.run("reload", keys, range(200)).ok))
 
@@ -76,6 +86,6 @@ def test_a_shared_prompts_copies_go_with_it_on_nodes_that_the_repeater_has_not_m
     finally:
         os.kill(pid, signal.SIGCONT)
     eventually(prompt.is_gone)
-    assert joins or sound.keeps_its_copies()  # a join ends earlier keys
+    assert sound.keeps_its_copies()
     eventually(prompt.store_again)
     prompt.wait_for_a_copy()

@@ -34,7 +34,7 @@ class Admin:
         self._etcd = Etcd(Client(location), location.name)
 
     def snapshot(self) -> Snapshot:
-        return _patiently(partial(self._etcd.snapshot, exact=True))
+        return _patiently(self._etcd.snapshot)
 
     def existing(self) -> Snapshot:
         """Raises ValueError if no such store exists."""

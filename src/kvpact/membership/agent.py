@@ -111,13 +111,11 @@ class Agent:
         done.wait()
         return results[0]
 
-    def save_map(self, packed_map: bytes) -> None:
-        """A map that is not saved costs only time, since an older one is never wrong."""
-        if self._maps.pop(self._location.name, b"") == packed_map:
-            self._maps[self._location.name] = packed_map
-            return
-        self._maps = dict(list(self._maps.items())[1 - MAX_STORES :])
-        self._maps[self._location.name] = packed_map
+    def save_map(self, packed_map: bytes) -> bool:
+        if self._maps.get(name := self._location.name) == packed_map and not self._is_failing:
+            return True
+        others = [(other, packed) for other, packed in self._maps.items() if other != name]
+        self._maps = dict([*others, (name, packed_map)][-MAX_STORES:])
         try:
             if self._directory:
                 self._directory.write_note(NOTE, json.encode(self._maps))
@@ -133,6 +131,7 @@ class Agent:
                     error.strerror,
                 )
             self._is_failing = True
+        return not self._is_failing
 
     def _read_maps(self) -> dict[str, bytes]:
         with suppress(OSError, DecodeError, ValueError):

@@ -1,9 +1,9 @@
 """One store's keys in etcd.
 
 Before 3.4.42, 3.5.28 and 3.6.9, a read that etcd calls linearizable can be stale after a member
-was paused (etcd-io/etcd#20418). That is harmless in a round, since each change compares revisions.
-But a starting node must see every revocation. A transaction that may write goes through the Raft
-log, and is right on every version. So an `exact` read also deletes a key that never exists.
+was paused (etcd-io/etcd#20418), and a starting node would then miss a revocation. A transaction
+that may write goes through the Raft log, and is right on every version. So an `exact` read also
+deletes a key that never exists.
 """
 
 from collections.abc import Iterator, Sequence
@@ -28,22 +28,28 @@ PAGE_KEYS = 128  # in one answer
 
 class Etcd:
     def __init__(self, gateway: Gateway, name: str) -> None:
-        self.revision = 0  # of the last answer
+        self._revision = self._read_at = 0  # of the last answer, and of those snapshots
+        self._last: dict[Volume | None, Snapshot] = {}
         self._gateway, self._prefix = gateway, f"/kvpact/{name}/".encode()
         self._map = b"", b""  # the values of MAP_ID and MAP, as last read
 
-    def snapshot(self, node: Volume | None = None, exact: bool = False) -> Snapshot:
-        """With every record, or with those that `node` needs."""
-        reads = [self._get(key, limit) for key, limit in registry.small_keys(node)]
-        entries = self._entries(ranges := self._read(reads, exact))
-        if _value(entries, MAP_ID) != self._map[0]:
-            entries = self._entries(ranges := self._read([*reads, self._get(MAP)], exact))
-            self._map = _value(entries, MAP_ID), _value(entries, MAP)
-        try:
-            return registry.read_snapshot(entries, self._map[1], ranges[0].count)
-        except ValueError as error:
-            self._map = b"", b""
-            raise EtcdError(str(error)) from None
+    def snapshot(self, node: Volume | None = None) -> Snapshot:
+        """With every record, or with those that `node` needs. Every member of etcd would run the
+        reads of an exact transaction, so one with no reads first tells the true revision."""
+        last, self._last = self._last, {}  # a failure may hide a restore
+        self._read([], exact=True)
+        if (current := self._revision) != self._read_at:
+            last = {}
+        if node not in last:
+            last[node] = self._snapshot(node, exact=False)
+            if self._revision < current:
+                last[node] = self._snapshot(node, exact=True)
+        self._last, self._read_at = last, current
+        return last[node]
+
+    def forget(self) -> None:
+        """After a pause, in which a restored etcd may have come to the same revision."""
+        self._last = {}
 
     def get(self, *keys: str, exact: bool = False) -> Entries:
         return self._entries(self._read([self._get(key) for key in keys], exact))
@@ -89,6 +95,18 @@ class Etcd:
         read = {"request_range": {"key": self._key(MAP), "serializable": True}}
         return _value(self._entries(self._read([read])), MAP)
 
+    def _snapshot(self, node: Volume | None, exact: bool) -> Snapshot:
+        reads = [self._get(key, limit) for key, limit in registry.small_keys(node)]
+        entries = self._entries(ranges := self._read(reads, exact))
+        if _value(entries, MAP_ID) != self._map[0]:
+            entries = self._entries(ranges := self._read([*reads, self._get(MAP)], exact))
+            self._map = _value(entries, MAP_ID), _value(entries, MAP)
+        try:
+            return registry.read_snapshot(entries, self._map[1], ranges[0].count)
+        except ValueError as error:
+            self._map = b"", b""
+            raise EtcdError(str(error)) from None
+
     def _read(self, reads: list[Request], exact: bool = False) -> list[Range]:
         reply = self._transact({"success": reads + [self._delete(NEVER)] * exact})
         ranges = [result.response_range for result in reply.responses if result.response_range]
@@ -106,7 +124,7 @@ class Etcd:
 
     def _transact(self, request: Request) -> Transacted:
         reply = self._gateway.call("kv/txn", request, Transacted)
-        self.revision = reply.header.revision
+        self._revision = reply.header.revision
         return reply
 
     def _get(self, key: str, limit: int = 0, start: str = "") -> Request:

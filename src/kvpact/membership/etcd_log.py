@@ -66,8 +66,9 @@ class EtcdLog:
         return self._etcd.get(LOG_HEAD, exact=True).get(LOG_HEAD, (EMPTY_SUM, 0))
 
     def _read_from(self, page: int) -> None:
-        pages = self._etcd.scan(LOG_PAGES, _page(page), exact=True)
-        self.copy.merge([entry for _, packed in pages for entry in _entries_of(packed)])
+        """If a call fails, the next reading goes on from there."""
+        for _, packed in self._etcd.scan(LOG_PAGES, _page(page), exact=True):
+            self.copy.merge(_entries_of(packed))
 
 
 def _entries_of(page: bytes) -> list[bytes]:

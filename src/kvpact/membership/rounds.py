@@ -58,7 +58,8 @@ class Host(Protocol):
     def on_loop(self, call: Callable[[], T]) -> T:
         """Waits for the node's loop, so a node whose loop is stuck falls silent and is evicted."""
 
-    def save_map(self, packed_map: bytes) -> None: ...
+    def save_map(self, packed_map: bytes) -> bool:
+        """False if it could not. That costs only time, since an older map is never wrong."""
 
     def prepare(self, etcd: Etcd) -> None:
         """Before the first snapshot. It is called again if it raises EtcdError."""
@@ -69,9 +70,9 @@ class Rounds:
         self.trouble = ""  # why the node is not registered
         self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
         self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
-        self._has_begun = self._has_run_in_it = self._is_probing = False
-        self._saved = b""  # the map
-        self._whole: tuple[int, Snapshot] | None = None  # an editor's last, with its revision
+        self._has_begun = self._has_run_in_it = self._is_probing = self._edits = False
+        self._seen, self._is_saved = b"", True  # the map
+        self._asked_s = -inf
         self._lease, self._kept_s = 0, -inf
         self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
         self._crowd_gap_s = 0.0
@@ -84,19 +85,19 @@ class Rounds:
             gap_s = self._round(self._view(member.view))
         except EtcdError as error:
             self.trouble = member.etcd_trouble = str(error)
-            self._whole = None
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
             # Time that was spent on a timeout counts as the gap.
             return max(max(gap_s, self._crowd_gap_s) - (host.now() - began_s), HURRIED_ROUND_S)
         self._retry_gap_s = HURRIED_ROUND_S
-        return max(gap_s, self._crowd_gap_s / (4 if self._whole else 1))
+        return max(gap_s, self._crowd_gap_s / (4 if self._edits else 1))
 
     def _view(self, look: Callable[[], View]) -> View:
         """The map is saved before the node reports anything by it."""
         view = self._host.on_loop(look)
-        if view.packed_map != self._saved:
-            self._host.save_map(view.packed_map)
-            self._saved, self._alert_until_s = view.packed_map, self._host.now() + 2 * ROUND_S
+        if view.packed_map != self._seen:
+            self._seen, self._is_saved = view.packed_map, False
+            self._alert_until_s = self._host.now() + 2 * ROUND_S
+        self._is_saved = self._is_saved or self._host.save_map(view.packed_map)
         return view
 
     def _round(self, before: View) -> float:
@@ -104,15 +105,15 @@ class Rounds:
         volume, asked_s = before.record.volume, self._host.now()
         if not self._has_begun:
             self._host.prepare(self._etcd)
-        snapshot = self._etcd.snapshot(volume, exact=not self._has_begun)
-        revision = self._etcd.revision
+        if asked_s > self._asked_s + ALIVE_TTL_S:
+            self._etcd.forget()
+        snapshot, self._asked_s = self._etcd.snapshot(volume), asked_s
         self._crowd_gap_s = min(snapshot.live_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
         own = snapshot.records.get(volume.name)
         is_registered = own is not None and own.process == before.record.process
         # Busy rounds may skip it, but never by more than LONGEST_ROUND_S (see `silences`).
-        if is_registered and asked_s - self._kept_s >= min(
-            ROUND_S, LONGEST_ROUND_S - self._crowd_gap_s
-        ):
+        due_s = self._kept_s + min(ROUND_S, LONGEST_ROUND_S - self._crowd_gap_s)
+        if is_registered and asked_s >= due_s:
             self._etcd.keep_alive(self._lease)
             self._kept_s = asked_s
         view = self._view(partial(self._hand_over, snapshot, self._read_log(snapshot, before)))
@@ -120,21 +121,17 @@ class Rounds:
             self._write_log(view)
         change = self._put_back(snapshot, before)
         self._has_begun = True
+        self._edits = is_registered and volume.name in snapshot.editors
         if not (own and is_registered):
-            self._whole = None
             change = change or self._register(snapshot, view.record)
         else:
             self.trouble = ""
-            change = (
-                change
-                or self._rewrite(snapshot, own, view)
-                or self._edit(snapshot, revision, volume.name)
-            )
+            change = change or self._rewrite(snapshot, own, view) or self._edit()
         if change and self._etcd.commit(change):
             if change.cause:
                 log.info("%s", change.cause)
             return 0.0  # its effect is the next thing to act on
-        is_busy = change or self.trouble or (self._whole and self._editor.busy)
+        is_busy = change or self.trouble or (self._edits and self._editor.busy)
         return HURRIED_ROUND_S if is_busy or asked_s < self._alert_until_s else ROUND_S
 
     def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
@@ -219,14 +216,13 @@ class Rounds:
         put = {LIVE + name: json.encode(view.record)}
         return Change(snapshot.unchanged(*put), put, lease=self._lease)
 
-    def _edit(self, own: Snapshot, revision: int, name: str) -> Change | None:
-        if name not in own.editors:
-            self._whole = None
+    def _edit(
+        self,
+    ) -> Change | None:
+        if not self._edits:
             self._probe([])
             return None
-        if self._whole is None or self._whole[0] != revision:
-            self._whole = revision, self._etcd.snapshot()
-        snapshot = self._whole[1]
+        snapshot = self._etcd.snapshot()
         members = snapshot.map.members if snapshot.map else ()
         silent = {m.name: m.address for m in members if m.name not in snapshot.records}
         found = self._probe(list(silent.values()))

@@ -66,7 +66,7 @@ def upgrade(etcd: Etcd) -> None:
     if count != found.get(IMPORTED, (b"0", 0))[0]:
         _import_retirements(etcd)
         etcd.commit(Change(put={IMPORTED: count}))
-    if MAP in found and (snapshot := etcd.snapshot(exact=True)).map is None:
+    if MAP in found and (snapshot := etcd.snapshot()).map is None:
         try:
             new = _converted(found[MAP][0], dict(etcd.scan(NODES)), dict(etcd.scan(DRAIN)))
         except (zlib.error, DecodeError, ValueError) as error:
