@@ -19,9 +19,11 @@ from tests.valkey.steps import (
     KEYS,
     evict,
     found,
+    is_block,
     name,
     new_keys,
     only_block,
+    replicated,
     restart,
     write,
 )
@@ -34,7 +36,7 @@ class Move:
     """Of the hash slot that holds a key."""
 
     def __init__(self, store, source, key, target=None):
-        self.source, self.target = source, target or store[store[0] is source]
+        self.source, self.target = source, target or store[-(store[0] is source)]
         self.slot = source.ask("CLUSTER", "KEYSLOT", key)
 
     def begin(self):
@@ -202,6 +204,31 @@ def test_a_verdict_follows_the_last_slots_of_a_server(cluster, start, taken, tur
     decide()
     assert_reloads(cluster, store, "written")
     assert_if_absent_ends_well(cluster, store)
+
+
+def test_a_verdict_follows_a_failover(cluster, start):
+    first, second = store = start(2, *AT_ONCE)
+    second.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 8192, 16383, "NODE", name(first))
+    eventually(lambda: all(b"slave" in server.ask("CLUSTER", "NODES") for server in store))
+    replicated(second, first)
+    store.remove(second)
+    _, _, decide = undecided_write(cluster, store)
+    replicated(second, first)
+    first.kill()
+    second.ask("CLUSTER", "FAILOVER", "TAKEOVER")
+    exact_keys, store.url = decide(), f"valkey://{second.address}"
+    reader = cluster.replica(ranks=2, store=store.url)
+    assert found(reader, exact_keys, "written") == {"written"}
+    eventually(lambda: found(reader, ONE, "written") == {"written"}, 10)
+
+
+def test_a_verdict_follows_its_slot_to_a_server_that_no_rank_has_used(cluster, start):
+    store = start(2)
+    _, move, decide = undecided_write(cluster, store)
+    move.target.ask("FUNCTION", "FLUSH")
+    move.by_key()
+    decide()
+    eventually(lambda: [is_block(key) for _, key in store.held()] == [True])
 
 
 @pytest.mark.parametrize("stored_again", [False, True])

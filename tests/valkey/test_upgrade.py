@@ -1,8 +1,10 @@
 """What earlier releases stored opens whole, and what they had hidden stays hidden."""
 
 import base64
+import gzip
 import json
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from cluster import eventually
@@ -20,7 +22,7 @@ from tests.valkey.released import CHAINS, KEPT, OUTDATED, RETIRED, REWRITTEN, WI
 from tests.valkey.steps import AT_ONCE, found, name, new_keys, restart, step, write
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
-WITH_LIBRARIES = ["0.2", "0.3", "0.4", "0.7"]
+WITH_LIBRARIES = ["0.2", "0.3", "0.4", "0.5", "0.6", "0.7"]
 
 
 @pytest.fixture
@@ -29,7 +31,12 @@ def restored(start, version):
         pytest.skip("the snapshots are of Valkey 9")
 
     def restored(release, servers=1, *options):
-        released.restore(store := start(servers, *options), release)
+        store = start(servers, *options)
+        if release in released.RELEASES:
+            released.restore(store, release)
+        for server in store if release not in released.RELEASES else ():  # only its library is kept
+            library = Path(__file__).with_name(f"library-{release}.lua.gz").read_bytes()
+            server.ask("FUNCTION", "LOAD", gzip.decompress(library))
         return store
 
     return restored
@@ -138,7 +145,7 @@ def test_a_retirement_that_only_a_machine_has_noted_holds(restored, join):
 
 
 class Running:
-    """A release's library, from its snapshot, called as that release's replicas did."""
+    """A release's library, called as that release's replicas did."""
 
     def __init__(self, store, release):
         self.store, self.server, self.release = store, store[0], release
@@ -146,7 +153,7 @@ class Running:
         for server in store:
             server.ask("FLUSHALL")
             self.call("check", server=server)
-        if release == "0.7":
+        if release >= "0.5":
             self.call("retire", 2)
             for server in store if len(store) > 1 else ():
                 self.take_slots(server)
@@ -190,7 +197,7 @@ def test_a_running_release_says_which_blocks_count(restored, release, servers):
     outdated, kept, in_doubt, later = PLAIN
     old.write(outdated)
     old.end_era()
-    if release == "0.7" and servers > 1:
+    if release >= "0.5" and servers > 1:
         old.take_slots(old.server)
     stamp = old.write(kept)
     old.write(in_doubt)

@@ -77,6 +77,7 @@ class Forwarder:
         arrived = set()
         for address, some in by_address.items():
             with suppress(ServerError), Server(self._location, address, TIMEOUT_S) as server:
+                server.load_library()  # it may be new, and have had no link
                 for step, key, ticket in some:
                     name, *more = step.split()
                     if server.call(name, key, b"%016x" % ticket, *more)[0] == MOVED:
