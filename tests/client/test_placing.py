@@ -67,6 +67,9 @@ class Nodes:
     def withdraw(self, answered):
         pass
 
+    def mark_fork(self, place, block):
+        self.indexes[self.node(place)].published.marks.add(block)
+
     def match(self, hashes, after=None, most_answers=1 << 30):
         """Copies are made at once. With `most_answers`, a deadline may cut it short."""
         results, chain = [], [*after.hashes, *hashes] if after else hashes

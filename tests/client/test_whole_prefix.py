@@ -2,6 +2,7 @@
 although the store's map has changed."""
 
 from collections import defaultdict
+from itertools import islice
 from random import Random
 
 import pytest
@@ -166,10 +167,39 @@ def test_a_chain_at_its_second_home_is_found_after_a_small_store_has_grown(befor
     assert [nodes.hits_in_parts(chain) for chain in chains] == hits
 
 
-@pytest.mark.xfail(strict=True, reason="no walk asks about a run that begins among the hits")
-def test_a_chain_is_found_after_its_lost_fork_point_was_stored_again_with_a_part_of_it():
-    nodes = Nodes(48)
-    _, chain, places = forked(nodes, 8)
-    nodes.indexes[nodes.node(places[-1])] = Index(1 << 26)
-    store(nodes, chain[:10])
-    assert nodes.match(chain).hits == len(chain)
+def forked_apart():
+    """Stores with a chain whose own run shares no node with the fork point before it. Each comes
+    with the nodes at that block's two homes, of which the first holds it."""
+    for seed in range(100):
+        nodes = Nodes(48, seed)
+        prompt, chain, places = forked(nodes, 8)
+        both = sorted(homes(prompt[0], nodes.owners), key=places[0].__ne__)
+        own = set(map(nodes.node, nodes.match(chain).places[8:]))
+        if own.isdisjoint(keepers := list(map(nodes.node, both))):
+            yield nodes, chain, keepers
+
+
+def hits_after_losing(nodes, lost, chain, part):
+    for node in lost:
+        nodes.indexes[node] = Index(1 << 26)
+    store(nodes, chain[:part])
+    return nodes.match(chain).hits
+
+
+@pytest.mark.parametrize("part", [9, 10, 30])
+def test_a_chain_is_found_after_its_lost_fork_point_was_stored_again_with_a_part_of_it(part):
+    for nodes, chain, keepers in islice(forked_apart(), 5):
+        assert hits_after_losing(nodes, keepers[:1], chain, part) == len(chain)
+        assert nodes.hits_in_parts(chain) == len(chain)
+
+
+def test_a_fork_point_outlasts_the_loss_of_both_its_homes_one_after_the_other():
+    nodes, chain, keepers = next(forked_apart())
+    for node in keepers * 2:
+        assert hits_after_losing(nodes, [node], chain, 10) == len(chain)
+
+
+@pytest.mark.xfail(strict=True, reason="K16: nothing that is left names the head of the run")
+def test_a_chain_is_found_after_both_homes_of_its_fork_point_were_lost_at_once():
+    nodes, chain, keepers = next(forked_apart())
+    assert hits_after_losing(nodes, keepers, chain, 10) == len(chain)

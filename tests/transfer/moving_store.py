@@ -29,6 +29,7 @@ RANGES = 4
 class Map:
     owners: tuple
     holders: tuple = ((),) * RANGES
+    since: tuple = (1,) * RANGES
 
     @property
     def nodes(self):
@@ -66,10 +67,10 @@ class Store:
 
     def move(self, index, taker):
         latest = self.maps[-1]
-        owners, holders = list(latest.owners), list(latest.holders)
+        owners, holders, since = map(list, (latest.owners, latest.holders, latest.since))
         holders[index] = tuple(n for n in (*holders[index], owners[index]) if n != taker)
-        owners[index] = taker
-        self.maps.append(Map(tuple(owners), tuple(holders)))
+        owners[index], since[index] = taker, len(self.maps)
+        self.maps.append(Map(tuple(owners), tuple(holders), tuple(since)))
 
     def tell_all(self):
         for name in self.maps[-1].nodes:
@@ -104,7 +105,7 @@ class Store:
 
 class Backend:
     obstacle, scope, grants_turns, settles_by_id = "", "", True, False
-    groups, since = Groups(RANGES, 1), [1] * RANGES
+    groups = Groups(RANGES, 1)
 
     def __init__(self, store, context):
         self.store, self.listener, self.maps, self.clients = store, context.listener, self, {}
@@ -113,7 +114,7 @@ class Backend:
 
     def _adopt(self, version):
         self.version, self._map = version, self.store.maps[version]
-        self.nodes, self.owners = self._map.nodes, self._map.owners
+        self.nodes, self.owners, self.since = self._map.nodes, self._map.owners, self._map.since
         self.is_moving = any(self._map.holders)
 
     def learn(self, version):

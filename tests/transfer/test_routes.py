@@ -133,6 +133,44 @@ def test_a_block_that_a_late_node_moves_backwards_along_its_route_is_found(kind)
     assert read.codes == bytes([codes.HIT]) if kind == "reload" else read[0].held == HELD
 
 
+@pytest.mark.parametrize("kind", ["reload", "walk"])
+def test_a_read_that_has_been_repeated_is_repeated_again_once_its_route_has_changed(kind):
+    store, block = Store("aaaa"), block_id(0, 1)
+    b = store.nodes["b"]
+    store.move(0, "b")
+    store.move(0, "a")
+    store.nodes["a"].version = b.version = 2
+    rank = Rank(store)
+    read = rank.start(GET, [block]) if kind == "reload" else rank.walk([block])
+    while len(b.requests) < 2:
+        store.step()
+    store.move(0, "b")
+    store.move(0, "a")
+    rank.backend.learn(5)
+    while len(b.requests) < 3:
+        store.step()
+    b.blocks[block] = 7  # as if the owner, by its earlier map, had just handed it back
+    store.run(0.5)
+    assert read.codes == bytes([codes.HIT]) if kind == "reload" else read[0].held == HELD
+
+
+@pytest.mark.parametrize("kind", ["reload", "walk"])
+def test_maps_that_leave_a_route_alone_cost_no_further_request(kind):
+    store, blocks = Store("aaaa"), [block_id(0, 1), block_id(0, 2)]
+    store.move(0, "b")
+    store.tell_all()
+    store.put(blocks[0], 7)
+    rank = Rank(store)
+    read = rank.start(GET, blocks) if kind == "reload" else rank.walk(blocks)
+    for number in range(100):
+        store.move(1, "cd"[number % 2])
+        store.tell_all()
+        store.step()
+    assert [len(store.nodes[name].requests) for name in "ab"] == [1, 1]
+    found = bytes([codes.HIT, codes.ABSENT])
+    assert read.codes == found if kind == "reload" else read[0].held == b"\1\0"
+
+
 def test_a_key_hits_however_many_maps_have_followed_its_match():
     store = filled()
     rank = Rank(store)

@@ -7,7 +7,7 @@ Everything is called on the loop's thread, and the listener is never called back
 
 import dataclasses
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum, auto
 from math import inf
@@ -141,9 +141,11 @@ class Trip(Struct, frozen=True, gc=False):
     """What has become of some blocks on the way along their routes."""
 
     map_version: int  # that the routes come from
-    repeated_s: float = inf  # when they first began again with the same map
+    routes: Mapping[int, Sequence[str]]  # by place. One that is not here has only its first node
+    repeated_s: float = inf  # when they first began again, though their routes had not changed
+    latest_version: int = 0  # of the maps of the nodes that they have met
+    met_earlier_map: bool = False  # one from before their places last changed owner
     is_blind: bool = False  # a node that may hold them has not answered
-    met_earlier_map: bool = False
 
 
 class Batch(Struct, eq=False, gc=False):
@@ -302,6 +304,9 @@ class NodeClient(Protocol):
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         """Keep these offloads' staged writes from expiring. `done` is told, for each, whether
         the node still had them."""
+
+    def mark_fork(self, block: bytes) -> None:
+        """As `Mark`. Called only if the backend `grants_turns`."""
 
     def progress(self, writes: bool) -> int:
         """A count that changes as the node takes or sends bytes: on the link that carries the

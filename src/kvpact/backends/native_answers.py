@@ -27,7 +27,7 @@ def answer_fits(batch: Batch, answer: Answer) -> bool:
 
 
 def reach_fits(batch: Batch, reach: Reach) -> bool:
-    numbers = (*reach.forks, reach.shared, reach.viral)
+    numbers = (*reach.forks, *reach.marks, reach.shared, reach.viral)
     return (
         batch.step is WALK
         and min(numbers) >= 0

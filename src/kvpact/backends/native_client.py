@@ -52,6 +52,7 @@ from kvpact.wire.store_messages import (
     Job,
     LogPage,
     Lookup,
+    Mark,
     NodeGreeting,
     Ping,
     Put,
@@ -230,6 +231,9 @@ class NativeClient:
             self.tell(Abstain(request_id, task.offload.tag, *task.abstainer))
         else:
             self.tell(Settle(task.offload.tag, verdict, request_id))
+
+    def mark_fork(self, block: bytes) -> None:
+        self.tell(Mark(block))
 
     def read_log(self, known_sum: bytes, skip: int, done: Callable[[LogPage], None]) -> None:
         self._log_readers[request_id := next(self._ids)] = done

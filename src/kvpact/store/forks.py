@@ -4,9 +4,11 @@ A walk that stops after a block shows one way in which chains go on from there. 
 the block becomes a fork point, and stays one for as long as it is stored: writers start a new run
 only after a fork point, and walkers look for one after each, so neither can miss the other.
 
-All that is remembered about a block is one small `Branches`, which goes when the block does.
+All that is remembered about a block is one small `Branches`, which goes when the block does. So
+the node at the run's other home keeps a *mark* of each fork point, though it lacks the block.
 """
 
+from collections import OrderedDict
 from math import exp, inf
 
 from msgspec import Struct, field
@@ -22,6 +24,7 @@ RECENT_S = 5.0  # a walk's weight falls to 1/e in this time
 # The least time between two copies. The first waits as long, so a short-lived prompt gets none.
 COPY_GAP_S = 1.0
 VIRAL_COPY_GAP_S = COPY_GAP_S / 8  # each such copy serves only one group of many
+MAX_MARKS = 1 << 15  # about 5 MB
 HOT_TIER = 4  # a block that has twice come back promptly
 
 
@@ -80,6 +83,26 @@ class Branches(Struct, gc=False):
     def is_shared(self, now: float) -> bool:
         asked_s = self.next_ids.values()
         return len(asked_s) == SHARED_CHAINS and now - next(iter(asked_s)) < SHARED_WINDOW_S
+
+
+class Marks:
+    """They are not saved: any walk that passes the fork point brings a lost one back."""
+
+    def __init__(self) -> None:
+        self._blocks = OrderedDict[bytes, None]()  # the last to be met is last
+
+    def add(self, block: bytes) -> None:
+        self._blocks[block] = None
+        if len(self._blocks) > MAX_MARKS:
+            self._blocks.popitem(last=False)
+
+    def among(self, blocks: list[bytes]) -> list[int]:
+        """As `Reach.marks`."""
+        marked = filter(self._blocks.__contains__, blocks) if self._blocks else ()
+        numbers = sorted([blocks.index(block) + 1 for block in marked])
+        for number in numbers:
+            self._blocks.move_to_end(blocks[number - 1])
+        return numbers
 
 
 class Walks:

@@ -21,7 +21,7 @@ from kvpact.sizes import MAX_KEYS
 from kvpact.store._native import IdTable, locate, untrack
 from kvpact.store.arena import Arena, Numbers, footprint
 from kvpact.store.eviction import Policy
-from kvpact.store.forks import Branches, Walks, successor
+from kvpact.store.forks import Branches, Marks, Walks, successor
 from kvpact.store.loans import Loans
 from kvpact.store.segment import Persistence, Saved, Segment
 from kvpact.store.unread import Unread
@@ -101,6 +101,7 @@ class Published:
         self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
         self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
         self._walks = Walks()
+        self.marks = Marks()
         self._listed_blocks = self._sums = 0
         self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
         self._least_eviction_bytes = int(capacity_bytes * LEAST_EVICTION_SHARE)
@@ -266,7 +267,7 @@ class Published:
             if segment.branches and segment.branches.is_fork:
                 forks.append((number, segment.branches))
         reach = self._walks.reach(held, successors, forks, now)
-        reach.stamps = stamps.tobytes()
+        reach.stamps, reach.marks = stamps.tobytes(), self.marks.among(blocks)
         if used:
             reach.restored = any(map(self.policy.is_restored, used))
             reach.hot = self._walks.is_hot(used[0].tier, now)

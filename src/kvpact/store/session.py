@@ -32,6 +32,7 @@ from kvpact.wire.store_messages import (
     Identify,
     LogPage,
     Lookup,
+    Mark,
     NodeStats,
     Ping,
     Put,
@@ -89,6 +90,9 @@ class Session(Channel):
             case Walk():
                 self._begin_use()
                 self.reloads.walk(request)
+            case Mark():
+                self._begin_use()
+                index.published.marks.add(request.block)
             case Settle():
                 index.settle(request.tag, request.codes)
                 node.settled = True

@@ -295,6 +295,12 @@ class Walk(Tagged, tag=12):
     successors: Annotated[bytes, Meta(max_length=MAX_WALK_BLOCKS * SUCCESSOR_BYTES)]
 
 
+class Mark(Tagged, tag=29):
+    """The block is a fork point at its run's other home. Not answered."""
+
+    block: Id
+
+
 HELD, PENDING = b"\1", b"\2"
 
 
@@ -317,6 +323,7 @@ class Reach(Tagged, tag=13):
     capacity_blocks: int = 0  # of the sizes that the node holds; 0 if it cannot tell
     stamps: Stamps = b""  # of the HELD blocks only, in order
     map_version: int = 0  # the node's
+    marks: list[int] = []  # the blocks that a `Mark` has named, held or not
 
 
 class Working(Tagged, tag=14):
@@ -476,7 +483,7 @@ HIT_RATIOS = {
 
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
-BlockRequest = WriteRequest | Get | Lookup | Walk | Release | Withdraw | Drop
+BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Release | Withdraw | Drop
 NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog
 Request = BlockRequest | NodeRequest | LogRequest

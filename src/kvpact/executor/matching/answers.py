@@ -49,6 +49,8 @@ class Store(Protocol):
     def withdraw(self, answered: Callable[[Reach | None], None]) -> None:
         """Forget the question that `walk` was given this callback for."""
 
+    def mark_fork(self, place: int, block: bytes) -> None: ...
+
 
 class Question(Struct, eq=False, gc=False):
     """What one node is asked: the blocks of the chain that one lane of one run may have."""
@@ -110,6 +112,7 @@ class Answers:
         self.unbroken = 0  # the same, counting the earlier match's blocks too
         self.shared = self.viral = 0  # as in `Reach`, but positions in the chain
         self.forks: set[int] = set()  # the positions that follow a fork point
+        self.marks: set[int] = set()  # those that follow a block with a `Mark`
         self.holders: list[Question] = []  # whose answers count, and have some block
         self.drawn_homes: set[int] = set()  # where this chain is to read a viral prefix
         self.arriving: set[bytes] = set()
@@ -158,6 +161,8 @@ class Answers:
         if reach is None:
             return
         self.arriving.update(reach.arriving)
+        if reach.marks:
+            self.marks.update(map(question.end_of, reach.marks))
         if not reach.held.strip(NOT_HELD) and not question.holdings:
             return
         holdings, at = bytearray(len(self.hashes)), 0
@@ -196,6 +201,21 @@ class Answers:
                 self.viral = max(self.viral, question.end_of(reach.viral))
         flags = held.to_bytes(len(self.hashes) + 1, "little")
         self.hits, self.unbroken = flags.index(0, self.start), flags.index(0)
+
+    def unmarked(self) -> list[tuple[int, int]]:
+        """The place and position of each block that is known as a fork point only at the other home
+        of its run."""
+        known: dict[tuple[int, int], set[int]] = {}  # numbers, by head and lane
+        for q in self.questions if self.forks or self.marks else ():
+            if q.reach and (q.reach.forks or q.reach.marks) and not q.spare:
+                known.setdefault((q.head, q.lane), set()).update(q.reach.forks, q.reach.marks)
+        return [
+            (q.place, q.end_of(number) - 1)
+            for q in (self.questions if known else ())
+            if q.reach and (numbers := known.get((q.head, q.lane))) and not q.spare
+            for number in sorted(numbers.difference(q.reach.forks, q.reach.marks))
+            if 0 < number <= len(q.reach.held) and not self.is_former(q)
+        ]
 
     def holders_of(self, position: int) -> list[Question]:
         return [q for q in self.holders if q.holdings[position] == HELD[0]]

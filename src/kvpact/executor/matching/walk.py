@@ -4,7 +4,8 @@ Why it finds the whole prefix, however writers raced: a writer starts a run only
 after a block that its node calls a fork point, and a block stays one while it is stored. The walk
 begins at a boundary, and at every such position asks both homes. It leaves out only lanes that
 begin after the first missing block. A block that was lost and stored again, or copied, is not known
-as a fork point, so the walk also looks for a run that begins at the first missing block.
+as a fork point. So walks have each fork point *marked* at its run's other home, and look for a run
+after each mark too. They also look for one that begins at the first missing block.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 """
@@ -83,6 +84,8 @@ class Walk:
         if answers.shared or self._expected_forks:
             found = [fork for fork in answers.forks if fork <= answers.shared]
             self._prompts.learn(self._names, self._expected_forks, found, answers.viral)
+        for place, at in () if self._store.stops_at_gaps else answers.unmarked():
+            self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
         self._done(conclude(answers, code if code and self._awaited() else 0))
 
     def abandon(self) -> None:
@@ -172,6 +175,10 @@ class Walk:
         for head in heads:
             answers.guess_head(head)
             self._ask_homes(head, 1)
+        for head in sorted(answers.marks - answers.forks):
+            if head < answers.hits < len(self._hashes):
+                answers.guess_head(head)
+                self._ask_homes(head, self._width)
 
     def _ask_deep_homes(self, hits: int) -> None:
         """The first missing block would begin a run, or be in that of the block before it."""

@@ -2,22 +2,24 @@
 
 They go on to their routes' next nodes. They begin again if the route may have been wrong:
 
-- The node or the rank has a later map than the route's. The rank first fetches the node's.
-- A node with an earlier map has turned a write away. It may yet learn a map in which it owns the
-  block, and would then take the other ranks' slices. So the write waits for it, within limits.
-- A read has met a node with an earlier map, which may have moved the block backwards along the
-  route. It is repeated once.
+- The rank has a later map, which changes the route. If the route has ended and some node on it
+  had a later map, the rank first fetches that.
+- A write was turned away by a node that *lags*: its map is from before the place last changed
+  owner. That node may yet learn a map in which it owns the block, and would then take the other
+  ranks' slices. So the write waits for it, within limits.
+- A read has met a node that lags, and may have moved the block backwards along the route. The read
+  is repeated once.
 """
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from itertools import compress
 from math import inf
 
-from msgspec.structs import replace
-
 from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, Backend, Batch, Trip, pick
-from kvpact.executor.transfer.routes import nodes_at
+from kvpact.chains import owner
+from kvpact.executor.transfer.routes import is_outdated, place_at, routes_of
 from kvpact.timing import MAP_LAG_S
 from kvpact.wire.links import EventLoop
 
@@ -47,7 +49,7 @@ class Detours:
     ) -> None:
         """`end` is given each batch that this has added to a task."""
         self._backend, self._loop, self._go_to, self._end = backend, loop, go_to, end
-        self._waiting: list[Batch] = []  # for the next tick, or for their `map_version`
+        self._waiting: list[Batch] = []  # for a later map, or with `hop` 0 for the next tick
 
     @property
     def idle(self) -> bool:
@@ -67,38 +69,66 @@ class Detours:
         task.fail(left, task.stopped or codes.NODE_UNHEALTHY)
         if task.stopped:
             return
-        is_late = batch.map_version > maps.version and maps.awaits(batch.map_version, batch.node)
-        if is_late or trip.map_version != maps.version:
-            return self._wait(batch, left, trip.repeated_s)
-        now, lags = self._loop.now, batch.map_version < maps.version
-        if codes.NODE_UNHEALTHY in found:
-            trip = replace(trip, is_blind=True)
-        elif lags and task.offload and now < trip.repeated_s + MAP_LAG_S:
-            return self._wait(batch, left, min(trip.repeated_s, now))
-        elif lags:
-            trip = replace(trip, met_earlier_map=True)
-        later = nodes_at(self._backend, task, left, batch.hop + 1)
-        self._go_to(batch, later, batch.hop + 1, trip)
-        if not task.offload and (missing := sorted(set(left).difference(*later.values()))):
-            if trip.met_earlier_map and batch.hop and trip.repeated_s == inf:
-                self._wait(batch, missing, now)
-            elif not trip.is_blind:
-                task.fail(missing, codes.ABSENT)
+        places = {place_at(task, position) for position in left}
+        routes = {place: trip.routes.get(place) or (batch.node,) for place in places}
+        is_lost, now = codes.NODE_UNHEALTHY in found, self._loop.now
+        lags = not is_lost and any(batch.map_version < owner(maps.since, p) for p in places)
+        if lags and task.offload and now < trip.repeated_s + MAP_LAG_S:
+            return self._begin_again(batch, left, min(trip.repeated_s, now))
+        trip = Trip(
+            trip.map_version,
+            routes,
+            trip.repeated_s,
+            max(trip.latest_version, batch.map_version),
+            trip.met_earlier_map or lags,
+            trip.is_blind or (is_lost and batch.node in self._backend.nodes),
+        )
+        self._go_on(batch, left, batch.hop + 1, trip)
 
     def tick(self) -> None:
         waiting, self._waiting, maps = self._waiting, [], self._backend.maps
         for batch in waiting:
-            assert maps and batch.trip
-            if batch not in batch.task.batches:  # its task has been stopped
+            task, trip = batch.task, batch.trip
+            assert maps and trip
+            if batch not in task.batches:  # its task has been stopped
                 continue
-            if batch.map_version > maps.version and maps.awaits(batch.map_version):
+            if batch.hop and maps.awaits(trip.latest_version):
                 self._waiting.append(batch)
-            else:
-                first = nodes_at(self._backend, batch.task, batch.positions, 0)
-                self._go_to(batch, first, 0, Trip(maps.version, batch.trip.repeated_s))
-                self._end(batch)
+                continue
+            if not batch.hop:
+                routes = routes_of(self._backend, task, batch.positions)
+                trip = Trip(maps.version, routes, trip.repeated_s)
+            self._go_on(batch, batch.positions, batch.hop, trip)
+            self._end(batch)
 
-    def _wait(self, batch: Batch, positions: list[int], repeated_s: float) -> None:
-        waiting = Batch(batch.task, NO_NODE, batch.step, positions, trip=Trip(0, repeated_s))
-        waiting.map_version, batch.task.batches[waiting] = batch.map_version, None
-        self._waiting.append(waiting)
+    def _go_on(self, batch: Batch, positions: Sequence[int], hop: int, trip: Trip) -> None:
+        """To the node at that index of each route."""
+        task, maps = batch.task, self._backend.maps
+        assert maps
+        outdated, ended, later = list[int](), list[int](), defaultdict[str, list[int]](list)
+        for position in positions:
+            nodes = trip.routes[place := place_at(task, position)]
+            if is_outdated(self._backend, place, nodes, trip.map_version):
+                outdated.append(position)
+            else:
+                (later[nodes[hop]] if hop < len(nodes) else ended).append(position)
+        if outdated:
+            self._begin_again(batch, outdated, trip.repeated_s if task.offload else inf)
+        self._go_to(batch, later, hop, trip)
+        if not ended:
+            return
+        if maps.awaits(trip.latest_version, batch.node):
+            self._wait(Batch(task, NO_NODE, batch.step, ended, hop, trip))
+        elif task.offload:
+            pass  # no node takes them
+        elif trip.met_earlier_map and hop > 1 and trip.repeated_s == inf:
+            self._begin_again(batch, ended, self._loop.now)
+        elif not trip.is_blind:
+            task.fail(ended, codes.ABSENT)
+
+    def _begin_again(self, batch: Batch, positions: list[int], repeated_s: float) -> None:
+        self._wait(Batch(batch.task, NO_NODE, batch.step, positions, 0, Trip(0, {}, repeated_s)))
+
+    def _wait(self, batch: Batch) -> None:
+        batch.task.batches[batch] = None
+        self._waiting.append(batch)

@@ -245,6 +245,12 @@ class Nodes:
             if not node.waiting:
                 self.written_to(address)
 
+    def mark_fork(self, address: str, block: bytes) -> None:
+        """If it is lost, a later walk sends it again."""
+        if (node := self.in_use.get(address)) and node.linked:
+            node.client.mark_fork(block)
+            self._watched[address] = node
+
     def see(self, view: View) -> None:
         before, self._view = self._view.nodes, view
         for address in before | view.nodes:

@@ -66,15 +66,16 @@ def is_admitted(nodes: Sequence[str], place: int, offload: bool, shares: Shares)
     return share is None or admits(share[offload], place) or (len(nodes) > 1 and not offload)
 
 
-def nodes_at(
-    backend: Backend, task: Task, positions: Iterable[int], hop: int
-) -> dict[str, list[int]]:
-    """The positions by the node at that index of their routes, if they have one."""
-    groups = defaultdict[str, list[int]](list)
-    for position in positions:
-        if hop < len(nodes := route(backend, place_at(task, position))):
-            groups[nodes[hop]].append(position)
-    return groups
+def routes_of(backend: Backend, task: Task, positions: Iterable[int]) -> dict[int, Sequence[str]]:
+    """By place."""
+    return {place: route(backend, place) for place in {place_at(task, at) for at in positions}}
+
+
+def is_outdated(backend: Backend, place: int, nodes: Sequence[str], map_version: int) -> bool:
+    """Whether a block can have left that route since that map. Most maps change few routes."""
+    if (maps := backend.maps) is None or maps.version == map_version:
+        return False
+    return owner(maps.since, place) > map_version or not set(route(backend, place)) <= set(nodes)
 
 
 def place_at(task: Task, position: int) -> int:
@@ -109,6 +110,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         last.id,
         bytes(held),
         forks=sorted({fork for reach in said for fork in reach.forks}),
+        marks=last.marks,
         shared=max(reach.shared for reach in said),
         viral=max(reach.viral for reach in said),
         remembered=any(reach.remembered for reach in said),

@@ -33,7 +33,7 @@ from kvpact.executor.transfer.detours import NO_NODE, Detours
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
-from kvpact.executor.transfer.routes import first_nodes, nodes_at
+from kvpact.executor.transfer.routes import first_nodes, routes_of
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.executor.transfer.walks import Walks
 from kvpact.health.tracker import Healed, Trouble
@@ -123,9 +123,9 @@ class Transfers:
         """For an offload that another rank sends, so that this one can give the verdict too."""
         backend, maps = self.backend, self.backend.maps
         task.nodes, task.sent_by_twin = first_nodes(backend, task, shares={}), True
-        hop, positions = 1, range(len(task.codes))
-        while maps and maps.is_moving and (later := nodes_at(backend, task, positions, hop)):
-            task.nodes, hop = {**later, **task.nodes}, hop + 1
+        if maps and maps.is_moving:
+            for nodes in routes_of(backend, task, range(len(task.codes))).values():
+                task.nodes = dict.fromkeys(nodes, ()) | task.nodes
         if task.nodes:
             self.verdicts.enter(task)
 
@@ -142,7 +142,10 @@ class Transfers:
             task.troubled = sum(map(len, groups.values())) < len(task.codes)
             if not self.verdicts.enter(task):
                 return self.stop(task, codes.OVERLOADED)
-        self._ask(task, step, groups, 0, Trip(maps.version) if maps else None)
+        routes = (
+            routes_of(self.backend, task, unrouted.positions) if maps and maps.is_moving else {}
+        )
+        self._ask(task, step, groups, 0, Trip(maps.version, routes) if maps else None)
         self._end(unrouted)
 
     def moved_s(self, task: Task) -> float:

@@ -1,4 +1,5 @@
-"""The store as a walk sees it. Each question goes along its place's route; see `routes.py`."""
+"""The store as a walk sees it. Each question goes along its place's route, by the rules for a read
+in `detours.py`."""
 
 from array import array
 from collections.abc import Callable, Iterable, Sequence
@@ -9,9 +10,9 @@ from kvpact.backends.base import WALK, Batch, Task
 from kvpact.chains import Groups, owner
 from kvpact.executor.matching.past_homes import PastHomes
 from kvpact.executor.transfer.nodes import Nodes
-from kvpact.executor.transfer.routes import is_admitted, merge, route
+from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
 from kvpact.identity import ID_BYTES
-from kvpact.wire.store_messages import Identify, Part, Reach
+from kvpact.wire.store_messages import HELD, Identify, Part, Reach
 
 MAX_AWAY = 8  # nodes that a match names to its scheduler
 
@@ -27,8 +28,7 @@ class _Question(Struct, eq=False, gc=False):
     map_version: int = 0  # that the route comes from
     reaches: list[Reach | None] = field(default_factory=list)  # the latest of each node so far
     batches: list[Batch] = field(default_factory=list)
-    met_earlier_map: bool = False  # such a node may have moved a block backwards along the route
-    repeated: bool = False
+    repeated: bool = False  # though its route had not changed
 
 
 class Walks:
@@ -107,6 +107,10 @@ class Walks:
             self._awaiting_map.pop(question, None)
             self._drop_batches(question)
 
+    def mark_fork(self, place: int, block: bytes) -> None:
+        if owners := self.owners:
+            self._nodes.mark_fork(owner(owners, place), block)
+
     def tick(self) -> None:
         maps = self._backend.maps
         for question, version in list(self._awaiting_map.items()):
@@ -119,16 +123,12 @@ class Walks:
             return
         if not (reach and reach.pending):  # or else more follows
             del self._by_batch[batch]
-        is_news = batch.hop == len(question.reaches)
-        question.reaches[batch.hop : batch.hop + 1] = [reach]
-        maps = self._backend.maps
-        if is_news and reach and maps and reach.map_version != maps.version:
-            if reach.map_version < maps.version:
-                question.met_earlier_map = len(question.route) > 1
-            elif maps.awaits(reach.map_version, batch.node):
-                self._awaiting_map[question] = reach.map_version
-        is_due = is_news or len(question.reaches) == len(question.route)
-        if is_due and question not in self._awaiting_map:
+        reaches, hop = question.reaches, batch.hop
+        is_due = hop == len(reaches) or len(reaches) == len(question.route)
+        reaches[hop : hop + 1] = [reach]
+        if len(question.route) > 1 and reach and reach.held.count(HELD) == len(reach.held):
+            self._answer(question, reach)
+        elif is_due and question not in self._awaiting_map:
             self._go_on(question)
 
     def _begin(self, question: _Question) -> None:
@@ -137,16 +137,18 @@ class Walks:
             self._drop_batches(question)
             question.reaches.clear()
         nodes = route(backend, place) if backend.owners else ()
-        question.route = (
-            nodes if nodes and is_admitted(nodes, place, False, self._nodes.shares) else ()
-        )
+        admitted = nodes and is_admitted(nodes, place, False, self._nodes.shares)
+        question.route = nodes if admitted else ()
         question.map_version = backend.maps.version if backend.maps else 0
         self._go_on(question)
 
     def _go_on(self, question: _Question) -> None:
         """Ask the route's next node. After the last, give the answer."""
         maps, reaches, task = self._backend.maps, question.reaches, question.task
-        if maps and maps.version != question.map_version:
+        if maps and is_outdated(
+            self._backend, question.place, question.route, question.map_version
+        ):
+            question.repeated = False
             return self._begin(question)
         while (hop := len(reaches)) < len(question.route):
             if self._nodes.is_up(node := question.route[hop]):
@@ -154,13 +156,26 @@ class Walks:
                 self._by_batch[batch] = question
                 question.batches.append(batch)
                 return self._nodes.submit(batch)
-            reaches.append(None)
-        if question.met_earlier_map and not question.repeated:
-            question.repeated = True
-            return self._begin(question)
+            # A holder that has left the store had nothing left.
+            none = Reach(
+                0, bytes(len(task.packed_ids) // ID_BYTES), map_version=question.map_version
+            )
+            reaches.append(None if node in self._nodes.members else none)
         reach = reaches[0] if len(reaches) == 1 else merge(reaches)
+        if maps and reach and reach.held.count(HELD) < len(reach.held):
+            versions = [each.map_version for each in reaches if each]
+            if maps.awaits(latest := max(versions), question.route[-1]):
+                self._awaiting_map[question] = latest
+                return
+            lags = len(reaches) > 1 and min(versions) < owner(maps.since, question.place)
+            if lags and not question.repeated:
+                question.repeated = True
+                return self._begin(question)
+        self._answer(question, reach)
+
+    def _answer(self, question: _Question, reach: Reach | None) -> None:
         if not (reach and reach.pending):
-            del self._questions[question.answered]
+            self.withdraw(question.answered)
         question.answered(reach)
 
     def _drop_batches(self, question: _Question) -> None:
