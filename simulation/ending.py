@@ -3,13 +3,14 @@
 from collections import defaultdict
 
 from kvpact import Kind
-from kvpact.keys import is_placed, stamp_of
+from kvpact.keys import inexact, is_placed, stamp_of
 from kvpact.store.index import EXPIRY_S
 from simulation.checks import PEER_TIMEOUT_S
 from simulation.history import Write
 from simulation.world import RECOVERY_BOUND_S
 
 AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
+MOST_STORED_AGAIN = 4  # calls
 SWEEP_S = 1.5  # for a node to notice what has expired
 
 
@@ -22,8 +23,9 @@ def conclude(world, chains=()):
     history.calm_from_s = clock.now
     for rank in world.ranks:
         rank.executor.survived = True
-    _read_back(world)
+    missing = _read_back(world)
     _match_again(world, chains)
+    _store_again(world, missing)
     if history.deliveries.lack_verdicts():
         clock.run(clock.now + EXPIRY_S + SWEEP_S)  # an orphan stays, for its exact key
         _read_back(world)
@@ -39,8 +41,8 @@ def conclude(world, chains=()):
 
 def _read_back(world):
     """Reload every write that was stored under a generation that some replica still has: by its
-    exact key, and by the key that it was offloaded with."""
-    stored = defaultdict(dict)
+    exact key, and by the key that it was offloaded with. Returns the reloads that missed some."""
+    stored, reloads = defaultdict(dict), []
     for operation in world.history.operations:
         for position in range(len(operation.keys)):
             if (write := Write(operation, position)).stored:
@@ -51,7 +53,17 @@ def _read_back(world):
         if readers := [r for r in world.replicas if r.ranks[0].api.generation == generation]:
             reader, keys, step = world.clock.rng.choice(readers), list(keys), world.setup.slots
             for start in range(0, len(keys), step):
-                world.finish(world.run(reader, Kind.RELOAD, keys[start : start + step]))
+                reloads.append(world.start(reader, Kind.RELOAD, keys[start : start + step]))
+                world.finish(reloads[-1])
+    return [reload for reload in reloads if reload.first and not reload.ok]
+
+
+def _store_again(world, reloads):
+    """Some lost blocks get a new write, which the exact key of the lost one must not give."""
+    for reload in reloads[:MOST_STORED_AGAIN]:
+        lost = [key for key, ok in zip(reload.keys, reload.first.ok, strict=True) if not ok][:3]
+        world.finish(world.start(reload.replica, Kind.OFFLOAD, dict.fromkeys(map(inexact, lost))))
+        world.finish(world.start(reload.replica, Kind.RELOAD, lost))
 
 
 def _match_again(world, chains):

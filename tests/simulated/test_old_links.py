@@ -21,7 +21,8 @@ def late_slices(clock, ranks):
         (writer, other), faults, keys = world.replicas, Faults(world), world.fresh_keys(2)
         world.wait_healthy()
         for key in world.fresh_keys(WINS_BEFORE_OFFERS + 1):  # then slices go with their claim
-            world.store_plain(writer, [key])
+            world.store_chain(writer, [key])
+        keys = world.match(writer, keys).first.completion.keys
         clock.run(clock.now + 2)  # a rank repeats what it sent on a link that had been idle
         faults.strike("strand_link", writer.ranks[0], 3)
         world.finish(world.run(writer, Kind.OFFLOAD, keys))

@@ -2,7 +2,7 @@
 
 import pytest
 
-from kvpact import Kind
+from kvpact import Kind, Verdict
 from simulation.clock import Clock
 from simulation.history import Write
 from simulation.world import Setup, running
@@ -32,8 +32,8 @@ def test_an_absent_block_is_not_stored_by_a_paused_replica_and_its_rival(
         assert not world.finish(offload).first.ok[0]
 
 
-@pytest.mark.xfail(strict=True, reason="a node cannot tell a silent replica from a dead one")
-def test_an_absent_block_is_not_stored_by_a_rival_of_a_replica_that_is_cut_off_after_its_vote():
+def test_a_replica_that_is_cut_off_after_its_vote_keeps_its_write_beside_a_rivals():
+    """A node cannot tell a silent replica from a dead one, so both writes are `stored`."""
     clock = Clock(0)
     with running(clock, Setup(ranks=1, replicas=2)) as world:
         world.wait_healthy()
@@ -44,12 +44,19 @@ def test_an_absent_block_is_not_stored_by_a_rival_of_a_replica_that_is_cut_off_a
         world.network.cut(silent.ranks[0].name, world.nodes[0].name, 9)
         clock.run(clock.now + 8)
         second = world.finish(world.start(rival, Kind.OFFLOAD, keys))
-        assert offload.first.verdicts != second.first.verdicts
+        assert offload.first.verdicts == second.first.verdicts == (Verdict.STORED,)
+        for _ in ("before the first verdict has come", "after it"):
+            for write in (offload, second):
+                exact_keys = write.first.completion.exact_keys
+                reload = world.finish(world.start(rival, Kind.RELOAD, exact_keys))
+                assert reload.ok and world.history.hits[reload, 0].operation is write
+            clock.run(clock.now + 10)
+        assert world.nodes[0].stats().blocks == 2
 
 
 @pytest.mark.parametrize("healed_after_s", [n / 4 for n in range(24, 41)])
-def test_no_reader_can_tell_a_write_that_was_overtaken_from_one_that_was_evicted(healed_after_s):
-    """If both are `stored`, the first was never served, and the second is from then on."""
+def test_a_plain_key_gives_only_the_later_of_two_stored_writes(healed_after_s):
+    """If both are `stored`, a plain key never gave the first, and gives the second from then on."""
     clock = Clock(0)
     with running(clock, Setup(ranks=1, replicas=3, backs_off=False)) as world:
         world.wait_healthy()

@@ -36,6 +36,15 @@ def test_the_promises_hold_for_more_seeds(first):
     assert counts["hit"] and counts["matches judged"]
 
 
+@pytest.mark.parametrize("fault", ["put_node_back", "lead_address_away", "restart_node"])
+def test_blocks_are_stored_twice_and_exact_keys_miss_when_a_node_forgets(fault):
+    """Otherwise no check of an exact key could fail."""
+    given = {"scenario": race, "ranks": 2, "slice_sizes": (24,), "capacity": 1000, "turnover": 0.15}
+    given |= {"faults": [fault], "fault_clusters": 3, "durable": fault != "restart_node"}
+    counts = counts_of(range(8), **given)
+    assert counts["blocks stored twice"] and counts["misses of exact keys judged"]
+
+
 def test_a_run_replays_from_its_seed():
     first, again, other = [], [], []
     for seed, trace in ((5, first), (5, again), (6, other)):

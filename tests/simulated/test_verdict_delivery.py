@@ -30,7 +30,7 @@ def about_to_write(seed=0, **setup):
 
 
 def served(world, keys=KEYS):
-    """The offload whose write the other replica gets by the plain key, which needs the verdict."""
+    """The offload whose write the other replica gets. A plain key needs the verdict."""
     reload = world.finish(world.start(world.replicas[1], Kind.RELOAD, keys))
     if reload.ok:
         return world.history.hits[reload, 0].operation
@@ -317,13 +317,16 @@ def test_a_write_that_all_ranks_end_undecided_always_leaves_nothing_in_doubt(lac
         assert served(world) is NOTHING
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K181: the courier gives up")
-def test_a_verdict_outlasts_close_however_long_its_node_is_away():
+def test_an_exact_key_outlasts_the_courier_however_long_the_node_is_away():
+    """Any other key needs the verdict, which is lost. So the block can be stored again."""
     with about_to_write(ranks=1) as (world, writer):
         at_first_verdict(world, lambda: cut_from_node(world, writer, COURIER_S + 20))
         offload = world.finish(world.start(writer, Kind.OFFLOAD, KEYS))
-        if not offload.ok:
-            pytest.fail("the scene could not be set")
+        assert offload.ok
         writer.ranks[0].restart(None)
         world.clock.run(world.clock.now + COURIER_S + 25)
-        assert served(world) is offload
+        assert served(world, offload.first.completion.exact_keys) is offload
+        assert served(world) is IN_DOUBT
+        again = world.store_plain(world.replicas[1], KEYS)
+        assert served(world) is again
+        assert served(world, offload.first.completion.exact_keys) is offload
