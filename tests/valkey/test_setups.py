@@ -5,6 +5,8 @@ import re
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 from cluster import eventually
@@ -320,6 +322,48 @@ def test_a_cluster_needs_the_documented_permissions(cluster, start, rules):
     assert sum(idle_s is not None for idle_s in idle_times(parse_location(url), "g1")) == 1
     assert retire(parse_location(url), "g1") == [None, None]
     assert not store.held()
+
+
+@pytest.fixture
+def full(start):
+    """It evicts nothing, and has yet to load the library."""
+    (server,) = start(1, "--maxmemory-policy", "noeviction")
+    server.ask("SET", "filling", bytes(16 << 20))
+    server.ask("CONFIG", "SET", "maxmemory", "12mb")
+    return server
+
+
+def test_ranks_that_load_the_library_into_a_full_server_leave_its_limit_as_it_was(full):
+    def connect(_):
+        with suppress(ServerError):  # another's limit has ended in the middle of this one's load
+            full.connect()
+
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(connect, range(8)))
+    full.connect()
+    assert int(full.ask("CONFIG", "GET", "maxmemory")[1]) == 12 << 20
+    assert full.ask("EXISTS", "filling")
+
+
+def test_so_does_a_link_that_breaks_meanwhile(full, monkeypatch):
+    ask_all = Server.ask_all
+
+    def break_off(server, commands):
+        if commands[0][:2] == ("CONFIG", "SET") and commands[1:]:
+            ask_all(server, commands[:1])
+            raise ServerError("Timeout writing to socket")
+        return ask_all(server, commands)
+
+    monkeypatch.setattr(Server, "ask_all", break_off)
+    with pytest.raises(ServerError, match="Timeout"):
+        full.connect()
+    assert int(full.ask("CONFIG", "GET", "maxmemory")[1]) == 12 << 20
+
+
+def test_a_user_that_may_not_raise_the_limit_is_told_the_ways_out(full):
+    full.ask("ACL", "SETUSER", "ranks", "on", ">word", "~*", "+@all", "-config")
+    with pytest.raises(ServerError, match="too full"):
+        full.connect("ranks:word@")
 
 
 def test_a_log_that_nobody_reads_does_not_stop_a_local_server(start):

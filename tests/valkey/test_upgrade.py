@@ -27,10 +27,9 @@ WITH_LIBRARIES = ["0.2", "0.3", "0.4", "0.5", "0.6", "0.7"]
 
 @pytest.fixture
 def restored(start, version):
-    if version < 9:
-        pytest.skip("the snapshots are of Valkey 9")
-
     def restored(release, servers=1, *options):
+        if version < 9 and release in released.RELEASES:
+            pytest.skip("the snapshots are of Valkey 9")
         store = start(servers, *options)
         if release in released.RELEASES:
             released.restore(store, release)

@@ -59,6 +59,19 @@ def test_an_old_snapshot_brings_no_withdrawn_write_back(cluster, start, knower):
     assert found(reader, withdrawn) == found(reader, KEYS) == {None}
 
 
+def test_a_full_server_that_cannot_save_a_withdrawal_obeys_it_and_saves_it_later(
+    cluster, start, rules
+):
+    (server,) = start(1, "--maxmemory-policy", "noeviction")
+    server.ask("ACL", "SETUSER", "ranks", "on", ">word", *rules["server"])
+    writer = cluster.replica(2, store=f"valkey://ranks:word@{server.address}", slots=32)
+    kept = write(writer, "kept", [b"kept"])
+    withdrawn = withdraw(writer, lambda: server.ask("CONFIG", "SET", "maxmemory", 1000))
+    assert found(writer, [*withdrawn, *kept], "kept") == {None, "kept"}
+    server.ask("CONFIG", "SET", "maxmemory", "64mb")
+    eventually(lambda: server.ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_log_*"))
+
+
 def test_the_copies_of_a_shared_prompt_go_with_it_and_its_next_write_is_copied(cluster, start):
     url = start(3).url
     replicas = cluster.replica(2, store=url), cluster.replica(2, store=url)

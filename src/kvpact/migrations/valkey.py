@@ -11,8 +11,9 @@ then counts as hidden if a later write beside it has another label.
 
 import time
 from binascii import unhexlify
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import cache, partial
 from importlib.resources import files
 from typing import Any, NamedTuple, Protocol
 
@@ -61,6 +62,11 @@ class _Block(NamedTuple):
     expiry_ms: bytes  # a fixed time after it was stored
 
 
+class _Survey(NamedTuple):
+    ended: set[tuple[bytes, bool]]  # the labels that a later write shows to have ended
+    generations: set[bytes]
+
+
 def marked_retirements(server: Server) -> list[bytes]:
     """As entries of the log."""
     libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", _RETIRED + b"[0-9a-f]" * 32)
@@ -102,9 +108,8 @@ def open_blocks(server: Server, clustered: bool) -> str:
 
 
 def _sift(server: Server, clustered: bool) -> None:
-    ended, generations = _survey(server, clustered)
-    release = _latest_release(server)
-    if not (generations and _has_run(server, release, generations)):
+    survey = cache(partial(_survey, server, clustered))  # a second scan, so only if it is needed
+    if not _has_run(server, release := _latest_release(server), survey):
         release = 0
     # Behind a name or a proxy, the next call would end the plain keys' label merely because no
     # replica of that release has called for a while. A dial that is dated 0 renews nothing.
@@ -120,26 +125,24 @@ def _sift(server: Server, clustered: bool) -> None:
         release, has_terms = 0, False
     # It answers as for a slot on its way, too, if it has been emptied and has taken none since.
     is_emptied = release >= 5 and clustered and not _ask(server, release, "wanted")[0]
-    for blocks in _pages(server) if release or ended else ():
+    for blocks in _pages(server) if release or survey().ended else ():
         keys = b" ".join(block.key for block in blocks)
         answers = _ask(server, release, "get", keys, "") if release else bytes(len(blocks))
         hidden = [
             b"%b %b" % (block.key, block.state)
             for block, code in zip(blocks, answers, strict=False)
             if code != codes.HIT
-            and (code == codes.ABSENT or is_emptied or _label(block, clustered) in ended)
+            and (code == codes.ABSENT or is_emptied or _label(block, clustered) in survey().ended)
         ]
-        server.call("delete_earlier", b" ".join(hidden))
+        if hidden:
+            server.call("delete_earlier", b" ".join(hidden))
     if has_terms:
         _ask(server, release, "dialled", 0, "own", _TERM_MS, _NEWCOMER_MS)
 
 
-def _survey(server: Server, clustered: bool) -> tuple[set[tuple[bytes, bool]], set[bytes]]:
-    """The labels that a later write shows to have ended, and the blocks' generations.
-
-    One label counts at a time in each hash slot. A lone server has one for its plain keys, and one
-    for the placed.
-    """
+def _survey(server: Server, clustered: bool) -> _Survey:
+    """One label counts at a time in each hash slot. A lone server has one for its plain keys, and
+    one for the placed."""
     latest_ms: dict[int, dict[tuple[bytes, bool], int]] = {}
     generations = set()
     for blocks in _pages(server):
@@ -153,7 +156,7 @@ def _survey(server: Server, clustered: bool) -> tuple[set[tuple[bytes, bool]], s
         for beside in latest_ms.values()
         for label in sorted(beside, key=beside.__getitem__)[:-1]
     }
-    return ended, set(map(unhexlify, generations))
+    return _Survey(ended, set(map(unhexlify, generations)))
 
 
 def _label(block: _Block, clustered: bool) -> tuple[bytes, bool]:
@@ -171,11 +174,12 @@ def _pages(server: Server) -> Iterator[list[_Block]]:
             return
 
 
-def _has_run(server: Server, release: int, generations: set[bytes]) -> bool:
+def _has_run(server: Server, release: int, survey: Callable[[], _Survey]) -> bool:
     """Whether a replica has used that library since it was loaded. Asking leaves no such sign."""
     if release >= 5 and _ask(server, release, "retired", -1)[0] >= 0:
         return True
-    return release > 0 and any(_ask(server, release, "idle", each) >= 0 for each in generations)
+    generations = survey().generations if release else ()
+    return any(_ask(server, release, "idle", each) >= 0 for each in generations)
 
 
 def _latest_release(server: Server) -> int:
