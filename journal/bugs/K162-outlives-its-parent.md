@@ -19,3 +19,7 @@ session of its own, and one that is adopted from within its session, as by a con
 and descriptors as one that a service manager started in a session of its own. The first must end and the second must
 not. Only a parent that names itself could tell them apart, and that would be a new flag.
 kvpact's own commands start no node in a session of its own.
+
+**How it ended.** The flag takes the parent's id: `--exit-with-parent PID`. That closes both cases. Without an id, a node that
+leads its own session refuses to start and says what to give, since it cannot know. A node that is given no id and is adopted from
+within its session still watches its adopter. The tests are in `tests/operations/test_lifetime.py`.
