@@ -20,7 +20,7 @@ from kvpact.identity import split_ids
 from kvpact.ipc.table import Table
 from kvpact.revocations import Log, split_entries
 from kvpact.timing import TICK_S
-from kvpact.wire.store_messages import LogPage, Offload, Part, Reach
+from kvpact.wire.store_messages import STARTING, LogPage, Offload, Part, Reach
 
 RANGES = 4
 
@@ -45,6 +45,7 @@ class Node:
     verdicts: list = field(default_factory=list)
     requests: list = field(default_factory=list)  # each batch's step, with the log's size then
     is_silent: bool = False
+    is_starting: bool = False
     ignores_wanted: bool = False
 
 
@@ -154,7 +155,12 @@ class Client:
         return self.inbox and not self.node.is_silent
 
     def probe(self):
-        self.inbox.append(lambda: self.listener.answered(self.name))
+        def answer():
+            if self.node.is_starting:
+                return self.listener.failed(self.name, STARTING + "it awaits the map", False)
+            self.listener.answered(self.name)
+
+        self.inbox.append(answer)
 
     def read_log(self, known_sum, skip, done):
         def answer():

@@ -171,6 +171,32 @@ def test_maps_that_leave_a_route_alone_cost_no_further_request(kind):
     assert read.codes == found if kind == "reload" else read[0].held == b"\1\0"
 
 
+@pytest.mark.parametrize(("starting_s", "code"), [(0.4, codes.STORED), (9, codes.NODE_UNHEALTHY)])
+def test_work_waits_a_moment_for_a_newcomer_that_is_still_starting(starting_s, code):
+    store = Store("aaaa")
+    rank, newcomer = Rank(store), store.nodes["b"]
+    newcomer.is_starting = True
+    store.move(0, "b")
+    store.tell_all()
+    store.run(0.2)
+    task = rank.start(CLAIM, [block_id(0, 1)])
+    store.run(min(starting_s, STILL_S))
+    newcomer.is_starting = starting_s > STILL_S
+    store.run(0.2)
+    assert task in rank.done and task.codes == bytes([code])
+
+
+def test_a_newcomer_that_was_starting_is_greeted_again_though_no_work_waits():
+    store = Store("abab")
+    store.nodes["b"].is_starting = True
+    rank = Rank(store)
+    store.run(0.4)
+    assert list(rank.transfers.nodes.troubles()) == ["b"]
+    store.nodes["b"].is_starting = False
+    store.run(0.4)
+    assert rank.transfers.nodes.in_use["b"].linked and not rank.transfers.nodes.troubles()
+
+
 def test_a_key_hits_however_many_maps_have_followed_its_match():
     store = filled()
     rank = Rank(store)

@@ -39,6 +39,11 @@ class Contact:
         """Make one attempt soon, although the node is presumed well."""
         self._greet = True
 
+    def put_off(self, now: float, is_urgent: bool) -> None:
+        """The attempt has met a node that is about to serve. It is still presumed well."""
+        self._greet = True
+        self._next_s = now if is_urgent else now + SHORTEST_GAP * PROBE_GAP_S
+
     def due(self, now: float, alone: bool = False) -> bool:
         """Whether to connect, if need be, and ping now. Follow with `answered` or `failed`.
         A rank that is `alone` cannot count on the prober."""

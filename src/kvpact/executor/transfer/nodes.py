@@ -29,6 +29,7 @@ from kvpact.timing import (
     IDLE_LINK_S,
     LOG_POLL_S,
     LONGEST_WAIT_S,
+    NEWCOMER_GRACE_S,
     NODE_SILENCE_S,
     OPENING_S,
     OVERDUE_S,
@@ -286,7 +287,7 @@ class Nodes:
                 # If it went into a cut, TCP retries it ever more slowly, and all later work waits.
                 if now - node.heard_s > OVERDUE_S:
                     self._probe(node)
-            elif node.address not in self.shares:
+            elif not (node.greeting or node.address in self.shares):
                 del self._watched[node.address]
         if now >= self._poll_s and not self.backend.grants_turns:
             self._poll_s = now + LOG_POLL_S
@@ -345,6 +346,10 @@ class Nodes:
                 # A machine that loses power closes no link, so an idle one may be found dead long
                 # after the node is back. Only a new link can tell.
                 return self._dial_again(node)
+        if starting and node.greeting and now - node.greeted_s < NEWCOMER_GRACE_S:
+            # The map may name a node a moment before that node has read it. Its work waits.
+            self._close(node)
+            return node.contact.put_off(now, any(line.queued for line in node.lines))
         if not (starting and node.greeting and now - node.greeted_s < OPENING_S):
             if node.greeting:
                 self._greet_sample(2)
