@@ -1,5 +1,5 @@
 /* One block, while its range changes owner among three nodes. It follows membership/handover.py,
- * membership/shares.py and executor/transfer/routes.py.
+ * membership/shares.py and executor/transfer/detours.py.
  *
  * Maps are numbered as they are made. Each names the owner, and lists the earlier owners until
  * they report that they have nothing left. Nodes and ranks adopt maps when they like, and a node
@@ -138,8 +138,9 @@ proctype writer() {
           fi;
           staged[owner[step]] = 1; finish()
        :: else -> /* MOVED. A writer waits for a node that lags, but not for ever. */
-          if :: step == view || map[owner[step]] > view -> fetch_map() :: else -> step++ fi
+          if :: step == view -> fetch_map() :: else -> step++ fi
        fi }
+  :: d_step { step != NONE && view < current -> fetch_map() }
   :: step == NONE -> break
   od
 }
@@ -150,34 +151,35 @@ proctype writer() {
 #define ASKED step
 #endif
 
-/* A read is repeated once for each map. */
 inline begin_again(repeats) {
-  repeated = repeats && view == current; met_earlier_map = 0; fetch_map()
+  repeated = repeats && view == current; met_earlier_map = 0; met_later_map = 0; fetch_map()
 }
 
+/* At the end of its route, a read begins again if a node had a later map. If one had an earlier
+ * map it does so once. It may also hear of a later map from elsewhere. */
 proctype reader() {
   byte view, route, step;
-  bit met_earlier_map, repeated;
+  bit met_earlier_map, met_later_map, repeated;
   d_step { fetch_map() }
 end:
   stored && (LAG == 1 && ALL_HAVE(returned_in) || current == MAPS - 1 && ALL_HAVE(current));
   do
-  :: d_step { step <= view ->
+  :: d_step { step <= view && IN(route, ASKED) && has[owner[ASKED]] ->
+       begin_again(false); finish() }
+  :: d_step { step <= view && !(IN(route, ASKED) && has[owner[ASKED]]) ->
+       met_earlier_map = met_earlier_map || IN(route, ASKED) && map[owner[ASKED]] < view;
+       met_later_map = met_later_map || IN(route, ASKED) && map[owner[ASKED]] > view;
        if
-       :: IN(route, ASKED) && has[owner[ASKED]] -> finish(); met_earlier_map = 0; repeated = 0
+       :: step < view -> step++
 #ifndef LATER_MAP_IS_NOT_FETCHED
-       :: IN(route, ASKED) && !has[owner[ASKED]] && map[owner[ASKED]] > view -> begin_again(false)
+       :: step == view && met_later_map -> begin_again(false)
 #endif
-       :: else ->
-          met_earlier_map = met_earlier_map || IN(route, ASKED) && map[owner[ASKED]] < view;
-          if
-          :: step < view -> step++
 #ifndef EARLIER_MAP_IS_BELIEVED
-          :: step == view && met_earlier_map && !repeated -> begin_again(true)
+       :: step == view && met_earlier_map && !repeated && route != 1 << view -> begin_again(true)
 #endif
-          :: else -> assert(false)
-          fi
+       :: else -> assert(false)
        fi }
+  :: d_step { step <= view && view < current -> begin_again(false) }
   :: step == NONE -> break
   od
 }

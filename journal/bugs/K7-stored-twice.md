@@ -46,3 +46,6 @@ the only one whose breach no reader can see: every hit is still all of one `stor
 
 Two offloads of one key can still both be `stored`, and that is no longer a fault. The node keeps both writes, each for its exact key, so the first
 replica loses nothing. See [the write-once index](../write-once-index.md). The test is `tests/store/test_doubts.py`.
+
+**How it ended.** Both offloads are still `stored`, but the node now keeps both writes, and each one's exact key gives it. A plain key
+gives the later. The scenario `two_writes` tests this.
