@@ -32,7 +32,7 @@ class MovingRig(Rig):
         return True
 
     def store_command(self, node):
-        return [KVPACT, "store", "--listen", "0.0.0.0:7400"]
+        return [KVPACT, "store", "--listen", "0.0.0.0:7400", "--advertise", self.addresses[node]]
 
     def swap(self, node):
         spare, self.spares[node] = self.spares[node], (self.hosts[node], self.nodes.get(node))

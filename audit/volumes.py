@@ -56,15 +56,14 @@ class Volumes(Outages):
         change["end"] = time.monotonic()
 
     async def restore(self, node, length):
-        """The backup may be from before a retirement, of a generation that replicas still use."""
+        """The backup is from before a retirement, of a generation that replicas still use."""
         rig, folder = self.rig, SCRATCH / self.rig.hosts[node]
         with self.recorded("pause node", node=node) as backup, pause_during([rig.nodes[node].pid]):
             await shell(f"rm -rf {BACKUP}; cp -a --sparse=always {folder} {BACKUP}")
         await asyncio.sleep(self.rng.uniform(2, 6))
-        old = self.rng.choice(rig.generations) if self.rng.random() < 0.5 else None
-        if old:
-            self.names[self.names.index(old)] = f"after {old}"
-            await self.retire(old)
+        old = self.rng.choice(rig.generations)
+        self.names[self.names.index(old)] = f"after {old}"
+        await self.retire(old)
         with self.recorded("restore node", node=node, backup=backup["t"]):
             rig.nodes[node].kill()
             await rig.nodes[node].wait()

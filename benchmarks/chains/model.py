@@ -58,6 +58,9 @@ class Nodes:
     def walk(self, place, ids, successors, answered):
         self._questions.append((place, split_ids(ids), successors, answered))
 
+    def mark_fork(self, place, block):
+        self.indexes[place % self.node_count].published.marks.add(block)
+
     def withdraw(self, answered):
         pass
 

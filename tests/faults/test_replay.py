@@ -1,13 +1,14 @@
 """The main job in small: chats replay on a store in etcd while everything happens to it."""
 
 import json
+import os
 import random
 import subprocess
 import sys
 
 import pytest
 
-SECONDS = 60
+pytestmark = [pytest.mark.slow, pytest.mark.etcd, pytest.mark.cores(4)]
 FAULTS = """
      3 backup    node:0
      5 join      node:3
@@ -24,11 +25,11 @@ FAULTS = """
 """
 
 
-def write_chats(path):
+def write_chats(path, seconds):
     """Each request goes on with any earlier chat, or opens one, so old blocks stay wanted."""
     rng, chats, blocks = random.Random(1), [], iter(range(4, 1 << 30))
     with path.open("w") as file:
-        for at_ms in range(0, 1000 * SECONDS, 50):
+        for at_ms in range(0, 1000 * seconds, 50):
             if not chats or rng.random() < 0.3:
                 chats.append([0, 1, 2, 3] * rng.randrange(2))
             chat = rng.choice(chats)
@@ -36,20 +37,46 @@ def write_chats(path):
             print(json.dumps({"timestamp": at_ms, "hash_ids": chat}), file=file)
 
 
-@pytest.mark.slow
-@pytest.mark.etcd
-@pytest.mark.cores(3)
+def replay(tmp_path, seconds, faults, *options, env=None):
+    """Each rule's tally, and the examples of those that were broken."""
+    write_chats(tmp_path / "trace", seconds)
+    (tmp_path / "faults").write_text(faults)
+    shape = "--json --etcd --replicas 2 --ranks 3 --slice-bytes 1KiB --capacity 64MiB"
+    command = [sys.executable, "-m", "kvpact", "bench", *shape.split(), *options]
+    for name in ("trace", "faults", "data-dir", "history", "log"):
+        command += [f"--{name}", tmp_path / name]
+    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, env=env).stdout)
+    checks = report["checks"]
+    return report, {
+        rule: tally["examples"] for rule, tally in checks.items() if tally["violations"]
+    }
+
+
 @pytest.mark.timeout(240)
 @pytest.mark.parametrize("keys", ["--ids=matches", "--plain-keys"])
 def test_a_replay_keeps_every_promise(tmp_path, keys):
-    write_chats(tmp_path / "trace")
-    (tmp_path / "faults").write_text(FAULTS)
-    options = "--json --etcd --replicas 2 --ranks 3 --slice-bytes 1KiB --capacity 64MiB"
-    command = [sys.executable, "-m", "kvpact", "bench", keys, *options.split()]
-    for name in ("trace", "faults", "data-dir", "history", "log"):
-        command += [f"--{name}", tmp_path / name]
-    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
-    checks = report["checks"]
-    assert {rule: tally["examples"] for rule, tally in checks.items() if tally["violations"]} == {}
-    assert report["faults"] == 14
-    assert min(checks[rule]["checked"] for rule in ("other_write", "unreadable")) > 1000
+    report, broken = replay(tmp_path, 60, FAULTS, keys)
+    assert broken == {} and report["faults"] == 14
+    assert min(report["checks"][rule]["checked"] for rule in ("other_write", "unreadable")) > 1000
+
+
+# Each is planted in the nodes, by a `sitecustomize` module.
+PLANTED = {
+    "a giver hands nothing over": (
+        "from kvpact.store.shelf import Shelf; Shelf.scan = lambda *_: iter([[]])",
+        "3 join node:3",
+        "unmatched",
+    ),
+    "a node starts empty on its directory": (
+        "import shutil; shutil.rmtree(sys.orig_argv[sys.orig_argv.index('--data-dir') + 1], True)",
+        "3 restart node:0",
+        "unmatched",
+    ),
+}
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_a_planted_loss_is_found(tmp_path, bug):
+    code, faults, rule = PLANTED[bug]
+    (tmp_path / "sitecustomize.py").write_text(f"import sys\nif 'store' in sys.orig_argv: {code}\n")
+    assert rule in replay(tmp_path, 12, faults, env=os.environ | {"PYTHONPATH": str(tmp_path)})[1]

@@ -20,7 +20,7 @@ def test_stored_blocks_hit_although_their_link_broke_before_the_verdict(cluster)
         replica = cluster.replica(ranks=1, slots=len(KEYS), store=store)
         slow.pause()  # which holds the verdict back for a timeout
         offloads = replica.submit("offload", KEYS, SLOTS)
-        eventually(lambda: healthy.stats().staged_writes)
+        eventually(lambda: 0 < (stats := healthy.stats()).staged_writes == stats.slices_in)
         time.sleep(0.15)
         proxy.swallowing = True
         proxy.cut()
@@ -38,7 +38,7 @@ def test_a_verdict_that_was_lost_in_a_socket_is_sent_again(cluster):
     replica = cluster.replica(ranks=1, slots=len(KEYS), store=f"{proxy.address},{slow.address}")
     slow.pause()  # which holds the verdict back for a timeout
     offloads = replica.submit("offload", KEYS, SLOTS)
-    eventually(lambda: healthy.stats().staged_writes)
+    eventually(lambda: 0 < (stats := healthy.stats()).staged_writes == stats.slices_in)
     proxy.hold(UP)
     stored = list(agreed(offloads).ok)
     eventually(lambda: proxy.held_bytes)
