@@ -51,7 +51,7 @@ def test_writers_that_race_fail_and_outlive_restores_end_with_the_union(seed):
         if rng.random() < 0.05:
             raise EtcdError("timed out")
         if rng.random() < 0.1:
-            rival.add(entries([rng.random()]))
+            rival.add(entries([rng.getrandbits(32)]))
 
     writer = Link(server, interfere)
     for _ in range(30):
@@ -73,7 +73,8 @@ def test_writers_that_race_fail_and_outlive_restores_end_with_the_union(seed):
 def test_a_new_entry_makes_nobody_read_all_the_others_again():
     server = Server(Clock(0))
     (writer := Link(server)).add(entries(range(20_000)))
-    assert len((reader := Link(server)).read()) == 20_000
+    reader = Link(server)
+    assert len(reader.read()) == 20_000
     reader.sent_bytes = 0
     writer.add(entries([-1]))
     assert len(reader.read()) == 20_001 and reader.sent_bytes < 10_000

@@ -1,4 +1,4 @@
-"""No block is lost and none revived when etcd answers reads from the past, as in its issue 20418."""
+"""No block is lost or revived when etcd answers reads from the past, as in its issue 20418."""
 
 import contextlib
 import http.server

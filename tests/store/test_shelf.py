@@ -1,212 +1,216 @@
-"""Copies from one real index to another, while the taker writes, evicts and is killed."""
+"""Blocks that pass from one real index to another, by the shipped giver and taker."""
 
-import time
-from itertools import count
 from random import Random
 from types import SimpleNamespace
 
 import pytest
-from indexes import Disk, complete, held, run_of, served, store, walk
+from indexes import Disk, complete, drop, held, retire, revoke, run_of, served, store, walk
 from msgspec import structs
-from raw import RawClient, block_id
 
 from kvpact import codes
-from kvpact.store import losses
-from kvpact.store.rewinds import Leads, Rewinds
+from kvpact.membership.errands import Question
+from kvpact.membership.handover import Giver, Ranges, Taker
+from kvpact.membership.shares import first_map, renumbered
+from kvpact.membership.storemap import Volume
+from kvpact.revocations import withdrawal
 from kvpact.store.shelf import Shelf
-from kvpact.timing import EXPIRY_S, RECOVERY_S
+from kvpact.timing import EXPIRY_S
 from kvpact.wire._pump import gather, scatter
 from kvpact.wire.links import ProtocolError
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import PIECE_BYTES, AskCopies, AskState, Copies
+from kvpact.wire.store_messages import PIECE_BYTES
 
 CAPACITY_BYTES = 4 << 20
-_seeds = count()
+VOLUMES = Volume("a", "a:1"), Volume("b", "b:1")
+
+
+def giving_all_to(name, after=0):
+    """A map that lists no holder."""
+    first = first_map(VOLUMES, Random(0))
+    owners = ("ab".index(name),) * len(first.owners)
+    return renumbered(structs.replace(first, owners=owners), after, Random(after))
 
 
 class Side:
-    def __init__(self, disk=None):
+    """Stands for a node."""
+
+    def __init__(self, name, disk=None, capacity_bytes=CAPACITY_BYTES):
         self.disk = disk or Disk(cells=2000)
-        self.index = self.disk.open(CAPACITY_BYTES)
-        self.region = SimpleNamespace(view=memoryview(bytearray(CAPACITY_BYTES)))
+        self.index = self.disk.open(capacity_bytes)
+        self.region = SimpleNamespace(view=memoryview(bytearray(capacity_bytes)))
         self.loop, self.clock = SimpleNamespace(now=0.0), lambda: 0.0
-        self.rewinds = Rewinds(Leads())
-        self.shelf = Shelf(self, Random(next(_seeds)))
-        self.shelf.watch(True)
+        self.shelf, self.ranges = Shelf(self), Ranges(VOLUMES["ab".index(name)])
+        self.giver = Giver(name, self.ranges, self.shelf, self.clock)
+        self.taker = Taker(self.ranges, self.shelf, self.clock)
+        self._errand, self._reply = self.giver.run(), None
 
     def store(self, blocks, size):
-        store(self.index, blocks, size)
+        stamps = store(self.index, blocks, size)
         for stamp, extents, _ in served(self.index, blocks).values():
             scatter(self.region.view, extents, memoryview(Random(stamp).randbytes(size)))
+        return stamps
 
-    def contents(self, blocks):
+    def contents(self, blocks, stamps=()):
         return {
             block: (stamp, sums, gather(self.region.view, extents, sum(n for _, n in extents)))
-            for block, (stamp, extents, sums) in served(self.index, blocks).items()
+            for block, (stamp, extents, sums) in served(self.index, blocks, stamps).items()
         }
 
+    def step(self, other):
+        """Takes the last answer in, and asks the next question. Returns the pieces in that."""
+        step, self._reply = self._errand.send(self._reply), None
+        if isinstance(step, Question):
+            self._reply = other.taker.answer(self, step.request)
+            return step.request.pieces
+        return []
 
-def copying(giver, taker):
-    """Yields between the pieces."""
-    names, offset = [name for some in giver.shelf.scan() for name in some], 0
-    while names:
-        finished, piece = giver.shelf.read(names[:256], offset)
-        yield
-        ids = [piece.ids[at : at + 16] for at in range(0, len(piece.ids), 16)] if piece else []
-        offset = taker.shelf.write(ids, piece) if piece else None
-        names, offset = (names[finished:], 0) if offset is None else (names, offset)
+    def give(self, other, steps=200):
+        for _ in range(steps):
+            self.step(other)
+
+
+def pair(**options):
+    giver, taker = Side("a"), Side("b", **options)
+    for side in (giver, taker):
+        side.ranges.follow(giving_all_to("b"))
+    return giver, taker
 
 
 @pytest.mark.parametrize("size", [1, 5000, PIECE_BYTES, 2 * PIECE_BYTES + 7])
-def test_copies_keep_their_bytes_stamps_and_fork_points_through_a_restart(size):
-    giver, taker, rng = Side(), Side(), Random(0)
+def test_blocks_keep_their_bytes_stamps_and_fork_points_through_a_restart(size):
+    (giver, taker), rng = pair(), Random(0)
     chain = run_of(rng, min(300, CAPACITY_BYTES // size // 2))
     giver.store(chain, size)
     for _ in range(2):
         walk(giver.index, chain[:2] + run_of(rng, 1))
-    giver = Side(giver.disk) if size == 1 else giver  # whose records are still unread
-    list(copying(giver, taker))
-    assert taker.contents(chain) == giver.contents(chain) and all(held(taker.index, chain))
+    if size == 1:  # so its records are still unread
+        giver = Side("a", giver.disk)
+        giver.ranges.follow(taker.ranges.map)
+    before = Side("a", giver.disk.copy()).contents(chain) if size == 1 else giver.contents(chain)
+    giver.give(taker)
+    assert taker.contents(chain) == before and len(before) == len(chain)
+    assert giver.giver.is_idle and not giver.index.snapshot().blocks
     again = taker.disk.open(CAPACITY_BYTES)
     assert served(again, chain) == served(taker.index, chain)
     assert walk(again, chain).forks == [2]
 
 
-@pytest.mark.parametrize("seed", range(30))
-def test_a_copy_never_replaces_or_outlives_a_write_that_the_taker_took(seed):
-    rng, giver, taker = Random(seed), Side(), Side()
-    blocks, stored, failed, in_doubt = [b for _ in range(12) for b in run_of(rng, 2)], set(), [], []
+@pytest.mark.parametrize("seed", range(4))
+def test_both_writes_outlast_a_handover_while_the_taker_writes_and_either_is_killed(seed):
+    (giver, taker), rng = pair(), Random(seed)
+    writes, blocks = [], [block for _ in range(12) for block in run_of(rng, 2)]
     for at in range(0, len(blocks), 2):
-        giver.store(blocks[at : at + 2], rng.choice([100, 100, PIECE_BYTES + 1]))
-    old = giver.contents(blocks)
+        some = blocks[at : at + 2]
+        writes += zip(some, giver.store(some, rng.choice([100, 100, PIECE_BYTES + 1])), strict=True)
 
-    def check(index):
-        found = served(index, sorted(stored))
-        assert all(found[block][0] != old[block][0] for block in found)
+    def check():
+        indexes = [side.disk.copy().open(CAPACITY_BYTES) for side in (giver, taker)]
+        for block, stamp in writes:
+            assert any(held(index, [block], [stamp])[0] for index in indexes)
 
-    def give_verdicts():
-        while in_doubt:
-            tag, verdict = in_doubt.pop(rng.randrange(len(in_doubt)))
-            taker.index.settle(tag, verdict)
-
-    taker.disk.watch = lambda: check(taker.disk.copy().open(CAPACITY_BYTES))
-    for _ in copying(giver, taker):
-        block, fate = rng.choice(blocks), rng.choice(["stored", "failed", "evicted", "abandoned"])
-        tag, verdict = complete(taker.index, [block])
-        if fate == "failed":
-            failed.append(block)
-            in_doubt.append((tag, codes.whole(codes.CANCELLED)))
-            continue
-        stored.add(block)
-        in_doubt.append((tag, verdict))
-        if fate == "abandoned":
-            taker.index.withdraw_in_doubt(block, first_stamp(tag))
-        elif fate == "evicted":
-            give_verdicts()
-            for segment in list(taker.index.published._isolate([block])):
-                taker.index.published._evict_tail(segment, 0, 0.0)
-        check(taker.index)
-    give_verdicts()
-    check(taker.index)
-    untouched = [block for block in blocks if block not in stored]
-    assert taker.contents(untouched) == {block: old[block] for block in untouched}
-    taker.index.expire(EXPIRY_S + 1)
-    taker.index.retire(b"g" * 16)
-    assert taker.index.snapshot().used_bytes == taker.index.snapshot().staged_writes == 0
+    giver.disk.watch = taker.disk.watch = check
+    while not giver.giver.is_idle:
+        giver.step(taker)
+        if not held(taker.index, [block := rng.choice(blocks)])[0]:
+            writes.append((block, *taker.store([block], 1)))
+    assert all(held(taker.index, [block], [stamp])[0] for block, stamp in writes)
+    assert len(writes) > len(blocks)
 
 
-def test_a_copy_that_was_withdrawn_before_it_came_is_refused():
-    giver, taker, blocks = Side(), Side(), run_of(Random(0), 2)
+def test_a_confirmation_that_comes_after_the_range_has_been_back_deletes_nothing():
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
     giver.store(blocks, 10)
-    taker.index.withdraw_in_doubt(blocks[0], served(giver.index, blocks)[blocks[0]][0])
-    list(copying(giver, taker))
-    assert held(taker.index, blocks) == [False, True]
+    while not giver.step(taker):
+        pass
+    for side in (giver, taker):
+        side.ranges.follow(giving_all_to("a", after=5))
+    taker.give(giver)
+    assert not any(held(taker.index, blocks))
+    giver.ranges.follow(giving_all_to("b", after=6))
+    giver.step(taker)
+    assert all(held(giver.index, blocks))
 
 
-def test_a_taker_that_cannot_name_all_that_it_lost_refuses_only_those_copies(monkeypatch):
-    monkeypatch.setattr(losses, "MAX_NAMED", 2)
-    giver, taker, rng = Side(), Side(), Random(0)
-    blocks, others = run_of(rng, 5), run_of(rng, 5)
-    giver.store(others, 10)
-    for side in giver, taker:
-        side.store(blocks, 10)
-    for block in blocks:
-        taker.index.withdraw([block])
-    list(copying(giver, taker))
-    assert not any(held(taker.index, blocks)) and all(held(taker.index, others))
+def test_two_nodes_that_each_take_the_other_for_the_owner_delete_nothing():
+    (one, other), blocks = pair(), run_of(Random(0), 2)
+    one.store(blocks, 10)
+    while not one.step(other):
+        pass
+    other.ranges.follow(giving_all_to("a", after=5))
+    other.give(one)
+    assert all(held(other.index, blocks))
 
 
-def test_the_retirement_of_many_blocks_costs_a_taker_no_copy(monkeypatch):
-    monkeypatch.setattr(losses, "MAX_NAMED", 2)
-    monkeypatch.setattr(losses, "BITS", 8)
-    giver, taker, rng = Side(), Side(), Random(0)
-    giver.store(blocks := run_of(rng, 200), 10)
-    for retired in (run_of(rng, 100) for _ in range(2)):
-        for side in giver, taker:
-            store(side.index, retired, generation=b"r" * 16)
-    taker.index.retire(b"r" * 16)
-    list(copying(giver, taker))
-    assert all(held(taker.index, blocks)) and not any(held(taker.index, retired))
+def test_a_giver_takes_writes_until_the_new_owner_has_the_map():
+    giver, taker, blocks = Side("a"), Side("b"), run_of(Random(0), 2)
+    for side in (giver, taker):
+        side.ranges.follow(giving_all_to("a"))
+    giver.ranges.follow(later := giving_all_to("b", after=5))
+    giver.give(taker)
+    assert not giver.ranges.elsewhere(blocks) and not giver.giver.report().clean_at
+    taker.ranges.follow(later)
+    giver.give(taker)
+    assert giver.ranges.elsewhere(blocks) == set(blocks)
+    assert giver.giver.report().clean_at == later.version
 
 
-@pytest.mark.parametrize(("noticed_s", "taken"), [(5, True), (15, False)])
-def test_a_taker_that_may_be_back_from_a_snapshot_since_its_last_map_takes_no_copy(
-    noticed_s, taken
-):
-    giver, taker, blocks = Side(), Side(), run_of(Random(0), 2)
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_write_that_awaits_its_verdict_follows_once_it_has_one(is_late):
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    tag, verdict = complete(giver.index, blocks)
+    giver.give(taker)
+    assert not giver.giver.report().clean_at
+    if is_late:  # so the map need not wait for it
+        giver.index.expire(2 * EXPIRY_S)
+        giver.give(taker)
+        assert giver.giver.report().clean_at
+    assert set(verdict) == {codes.STORED}
+    giver.index.settle(tag, verdict)
+    giver.give(taker)
+    assert all(held(taker.index, blocks)) and giver.giver.report().clean_at
+
+
+def test_a_node_names_the_ranges_that_no_map_has_listed_it_for():
+    (giver, taker), blocks = pair(), run_of(Random(0), 2, place=(7).to_bytes(4, "little"))
     giver.store(blocks, 10)
-    taker.clock = lambda: 10.0
-    taker.shelf.note_map()
-    assert not taker.rewinds.note(1000, 1) and taker.rewinds.note(1060, noticed_s)
-    taker.shelf.watch(True)
-    list(copying(giver, taker))
-    assert held(taker.index, blocks) == [taken] * 2
+    taker.ranges.follow(giving_all_to("b", after=5))  # so that it takes none
+    giver.give(taker)
+    assert giver.giver.report().strays == (7,)
 
 
-def test_a_takers_date_shows_a_giver_that_it_may_be_back_from_a_snapshot(cluster):
-    address, block = cluster.node().address, block_id("a")
-    with RawClient(address) as client:
-        client.ask(AskState(1, time.time()))
-        client.store(block, b"old")
-    with RawClient(address) as taker:
-        taker.send(AskCopies(b"", "taker:1", unix_s=time.time() + 60))
-        taker.receive(Copies)
-        assert taker.get(block, 3) is None
+@pytest.mark.parametrize("how", ["retired", "withdrawn"])
+def test_a_block_that_the_taker_knows_to_be_revoked_is_dropped_by_both(how):
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    stamps = giver.store(blocks, 10)
+    if how == "retired":
+        retire(taker.index, b"g" * 16)
+    else:
+        revoke(taker.index, withdrawal(stamps[0], 2))
+    giver.give(taker)
+    assert giver.giver.is_idle and not any(held(giver.index, blocks) + held(taker.index, blocks))
+
+
+def test_a_block_that_could_never_fit_holds_up_no_drain():
+    (giver, taker), blocks = pair(capacity_bytes=PIECE_BYTES), run_of(Random(0), 1)
+    giver.store(blocks, 2 * PIECE_BYTES)
+    giver.give(taker)
+    assert giver.giver.is_idle
 
 
 def test_a_long_block_that_the_giver_loses_half_way_leaves_nothing():
-    giver, taker, blocks = Side(), Side(), run_of(Random(0), 2)
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
     giver.store(blocks, 3 * PIECE_BYTES)
-    for number, _ in enumerate(copying(giver, taker)):
-        if number == 1:
-            giver.index.withdraw(blocks[:1])
-    assert taker.contents(blocks) == giver.contents(blocks[1:])
+    rest = giver.contents(blocks[1:])
+    while not giver.step(taker):
+        pass
+    drop(giver.index, blocks[:1])
+    giver.give(taker)
+    assert taker.contents(blocks) == rest
     assert taker.index.snapshot().used_bytes == 3 * PIECE_BYTES
 
 
-@pytest.mark.parametrize("field", ["stamps", "sums", "forks", "data"])
+@pytest.mark.parametrize("field", ["ids", "stamps", "sums", "forks", "data"])
 def test_a_piece_that_does_not_add_up_is_refused(field):
-    giver, blocks = Side(), run_of(Random(0), 2)
-    giver.store(blocks, 10)
-    _, piece = giver.shelf.read(blocks, 0)
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    _, (piece,) = giver.shelf.read(list(zip(blocks, giver.store(blocks, 10), strict=True)), 0)
     with pytest.raises(ProtocolError):
-        Side().shelf.write(blocks, structs.replace(piece, **{field: getattr(piece, field)[1:]}))
-
-
-def test_blocks_that_may_be_from_a_snapshot_are_not_given():
-    giver, taker, rng = Side(), Side(), Random(0)
-    giver.store(earlier := run_of(rng, 2), 100)
-    giver.index.clock_s = giver.rewinds.suspected_s = 1e9
-    giver.store(later := run_of(rng, 2), 100)
-    list(copying(giver, taker))
-    assert all(held(taker.index, later)) and not any(held(taker.index, earlier))
-
-
-def test_a_handover_does_not_wait_for_ever_for_a_suspicion_to_end():
-    side = Side()
-    assert not side.shelf.is_unsure
-    assert not side.rewinds.note(1000, 1) and side.rewinds.note(1060, 5)
-    side.clock = lambda: 5 + RECOVERY_S
-    assert side.shelf.is_unsure
-    side.clock = lambda: 5 + 2 * RECOVERY_S
-    assert not side.shelf.is_unsure
+        taker.shelf.write(giver, structs.replace(piece, **{field: getattr(piece, field)[1:]}))

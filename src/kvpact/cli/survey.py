@@ -18,6 +18,7 @@ RATED = (
     *("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted"),
     *("missed_new", "missed_evicted", "busy_in_s", "busy_out_s", "shed_in", "shed_out"),
 )
+SILENT = "silent"  # in etcd. Its answer, or the lack of one, gives a member its health
 SLOW_SHARE = 0.2  # a node that has lately been stalled for this share of the time is slow
 
 
@@ -113,6 +114,8 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
         node = NodeStatus(volume.address, share=ranges.get(name, 0) / all_ranges, id=_id(volume))
         if name in snapshot.restarting:
             node.health, node.cause = "restarting", "it was stopped, and its share waits for it"
+        elif name not in snapshot.records:
+            node.health = SILENT
         elif name in drained:
             node.health = "draining"
         elif ranges.get(name, -1) <= all_ranges * capacities[name] / all_bytes - 1:
@@ -155,6 +158,9 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
     if obstacle := counters.pop("obstacle"):
         health = "isolated" if obstacle.startswith(WITHOUT_ETCD) else "waiting"
         node = structs.replace(node, health=health, cause=obstacle)
+    elif node.health == SILENT:
+        cause = "it has no record in etcd, so the node that answers may belong to another store"
+        node = structs.replace(node, health="down", cause=cause)
     elif node.health == "ok" and stats.stalled_share >= SLOW_SHARE:
         cause = f"it has lately been unable to answer for {stats.stalled_share:.0%} of the time"
         node = structs.replace(node, health="slow", cause=cause)

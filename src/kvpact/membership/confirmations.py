@@ -44,7 +44,7 @@ def confirm(volume: Volume, entry: bytes, snapshot: Snapshot, outcomes: Outcomes
 
 
 def _recognize(volume: Volume, snapshot: Snapshot) -> Errand[Unconfirmed | None]:
-    news = yield Question(volume.address, AskMap(b""), ELECTION_S)
+    news = yield Question(volume.address, AskMap(b""), ELECTION_S, awaits_name=True)
     if isinstance(news, Refusal):
         return Unconfirmed(news.reason)
     if not ((record := finding_of(news).record) and record.volume.name == volume.name):

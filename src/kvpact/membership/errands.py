@@ -23,6 +23,7 @@ class Question(NamedTuple):
     address: str
     request: Struct
     timeout_s: float = CALL_TIMEOUT_S
+    awaits_name: bool = False  # the time that its name takes to look up does not count
 
 
 T = TypeVar("T")
@@ -66,7 +67,8 @@ class _Runner:
         """False once the errand has ended."""
         loop, question, reply = self._network.loop, self._question, self._reply
         if question and reply is None and self._call:
-            self.due_s = self._call.started_s + question.timeout_s
+            if question.awaits_name:
+                self.due_s = self._call.attempt.started_s + question.timeout_s
             if loop.now < self.due_s:
                 return True
             reply = Refusal(f"no answer within {question.timeout_s:g} s", final=False)
@@ -113,18 +115,13 @@ class _Runner:
 class _Call:
     def __init__(self, network: Network, address: str, store_id: bytes, runner: _Runner) -> None:
         self.address, self.is_open = address, True
-        self._loop, self._runner = network.loop, runner
+        self._runner = runner
         self._link: Link | None = None
-        self._message, self._sent_s = b"", 0.0
+        self._message = b""
         self.attempt: Attempt = network.dial(address, PURPOSE, store_id, self._opened, self._fail)
 
-    @property
-    def started_s(self) -> float:
-        """The time that a name takes to look up does not count."""
-        return max(self._sent_s, self.attempt.started_s)
-
     def send(self, message: bytes) -> None:
-        self._message, self._sent_s = message, self._loop.now
+        self._message = message
         if self._link:
             self._link.send(message)
 

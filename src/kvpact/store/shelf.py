@@ -71,7 +71,7 @@ class Shelf:
             each_bytes = segment.origin.size + SUM_BYTES * segment.origin.ranks
             count = min(stop - start, max(left_bytes // each_bytes, not pieces))
             if count > 0:
-                pieces.append(self._piece(segment, start, start + count, 0 if at else offset))
+                pieces.append(self._piece(segment, start, start + count, 0 if pieces else offset))
                 left_bytes -= count * each_bytes
             if count < stop - start or len(pieces) == MAX_PIECES:
                 return at + count, pieces

@@ -1,0 +1,78 @@
+"""One planted bug for each rule, with the story that must catch it and the promise that breaks."""
+
+from functools import partial
+
+from kvpact.membership import confirmations, editor, follower, handover, member, rounds, shares
+from simulation.bugs import _edit as edit
+from simulation.membership import stories
+
+# fmt: off
+BUGS = {
+    "giver deletes what it has only sent": (
+        stories.handovers, "lost", handover.Giver, "_give",
+        "asked_s = self._clock()",
+        "asked_s = self._clock(); self._shelf.drop([w for p in pieces for w in writes_of(p)])",
+    ),
+    "giver keeps what it has given": (
+        stories.planned, "recovery", handover.Giver, "_give",
+        "self._shelf.drop(list(compress(sent, answer.kept)))", "pass",
+    ),
+    "map lists no holder": (
+        stories.planned, "hidden", shares.Draft, "finish",
+        "for name, held in self._holdings.items():", "for name, held in ():",
+    ),
+    "holder says at once that it is clean": (
+        stories.planned, "hidden", handover.Giver, "report", "if self.is_idle:", "if True:",
+    ),
+    "evicted node is forgotten": (
+        stories.missed_retirement, "retire", editor, "_evict",
+        "volume.address in taken and not volume.has_directory", "True",
+    ),
+    "evicted node is owed nothing": (
+        stories.rack, "steady map", shares.Draft, "evict", "index not in self._owed", "False",
+    ),
+    "node that has only lost etcd is evicted": (
+        stories.nuisance, "steady map", editor, "_running", "answered | ", "",
+    ),
+    "moved node keeps its old address": (
+        stories.rollout, "recovery", shares.Draft, "admit",
+        "self.members[name] = volume", "self.members.setdefault(name, volume)",
+    ),
+    "starting node does not wait for the log": (
+        stories.old_directory, "revoked", member.Member, "_check_caught_up",
+        "if has_most or", "if True or",
+    ),
+    "log is not put back into etcd": (
+        stories.restore, "revoked", rounds.Rounds, "_round", "self._write_log(view)", "pass",
+    ),
+    "map is not put back into etcd": (
+        stories.quiet_restore, "steady map", rounds.Rounds, "_put_back",
+        "if latest is None:", "if True:",
+    ),
+    "ranks' later map is ignored": (
+        stories.forgetful, "recovery", member.Member, "answer", "self._latest = known", "pass",
+    ),
+    "nodes do not pass the map on": (
+        stories.last_map, "no etcd", member.Member, "_consult",
+        "self._hear_map(news.packed_map)", "pass",
+    ),
+    "twin takes over": (
+        stories.twins, "one process", rounds.Rounds, "_register",
+        "found.record and found.record.process == rival.process", "False",
+    ),
+    "another node's word counts as a confirmation": (
+        stories.missed_retirement, "retire", confirmations, "_recognize",
+        "record.volume.name == volume.name):", "True) or not (volume := record.volume):",
+    ),
+    "rank never asks etcd again": (
+        stories.replaced, "recovery", follower.Follower, "tick",
+        "now > self._confirmed_s + UNCONFIRMED_S", "not self.version",
+    ),
+}
+# fmt: on
+
+
+def planted(name):
+    """The bug as a context manager's factory, the promise, and a function that runs a seed."""
+    story, promise, *change = BUGS[name]
+    return partial(edit, *change), promise, partial(stories.simulate, story=story)

@@ -1,0 +1,69 @@
+"""The shipped nodes and ranks under simulated faults, and the bugs that those must catch."""
+
+from statistics import mean
+
+import pytest
+from planted import assert_caught
+
+from simulation.membership import World, simulate
+from simulation.membership.bugs import BUGS, planted
+from simulation.membership.stories import FAILOVER_S, RECOVERY_S, STORIES, form, require_writes
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("story", STORIES)
+def test_the_promises_hold(story, seed):
+    counts = simulate(seed, story=STORIES[story])
+    assert counts["stored"] and (counts["hit"] or counts["excused miss"])
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(bug):
+    assert_caught(*planted(bug), 20)
+
+
+@pytest.mark.parametrize("how", ["lost", "reset"])
+@pytest.mark.parametrize("dead", [False, True])
+def test_a_fleet_is_back_soon_after_an_outage_and_does_not_storm_etcd(how, dead):
+    calls = []
+
+    def run(seconds):
+        for _ in range(seconds):
+            before = world.counts["calls to etcd"]
+            world.wait(1)
+            calls.append(world.counts["calls to etcd"] - before)
+
+    with World(1) as world:
+        nodes = [world.join(durable=False) for _ in range(48)]
+        world.wait(5)
+        run(2)
+        usual = mean(calls)
+        world.restore(world.etcd.backup(), 15)
+        for node in nodes:
+            node.cut_until_s, node.cut_kind = world.etcd.down_until_s, how
+        if dead:
+            nodes[7].kill()
+        run(15 + int(RECOVERY_S))
+        assert not any(node.member.trouble for node in world.living())
+        assert max(calls[2:17]) < usual and mean(calls[17:]) < 2 * usual
+
+
+@pytest.mark.parametrize("delay_s", [0.2, 0.38, 0.6, 0.95])
+@pytest.mark.parametrize("outage", ["pause", "restart"])
+def test_one_slow_link_to_etcd_holds_up_no_change_of_the_map(delay_s, outage):
+    with World(0) as world:
+        slow, *_, victim = sorted(form(world, 4, replicas=1), key=lambda node: node.name)
+        slow.delay_s = delay_s
+        world.wait(5)
+        if outage == "pause":  # after which etcd drops every node's record
+            world.etcd.down_until_s = world.clock.now + 6
+        else:
+            world.restore(world.etcd.backup(), 6)
+        world.wait(6 + RECOVERY_S)
+        world.disturb()
+        victim.kill()
+        require_writes(world, FAILOVER_S)
+        assert len(world.map.members) == 3
