@@ -3,6 +3,7 @@
 import threading
 import time
 from contextlib import contextmanager
+from math import inf
 
 import pytest
 from cluster import eventually
@@ -110,7 +111,7 @@ def test_a_handover_goes_on_after_a_kill_half_way(store, tmp_path, victim):
     eventually(lambda: taker.stats().blocks > own + 16)
     assert taker.stats().blocks < COUNT
     (killed := giver if victim == "giver" else taker).kill()
-    front.bytes_per_s = None
+    front.bytes_per_s = inf
     killed.start()
     store.admin.wait_drained(giver.address, 30)
     assert blocks.is_whole(replica) and taker.stats().blocks == COUNT
@@ -130,7 +131,7 @@ def test_a_slow_drain_hides_no_block_and_keeps_no_newcomer_waiting(store):
     assert leaver.stats().blocks > 16
     keys = [key for key, _ in blocks.writes.values()]
     assert all(replica.run("lookup", keys).ok)
-    front.bytes_per_s = None
+    front.bytes_per_s = inf
     store.admin.wait_drained(leaver.address, 30)
     assert blocks.is_whole(replica)
 
