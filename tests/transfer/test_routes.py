@@ -6,7 +6,7 @@ import pytest
 from transfer.moving_store import RANGES, Map, Rank, Store, block_id
 
 from kvpact import codes
-from kvpact.backends.base import CLAIM, GET, LOOKUP
+from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT
 from kvpact.executor.matching.answers import PartialReach
 from kvpact.timing import STILL_S
 from kvpact.wire.store_messages import HELD
@@ -100,6 +100,30 @@ def test_ranks_do_not_split_at_a_holder_that_has_yet_to_learn_that_it_owned_the_
     store.nodes["b"].version = 2
     assert late.finish(late.start(CLAIM, [block])).codes == early.finish(first).codes
     assert [name for name, node in store.nodes.items() if node.staged[b"t" * 16]] == ["b"]
+
+
+def test_ranks_do_not_split_when_a_range_goes_back_to_its_holder():
+    store, block = Store("aaaa"), block_id(0, 1)
+    store.move(0, "b")
+    late = Rank(store)
+    store.move(0, "a")
+    early = Rank(store)
+    store.nodes["a"].version, store.nodes["b"].version = 3, 2  # so each takes itself for the owner
+    tasks = [rank.finish(rank.start(CLAIM, [block])) for rank in (early, late)]
+    assert [task.codes for task in tasks] == [bytes([codes.STORED])] * 2
+    assert [name for name, node in store.nodes.items() if (PUT, 0) in node.requests] == ["b"]
+
+
+def test_each_node_that_a_walk_has_passed_counts_as_progress():
+    store, answers = Store("aaaa"), []
+    store.move(0, "b")
+    rank = Rank(store)
+    store.run(0.3)
+    store.nodes["b"].is_silent, walks, asked_s = True, rank.transfers.walks, store.loop.now
+    walks.walk(0, block_id(0, 1), bytes(4), answered := lambda reach: answers.append(reach))
+    assert walks.moved_s(answered) < 0
+    store.run(0.3)
+    assert not answers and walks.moved_s(answered) >= asked_s
 
 
 def test_an_offload_waits_for_an_owner_that_lacks_the_map_but_not_for_ever():

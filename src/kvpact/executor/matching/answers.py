@@ -49,6 +49,9 @@ class Store(Protocol):
     def withdraw(self, answered: Callable[[Reach | None], None]) -> None:
         """Forget the question that `walk` was given this callback for."""
 
+    def moved_s(self, answered: Callable[[Reach | None], None]) -> float:
+        """When that question last went on from one node to the next, if it is still open."""
+
     def mark_fork(self, place: int, block: bytes) -> None: ...
 
 

@@ -12,6 +12,7 @@ A walk moves no slice and reserves nothing, so a wrong or stale answer costs a m
 
 from collections.abc import Callable
 from functools import partial
+from math import inf
 
 from kvpact import codes
 from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, candidates, deal, owner
@@ -56,8 +57,14 @@ class Walk:
         self._spares_asked: set[int] = set()  # heads
         self._deep_asked: set[tuple[int, int]] = set()  # heads and lanes
         self._unanswered = 0
+        self._moved_s = -inf
         self._asking = False  # some questions are answered at once, before the next is put
         self._idle_from_s: float | None = None  # since when it has needed none of the open answers
+
+    def moved_s(self) -> float:
+        """When a question last went on from one node to the next, as far as these calls saw."""
+        self._moved_s = max([self._moved_s, *map(self._store.moved_s, self._callbacks)])
+        return self._moved_s
 
     def start(self) -> None:
         self._advance()

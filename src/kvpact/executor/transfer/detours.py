@@ -4,6 +4,8 @@ They go on to their routes' next nodes. They begin again if the route may have b
 
 - The rank has a later map, which changes the route. If the route has ended and some node on it
   had a later map, the rank first fetches that.
+- A write was taken by a node with a later map, which changes the route. If the range has gone back
+  to that node, the ranks that have the later map ask another one first.
 - A write was turned away by a node that *lags*: its map is from before the place last changed
   owner. That node may yet learn a map in which it owns the block, and would then take the other
   ranks' slices. So the write waits for it, within limits.
@@ -45,21 +47,37 @@ _GO_ON = {
 
 class Detours:
     def __init__(
-        self, backend: Backend, loop: EventLoop, go_to: GoTo, end: Callable[[Batch], None]
+        self,
+        backend: Backend,
+        loop: EventLoop,
+        go_to: GoTo,
+        end: Callable[[Batch], None],
+        resume: Callable[[Batch], None],
     ) -> None:
         """`end` is given each batch that this has added to a task."""
         self._backend, self._loop, self._go_to, self._end = backend, loop, go_to, end
+        self._resume = resume
+        self._claims: list[Batch] = []
         self._waiting: list[Batch] = []  # for a later map, or with `hop` 0 for the next tick
 
     @property
     def idle(self) -> bool:
-        return not self._waiting
+        return not (self._waiting or self._claims)
+
+    def holds_up(self, claim: Batch) -> bool:
+        """Whether an answered claim must wait for its node's map. It is then given to `resume`."""
+        maps = self._backend.maps
+        if is_early := maps is not None and maps.awaits(claim.map_version, claim.node):
+            self._claims.append(claim)
+        return is_early
 
     def follow(self, batch: Batch) -> None:
         """Before the batch ends. Afterwards none of its blocks has the code MOVED."""
         task, trip, maps = batch.task, batch.trip, self._backend.maps
         if not (trip and maps):
             return
+        if batch.step in (CLAIM, OFFER) and trip.map_version < batch.map_version:
+            self._review_claim(batch, trip)
         found = bytes(pick(task.codes, batch.positions))
         same_maps = trip.map_version == maps.version >= batch.map_version
         if same_maps and not (maps.is_moving or codes.MOVED in found):
@@ -85,7 +103,19 @@ class Detours:
         )
         self._go_on(batch, left, batch.hop + 1, trip)
 
+    def _review_claim(self, batch: Batch, trip: Trip) -> None:
+        task = batch.task
+        for position in batch.positions:
+            if task.codes[position] == codes.STAGED:
+                nodes = trip.routes.get(place := place_at(task, position)) or (batch.node,)
+                if is_outdated(self._backend, place, nodes, trip.map_version):
+                    task.codes[position] = codes.MOVED
+
     def tick(self) -> None:
+        claims, self._claims = self._claims, []
+        for claim in claims:
+            if claim in claim.task.batches and not self.holds_up(claim):
+                self._resume(claim)
         waiting, self._waiting, maps = self._waiting, [], self._backend.maps
         for batch in waiting:
             task, trip = batch.task, batch.trip

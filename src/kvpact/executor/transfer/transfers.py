@@ -88,7 +88,7 @@ class Transfers:
         self.nodes = Nodes(opener, rank, network, slots, scheduler, log_copy, self, on_health)
         self.walks = Walks(self.nodes)
         self.backend = self.nodes.backend
-        self._detours = Detours(self.backend, self._loop, self._go_to, self._end)
+        self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told)
 
     @property
@@ -228,11 +228,16 @@ class Transfers:
                 self._hold(node, [task])
         if contested and not claims:
             task.patient = False  # one wait for each operation, not one for each batch
-        if batch.answered == len(batch.positions):
-            self._detours.follow(batch)
-            if claims:
-                self._after_claim(batch)
-            self._end(batch)
+        if batch.answered == len(batch.positions) and not (
+            claims and self._detours.holds_up(batch)
+        ):
+            self._conclude(batch)
+
+    def _conclude(self, batch: Batch) -> None:
+        self._detours.follow(batch)
+        if batch.step is CLAIM or batch.step is OFFER:
+            self._after_claim(batch)
+        self._end(batch)
 
     def reached(self, batch: Batch, reach: Reach | None) -> None:
         self.walks.reached(batch, reach)

@@ -3,6 +3,7 @@ in `detours.py`."""
 
 from array import array
 from collections.abc import Callable, Iterable, Sequence
+from math import inf
 
 from msgspec import Struct, field
 
@@ -28,6 +29,7 @@ class _Question(Struct, eq=False, gc=False):
     map_version: int = 0  # that the route comes from
     reaches: list[Reach | None] = field(default_factory=list)  # the latest of each node so far
     batches: list[Batch] = field(default_factory=list)
+    moved_s: float = -inf  # when a node last answered, and another was still to be asked
     repeated: bool = False  # though its route had not changed
 
 
@@ -107,6 +109,10 @@ class Walks:
             self._awaiting_map.pop(question, None)
             self._drop_batches(question)
 
+    def moved_s(self, answered: Answered) -> float:
+        question = self._questions.get(answered)
+        return question.moved_s if question else -inf
+
     def mark_fork(self, place: int, block: bytes) -> None:
         if owners := self.owners:
             self._nodes.mark_fork(owner(owners, place), block)
@@ -125,6 +131,8 @@ class Walks:
             del self._by_batch[batch]
         reaches, hop = question.reaches, batch.hop
         is_due = hop == len(reaches) or len(reaches) == len(question.route)
+        if reach and hop == len(reaches) < len(question.route) - 1:
+            question.moved_s = batch.moved_s
         reaches[hop : hop + 1] = [reach]
         if len(question.route) > 1 and reach and reach.held.count(HELD) == len(reach.held):
             self._answer(question, reach)
