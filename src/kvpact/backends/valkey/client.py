@@ -116,6 +116,9 @@ class ValkeyClient:
         else:
             done()
 
+    def mark_fork(self, block: bytes) -> None:
+        """Never needed: a fork point is noted in its write's own key."""
+
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         staged = [
             (task, [at for at in task.nodes[self.node] if task.codes[at] <= codes.STORED])
