@@ -60,8 +60,6 @@ PROBE_GAP_S: Final = 0.6
 """The longest gap between attempts to reach a node that is away. It never grows."""
 MAP_LAG_S: Final = 0.5
 """An offload waits this long for a node that turns it away by an earlier map."""
-NEWCOMER_GRACE_S: Final = 1.3
-"""Work waits for a node that is new to a rank, and says that it is starting, until this is over."""
 RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
 IDLE_LINK_S: Final = 120.0

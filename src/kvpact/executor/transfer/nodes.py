@@ -29,7 +29,6 @@ from kvpact.timing import (
     IDLE_LINK_S,
     LOG_POLL_S,
     LONGEST_WAIT_S,
-    NEWCOMER_GRACE_S,
     NODE_SILENCE_S,
     OPENING_S,
     OVERDUE_S,
@@ -346,11 +345,13 @@ class Nodes:
                 # A machine that loses power closes no link, so an idle one may be found dead long
                 # after the node is back. Only a new link can tell.
                 return self._dial_again(node)
-        if starting and node.greeting and now - node.greeted_s < NEWCOMER_GRACE_S:
-            # The map may name a node a moment before that node has read it. Its work waits.
-            self._close(node)
-            return node.contact.put_off(now, any(line.queued for line in node.lines))
-        if not (starting and node.greeting and now - node.greeted_s < OPENING_S):
+        if starting and node.greeting and now - node.greeted_s < OPENING_S:
+            # The map may name a node a moment before that node has read it. So its work waits.
+            waits_s = [now - batch.queued_s for line in node.lines for batch in line.waiting]
+            if node.contact.connected and max(waits_s, default=0.0) < NODE_SILENCE_S:
+                self._close(node)
+                return node.contact.put_off(now, is_urgent=bool(waits_s))
+        else:
             if node.greeting:
                 self._greet_sample(2)
             node.cause, node.turned_away, node.greeting = cause, final, False
