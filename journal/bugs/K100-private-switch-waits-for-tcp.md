@@ -11,3 +11,7 @@ s.
 **Test.** `tests/simulated/test_catching_up.py`.
 
 **Cost.** Under a private generation, two small messages a second on each link.
+
+## How it ended
+
+A replica of several ranks must now name its weights, so the counts of switches are gone, and their tests with them. See [exact keys](../exact-keys.md#names-for-weights).

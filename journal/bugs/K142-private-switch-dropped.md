@@ -9,3 +9,7 @@
 **Test.** `tests/client/test_full_ring.py`.
 
 **Cost.** One small read a tick.
+
+## How it ended
+
+A replica of several ranks must now name its weights, so the counts of switches are gone, and their tests with them. See [exact keys](../exact-keys.md#names-for-weights).

@@ -1,6 +1,6 @@
 # K206: a call in the middle of an update leaves a private replica refusing for good
 
-**Open.** **Found by** an independent test of the core. The first fix of [K8](K8-private-switch-put-off.md) caused it.
+**Found by** an independent test of the core. The first fix of [K8](K8-private-switch-put-off.md) caused it.
 
 **How it showed.** One update ended on all ranks, and no call followed. A call then fell inside the next. Every later call was refused
 until somebody passed `same_weights=True`.
@@ -17,3 +17,7 @@ refused, but a repeated switch mixed weights again, as a review of the changed t
 **Narrowed.** A switch that raised or was cancelled, and is made again, now counts once, and no longer leads here. The obstacle and the log name the way out.
 
 **Test.** `tests/client/test_private_switches.py`, expected to fail.
+
+## How it ended
+
+A replica of several ranks must now name its weights, so the counts of switches are gone, and their tests with them. See [exact keys](../exact-keys.md#names-for-weights).

@@ -18,7 +18,6 @@ So the choice is between a wait and a different outcome, and the wait is the saf
 replica that has lost half of its ranks and computes nothing. Each wait that a caller makes has a bound of its own:
 `result(timeout_s)`, `switch_generation(timeout_s)`, and `close()`, which hands the call back.
 
-**A private generation after a restart** waits for the other ranks to pass `same_weights=True`. Only their caller knows that the restarted
-rank has their weights: see [K8](K8-private-switch-put-off.md).
+A third part, a private generation that waited after a restart, is gone: [several ranks must name their weights](../exact-keys.md#names-for-weights).
 
-**Test.** `tests/known_bugs/test_lost_ranks.py` has all three parts, expected to fail.
+**Test.** `tests/known_bugs/test_lost_ranks.py` has both parts, expected to fail.

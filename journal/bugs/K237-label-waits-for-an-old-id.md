@@ -15,3 +15,7 @@ one writes nothing, so there is no order to keep with the others.
 both cases fail without the fix.
 
 **Cost.** None.
+
+## How it ended
+
+No offload replaces another any more, so ranks keep no order among them. See [exact keys](../exact-keys.md#the-order-of-offloads).

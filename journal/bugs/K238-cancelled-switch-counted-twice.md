@@ -13,3 +13,7 @@ never served, whatever the caller meant.
 **Test.** `tests/client/test_private_switches.py`, for a cancel and for an exception at two steps.
 
 **Cost.** A caller that goes on to the next update without repeating a switch that raised, against the manual, is counted one short.
+
+## How it ended
+
+A replica of several ranks must now name its weights, so the counts of switches are gone, and their tests with them. See [exact keys](../exact-keys.md#names-for-weights).

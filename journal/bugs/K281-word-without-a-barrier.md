@@ -22,3 +22,7 @@ and gets a call after its word, keeps its pledge for the peers that have yet to 
 **What is left.** A word renews nothing if its rank had vouched before, and has used that name. Take the words of ranks 0, 1 and 0, a call, and a word of rank 1.
 That may end the second round. Or rank 0 had repeated its word, and it begins a new round, in which a caller who passes `same_weights=True` for every update has
 given rank 1 other weights. Renewing would serve the first and mix weights in the second, where today it misses. Barriers around the word mend it. The test is expected to fail.
+
+## How it ended
+
+A replica of several ranks must now name its weights, so the counts of switches are gone, and their tests with them. See [exact keys](../exact-keys.md#names-for-weights).

@@ -14,3 +14,7 @@ before it answers. A switch waits until the peers know of the base, so that all 
 **Test.** `tests/simulated/test_private_updates.py`, with the news held up by a cut or a pause. All eight cases mixed weights without the fix.
 
 **Cost.** One more round of messages in a switch that makes a base.
+
+## How it ended
+
+A replica of several ranks must now name its weights, so the counts of switches are gone, and their tests with them. See [exact keys](../exact-keys.md#names-for-weights).

@@ -20,3 +20,7 @@ also has the lowest id of its ranks, which no later pairing can be before. That 
 
 **Cost.** One number in each pairing. If ranks put two labelled offloads of one key on different sides of an id, the one that is paired
 first may wait until every rank has made the other.
+
+## How it ended
+
+No offload replaces another any more, so ranks keep no order among them. See [exact keys](../exact-keys.md#the-order-of-offloads).

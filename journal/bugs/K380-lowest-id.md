@@ -1,8 +1,9 @@
 # K380: The lowest signed 64-bit id is refused
 
-**Open.** Found by an independent test of the client's interface.
+Found by an independent test of the client's interface.
 
-**Cause.** The agreement uses -2**63 for "no id yet", and its reports carry an id less one. Taking it would need
-every id shifted. That was not tried. The manual and the error name the limit.
+**Cause.** The agreement uses -2**63 for "no id yet", and its reports carry an id less one.
 
-**Test.** `tests/known_bugs/test_by_design.py`, expected to fail.
+**Fix.** The scheduler's side adds one to every id. The highest then needs 64 bits without a sign, which msgpack has.
+
+**Test.** `test_every_signed_64_bit_id_is_taken` in `tests/client/test_api.py`.

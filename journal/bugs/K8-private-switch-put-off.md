@@ -61,3 +61,7 @@ and mixes updates, restarts that miss one, words, lost executors and cuts at ran
 - A plain switch that stands for no update, under a name that has been used, makes the very calls of an update. It is counted, so the replica refuses work, and the next
   update can mix weights. The test is expected to fail.
 - Ranks that open together are taken to hold the same weights, and so is one that was down when its peers gave the word. The same calls come from ranks that do.
+
+## How it ended
+
+A replica of several ranks must now name its weights, so the counts of switches are gone, and their tests with them. See [exact keys](../exact-keys.md#names-for-weights).

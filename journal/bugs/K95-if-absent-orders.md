@@ -18,3 +18,7 @@ made them in one order, it is that order.
 orders. Each offer now says which id its rank had last used, and the named call goes after the highest. A rank that has yet to make that
 call waits for it, since it may share a key. Without that wait, 39 of 300 seeded orders still stalled; with it, none.
 The cost is a field in two messages of protocol 6. And if a rank skips an offload with an id, its next named one of plain keys starts up to 1 s late.
+
+## How it ended
+
+No offload replaces another any more, so ranks keep no order among them. See [exact keys](../exact-keys.md#the-order-of-offloads).

@@ -1,6 +1,6 @@
 # K96: after a rollback, a replica refuses placed keys from the rest of the fleet
 
-**Open.** Found by an independent test of the client. A replica goes from v1 to v2 and back. Another, always on v1,
+Found by an independent test of the client. A replica goes from v1 to v2 and back. Another, always on v1,
 then hands it placed keys, and they are refused as `wrong_generation`. Its own matches work.
 
 **Cause.** Keys from before a switch must stay refused, so a key carries the number of its replica's visit to the name.
@@ -16,4 +16,8 @@ process, with no executor. And a tag would make offloads less safe. A request ma
 one's switch, and be computed in part under v2. That looks the same as one that got them after the return, and today both
 are refused. Only reads could soundly be let in.
 
-**Test.** `tests/client/test_limits.py`, expected to fail.
+**Test.** `tests/client/test_generations.py`.
+
+## How it ended
+
+The tag was built, as a number that the ranks draw at each switch. See [exact keys](../exact-keys.md#visits).
