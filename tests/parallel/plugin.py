@@ -33,11 +33,10 @@ def pytest_addoption(parser):
 def pytest_runtestloop(session):
     option = session.config.option
     in_one_process = option.capture == "no" or option.usepdb or option.collectonly
-    if in_one_process or session.testsfailed or getattr(option, "numprocesses", None):
+    by_xdist = getattr(option, "numprocesses", None) or hasattr(session.config, "workerinput")
+    if in_one_process or by_xdist:
         return None
-    if hasattr(session.config, "workerinput"):
-        return None
-    Run(session).run()
+    Run(session).run()  # a file that cannot be collected fails the run, but hides no other failure
     return True
 
 
