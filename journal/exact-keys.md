@@ -27,7 +27,16 @@ That adds 8 bytes a block to each entry.
 - **A second one:** that the stamps could travel with the result. An offload's result waits for the nodes, and a successor reports it from a table
   that has only codes. So its stamps go ahead, in a record that rings no bell.
 
-Keys are built in C when first asked for, so a poll builds none. FIGURES
+Keys are built in C when first asked for, so a poll builds none. These are microseconds of the scheduler's CPU for 4,096 keys of 32 bytes, on one rank
+and four nodes. Each is the median of 200 calls. The ranges are over three alternating runs, on a machine that had other work.
+
+| | 0.7 | Now |
+|---|---|---|
+| Submit a reload of a match's keys | 349-360 | 350-363 |
+| Submit a reload of plain keys | 308-325 | 302-318 |
+| Poll its completion | 47-49 | 47-50 |
+| A match's `keys` | 487-500 | 500-505 |
+| `exact_keys` of a reload, in one run | | 170 for plain keys, 226 for a match's |
 
 ## Visits
 

@@ -353,6 +353,8 @@ class Operations:
             self._member.delay(operation.handle)
 
     def _moved_s(self, operation: _Operation) -> float:
+        if walk := self._walks.get(operation.handle):
+            return max(operation.moved_s, walk.moved_s())
         if (task := operation.task) is None:
             return operation.moved_s
         return max(operation.moved_s, self._transfers.moved_s(task), task.answered_s)
