@@ -143,6 +143,17 @@ def test_a_holder_is_listed_until_it_is_clean_by_the_map_that_listed_it():
     assert late.held_by("n0") > current.held_by("n0") > set()
 
 
+def test_no_range_goes_back_to_a_node_that_still_holds_it():
+    current = founded(equal(2))
+    silent = {each.name: Record(each, "process") for each in volumes(equal(2))}  # so never clean
+    for drained in ({"n0": current.members[0]}, {}):
+        (draft := Draft(current)).drained = drained
+        current = draft.finish(Random(0))
+        while new := next_map(current, silent, (), True, Random(0)):
+            current = new
+    assert owners(current) == ["n1"] * (MIN_RANGES // 2) + ["n0"] * (MIN_RANGES // 2)
+
+
 def test_a_node_with_blocks_that_no_map_knows_of_is_listed_as_their_holder():
     current = founded(equal(2))
     records = running(current, equal(2))

@@ -184,7 +184,11 @@ class Draft:
                 break
             if extra < 1 <= more_extra or lack < 1 <= more_lack:
                 break
-            self._pass(self._owned[giver].pop(), giver, taker)
+            if (index := self._take_for(taker, giver)) is None:
+                heapq.heappop(poorest)
+                more_lack = max(more_lack, lack)
+                continue
+            self._pass(index, giver, taker)
             left[taker] -= 1
             left[giver] -= giver not in self._fair  # only a leaver's giving is ramped
             if left[taker]:
@@ -224,6 +228,13 @@ class Draft:
             drained=tuple(self.drained.values())[-MAX_REMEMBERED:],
         )
         return None if new == self._old else renumbered(new, 0, rng)
+
+    def _take_for(self, taker: str, giver: str) -> int | None:
+        """Not a range that the taker still holds. Two maps would then put the two nodes in opposite
+        orders, and ranks with different maps would send one block's slices to different nodes."""
+        ranges, held = self._owned[giver], self._holdings.get(taker, {})
+        at = next((at for at in reversed(range(len(ranges))) if ranges[at] not in held), None)
+        return None if at is None else ranges.pop(at)
 
     def _pass(self, index: int, giver: str, taker: str, is_owed: bool = False) -> None:
         """The caller has taken the range off the giver's list."""
