@@ -26,6 +26,12 @@ would lie on two nodes, and the write would be complete on neither. The first no
   block to B; the reader asked A. So a read that meets an earlier map is repeated once. The model of the handover found this.
 - **A holder that is behind may own the range a moment later.** It turned the first rank's slices away and took the second's. A write now
   waits up to 0.5 s for such a node. The model found this too.
+- **Every new map restarted every open walk.** With a map every 0.3 s and nodes 100 ms away, matches ran out of time. A request now keeps the route that it
+  began with, unless that very place has changed, and each node that it passes counts as progress.
+- **The map names a newcomer before the newcomer has read it.** Ranks dialled it at once, were told that it was starting, and backed off for up to 0.6 s, just
+  when its first ranges came. Its work now waits. With this and the last, 45 of 48 seeds of the simulated joins and drains passed, where 7 of 24 had.
+- **A range that goes back to a holder reverses its route.** Both nodes may then take writes, and ranks with different maps ask them in opposite orders. A rank now
+  checks a claim against its node's later map. That cannot help while both nodes lag, so the rest is for the map's editor.
 - **Claims need one order,** or two offloads wait for each other. The order of addresses is no longer enough, since a claim that is passed on may go to a
   lower one. It is now the index in the route, and then the address.
 - **A verdict is owed to an address, and a node can change its address.** The debt ended when the address left the map. It now goes to the nodes that
@@ -34,7 +40,7 @@ would lie on two nodes, and the write would be complete on neither. The first no
 
 ## Cost
 
-A store in which nothing moves routes as before, by stretches. While ranges move, a plain key costs a step in Python, and a request for a
+A store in which nothing moves routes as before, by stretches. While ranges move, each block costs a step in Python, and a request for a
 moving range one round trip for each holder. A rank that must begin again does so at its next tick, within 25 ms.
 
 `tests/transfer/test_routes.py` runs the executor's code against modelled nodes that learn maps and push blocks in a seeded order.

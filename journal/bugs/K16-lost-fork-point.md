@@ -14,19 +14,27 @@ the block.
 
 **Cost.** A match that stops inside a run takes two round trips, not one, and asks two more nodes.
 
-**Still open.** If a lost prefix is stored again together with only a part of a chat that follows it, the chat's old
-run begins before the first missing block, and its rest is not found. It is then stored again. Finding it would take
-a question to the homes of every block.
+## A prefix that is stored again with a part of a chat
 
-Placed keys also still miss once 256 later maps have been made. A rank then cannot tell whether the key's map is an
-ancestor of its own or was undone by a restore of etcd, and a miss is the safe answer. A new match gives keys that work.
+The chat's old run then begins before the first missing block, and its rest was not found. Nothing that was left named that run's head: its
+mark had gone with the node, and its place is a hash of that head.
 
-**Tried since.** Nothing that is left names the old run's head: its mark went with the node, and its place is a hash of that head.
+| Option | Verdict |
+|---|---|
+| One lookup for each possible head | Built, and the test passed. But after 1,000 hits it took 2,008 questions, not 10, so every match that ends in a miss waits for all nodes |
+| Do that only after a loss | A node that restarts empty cannot tell what it had |
+| Each run leaves signposts at its head rounded up to each power of two, and a walk asks at its first missing block rounded down | Not built. The two always meet, but it costs up to ten messages for each forked run, and up to ten more nodes for nearly every match |
+| **Mark the fork point at its run's other home too** | Chosen. Every walk asks that node anyway |
 
-- One lookup for each possible head finds it: that was built, and the test passed. But after 1,000 hits it took 2,008 questions, not 10, so every match that
-  ends in a miss waits for all nodes, and promise 7 lets no fault elsewhere fail it.
-- Doing that only after a loss needs a sign. A node that restarts empty cannot tell what it had.
-- A second mark at the run's other home would outlast one node's loss. It needs state and eviction of its own, on Valkey too, and has not been tried.
+A walk that sees a fork point or a mark at only one home sends the other a `Mark`. So each home brings the other's back, and nothing is saved. A walk
+that ends in a miss looks for a run after each mark among its hits. A mark does not make writers begin a run there, so losing one hides nothing new.
 
-The run is found again once two other chats have passed the prompt. For old keys, an exact answer needs the stamp of every map, so any limit only moves.
-Both parts have a test in `tests/client/test_whole_prefix.py` that is expected to fail.
+**Cost.** One unanswered message for each new fork point, and up to 32,768 ids in a node's memory.
+
+**What is left.** Both homes lose the fork point, with no walk past it between the two losses; or the store is Valkey, which keeps no marks. The rest of the chat is then
+stored again, or is found once two other chats have passed the prompt. `tests/client/test_whole_prefix.py` has the first case, expected to fail.
+
+## Keys that expired after 256 maps
+
+A placed key named its map, and a rank could not tell whether a very old one was an ancestor of its own. Keys no longer name a map, since
+[blocks follow their range](../reading-through.md). The test is in `tests/transfer/test_routes.py`.

@@ -66,20 +66,6 @@ IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
 LOG_POLL_S: Final = 2.0
 """A rank asks for new revocations this often, in a store that does not announce them."""
-TERM_S: Final = 10.8
-"""Behind a name or a proxy, a node serves plain keys for this long after it last checked it, so
-that a break of under RECOVERY_S loses none. Another node must wait it out, against promise 6."""
-TERM_CHECK_S: Final = 0.2
-"""It checks this often."""
-GAP_S: Final = 0.8
-"""If it misses its checks for longer, the address may have been elsewhere meanwhile."""
-NEWCOMER_S: Final = 1.05 * TERM_S + GAP_S
-"""A node waits this long for another's term to end. Two clocks' rates may differ by 5%."""
-FIRST_TERM_S: Final = 15.0
-"""`wait_ready` waits this long for a node that is doing so."""
-REWIND_S: Final = 5.0
-"""A node whose clock has lost this much may have been put back from a snapshot. Less may be the
-error of a caller's clock."""
 
 # A node's link.
 
@@ -108,8 +94,6 @@ ORPHANED_S: Final = 7.0
 """A complete write that nobody has spoken of for this long gives way to others."""
 EXPIRY_S: Final = 15.0
 """After this long readers stop waiting for it, and its offload's incomplete writes are dropped."""
-PURGE_S: Final = 1.0
-"""A node takes no copies for this long after a purge, and after its start."""
 
 assert HEARTBEAT_S < MAX_STEP_S < OVERDUE_S, "a sleep counts in full, and a pause as no lateness"
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"
@@ -124,10 +108,7 @@ assert OVERDUE_S + 2 * HEARTBEAT_S < QUIET_S < PEER_TIMEOUT_S, "an offload that 
 assert PEER_TIMEOUT_S + HEARTBEAT_S < STILL_S, "a rival's late rank is waited for"
 assert VERDICT_WAIT_S + QUIET_S + OVERDUE_S < STILL_S, "a read outlasts its wait for a verdict"
 assert DOUBT_S + RECOVERY_S + PROBE_GAP_S < EXPIRY_S, "a broken link makes no orphan"
-assert RECOVERY_S + 2 * TERM_CHECK_S < TERM_S, "a shorter pause or break ends no term"
-assert NEWCOMER_S + 2 * PROBE_GAP_S + SUSPECT_S < FIRST_TERM_S, "`wait_ready` waits for a first one"
 assert RECOVERY_S + 2 * PROBE_GAP_S < CLOSING_S, "a verdict gets over a link that has healed"
 assert STILL_S + OVERDUE_S + BRIEF_WAIT_S < VERDICT_S, "the nodes' word delays no result too long"
-assert 1.05 * NODE_SILENCE_S < PURGE_S, "nodes that answer a purge in time are all clean at once"
 assert VERDICT_S + ORPHANED_S < RECOVERY_S, "a stuck replica keeps no other out for longer"
 assert NODE_SILENCE_S + 4 * PROBE_GAP_S + RAMP_S < RECOVERY_S, "a node is in full use in time"

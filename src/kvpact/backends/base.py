@@ -5,7 +5,6 @@ node owns a place, and gives a `NodeClient` for each, which moves batches and pa
 Everything is called on the loop's thread, and the listener is never called back from inside a call.
 """
 
-import dataclasses
 from array import array
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -76,7 +75,7 @@ class Task(Struct, eq=False, gc=False):
     slots: Sequence[int]
     offload: Offload | None
     codes: bytearray  # they start as NODE_UNHEALTHY, which stays where nothing is sent
-    stamps: "array[int]"
+    stamps: "array[int]"  # of the write wherever the code is positive
     stretches: Sequence[Stretch] = ()  # they cover the positions in order; none means plain blocks
     placed: bool = False  # the keys come from a match
     pool: Slots | None = None  # the memory that `slots` index; `start` fills in the rank's pool
@@ -102,7 +101,6 @@ class Task(Struct, eq=False, gc=False):
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
     abstainer: tuple[int, int] = (0, 1)  # this rank and their number, for the verdict UNDECIDED
-    if_absent: bool = True  # unused
     sent_by_twin: bool = False  # another rank of its shard sends the slices
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
@@ -246,9 +244,6 @@ class Context:
     slots: Slots  # the rank's pool; every task's pool has slices of the same size
     listener: Listener
     serials: Serials
-    notes: memoryview = dataclasses.field(
-        default_factory=lambda: memoryview(bytearray(64 << 10))
-    )  # unused
 
 
 class NodeClient(Protocol):

@@ -133,6 +133,8 @@ class Transfers:
         """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
         task.pool, task.identity = task.pool or self._pool, self.walks.identity
         task.flooded = self._shed_share > FLOODED_SHARE
+        if task.wanted:
+            task.stamps = array("Q", task.wanted)
         unrouted = Batch(task, NO_NODE, step, range(len(task.codes)))  # until it has all batches
         task.batches[unrouted] = None
         groups, maps = first_nodes(self.backend, task, self.nodes.shares), self.backend.maps
@@ -365,13 +367,15 @@ class Transfers:
 def _note_hits(task: Task, positions: Sequence[int], found: bytes, stamps: "array[int]") -> None:
     """Keep the stamps of the hits among an answer's codes, unless another write is wanted."""
     wanted = array("Q", pick(task.wanted, positions)) if task.wanted and not task.offload else None
-    all_count = not task.offload or found.count(codes.HIT) == len(found)
-    if all_count and (wanted is None or wanted == stamps):
+    if wanted == stamps:  # which `start` has filled in
+        return
+    if wanted is None and (not task.offload or found.count(codes.HIT) == len(found)):
         return put_at(task.stamps, positions, stamps)
     for n in compress(range(len(found)), map(codes.HIT.__eq__, found)):
-        task.stamps[positions[n]] = stamps[n]
         if wanted and wanted[n] not in (0, stamps[n]):
             task.codes[positions[n]] = codes.ABSENT
+        else:
+            task.stamps[positions[n]] = stamps[n]
 
 
 def _with_code(positions: Sequence[int], block_codes: bytes, code: int) -> Sequence[int]:

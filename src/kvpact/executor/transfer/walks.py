@@ -101,7 +101,12 @@ class Walks:
         task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
         task.successors, task.identity = successors, self.identity
         question = self._questions[answered] = _Question(place, task, answered)
-        self._begin(question)
+        backend, maps = self._backend, self._backend.maps
+        if self._nodes.shares or not (owners := backend.owners) or (maps and maps.is_moving):
+            return self._begin(question)
+        # The usual case, at less cost.
+        question.route, question.map_version = (owner(owners, place),), maps.version if maps else 0
+        self._ask_next(question)
 
     def withdraw(self, answered: Answered) -> None:
         """A question that has been sent goes on counting towards its node's limit."""
@@ -129,6 +134,10 @@ class Walks:
             return
         if not (reach and reach.pending):  # or else more follows
             del self._by_batch[batch]
+            maps = self._backend.maps
+            same_maps = not maps or (reach and reach.map_version == question.map_version)
+            if same_maps and len(question.route) == 1:  # the usual case, at less cost
+                return self._questions.pop(question.answered).answered(reach)
         reaches, hop = question.reaches, batch.hop
         is_due = hop == len(reaches) or len(reaches) == len(question.route)
         if reach and hop == len(reaches) < len(question.route) - 1:
@@ -160,10 +169,7 @@ class Walks:
             return self._begin(question)
         while (hop := len(reaches)) < len(question.route):
             if self._nodes.is_up(node := question.route[hop]):
-                batch = Batch(task, node, WALK, range(len(task.packed_ids) // ID_BYTES), hop)
-                self._by_batch[batch] = question
-                question.batches.append(batch)
-                return self._nodes.submit(batch)
+                return self._ask_next(question)
             # A holder that has left the store had nothing left.
             none = Reach(
                 0, bytes(len(task.packed_ids) // ID_BYTES), map_version=question.map_version
@@ -180,6 +186,13 @@ class Walks:
                 question.repeated = True
                 return self._begin(question)
         self._answer(question, reach)
+
+    def _ask_next(self, question: _Question) -> None:
+        task, hop = question.task, len(question.reaches)
+        batch = Batch(task, question.route[hop], WALK, range(len(task.packed_ids) // ID_BYTES), hop)
+        self._by_batch[batch] = question
+        question.batches.append(batch)
+        self._nodes.submit(batch)
 
     def _answer(self, question: _Question, reach: Reach | None) -> None:
         if not (reach and reach.pending):
