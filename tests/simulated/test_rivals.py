@@ -4,11 +4,12 @@ from contextlib import contextmanager
 
 import pytest
 
-from kvpact import Kind, Reason
+from kvpact import Kind, Reason, Verdict
 from simulation.clock import Clock
 from simulation.faults import Faults
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.scenarios import simulate
+from simulation.success import STUCK_RIVAL_S
 from simulation.world import Setup, running
 
 SEEDS = range(8)
@@ -21,6 +22,21 @@ def test_a_stuck_replica_keeps_no_other_from_storing_or_finding_its_blocks():
 
 def test_a_failed_rival_among_ranks_that_share_a_shard_leaves_the_stored_write():
     assert sum(simulate(seed, scenario=failed_rival).counts["failed rivals"] for seed in SEEDS)
+
+
+def test_restarts_of_its_node_do_not_renew_a_dead_writers_hold_on_its_block():
+    with running(Clock(0), Setup(ranks=1, replicas=2, durable=True)) as world:
+        world.wait_healthy()
+        (dead, rival), [node], keys = world.replicas, world.nodes, world.fresh_keys(1)
+        stuck = offload(world, dead, keys)
+        while not world.history.deliveries.hosts_of(stuck):
+            world.clock.step()
+        dead.ranks[0].crash(60)
+        world.clock.run(world.clock.now + STUCK_RIVAL_S - 4)
+        node.crash(), node.start()
+        world.clock.run(world.clock.now + 4)
+        assert node.stats().staged_writes == 1
+        assert world.store_plain(rival, keys).first.verdicts == (Verdict.STORED,)
 
 
 @contextmanager

@@ -203,7 +203,7 @@ class Claims:
             return codes.HIT
         for writes in self._in_doubt.get(block, ()):
             rival = self._stagings[writes.tag]
-            if rival is not staging and now - rival.heard_s < ORPHANED_S:
+            if rival is not staging and not rival.is_unheard and now - rival.heard_s < ORPHANED_S:
                 return _WAIT if _is_worth_waiting_for(rival, staging, now) else codes.RIVAL_WRITE
         return codes.STAGED
 

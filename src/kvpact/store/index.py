@@ -122,9 +122,10 @@ class Index:
         self._claims.elsewhere = elsewhere
 
     def start(self, now: float) -> None:
-        """The node begins to serve, so the silence of restored offloads counts from now."""
+        """The node begins to serve, so the silence of restored offloads counts from now. Their
+        writers may have been dead for long, so they keep no rival out until they are heard from."""
         for staging in self._stagings.values():
-            staging.heard_s = now
+            staging.heard_s, staging.is_unheard = now, True
 
     def tidy(self) -> bool:
         """Call once a turn. It does a few milliseconds of the work that a restart or a revocation
@@ -175,7 +176,7 @@ class Index:
         """The offload is still open. STAGED if the node has kept its writes."""
         if (staging := self._revive(tag)) is None:
             return codes.ABSENT
-        staging.heard_s = now
+        staging.heard_s, staging.is_unheard = now, False
         self._stagings.move_to_end(tag)
         return codes.ABSENT if staging.any_evicted else codes.STAGED
 

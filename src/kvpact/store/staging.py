@@ -61,6 +61,7 @@ class Staging(Struct, eq=False, gc=False):
     any_complete: bool = False  # so the verdict may be `stored`
     taken_at: int = 0  # the policy's `taken_bytes` when a write last became complete
     any_evicted: bool = False
+    is_unheard: bool = False  # it was restored, and no rank has spoken of it since
     abstained: int = 0  # ranks that will never report its verdict, as bits
     senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use
     closed: bool = False
