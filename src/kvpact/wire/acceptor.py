@@ -7,7 +7,6 @@ from array import array
 from collections.abc import Sequence
 from math import inf
 from select import EPOLLIN
-from typing import TYPE_CHECKING
 
 from msgspec import msgpack
 
@@ -16,12 +15,10 @@ from kvpact.timing import OVERDUE_S, SWEEP_S
 from kvpact.wire import proofs
 from kvpact.wire.address import BACKLOG, is_local, numeric_address, split_address
 from kvpact.wire.connection import Connection
+from kvpact.wire.endpoint import Endpoint
 from kvpact.wire.links import Admit, Opened, ProtocolError, Refusal
 from kvpact.wire.proofs import Challenge, Hello, Proof
 from kvpact.wire.same_user import refuse_other_users
-
-if TYPE_CHECKING:
-    from kvpact.wire.tcp import TcpNetwork
 
 MAX_UNPROVEN = 4096
 PROOF_TIMEOUT_S = 5.0
@@ -35,7 +32,7 @@ log = logging.getLogger(__name__)
 class Acceptor:
     def __init__(
         self,
-        network: "TcpNetwork",
+        network: Endpoint,
         listener: socket.socket,
         purpose: str,
         admit: Admit,

@@ -7,20 +7,17 @@ from array import array
 from collections.abc import Callable
 from functools import partial
 from select import EPOLLOUT
-from typing import TYPE_CHECKING
 
 from msgspec import msgpack
 
 from kvpact.wire import proofs, store_messages
 from kvpact.wire.address import numeric_address, split_address, tune
 from kvpact.wire.connection import Connection
+from kvpact.wire.endpoint import Endpoint
 from kvpact.wire.links import Opened, Refusal
 from kvpact.wire.names import Answer, Target
 from kvpact.wire.proofs import Challenge, Hello, Proof
 from kvpact.wire.same_user import refuse_other_users
-
-if TYPE_CHECKING:
-    from kvpact.wire.tcp import TcpNetwork
 
 NEXT_ADDRESS_S = 0.1  # the least that RFC 8305 advises
 MAX_REASON_CHARACTERS = 1000
@@ -32,7 +29,7 @@ class Dial:
 
     def __init__(
         self,
-        network: "TcpNetwork",
+        network: Endpoint,
         address: str,
         purpose: str,
         greeting: bytes,

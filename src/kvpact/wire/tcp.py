@@ -7,22 +7,19 @@ from functools import partial
 from random import Random
 
 from kvpact.wire.acceptor import Acceptor
-from kvpact.wire.address import aliases, other_secrets, parse_addresses
+from kvpact.wire.address import aliases, parse_addresses
 from kvpact.wire.dial import Dial
+from kvpact.wire.endpoint import Endpoint
 from kvpact.wire.links import Admit, Attempt, Opened, Refusal
 from kvpact.wire.loop import Loop
-from kvpact.wire.names import Names
 from kvpact.wire.pump import Pump
 
 
-class TcpNetwork:
-    """What all of a process's links share. `kvpact.wire.links.Network` describes the methods."""
+class TcpNetwork(Endpoint):
+    """`kvpact.wire.links.Network` describes the methods."""
 
     def __init__(self, loop: Loop, pump: Pump, secret: bytes) -> None:
-        self.loop = loop
-        self.pump = pump
-        self.secrets = [secret, *other_secrets()]  # two sides need only one in common
-        self.names = Names(loop)
+        super().__init__(loop, pump, secret)
         self.rng = Random()
         self.clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
         self.date = time.time
