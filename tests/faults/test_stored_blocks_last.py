@@ -13,32 +13,34 @@ KEYS = [b"key %d" % n for n in range(32)]
 SLOTS = range(len(KEYS))
 
 
-def test_stored_blocks_hit_although_their_link_broke_before_the_verdict(cluster):
-    healthy, slow = cluster.node(), cluster.node()
-    with Proxy(healthy.address) as proxy:
-        store = f"{proxy.address},{slow.address}"
-        replica = cluster.replica(ranks=1, slots=len(KEYS), store=store)
-        slow.pause()  # which holds the verdict back for a timeout
-        offloads = replica.submit("offload", KEYS, SLOTS)
-        eventually(lambda: 0 < (stats := healthy.stats()).staged_writes == stats.slices_in)
-        time.sleep(0.15)
-        proxy.swallowing = True
-        proxy.cut()
-        stored = list(agreed(offloads).ok)
-        proxy.swallowing = False
-        slow.resume()
-
-        assert any(stored)
-        eventually(lambda: list(replica.run("reload", KEYS, SLOTS).ok) == stored)
-
-
-def test_a_verdict_that_was_lost_in_a_socket_is_sent_again(cluster):
-    healthy, slow = cluster.node(), cluster.node()
-    proxy = cluster.enter_context(Proxy(healthy.address))
-    replica = cluster.replica(ranks=1, slots=len(KEYS), store=f"{proxy.address},{slow.address}")
+@pytest.fixture
+def open_offload(cluster):
+    """One node has all its slices, and waits for the verdict, since the other is paused. An offload
+    claims its blocks node by node, in the order of their addresses, so the paused one is last."""
+    nodes = {cluster.enter_context(Proxy(n.address)): n for n in (cluster.node(), cluster.node())}
+    (proxy, healthy), (last, slow) = sorted(nodes.items(), key=lambda pair: pair[0].address)
+    replica = cluster.replica(ranks=1, slots=len(KEYS), store=f"{proxy.address},{last.address}")
     slow.pause()  # which holds the verdict back for a timeout
     offloads = replica.submit("offload", KEYS, SLOTS)
     eventually(lambda: 0 < (stats := healthy.stats()).staged_writes == stats.slices_in)
+    return replica, offloads, proxy, slow
+
+
+def test_stored_blocks_hit_although_their_link_broke_before_the_verdict(open_offload):
+    replica, offloads, proxy, slow = open_offload
+    time.sleep(0.15)
+    proxy.swallowing = True
+    proxy.cut()
+    stored = list(agreed(offloads).ok)
+    proxy.swallowing = False
+    slow.resume()
+
+    assert any(stored)
+    eventually(lambda: list(replica.run("reload", KEYS, SLOTS).ok) == stored)
+
+
+def test_a_verdict_that_was_lost_in_a_socket_is_sent_again(open_offload):
+    replica, offloads, proxy, slow = open_offload
     proxy.hold(UP)
     stored = list(agreed(offloads).ok)
     eventually(lambda: proxy.held_bytes)
