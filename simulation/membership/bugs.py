@@ -14,7 +14,7 @@ BUGS = {
         "asked_s = self._clock(); self._shelf.drop([w for p in pieces for w in writes_of(p)])",
     ),
     "giver keeps what it has given": (
-        stories.planned, "recovery", handover.Giver, "_give",
+        stories.old_directory, "recovery", handover.Giver, "_give",
         "self._shelf.drop(list(compress(sent, answer.kept)))", "pass",
     ),
     "map lists no holder": (

@@ -145,7 +145,7 @@ def planned(world):
             world.network.slow(rng.choice(nodes).host, 5, slow_s)
             rng.choice(nodes).delay_s = rng.choice([0, 0.1])  # so it hears of maps late
         world.wait(rng.choice([0, rng.random(), rng.uniform(0, 4)]))
-    world.until(world.is_settled, 60, "recovery", "the handovers have not ended")
+    world.until(world.is_settled, 30, "recovery", "the handovers have not ended")
     world.wait(2)
     world.require_all_blocks()
     world.require_one_copy_of_each()
@@ -508,7 +508,6 @@ def replaced(world):
 def twins(world):
     """A copy of a running node's directory is started, and is refused."""
     first, before = world.rng.choice(form(world, durable=True)), world.map
-    world.load(10)
     twin = world.start(first, world.new_host(), first.directory.copy(world.rng))
     world.wait(10)
     if not twin.was_refused or not first.alive or world.map != before:

@@ -142,10 +142,10 @@ def test_a_schedule_of_membership_faults_breaks_no_promise():
     faults += "12 isolate node:2 for=15; 12 isolate replica:0 for=14.5"
     command = [sys.executable, "-m", "kvpact", "bench", "--etcd", "--json", "--faults", faults]
     command += ["--replicas=2", "--ranks=2", "--slice-bytes=256", "--capacity=32MiB"]
-    command += ["--seconds=41", "--rewrite-share=0.3", "--plain-keys"]  # which can be replaced
+    command += ["--seconds=41", "--rewrite-share=0.3", "--plain-keys"]
     report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
     assert (report["violations"], report["faults"]) == (0, 6)
-    assert report["checks"]["replaced"]["checked"] > 0
+    assert report["checks"]["other_write"]["checked"] > 0 and report["checks"]["rewritten"]["checked"] > 0
     assert report["checks"]["node_unused"]["checked"] > 0
 
 

@@ -77,15 +77,16 @@ class _Runner:
         self._question = self._reply = None
         try:
             step = self._errand.send(reply)
+            while step is None:
+                self._hang_up()
+                step = next(self._errand)
         except StopIteration:
             self._hang_up()
             return False
         if isinstance(step, Question):
             self._ask(step)
         else:
-            if step is None:
-                self._hang_up()
-            self.due_s = loop.now + (step or 0)
+            self.due_s = loop.now + step
         if self.due_s <= loop.now:
             loop.call_from_thread(_wake)
         return True

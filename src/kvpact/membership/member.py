@@ -214,20 +214,22 @@ class Member:
     # Its questions to other nodes.
 
     def _consult_peers(self) -> Errand[None]:
+        """While it starts, and while etcd is away or slow."""
         while True:
             self._check_caught_up()
-            if not (self._is_caught_up and self._is_in_touch):
-                current, count = self._ranges.map, PEERS_ASKED
-                peers = {*(current.nodes if current else ()), *self._seeds} - self._asking
-                peers.discard(self._record.volume.address)
-                if not self._is_caught_up:
-                    peers -= self._merged_from
-                    count = (
-                        MOST_PEERS_ASKED if self._loop.now > self._started_s + ROUND_S else count
-                    )
-                for address in self._rng.sample(sorted(peers), min(len(peers), count)):
-                    self._asking.add(address)
-                    self._errands.start(self._consult(address))
+            now, current = self._loop.now, self._ranges.map
+            if self._is_caught_up and now < self._etcd_s + CALL_TIMEOUT_S:
+                yield self._etcd_s + CALL_TIMEOUT_S - now
+                continue
+            peers = {*(current.nodes if current else ()), *self._seeds} - self._asking
+            peers.discard(self._record.volume.address)
+            count = PEERS_ASKED
+            if not self._is_caught_up:
+                peers -= self._merged_from
+                count = MOST_PEERS_ASKED if now > self._started_s + ROUND_S else count
+            for address in self._rng.sample(sorted(peers), min(len(peers), count)):
+                self._asking.add(address)
+                self._errands.start(self._consult(address))
             yield CALL_TIMEOUT_S if self._is_caught_up else ROUND_S / 4
 
     def _consult(self, address: str) -> Errand[None]:
