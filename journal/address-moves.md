@@ -1,5 +1,7 @@
 # An address that leads to A, then B, then A again
 
+**Replaced.** Blocks no longer change, so A has missed nothing, and terms and sightings are gone. The last commit with them is a72ce54.
+
 ## The problem
 
 With a fixed list nobody decides who serves an address. After a failover by DNS, a proxy or a

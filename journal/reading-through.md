@@ -31,7 +31,8 @@ would lie on two nodes, and the write would be complete on neither. The first no
 - **The map names a newcomer before the newcomer has read it.** Ranks dialled it at once, were told that it was starting, and backed off for up to 0.6 s, just
   when its first ranges came. Its work now waits. With this and the last, 45 of 48 seeds of the simulated joins and drains passed, where 7 of 24 had.
 - **A range that goes back to a holder reverses its route.** Both nodes may then take writes, and ranks with different maps ask them in opposite orders. A rank now
-  checks a claim against its node's later map. That cannot help while both nodes lag, so the rest is for the map's editor.
+  checks a claim against its node's later map. That cannot help while both nodes lag, so a join or a drain gives no range to a node that still holds it. Only
+  an evicted node's return does. After that, 72 of 72 seeds passed.
 - **Claims need one order,** or two offloads wait for each other. The order of addresses is no longer enough, since a claim that is passed on may go to a
   lower one. It is now the index in the route, and then the address.
 - **A verdict is owed to an address, and a node can change its address.** The debt ended when the address left the map. It now goes to the nodes that

@@ -1,7 +1,7 @@
 """Verdicts and withdrawals reach their nodes, though the executor dies or the nodes change."""
 
 import pytest
-from transfer.moving_store import Map, Rank, Store, block_id
+from transfer.moving_store import Backend, Client, Map, Rank, Store, block_id
 
 from kvpact.backends.base import CLAIM
 from kvpact.timing import EXPIRY_S
@@ -110,3 +110,19 @@ def test_a_withdrawal_is_owed_to_a_node_that_joins_before_it_is_acknowledged():
     store.nodes["b"].is_silent = False
     store.run(2)
     assert has_withdrawn(store.nodes["b"]) and not rank.verdicts.owed
+
+
+def test_a_verdict_that_names_its_blocks_follows_them_to_their_new_server(monkeypatch):
+    monkeypatch.setattr(Backend, "settles_by_id", True)
+    store, told = Store("abab"), {}
+    unheard(store, rank := Rank(store), "b")
+
+    def settle(client, task, verdict, done):
+        told[client.name] = list(task.nodes[client.name])
+        client.inbox.append(done)
+
+    monkeypatch.setattr(Client, "settle", settle)
+    store.maps.append(Map(tuple("aaac")))
+    successor = replace_executor(store, rank)
+    store.run(1)
+    assert told == {"a": [0, 1, 2], "c": [3]} and not successor.verdicts.owed
