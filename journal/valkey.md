@@ -3,8 +3,8 @@
 Figures are from a 32-core AMD EPYC VM with Valkey 9.1.0. Other work kept 10 to 14 of the 16 cores
 busy throughout, so CPU time says more than rates do.
 
-The sections on hash slots and failed migrations describe 0.3 and 0.4. Slots are now handed over: see
-[K3](bugs/K3-valkey-serves-a-replaced-write.md) and [K15](bugs/K15-valkey-loses-its-blocks.md).
+Eras, labels and the refusal of replicas are gone: see [valkey-write-once.md](valkey-write-once.md). This page has the reasons for the
+rest, and what those cost. Its sections on hash slots and failed migrations describe 0.3 and 0.4.
 
 ## Eviction: one hash for a block
 

@@ -41,3 +41,6 @@ The first of those was checked again. In one run no replica runs for 13 s. In th
 time, and a replica on a fresh machine replaces a key there. Both must be allowed, and neither reaches the first server or its next reader.
 Only a caller that stays can tell them apart, and Valkey runs no code unless it is called. A process left behind by the last rank
 would do so on a host, but not in a container. It was not built.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) a server keeps what Valkey keeps. See
+`tests/valkey/test_setups.py`, `test_moves.py` and `test_upkeep.py`. Valkey's choice of what to evict stays, as a limit.

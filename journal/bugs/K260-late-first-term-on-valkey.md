@@ -21,3 +21,6 @@ Placed keys do not.
 A rank that starts in that time waits too, and its replica with it, even for placed keys.
 Tried and dropped: letting a rank in at once if others are at work. A new replica was then ready
 while its plain offloads still failed.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) there are no terms. See `tests/valkey/test_moves.py`, and
+`test_bench.py`, which now passes.

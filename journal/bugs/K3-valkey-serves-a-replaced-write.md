@@ -64,3 +64,6 @@ address, and the third against nearly every cluster. The second has no gap to go
 - With `cluster-node-timeout` under 10 s, or a `CLUSTER FORGET`, a slot can be taken and handed back within the 10 s. An idle
   link then serves until some follower has heard of it, which takes up to about 3 s.
 - A step of the clock can still hide a gap between two dials, if it equals that gap to within a term.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) no write is replaced, and an exact key gives its own or a
+miss. `tests/valkey/test_moves.py` has every move above.

@@ -26,3 +26,6 @@ prefixes. The server sees the same as if its address had been away. That is [K15
 **What is left.** A replica from before 0.6 that never met the other server may reach the returned one first. It serves the
 replaced writes itself, and the swap then sees the same as in a rolling upgrade. To miss there would cost every rolling upgrade
 its plain keys. It has a test in `tests/known_bugs/test_valkey.py`.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) the old block is one whole `stored` write of its key, which is
+all that a plain key promises. It is opened unless the old release had hidden it. See `tests/valkey/test_upgrade.py`.

@@ -16,3 +16,6 @@ first, and was told afterwards.
 **Still open.** An independent test of the fix lost all moved blocks in 2 of 13 runs. A rank draws its ticket again
 only if its own check emptied the server, so a second rank keeps the void one. Drawing again whenever the server was
 displaced should mend it. No fix has been tried, and it has no test of its own.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) there are no tickets to void, and nobody is passed over. See
+`tests/valkey/test_departures.py`.

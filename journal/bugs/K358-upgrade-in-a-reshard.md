@@ -18,3 +18,5 @@ The target likewise lost the slots that it gained just after the swap had read i
 **Still open.** An independent test of the fix lost pieces of 200 slots in 4 of 19 upgrades during a reshard. The
 swap voids a ticket that an old replica has drawn, and the source then yields its labels to that ticket. No fix has
 been tried, and it has no test of its own.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) there is no swap. See `tests/valkey/test_upgrade.py`.

@@ -11,3 +11,6 @@ whether it was a given one, and the member cannot be asked. See [K223](K223-upgr
 member's blocks may then have been replaced, so they miss. To wait for it would let one dead machine stop the upgrade.
 
 **Test.** `tests/known_bugs/test_valkey.py`, expected to fail.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) each server is opened by itself, whatever the others know. See
+`tests/valkey/test_upgrade.py`.

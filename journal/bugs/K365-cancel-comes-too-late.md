@@ -18,3 +18,7 @@ export. It goes on once an executor has heard from the target that the import is
 **What is left.** A target that is silent for 0.25 s is passed over, since that is the usual reason for a cancel. If it had taken over, the
 loss is as before. So it is if the source hears no gossip for 2 s, and no executor asks it for the slots. The source sees the same
 as with a target that has died, where its slots must work again. It has a test in `tests/known_bugs/test_valkey.py`.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) a late write costs no other block of its slot. The guard above
+is gone, so a write that the source takes after the cancel is dropped by Valkey whether or not the target is silent. That is
+listed as a limit. See `tests/valkey/test_migration_model.py`.

@@ -22,3 +22,6 @@ earlier release takes some seconds to be refused by this release's replicas.
 
 **What is left.** Every server has lost the retirement, and no machine that noted it runs a replica before the straggler
 does. That equals a first use of a new store. To miss there, kvpact would have to refuse every generation.
+
+**How it ended.** Retirements are now entries of the store's log: see [write-once blocks](../valkey-write-once.md). It is lost
+only with every server's files and every machine's copy.

@@ -26,3 +26,6 @@ A replica's first synchronisation wipes its labels, so the moved blocks were sti
   target sees the same if the source cancelled too late, went on writing while cut off, and then died. There it must miss.
   The source could stop serving after any export until the target has answered. But a withdrawal that waits in its library would still die
   with it. And the label's key would outlast the source's era in a file. So that was not built.
+
+**How it ended.** With [write-once blocks](../valkey-write-once.md) nothing has to be handed over, and a server may have replicas.
+kvpact no longer changes the setting. See `tests/valkey/test_departures.py`.

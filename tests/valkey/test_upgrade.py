@@ -245,6 +245,20 @@ def test_plain_keys_behind_a_proxy_outlast_a_time_without_replicas(restored, has
     assert served(old.server, PLAIN[0]) == (0 if has_noticed else stamp)
 
 
+def test_replicas_of_0_7_behind_a_proxy_go_on_through_the_upgrade(restored):
+    old = Running(restored("0.7"), "0.7")
+
+    def wait_for_plain_keys_ms(newcomer_ms):
+        now_ms = int(old.server.ask("TIME")[0]) * 1000
+        return old.call("dialled", now_ms, 1, 10_800, newcomer_ms)[0]
+
+    assert not wait_for_plain_keys_ms(0)
+    old.write(PLAIN[0])
+    old.server.connect()
+    assert not wait_for_plain_keys_ms(12_140)
+    assert old.hits(PLAIN[0]) and old.write(PLAIN[1])
+
+
 @pytest.mark.parametrize("upgraded", ["in the middle", "before any old replica has looked"])
 def test_an_upgrade_during_a_reshard_keeps_the_moving_blocks(restored, upgraded):
     source, target = store = restored("0.7", 2)
