@@ -20,12 +20,12 @@ from types import SimpleNamespace
 
 from msgspec import msgpack
 
-from kvpact import codes
+from kvpact.node.index.index import Index
+from kvpact.node.serve.node import Node
+from kvpact.node.volume.directory import DataDirectory
+from kvpact.protocol import codes
+from kvpact.protocol.messages import SUCCESSOR_BYTES, Get, Job, Offload, Part, Put, Settle, Walk
 from kvpact.sizes import parse_size
-from kvpact.store.directory import DataDirectory
-from kvpact.store.index import Index
-from kvpact.store.node import Node
-from kvpact.wire.store_messages import SUCCESSOR_BYTES, Get, Job, Offload, Part, Put, Settle, Walk
 
 RANKS = 8
 HELD_BLOCKS = 40_000

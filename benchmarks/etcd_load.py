@@ -17,17 +17,17 @@ from random import SystemRandom
 
 import psutil
 
+from kvpact.cluster.etcd.client import Client
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map.registry import Record, Report
+from kvpact.cluster.map.storemap import MapId, Volume, encode_map, names
+from kvpact.cluster.node.member import View
+from kvpact.cluster.node.rounds import Rounds
+from kvpact.cluster.timing import LONGEST_ROUND_S
 from kvpact.harness.cluster import LocalStore
 from kvpact.lifetime import exit_with_parent
-from kvpact.membership.client import Client
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.location import parse_location
-from kvpact.membership.member import View
-from kvpact.membership.registry import Record, Report
-from kvpact.membership.rounds import Rounds
-from kvpact.membership.storemap import MapId, Volume, encode_map, names
-from kvpact.membership.timing import LONGEST_ROUND_S
-from kvpact.revocations import Log
+from kvpact.protocol.revocations import Log
 
 PROCESSES = 16
 SAMPLE_S = 15

@@ -10,11 +10,11 @@ import time
 import psutil
 
 from kvpact.harness.cluster import local_store
-from kvpact.wire.links import Link, Refusal
-from kvpact.wire.loop import Loop
-from kvpact.wire.pump import Pump
-from kvpact.wire.store_messages import PURPOSE
-from kvpact.wire.tcp import TcpNetwork
+from kvpact.net.links import Link, Refusal
+from kvpact.net.loop import Loop
+from kvpact.net.pump import Pump
+from kvpact.net.tcp import TcpNetwork
+from kvpact.protocol.messages import PURPOSE
 
 
 def refused(refusal: Refusal) -> None:

@@ -25,8 +25,8 @@ from itertools import count
 
 from kvpact import Executor, HostPool, Namespace
 from kvpact.cli import main as kvpact_main
-from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import AskStats
+from kvpact.net.query import ask_nodes
+from kvpact.protocol.messages import AskStats
 
 HOST = "127.0.0.1"
 TARGET_S = 0.010
@@ -34,7 +34,7 @@ TARGET_S = 0.010
 
 def be_timed_node(arguments):
     """`kvpact store`, which prints its longest turns at each SIGUSR1."""
-    from kvpact.wire.loop import Loop
+    from kvpact.net.loop import Loop
 
     longest, run_once, last = [0.0, 0.0, 0], Loop.run_once, None
 

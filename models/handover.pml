@@ -1,5 +1,5 @@
-/* One block, while its range changes owner among three nodes. It follows membership/handover.py,
- * membership/shares.py and executor/transfer/detours.py.
+/* One block, while its range changes owner among three nodes. It follows cluster/node/handover.py,
+ * cluster/map/shares.py and executor/transfer/detours.py.
  *
  * Maps are numbered as they are made. Each names the owner, and lists the earlier owners until
  * they report that they have nothing left. Nodes and ranks adopt maps when they like, and a node

@@ -1,4 +1,4 @@
-/* How one entry of a store's log spreads. It follows revocations.py, store/logs.py and
+/* How one entry of a store's log spreads. It follows revocations.py, node/serve/logs.py and
  * executor/transfer/log_exchange.py.
  *
  * An operator gives the entry to two nodes. Nodes and ranks restart with what they have saved, and

@@ -1,5 +1,5 @@
 /* One block that never changes, on two nodes: rival writes, copies, a withdrawal and a reload.
- * It follows store/index.py. Writes are numbered from 1, and each has a slice from two ranks. A
+ * It follows node/index/index.py. Writes are numbered from 1, and each has a slice from two ranks. A
  * write's number is its stamp. The last goes to node 1, as when an address leads elsewhere.
  *
  * The agreement is one step here. Its verdict may reach the node late or never, and a rival may

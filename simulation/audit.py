@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.keys import hash_of, stamp_of
+from kvpact.keys.forms import hash_of, stamp_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
 from simulation.history import Write, block_of

@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from kvpact import Executor, Kind, codes
+from kvpact import Executor, Kind
 from kvpact.agreement import log, member, tally
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
@@ -35,15 +35,16 @@ from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import Cancel, Inherited, Named
-from kvpact.keys import is_placed
-from kvpact.store import eviction
-from kvpact.store.clients import Clients
-from kvpact.store.index import Index
-from kvpact.store.logs import Logs
-from kvpact.store.published import Published
-from kvpact.store.turns import Turns
-from kvpact.store.volume import NoVolume
-from kvpact.wire.store_messages import PENDING
+from kvpact.keys.forms import is_placed
+from kvpact.node.eviction import policy as eviction
+from kvpact.node.index.index import Index
+from kvpact.node.index.published import Published
+from kvpact.node.link.turns import Turns
+from kvpact.node.serve.clients import Clients
+from kvpact.node.serve.logs import Logs
+from kvpact.node.volume.volume import NoVolume
+from kvpact.protocol import codes
+from kvpact.protocol.messages import PENDING
 
 
 def _edit(owner, name, old, new):

@@ -3,7 +3,7 @@
 from itertools import count
 
 from kvpact import Kind
-from kvpact.keys import inexact
+from kvpact.keys.forms import inexact
 from simulation.workload import Traffic
 
 MAX_CHAIN_BLOCKS = 60

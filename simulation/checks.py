@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
-from kvpact.keys import hash_of, stamp_of
+from kvpact.keys.forms import hash_of, stamp_of
 from simulation.history import Write, block_of
 
 COMPLETION_BOUND_S = 2.0

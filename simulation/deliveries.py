@@ -8,10 +8,10 @@ from math import inf
 
 from msgspec import msgpack
 
-from kvpact import codes
-from kvpact.identity import ID_BYTES
-from kvpact.keys import hash_of
-from kvpact.wire.store_messages import PURPOSE, Answer, Claim, Hold, Put, Settle, Shed
+from kvpact.keys.forms import hash_of
+from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol import codes
+from kvpact.protocol.messages import PURPOSE, Answer, Claim, Hold, Put, Settle, Shed
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))
 SHED_TAG = Shed.__struct_config__.tag

@@ -3,8 +3,8 @@
 from collections import defaultdict
 
 from kvpact import Kind
-from kvpact.keys import inexact, is_placed, stamp_of
-from kvpact.store.index import EXPIRY_S
+from kvpact.keys.forms import inexact, is_placed, stamp_of
+from kvpact.node.index.index import EXPIRY_S
 from simulation.checks import PEER_TIMEOUT_S
 from simulation.history import Write
 from simulation.world import RECOVERY_BOUND_S

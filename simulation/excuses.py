@@ -3,7 +3,7 @@
 from math import inf
 
 from kvpact import Verdict
-from kvpact.keys import hash_of
+from kvpact.keys.forms import hash_of
 from simulation.deliveries import doubt_ended_s
 from simulation.history import Write
 from simulation.places import nodes_of

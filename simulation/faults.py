@@ -4,7 +4,7 @@ from typing import get_args
 
 from kvpact import crashpoints
 from kvpact.agreement.messages import SealMessage
-from kvpact.wire.store_messages import PURPOSE
+from kvpact.protocol.messages import PURPOSE
 from simulation.deliveries import PUT_TAG, SETTLE_TAG
 from simulation.history import Fault
 from simulation.node import NodeHost

@@ -15,7 +15,7 @@ from random import Random
 from msgspec import msgpack
 
 from kvpact import Kind
-from kvpact.wire.store_messages import PURPOSE, Identify, Ping, Settle
+from kvpact.protocol.messages import PURPOSE, Identify, Ping, Settle
 from simulation.clock import Clock
 from simulation.network import Endpoint
 from simulation.process import Process

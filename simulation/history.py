@@ -8,7 +8,7 @@ from random import Random
 from typing import NamedTuple
 
 from kvpact import Kind, Verdict
-from kvpact.keys import hash_of, inexact, is_placed, place_of, stamp_of
+from kvpact.keys.forms import hash_of, inexact, is_placed, place_of, stamp_of
 
 MAX_SLICE_BYTES = 256 << 10
 KEYS_SHOWN = 6

@@ -13,10 +13,10 @@ from math import inf
 from msgspec import Struct, msgpack
 
 from kvpact.agreement.messages import NO_ID
-from kvpact.wire import store_messages
-from kvpact.wire._pump import gather, scatter
-from kvpact.wire.links import ProtocolError
-from kvpact.wire.store_messages import PURPOSE
+from kvpact.net._pump import gather, scatter
+from kvpact.net.links import ProtocolError
+from kvpact.protocol import messages as store_messages
+from kvpact.protocol.messages import PURPOSE
 from simulation.checks import Violation
 from simulation.switch import Port
 
@@ -60,7 +60,7 @@ class Frame:
 
 
 class Link:
-    """One end of a link (`kvpact.wire.links.Link`)."""
+    """One end of a link (`kvpact.net.links.Link`)."""
 
     def __init__(self, network, process, purpose):
         self.process = process

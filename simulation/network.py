@@ -9,7 +9,7 @@ from random import Random
 
 from msgspec import msgpack
 
-from kvpact.wire.links import Refusal
+from kvpact.net.links import Refusal
 from simulation.link import Link
 from simulation.switch import Port
 
@@ -172,7 +172,7 @@ class Listener:
 
 
 class Endpoint:
-    """One process's network (`kvpact.wire.links.Network`)."""
+    """One process's network (`kvpact.net.links.Network`)."""
 
     def __init__(self, network, process):
         self.network = network

@@ -2,11 +2,11 @@
 
 from copy import deepcopy
 
-from kvpact.identity import ID_BYTES
-from kvpact.store.index import Index
-from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
-from kvpact.store.node import Node
-from kvpact.store.volume import NoVolume
+from kvpact.keys.identity import ID_BYTES
+from kvpact.node.index.index import Index
+from kvpact.node.serve.node import Node
+from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
+from kvpact.node.volume.volume import NoVolume
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
 

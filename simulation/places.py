@@ -3,10 +3,10 @@ placement, so a new way to place blocks changes only this file."""
 
 from kvpact import Kind
 from kvpact.backends._blocks import block_ids
-from kvpact.chains import WIDTH, Groups, homes, owner
 from kvpact.executor.operations.layout import ShardLayout
-from kvpact.identity import generation_id
-from kvpact.keys import hash_of, inexact, is_placed
+from kvpact.keys.chains import WIDTH, Groups, homes, owner
+from kvpact.keys.forms import hash_of, inexact, is_placed
+from kvpact.keys.identity import generation_id
 from kvpact.sizes import MAX_KEY_BYTES
 from simulation.rank import NAMESPACE
 

@@ -36,7 +36,7 @@ class _Died(BaseException):
 
 
 class Process:
-    """The event loop (`kvpact.wire.links.EventLoop`) of an executor or a node."""
+    """The event loop (`kvpact.net.links.EventLoop`) of an executor or a node."""
 
     def __init__(self, clock, host):
         self.clock = clock

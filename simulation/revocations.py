@@ -3,9 +3,9 @@
 from msgspec import msgpack
 
 from kvpact import Kind
-from kvpact.identity import generation_id
-from kvpact.revocations import retirement, store_id
-from kvpact.wire.store_messages import PURPOSE, Answer, Revoke
+from kvpact.keys.identity import generation_id
+from kvpact.protocol.messages import PURPOSE, Answer, Revoke
+from kvpact.protocol.revocations import retirement, store_id
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import DURATIONS_S, Faults
 from simulation.history import Fault

@@ -3,7 +3,7 @@
 from unittest.mock import patch
 
 from kvpact import Kind
-from kvpact.backends.native_client import NativeClient
+from kvpact.backends.native.client import NativeClient
 from kvpact.timing import EXPIRY_S
 from simulation.busy import busy, flooded
 from simulation.chains import Chains, Conversations

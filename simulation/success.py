@@ -6,7 +6,7 @@ Promise 2 says when those may come: see `audit.py`.
 """
 
 from kvpact import Kind, Pressure, Reason
-from kvpact.keys import hash_of
+from kvpact.keys.forms import hash_of
 from simulation.checks import PEER_TIMEOUT_S, Violation
 from simulation.excuses import FLOOR_SHARE, Excuses
 from simulation.history import Write

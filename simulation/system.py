@@ -6,12 +6,12 @@ from math import inf
 from greenlet import getcurrent
 from msgspec import msgpack
 
-from kvpact import codes
 from kvpact.agreement.messages import Phase
 from kvpact.executor.courier import Courier
 from kvpact.executor.service import Service
 from kvpact.ipc.channel import Channel, channel_bytes
 from kvpact.ipc.records import OFFLOAD, Config
+from kvpact.protocol import codes
 from kvpact.timing import SUSPECT_S
 from simulation.network import Endpoint, Listener
 from simulation.process import Process, Region, new_region

@@ -10,7 +10,7 @@ from math import inf
 from unittest.mock import patch
 
 from kvpact import Kind
-from kvpact.store.arena import footprint
+from kvpact.node.memory.arena import footprint
 from simulation.audit import Audit
 from simulation.checks import Checks
 from simulation.deliveries import Deliveries
@@ -29,12 +29,12 @@ HASTY = {
     "kvpact.executor.transfer.transfers.WINS_BEFORE_OFFERS": 0,
     "kvpact.executor.transfer.nodes.SMALL_STORE_NODES": 0,
     "kvpact.executor.transfer.nodes.IDLE_LINK_S": 0.5,
-    "kvpact.chains.PIECE_BLOCKS": 2,
+    "kvpact.keys.chains.PIECE_BLOCKS": 2,
     "kvpact.executor.matching.walk.PIECE_BLOCKS": 2,
-    "kvpact.chains.LANE_BLOCKS": 4,
+    "kvpact.keys.chains.LANE_BLOCKS": 4,
     "kvpact.executor.matching.walk.LANE_BLOCKS": 4,
     "kvpact.executor.matching.placing.LANE_BLOCKS": 4,
-    "kvpact.store.gauges.LEAST_TURN_BYTES": 64,
+    "kvpact.node.link.gauges.LEAST_TURN_BYTES": 64,
 }
 
 

@@ -8,7 +8,7 @@ import time
 
 from kvpact import Executor, HostPool, Namespace, Verdict
 from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port
-from kvpact.keys import is_placed
+from kvpact.keys.forms import is_placed
 
 NAMESPACE = Namespace(model="test-model", dtype="bfloat16")
 

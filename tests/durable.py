@@ -3,8 +3,8 @@
 import os
 from contextlib import contextmanager
 
-from kvpact.store.directory import DataDirectory
-from kvpact.store.index import Index
+from kvpact.node.index.index import Index
+from kvpact.node.volume.directory import DataDirectory
 
 
 def durable_node(cluster, data, capacity="1MiB", **options):

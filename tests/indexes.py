@@ -3,13 +3,13 @@
 from array import array
 from itertools import count
 
-from kvpact import codes
-from kvpact.revocations import retirement
-from kvpact.store.index import Index
-from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
-from kvpact.store.segment import NO_IDENTITY, Origin
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import MAX_BATCH_BLOCKS, SUCCESSOR_BYTES, Offload
+from kvpact.node.index.index import Index
+from kvpact.node.memory.segment import NO_IDENTITY, Origin
+from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
+from kvpact.protocol import codes
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS, SUCCESSOR_BYTES, Offload
+from kvpact.protocol.revocations import retirement
+from kvpact.protocol.stamps import first_stamp
 
 BLOCKS = [bytes([n // 5] * 4 + [n] * 12) for n in range(1, 10)]  # two runs
 

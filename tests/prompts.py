@@ -5,7 +5,7 @@ from itertools import count
 import pytest
 from cluster import agreed, eventually
 
-from kvpact.keys import place_of
+from kvpact.keys.forms import place_of
 
 BLOCKS = 8
 

@@ -6,7 +6,7 @@ import socket
 import threading
 import time
 
-from kvpact.wire.address import split_address
+from kvpact.net.address import split_address
 
 UP, DOWN = "up", "down"
 

@@ -7,7 +7,7 @@ from itertools import count, pairwise
 from cluster import agreed
 
 from kvpact.executor.matching.walk import NARROW_CUTS
-from kvpact.keys import hash_of
+from kvpact.keys.forms import hash_of
 
 MAX_BLOCKS = 1500
 LENGTHS = (1, 8, 50, 70, 140, 200, 300, 380, 600, MAX_BLOCKS)

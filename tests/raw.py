@@ -10,23 +10,20 @@ from array import array
 
 from msgspec import msgpack
 
-from kvpact import codes
-from kvpact.identity import ID_BYTES, digest
-from kvpact.revocations import retirement, store_id
-from kvpact.wire.address import numeric_address, split_address
-from kvpact.wire.links import Refusal
-from kvpact.wire.proofs import (
+from kvpact.keys.identity import ID_BYTES, digest
+from kvpact.net.address import numeric_address, split_address
+from kvpact.net.links import Refusal
+from kvpact.net.proofs import (
     FRAME_MAC_BYTES,
     NONCE_BYTES,
-    PROTOCOL_VERSION,
     Challenge,
     Hello,
     Proof,
     frame_hashes,
     prove,
 )
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import (
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
     PURPOSE,
     Answer,
     Echo,
@@ -39,6 +36,9 @@ from kvpact.wire.store_messages import (
     Revoke,
     Settle,
 )
+from kvpact.protocol.revocations import retirement, store_id
+from kvpact.protocol.stamps import first_stamp
+from kvpact.protocol.version import PROTOCOL_VERSION
 
 GENERATION = b"g" * 16
 PREFIX = struct.Struct("<III")  # of a frame: bytes of message, slices, bytes a slice

@@ -6,9 +6,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kvpact.revocations import ENTRY, PAGE_ENTRIES, Log, retirement, split_entries, withdrawal
+from kvpact.node.volume.saved_logs import RECORD_BYTES, ROOM_BYTES, LogFile, SavedLogs
+from kvpact.protocol.revocations import (
+    ENTRY,
+    PAGE_ENTRIES,
+    Log,
+    retirement,
+    split_entries,
+    withdrawal,
+)
 from kvpact.sizes import MAX_KEYS
-from kvpact.store.saved_logs import RECORD_BYTES, ROOM_BYTES, LogFile, SavedLogs
 
 stamps = st.integers(0, 3 * MAX_KEYS)
 entries = st.lists(st.binary(min_size=ENTRY.size, max_size=ENTRY.size), max_size=20)

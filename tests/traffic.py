@@ -7,12 +7,12 @@ from typing import NamedTuple
 
 from indexes import BLOCKS, Disk, hand_over, retire, revoke, served, walk
 
-from kvpact import codes
-from kvpact.revocations import withdrawal
-from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import Index
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import Offload
+from kvpact.node.index.index import Index
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload
+from kvpact.protocol.revocations import withdrawal
+from kvpact.protocol.stamps import first_stamp
 
 
 @dataclass(eq=False)

@@ -6,7 +6,7 @@ from cluster import eventually
 
 from kvpact import Reason, Verdict
 from kvpact.executor.transfer.transfers import WINS_BEFORE_OFFERS
-from kvpact.keys import stamp_of
+from kvpact.keys.forms import stamp_of
 
 HASHES = [b"%d" % n for n in range(24)]
 SLOTS = range(len(HASHES))

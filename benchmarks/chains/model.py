@@ -20,14 +20,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from kvpact import codes
-from kvpact.chains import WIDTH, Groups
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
 from kvpact.harness.workloads.trace_file import read_trace
-from kvpact.identity import split_ids
-from kvpact.store.index import Index
-from kvpact.wire.store_messages import Offload
+from kvpact.keys.chains import WIDTH, Groups
+from kvpact.keys.identity import split_ids
+from kvpact.node.index.index import Index
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload
 
 from .traffic import SPLIT, new_parser, workload_for
 

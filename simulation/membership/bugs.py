@@ -2,7 +2,10 @@
 
 from functools import partial
 
-from kvpact.membership import confirmations, editor, follower, handover, member, rounds, shares
+from kvpact.cluster.map import editor, shares
+from kvpact.cluster.node import handover, member, rounds
+from kvpact.cluster.operator import confirmations
+from kvpact.cluster.rank import follower
 from simulation.bugs import _edit as edit
 from simulation.membership import stories
 

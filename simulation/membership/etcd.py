@@ -4,7 +4,7 @@ Transactions that may write are right. A plain read can be stale, leases can end
 it can be put back to a backup.
 """
 
-from kvpact.membership.client import (
+from kvpact.cluster.etcd.client import (
     EtcdError,
     Granted,
     KeptAlive,

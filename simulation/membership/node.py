@@ -4,20 +4,20 @@ from copy import deepcopy
 
 from greenlet import greenlet
 
-from kvpact.identity import ID_BYTES
-from kvpact.membership.client import LOCKED_OUT, EtcdError
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.member import Member
-from kvpact.membership.registry import Record
-from kvpact.membership.rounds import Rounds, TwinError, step_aside
-from kvpact.membership.storemap import Volume
-from kvpact.membership.timing import CALL_TIMEOUT_S
-from kvpact.revocations import store_id
-from kvpact.store import node as shipped
-from kvpact.store.index import Index
-from kvpact.store.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
-from kvpact.store.shelf import Shelf
-from kvpact.store.volume import NoVolume
+from kvpact.cluster.etcd.client import LOCKED_OUT, EtcdError
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map.registry import Record
+from kvpact.cluster.map.storemap import Volume
+from kvpact.cluster.node.member import Member
+from kvpact.cluster.node.rounds import Rounds, TwinError, step_aside
+from kvpact.cluster.timing import CALL_TIMEOUT_S
+from kvpact.keys.identity import ID_BYTES
+from kvpact.node.copy.shelf import Shelf
+from kvpact.node.index.index import Index
+from kvpact.node.serve import node as shipped
+from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
+from kvpact.node.volume.volume import NoVolume
+from kvpact.protocol.revocations import store_id
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
 

@@ -9,8 +9,8 @@ from itertools import count
 from types import SimpleNamespace
 
 from kvpact import Executor
-from kvpact.membership.storemap import unpack_map
-from kvpact.membership.timing import CALL_TIMEOUT_S
+from kvpact.cluster.map.storemap import unpack_map
+from kvpact.cluster.timing import CALL_TIMEOUT_S
 from simulation.checks import Violation
 from simulation.membership.node import NAME
 from simulation.network import address_of

@@ -6,7 +6,7 @@ destroyed. `traffic.py` has the checks on the way.
 
 from functools import partial
 
-from kvpact.membership.timing import RESTART_S
+from kvpact.cluster.timing import RESTART_S
 from simulation.checks import Violation
 from simulation.membership.etcd import Server
 from simulation.membership.replica import SLOTS

@@ -8,7 +8,7 @@ from itertools import count
 from typing import NamedTuple
 
 from kvpact import Verdict
-from kvpact.keys import is_placed, stamp_of
+from kvpact.keys.forms import is_placed, stamp_of
 from simulation.checks import Violation
 from simulation.membership.replica import SLOTS
 

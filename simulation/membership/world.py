@@ -10,16 +10,16 @@ from math import inf
 from types import SimpleNamespace
 from unittest.mock import patch
 
-from kvpact.identity import generation_id
-from kvpact.membership import follower
-from kvpact.membership.confirmations import confirm, who_must_confirm
-from kvpact.membership.errands import Errands
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.etcd_log import EtcdLog
-from kvpact.membership.registry import RESTARTING, Change, publish
-from kvpact.membership.shares import Draft, is_even
-from kvpact.membership.storemap import names
-from kvpact.revocations import retirement
+from kvpact.cluster.errands import Errands
+from kvpact.cluster.etcd.log import EtcdLog
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map.registry import RESTARTING, Change, publish
+from kvpact.cluster.map.shares import Draft, is_even
+from kvpact.cluster.map.storemap import names
+from kvpact.cluster.operator.confirmations import confirm, who_must_confirm
+from kvpact.cluster.rank import follower
+from kvpact.keys.identity import generation_id
+from kvpact.protocol.revocations import retirement
 from kvpact.timing import RECOVERY_S, TICK_S
 from simulation.checks import Violation
 from simulation.clock import Clock

@@ -15,7 +15,7 @@ from kvpact.client.results import (
     Verdict,
 )
 from kvpact.client.stats import Stats
-from kvpact.identity import Namespace, block_hashes, derive_key
+from kvpact.keys.identity import Namespace, block_hashes, derive_key
 
 __all__ = [
     "ChainEnd",

@@ -6,7 +6,7 @@ from tempfile import NamedTemporaryFile
 
 from msgspec import json
 
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 
 
 def cache_path(kind: str, *about: str) -> Path:

@@ -7,7 +7,6 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from kvpact import codes
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import (
     Decided,
@@ -21,6 +20,7 @@ from kvpact.agreement.messages import (
     Vote,
 )
 from kvpact.agreement.tally import Tally, combine
+from kvpact.protocol import codes
 
 NAMES = {value: name.lower() for name, value in vars(codes).items() if isinstance(value, int)}
 

@@ -2,9 +2,9 @@
 
 from random import Random
 
-from kvpact import codes
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Decided, Vote
+from kvpact.protocol import codes
 from kvpact.timing import PEER_TIMEOUT_S, TICK_S
 
 LONG, SKIPPED, LATER = (0, 1), (0, 2), (0, 3)

@@ -11,7 +11,7 @@ from cluster import agreed, eventually
 from kvpact import Pressure, Reason, Verdict
 from kvpact.aio import AsyncExecutor
 from kvpact.client.arguments import checked_keys
-from kvpact.keys import MARK, hash_of, inexact, stamp_of
+from kvpact.keys.forms import MARK, hash_of, inexact, stamp_of
 
 HASHES = [b"a", b"b", b"c" * 64]
 forms = pytest.mark.parametrize("placed", [False, True], ids=["plain", "placed"])

@@ -9,8 +9,8 @@ from cluster import agreed, eventually
 from racing import Race
 
 from kvpact import Kind, Pressure, Verdict
-from kvpact.chains import LANE_BLOCKS, WIDTH
-from kvpact.keys import hash_of, inexact
+from kvpact.keys.chains import LANE_BLOCKS, WIDTH
+from kvpact.keys.forms import hash_of, inexact
 
 RUN_BLOCKS = WIDTH * LANE_BLOCKS
 

@@ -10,13 +10,13 @@ from random import Random
 import pytest
 from indexes import store
 
-from kvpact import codes
-from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import NARROW_CUTS, Walk
-from kvpact.identity import split_ids
-from kvpact.store.arena import footprint
-from kvpact.store.index import Index
+from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
+from kvpact.keys.identity import split_ids
+from kvpact.node.index.index import Index
+from kvpact.node.memory.arena import footprint
+from kvpact.protocol import codes
 from kvpact.timing import SHORT_WAIT_S, TICK_S
 
 RUN_BLOCKS = WIDTH * LANE_BLOCKS

@@ -11,11 +11,11 @@ import numpy
 import pytest
 
 from kvpact import HostPool, Namespace, Span, derive_key
-from kvpact.chains import PIECE
 from kvpact.client.arguments import checked_keys, checked_slots, placed_keys
 from kvpact.client.slots import SlotClaims
 from kvpact.ipc.ring import Ring
-from kvpact.keys import ORIGIN_BYTES, hash_of, inexact, place_of, stamp_of
+from kvpact.keys.chains import PIECE
+from kvpact.keys.forms import ORIGIN_BYTES, hash_of, inexact, place_of, stamp_of
 from kvpact.linux import memfd_create
 from kvpact.sizes import parse_size
 

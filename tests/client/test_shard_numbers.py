@@ -5,7 +5,7 @@ from itertools import product
 from client.test_shards import sharded
 
 from kvpact.executor.operations.layout import ShardLayout
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 
 
 def scope(shards):

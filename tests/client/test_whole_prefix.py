@@ -8,13 +8,13 @@ from random import Random
 import pytest
 from client.test_placing import Nodes
 
-from kvpact import codes
-from kvpact.chains import WIDTH, Groups, homes, owner
+from kvpact.cluster.map import shares
+from kvpact.cluster.map.storemap import Volume
 from kvpact.executor.matching.past_homes import MAX_DEPTH, PastHomes
-from kvpact.membership import shares
-from kvpact.membership.storemap import Volume
+from kvpact.keys.chains import WIDTH, Groups, homes, owner
+from kvpact.node.index.index import Index
+from kvpact.protocol import codes
 from kvpact.sizes import MIN_RANGES
-from kvpact.store.index import Index
 
 
 def store(nodes, chain):

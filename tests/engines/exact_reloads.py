@@ -3,7 +3,7 @@
 from unittest import mock
 
 from kvpact import Executor
-from kvpact.keys import stamp_of
+from kvpact.keys.forms import stamp_of
 
 
 def only_exact_reloads():

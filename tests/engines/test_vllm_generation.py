@@ -24,7 +24,7 @@ from huggingface_hub import hf_hub_download
 from safetensors.torch import load_file, save_file
 
 from kvpact.cli import main
-from kvpact.wire.proofs import PROTOCOL_VERSION
+from kvpact.protocol.version import PROTOCOL_VERSION
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -419,7 +419,7 @@ def test_a_wrong_secret_ends_the_server_with_its_cause(cluster, tmp_path, monkey
 @pytest.mark.parametrize("ranks", ["1", "2"])
 def test_another_protocol_version_ends_the_server_with_its_cause(cluster, tmp_path, ranks):
     (tmp_path / "sitecustomize.py").write_text(
-        "from kvpact.wire import proofs\nproofs.PROTOCOL_VERSION += 1\n"
+        "from kvpact.net import proofs\nPROTOCOL_VERSION += 1\n"
     )
     newer = cluster.node(env={"PYTHONPATH": str(tmp_path)})
     settings = {"store": newer.address, "generation": "first", "pool_size": "64MiB"}

@@ -13,11 +13,12 @@ from vllm import SamplingParams
 from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
-from kvpact import Kind, codes
+from kvpact import Kind
 from kvpact.adapters.vllm import operations
 from kvpact.adapters.vllm.line import SchedulerEnd, WorkerEnd
 from kvpact.adapters.vllm.messages import Generation, Match, Outcome, WorkerGreeting
 from kvpact.client.calls import OpenCalls
+from kvpact.protocol import codes
 
 PREFIX = 20 * BLOCK
 PROMPT = list(range(100, 100 + PREFIX + 5))

@@ -8,7 +8,7 @@ import pytest
 from raw import RawClient, encode_frame
 
 from kvpact import Reason
-from kvpact.wire.store_messages import Lookup
+from kvpact.protocol.messages import Lookup
 
 
 @pytest.mark.slow

@@ -11,7 +11,7 @@ from kvpact.client import process
 
 # Each bug is planted in a copy of the package, from which the executor processes then start.
 TIMEOUT_KEEPS_THE_LINK = """
-from kvpact.backends.native_client import NativeClient
+from kvpact.backends.native.client import NativeClient
 from kvpact.executor.transfer.nodes import Nodes
 finished = Nodes.finished
 NativeClient.close = lambda self: None

@@ -15,8 +15,8 @@ from durable import durable_node, restart
 from raw import is_retired, revoke
 from writes import HASHES, SLOTS, Writes, all_of, new_keys, new_replica
 
-from kvpact.identity import generation_id
-from kvpact.revocations import PAGE_ENTRIES, retirement
+from kvpact.keys.identity import generation_id
+from kvpact.protocol.revocations import PAGE_ENTRIES, retirement
 
 
 def node_with_own_cache(cluster, folder):

@@ -10,8 +10,8 @@ from cluster import agreed
 from proxy import Proxy
 
 from kvpact import Reason
+from kvpact.net.address import tune
 from kvpact.timing import NODE_SILENCE_S, PEERS_WORD_S, VERDICT_S
-from kvpact.wire.address import tune
 
 SO_ATTACH_FILTER, RETURN = 26, 6
 

@@ -5,8 +5,8 @@ import threading
 import pytest
 from cluster import eventually
 
-from kvpact.wire import names
-from kvpact.wire.loop import Loop
+from kvpact.net import names
+from kvpact.net.loop import Loop
 
 
 @pytest.mark.parametrize("lost", [1, 3])

@@ -17,8 +17,8 @@ from proxy import DOWN, UP, Proxy
 from writes import new_keys
 
 from kvpact import Verdict
-from kvpact.store.index import MAX_TOMBSTONES
-from kvpact.wire.address import split_address
+from kvpact.net.address import split_address
+from kvpact.node.index.index import MAX_TOMBSTONES
 
 RECOVERY_S = 10  # promise 6
 BLOCKS = 64

@@ -63,7 +63,7 @@ def test_a_replay_keeps_every_promise(tmp_path, keys):
 # Each is planted in the nodes, by a `sitecustomize` module.
 PLANTED = {
     "a giver hands nothing over": (
-        "from kvpact.store.shelf import Shelf; Shelf.scan = lambda *_: iter([[]])",
+        "from kvpact.node.copy.shelf import Shelf; Shelf.scan = lambda *_: iter([[]])",
         "3 join node:3",
         "unmatched",
     ),

@@ -8,8 +8,8 @@ from cluster import agreed, eventually
 from proxy import DOWN, UP, Proxy
 
 from kvpact import Reason
-from kvpact.chains import owner
-from kvpact.keys import place_of
+from kvpact.keys.chains import owner
+from kvpact.keys.forms import place_of
 from kvpact.timing import RECOVERY_S, VERDICT_S
 
 HASHES = [b"%d" % n for n in range(64)]

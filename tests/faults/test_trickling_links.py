@@ -11,9 +11,10 @@ from proxy import Proxy
 from raw import GENERATION, RawClient, block_id, encode_frame
 from writes import new_keys
 
-from kvpact import Reason, codes
+from kvpact import Reason
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Claim, Offload, Part, Put
 from kvpact.timing import RECOVERY_S, VERDICT_S
-from kvpact.wire.store_messages import Claim, Offload, Part, Put
 
 KEYS, SLOTS, SLICE_BYTES = [b"%d" % n for n in range(8)], range(8), 1 << 20
 

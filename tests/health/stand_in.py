@@ -9,13 +9,13 @@ from random import Random
 from types import SimpleNamespace
 from unittest import mock
 
-from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT, Slots, Task
 from kvpact.executor.transfer import transfers
 from kvpact.health.tracker import Healed, Tracker
 from kvpact.ipc.table import Table
-from kvpact.revocations import Log
-from kvpact.wire.store_messages import LogPage, Offload, Part
+from kvpact.protocol import codes
+from kvpact.protocol.messages import LogPage, Offload, Part
+from kvpact.protocol.revocations import Log
 
 STEP_S = 0.005
 STEPS_A_TICK = 5

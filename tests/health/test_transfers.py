@@ -8,8 +8,8 @@ from unittest import mock
 import pytest
 from health.stand_in import Client, Rank
 
-from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, OFFER, PUT
+from kvpact.protocol import codes
 from kvpact.timing import IDLE_LINK_S, LONGEST_WAIT_S, NODE_SILENCE_S, STILL_S, TICK_S
 
 MB = 1 << 20

@@ -16,8 +16,8 @@ import pytest
 from raw import RawClient
 
 from benchmarks.handshakes import connect
+from kvpact.protocol.messages import Ping
 from kvpact.timing import NODE_SILENCE_S
-from kvpact.wire.store_messages import Ping
 
 pytestmark = pytest.mark.timeout(300)
 SMALL = "--store-nodes 3 --replicas 3 --ranks 2 --slice-bytes 32KiB --slots 2048 --warmup 4"

@@ -8,10 +8,10 @@ import pytest
 from cluster import eventually
 
 from kvpact.cli import main
+from kvpact.cluster.etcd.client import Client, EtcdError, Transacted
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.operator.admin import Admin
 from kvpact.harness.cluster import LocalStore
-from kvpact.membership.admin import Admin
-from kvpact.membership.client import Client, EtcdError, Transacted
-from kvpact.membership.location import parse_location
 
 _names = (f"store-{number}" for number in itertools.count())
 

@@ -16,8 +16,8 @@ from pathlib import Path
 
 from membership.conftest import running_etcd
 
-from kvpact.membership.client import Client, Transacted
-from kvpact.membership.location import parse_location
+from kvpact.cluster.etcd.client import Client, Transacted
+from kvpact.cluster.etcd.location import parse_location
 
 FILE = Path(__file__).with_suffix(".json")
 *MEMBERS, DRAINED, EVICTED = NODES = [f"127.77.4.1:{17420 + n}" for n in range(5)]
@@ -36,7 +36,10 @@ def record(python):
             stack.callback(nodes[-1].kill)
         time.sleep(10)
         usage = subprocess.run([*kvpact, "retire", "-h"], cwd=folder, capture_output=True).stdout
-        for words in ["retire", "retired", *["--force"] * (b"--force" in usage)], ["drain", DRAINED]:
+        for words in (
+            ["retire", "retired", *["--force"] * (b"--force" in usage)],
+            ["drain", DRAINED],
+        ):
             subprocess.run([*kvpact, *words, "--store", url], cwd=folder, check=True)
         nodes[-1].kill()
         time.sleep(20)

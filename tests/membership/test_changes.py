@@ -11,8 +11,8 @@ from losing_time import losing_time
 from membership.blocks import COUNT, Chain, all_stored, new_keys, offload, real, stop, store_all
 from proxy import DOWN, UP, Proxy
 
-from kvpact.membership.admin import Admin
-from kvpact.membership.location import parse_location
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.operator.admin import Admin
 from kvpact.sizes import MIN_RANGES as RANGES
 from kvpact.timing import RECOVERY_S
 

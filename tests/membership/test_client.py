@@ -10,10 +10,10 @@ from cluster import eventually
 from membership.blocks import store_all
 from proxy import Proxy
 
-from kvpact.membership.admin import Admin
-from kvpact.membership.client import Client, EtcdError, Transacted
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.location import parse_location
+from kvpact.cluster.etcd.client import Client, EtcdError, Transacted
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.operator.admin import Admin
 
 NONSENSE = [
     (502, b"<html>502 Bad Gateway</html>\n"),
@@ -181,7 +181,7 @@ def test_a_frozen_member_behind_a_name_is_left_for_another(shared_etcd, monkeypa
         return [found for each in hosts for found in real(each, *args, **named)]
 
     monkeypatch.setattr(socket, "getaddrinfo", look_up)
-    monkeypatch.setattr("kvpact.membership.client.CALL_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("kvpact.cluster.etcd.client.CALL_TIMEOUT_S", 0.5)
     monkeypatch.setattr("random.getrandbits", lambda _: 1)
     with socket.create_server(("127.0.0.2", port)):  # the kernel accepts, and nobody answers
         client = Client(parse_location(f"etcd://etcd.test:{port}/any"))

@@ -11,8 +11,8 @@ from cluster import eventually
 
 from kvpact import Reason
 from kvpact.cli import main
-from kvpact.membership import admin
-from kvpact.membership.registry import MAP, Change
+from kvpact.cluster.map.registry import MAP, Change
+from kvpact.cluster.operator import admin
 from kvpact.store_option.locator import normalize_store
 
 KEYS = [b"key-%d" % number for number in range(16)]
@@ -43,9 +43,10 @@ def test_a_bad_location_is_refused(text):
 
 def test_a_fixed_list_loads_no_client_for_etcd():
     script = (
-        "import sys, kvpact.executor.service, kvpact.store.node, kvpact.store_option.locator as l;"
+        "import sys, kvpact.executor.service, kvpact.node.serve.node;"
+        "import kvpact.store_option.locator as l;"
         "l.normalize_store('a:1');"
-        "assert 'kvpact.membership.client' not in sys.modules"
+        "assert 'kvpact.cluster.etcd.client' not in sys.modules"
     )
     subprocess.run([sys.executable, "-c", script], check=True)
 
@@ -145,7 +146,10 @@ def test_a_schedule_of_membership_faults_breaks_no_promise():
     command += ["--seconds=41", "--rewrite-share=0.3", "--plain-keys"]
     report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
     assert (report["violations"], report["faults"]) == (0, 6)
-    assert report["checks"]["other_write"]["checked"] > 0 and report["checks"]["rewritten"]["checked"] > 0
+    assert (
+        report["checks"]["other_write"]["checked"] > 0
+        and report["checks"]["rewritten"]["checked"] > 0
+    )
     assert report["checks"]["node_unused"]["checked"] > 0
 
 

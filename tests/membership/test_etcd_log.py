@@ -4,12 +4,12 @@ from random import Random
 
 import pytest
 
-from kvpact.identity import digest
-from kvpact.membership.client import EtcdError
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.etcd_log import PAGE_ENTRIES, EtcdLog
-from kvpact.membership.registry import LOG_HEAD, LOG_PAGES, Change
-from kvpact.revocations import retirement
+from kvpact.cluster.etcd.client import EtcdError
+from kvpact.cluster.etcd.log import PAGE_ENTRIES, EtcdLog
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map.registry import LOG_HEAD, LOG_PAGES, Change
+from kvpact.keys.identity import digest
+from kvpact.protocol.revocations import retirement
 from simulation.clock import Clock
 from simulation.membership.etcd import Server
 

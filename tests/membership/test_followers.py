@@ -1,7 +1,7 @@
 """When a node answers a question for the map."""
 
-from kvpact.membership.followers import Followers
-from kvpact.membership.storemap import MapId
+from kvpact.cluster.map.storemap import MapId
+from kvpact.cluster.node.followers import Followers
 from kvpact.timing import NODE_SILENCE_S
 
 

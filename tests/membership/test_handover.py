@@ -11,9 +11,9 @@ from losing_time import losing_time
 from membership.blocks import COUNT, Chain, all_stored, real, stop, store_all
 from proxy import Proxy
 
-from kvpact.membership.shares import RAMP_STEPS
+from kvpact.cluster.map.shares import RAMP_STEPS
+from kvpact.protocol.messages import PIECE_BYTES
 from kvpact.sizes import MIN_RANGES as RANGES
-from kvpact.wire.store_messages import PIECE_BYTES
 
 
 @contextmanager

@@ -9,15 +9,15 @@ import pytest
 from cluster import eventually
 from membership.blocks import real, stop, store_all
 
-from kvpact.membership import client
-from kvpact.membership.client import Client, EtcdError, Transacted
-from kvpact.membership.follower import Follower
-from kvpact.membership.location import parse_location
-from kvpact.membership.timing import ELECTION_S
-from kvpact.wire.address import resolve_secret
-from kvpact.wire.loop import Loop
-from kvpact.wire.pump import Pump
-from kvpact.wire.tcp import TcpNetwork
+from kvpact.cluster.etcd import client
+from kvpact.cluster.etcd.client import Client, EtcdError, Transacted
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.rank.follower import Follower
+from kvpact.cluster.timing import ELECTION_S
+from kvpact.net.address import resolve_secret
+from kvpact.net.loop import Loop
+from kvpact.net.pump import Pump
+from kvpact.net.tcp import TcpNetwork
 from simulation.membership.stories import SILENT_FAILOVER_S
 
 WRITE = {"success": [{"request_delete_range": {"key": b"nothing"}}]}

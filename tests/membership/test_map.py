@@ -10,10 +10,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 
-from kvpact.membership.editor import next_map
-from kvpact.membership.registry import Record, Report
-from kvpact.membership.shares import RAMP_STEPS, Draft, first_map, is_even
-from kvpact.membership.storemap import Volume, encode_map, names, unpack_map
+from kvpact.cluster.map.editor import next_map
+from kvpact.cluster.map.registry import Record, Report
+from kvpact.cluster.map.shares import RAMP_STEPS, Draft, first_map, is_even
+from kvpact.cluster.map.storemap import Volume, encode_map, names, unpack_map
 from kvpact.sizes import MIN_RANGES
 
 stores = st.dictionaries(

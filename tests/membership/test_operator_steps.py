@@ -8,12 +8,12 @@ from cluster import eventually
 from membership.blocks import real, store_all
 
 from kvpact import memory
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.map.registry import LIVE, Change
+from kvpact.cluster.operator.admin import Admin
+from kvpact.cluster.rank.finder import Finder
 from kvpact.harness.cluster import local_store
-from kvpact.membership.admin import Admin
-from kvpact.membership.finder import Finder
-from kvpact.membership.location import parse_location
-from kvpact.membership.registry import LIVE, Change
-from kvpact.wire.loop import Loop
+from kvpact.net.loop import Loop
 
 
 @real

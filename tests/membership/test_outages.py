@@ -8,8 +8,8 @@ from cluster import eventually
 from membership.blocks import COUNT, Chain, all_stored, offload, real, stop, store_all
 from proxy import DOWN, UP, Proxy
 
-from kvpact.membership.client import Client
-from kvpact.membership.location import parse_location
+from kvpact.cluster.etcd.client import Client
+from kvpact.cluster.etcd.location import parse_location
 from kvpact.timing import RECOVERY_S
 
 outages = pytest.mark.parametrize(("fault", "heal"), [("kill", "start"), ("pause", "resume")])

@@ -6,12 +6,12 @@ import threading
 import pytest
 from proxy import Proxy
 
-from kvpact.membership.errands import Errands, Question
-from kvpact.membership.member import finding_of
-from kvpact.wire.loop import Loop
-from kvpact.wire.pump import Pump
-from kvpact.wire.store_messages import AskMap
-from kvpact.wire.tcp import TcpNetwork
+from kvpact.cluster.errands import Errands, Question
+from kvpact.cluster.node.member import finding_of
+from kvpact.net.loop import Loop
+from kvpact.net.pump import Pump
+from kvpact.net.tcp import TcpNetwork
+from kvpact.protocol.messages import AskMap
 
 
 def refuses(address):

@@ -12,12 +12,12 @@ from raw import is_retired, retire
 
 from kvpact import Reason
 from kvpact.cli import main
-from kvpact.identity import digest
-from kvpact.membership.admin import Admin
-from kvpact.membership.client import Client, Transacted
-from kvpact.membership.etcd_log import EtcdLog
-from kvpact.membership.location import parse_location
-from kvpact.revocations import retirement
+from kvpact.cluster.etcd.client import Client, Transacted
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.etcd.log import EtcdLog
+from kvpact.cluster.operator.admin import Admin
+from kvpact.keys.identity import digest
+from kvpact.protocol.revocations import retirement
 from kvpact.timing import RECOVERY_S
 
 

@@ -10,9 +10,9 @@ import pytest
 from cluster import eventually
 from membership.blocks import COUNT, store_all
 
-from kvpact.identity import generation_id
-from kvpact.membership.etcd_log import EtcdLog
-from kvpact.revocations import retirement
+from kvpact.cluster.etcd.log import EtcdLog
+from kvpact.keys.identity import generation_id
+from kvpact.protocol.revocations import retirement
 
 pytestmark = [pytest.mark.etcd, pytest.mark.slow]
 

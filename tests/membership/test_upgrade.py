@@ -7,12 +7,12 @@ import pytest
 from membership.released_stores import DRAINED, EVICTED, MEMBERS, recorded
 from msgspec import msgpack
 
-from kvpact.identity import digest, generation_id
-from kvpact.membership.editor import next_map
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.etcd_log import EtcdLog
-from kvpact.membership.registry import Change, Record
-from kvpact.membership.storemap import Volume, names
+from kvpact.cluster.etcd.log import EtcdLog
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map.editor import next_map
+from kvpact.cluster.map.registry import Change, Record
+from kvpact.cluster.map.storemap import Volume, names
+from kvpact.keys.identity import digest, generation_id
 from kvpact.migrations.etcd import upgrade
 from simulation.clock import Clock
 from simulation.membership.etcd import Direct, Server

@@ -8,13 +8,13 @@ from unittest import mock
 import pytest
 from msgspec import msgpack
 
-from kvpact.membership import follower
-from kvpact.membership.location import parse_location
-from kvpact.membership.shares import first_map, renumbered
-from kvpact.membership.storemap import Volume, encode_map
-from kvpact.membership.timing import CALL_TIMEOUT_S
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.map.shares import first_map, renumbered
+from kvpact.cluster.map.storemap import Volume, encode_map
+from kvpact.cluster.rank import follower
+from kvpact.cluster.timing import CALL_TIMEOUT_S
+from kvpact.protocol.messages import MapNews
 from kvpact.timing import TICK_S
-from kvpact.wire.store_messages import MapNews
 
 REFUSES = -1
 

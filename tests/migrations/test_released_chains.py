@@ -5,7 +5,6 @@ import json
 import tarfile
 
 import pytest
-from kvpact.keys import place_of
 from released_chains import (
     ARCHIVE,
     CAPACITY,
@@ -16,6 +15,8 @@ from released_chains import (
     open_executor,
     serve,
 )
+
+from kvpact.keys.forms import place_of
 
 
 @pytest.fixture

@@ -30,7 +30,7 @@ from released_nodes import (
 
 from kvpact import Reason
 from kvpact.migrations.node import upgrade
-from kvpact.store.directory import FILES
+from kvpact.node.volume.directory import FILES
 
 ALL_PLAIN, NO_PLAIN = [True] * len(PLAIN), [False] * len(PLAIN)
 PREFIX = b"/kvpact/old/"

@@ -8,7 +8,7 @@ from cluster import eventually
 
 from kvpact import Namespace
 from kvpact.cli import main
-from kvpact.layout_parts import MAX_PACKED_BYTES, pack, unpack
+from kvpact.keys.layout_parts import MAX_PACKED_BYTES, pack, unpack
 
 COMMON = {f"model.option_{number}": str(number) for number in range(800)}
 

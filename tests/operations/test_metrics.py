@@ -18,7 +18,7 @@ from cluster import eventually
 from prometheus_client.parser import text_string_to_metric_families
 
 from kvpact.cli import main
-from kvpact.wire.address import split_address
+from kvpact.net.address import split_address
 
 ROOT = Path(__file__).parents[2]
 KEYS = [b"a private prompt %d" % number for number in range(4)]
@@ -176,7 +176,7 @@ def test_the_scheduler_gains_no_thread_and_nobody_imports_prometheus_unasked(clu
         cluster.replica(ranks=1, metrics=":0").ranks[0].metrics_address, "kvpact_rank_ready"
     )
     assert threading.active_count() == threads
-    modules = "kvpact, kvpact.executor.service, kvpact.store.node, kvpact.cli.store"
+    modules = "kvpact, kvpact.executor.service, kvpact.node.serve.node, kvpact.cli.store"
     check = f"import sys, {modules}; assert 'prometheus_client' not in sys.modules"
     subprocess.run([sys.executable, "-c", check], check=True)
 

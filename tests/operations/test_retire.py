@@ -8,8 +8,8 @@ from raw import RawClient
 
 from kvpact import Namespace
 from kvpact.cli import main, retire
-from kvpact.identity import digest
-from kvpact.wire.store_messages import (
+from kvpact.keys.identity import digest
+from kvpact.protocol.messages import (
     MAX_DESCRIPTION_CHARACTERS,
     MAX_LISTED_IDENTITIES,
     AskStats,

@@ -8,9 +8,9 @@ from random import Random
 import pytest
 from raw import PREFIX, RawClient, RawLink, encode_frame
 
-from kvpact.wire.proofs import FRAME_MAC_BYTES, Challenge, Hello, Proof
-from kvpact.wire.query import node_stats
-from kvpact.wire.store_messages import Answer, AskStats, NodeStats, Ping
+from kvpact.net.proofs import FRAME_MAC_BYTES, Challenge, Hello, Proof
+from kvpact.net.query import node_stats
+from kvpact.protocol.messages import Answer, AskStats, NodeStats, Ping
 
 SECRET = "secret"
 

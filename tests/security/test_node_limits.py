@@ -13,14 +13,11 @@ from msgspec import inspect, msgpack
 from nonsense import Nonsense, mangle
 from raw import RawClient, RawLink, block_id, encode_frame, get_request
 
-from kvpact import codes
-from kvpact.revocations import retirement, store_id, withdrawal
-from kvpact.store.clients import MAX_BACKLOG_BYTES
-from kvpact.timing import RECOVERY_S
-from kvpact.wire.links import Refusal
-from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import (
+from kvpact.net.links import Refusal
+from kvpact.net.proofs import Challenge, Hello, Proof
+from kvpact.node.serve.clients import MAX_BACKLOG_BYTES
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
     PURPOSE,
     Answer,
     Ask,
@@ -33,6 +30,10 @@ from kvpact.wire.store_messages import (
     Request,
     Revoke,
 )
+from kvpact.protocol.revocations import retirement, store_id, withdrawal
+from kvpact.protocol.stamps import first_stamp
+from kvpact.protocol.version import PROTOCOL_VERSION
+from kvpact.timing import RECOVERY_S
 
 A, B = block_id("a"), block_id("b")
 

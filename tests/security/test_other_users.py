@@ -12,13 +12,13 @@ import pytest
 from proxy import Proxy
 from raw import RawLink
 
-from kvpact.wire.address import split_address
-from kvpact.wire.links import Refusal
-from kvpact.wire.proofs import Challenge, Hello, Proof, prove
-from kvpact.wire.query import node_stats
-from kvpact.wire.same_user import refuse_other_users
+from kvpact.net.address import split_address
+from kvpact.net.links import Refusal
+from kvpact.net.proofs import Challenge, Hello, Proof, prove
+from kvpact.net.query import node_stats
+from kvpact.net.same_user import refuse_other_users
 
-ASK_FOR_STATS = "import sys, kvpact.wire.query as q; q.node_stats(sys.argv[1], None, 10)"
+ASK_FOR_STATS = "import sys, kvpact.net.query as q; q.node_stats(sys.argv[1], None, 10)"
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 

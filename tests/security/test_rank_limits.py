@@ -16,8 +16,8 @@ from raw import RawLink, encode_frame
 from kvpact.agreement.member import epoch_id
 from kvpact.agreement.messages import NO_BALLOT, SERIES, Offer, Pairing, Phase, Status
 from kvpact.executor.replica.peers import PURPOSE, Greeting, PeerMessage
-from kvpact.wire.address import split_address
-from kvpact.wire.proofs import Challenge, Hello, Proof, prove
+from kvpact.net.address import split_address
+from kvpact.net.proofs import Challenge, Hello, Proof, prove
 
 
 def own_greeting(replica, rank):

@@ -9,11 +9,12 @@ from proxy import Proxy
 from raw import RawLink
 
 from kvpact import Executor, HostPool
-from kvpact.wire.address import split_address
-from kvpact.wire.links import Refusal
-from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof, prove
-from kvpact.wire.query import node_stats
-from kvpact.wire.store_messages import PURPOSE
+from kvpact.net.address import split_address
+from kvpact.net.links import Refusal
+from kvpact.net.proofs import Challenge, Hello, Proof, prove
+from kvpact.net.query import node_stats
+from kvpact.protocol.messages import PURPOSE
+from kvpact.protocol.version import PROTOCOL_VERSION
 
 SECRET = "correct-horse-battery"
 

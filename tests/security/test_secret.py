@@ -13,10 +13,11 @@ from raw import RawLink, encode_frame
 
 from kvpact import Executor, HostPool, ReplicaError
 from kvpact.cli import store
-from kvpact.wire.links import Refusal
-from kvpact.wire.proofs import PROTOCOL_VERSION, Challenge, Hello, Proof, prove
-from kvpact.wire.query import node_stats
-from kvpact.wire.store_messages import AskStats
+from kvpact.net.links import Refusal
+from kvpact.net.proofs import Challenge, Hello, Proof, prove
+from kvpact.net.query import node_stats
+from kvpact.protocol.messages import AskStats
+from kvpact.protocol.version import PROTOCOL_VERSION
 
 SECRET = "correct-horse-battery"
 

@@ -7,7 +7,7 @@ from planted import assert_caught
 
 from kvpact import Kind
 from kvpact.executor.transfer.transfers import WINS_BEFORE_OFFERS
-from kvpact.wire.store_messages import Release
+from kvpact.protocol.messages import Release
 from simulation import bugs
 from simulation.clock import Clock
 from simulation.ending import conclude

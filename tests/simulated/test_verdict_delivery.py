@@ -6,8 +6,8 @@ from itertools import count, permutations
 import pytest
 
 from kvpact import Kind, Verdict, crashpoints
+from kvpact.protocol.messages import PURPOSE, Echo
 from kvpact.timing import COURIER_S
-from kvpact.wire.store_messages import PURPOSE, Echo
 from simulation import bugs
 from simulation.clock import Clock
 from simulation.deliveries import SETTLE_TAG

@@ -5,8 +5,8 @@ from array import array
 
 import pytest
 
-from kvpact.store._native import Space
-from kvpact.store.arena import GRAIN_BYTES, Arena, footprint
+from kvpact.node.memory._native import Space
+from kvpact.node.memory.arena import GRAIN_BYTES, Arena, footprint
 
 
 def offsets(extents, step=1):

@@ -6,12 +6,12 @@ from math import inf
 import pytest
 from indexes import BLOCKS, complete, hand_over, served, store
 
-from kvpact import codes
-from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import Index
+from kvpact.node.index.index import Index
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload
+from kvpact.protocol.stamps import first_stamp
 from kvpact.timing import PEER_TIMEOUT_S, QUIET_S
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import Offload
 
 
 @pytest.mark.parametrize("is_held", [False, True])

@@ -1,6 +1,6 @@
 """The bound on what all of a node's clients hold together."""
 
-from kvpact.store.clients import MAX_BACKLOG_BYTES, Clients
+from kvpact.node.serve.clients import MAX_BACKLOG_BYTES, Clients
 
 
 class Session:

@@ -78,7 +78,7 @@ def test_two_that_take_turns_each_give_their_own_write_and_not_the_others(contai
 def test_a_retirement_at_a_stand_in_reaches_the_first_with_the_next_rank(containers):
     visit(containers, "first", STORES)
     asks = """client = RawClient(address, greeting=store_id(address))
-from kvpact.wire.store_messages import AskLog, LogPage
+from kvpact.protocol.messages import AskLog, LogPage
 client.send(AskLog(1, bytes(16)))
 print(client.receive(LogPage).entries)"""
     entries = visit(containers, "other", f"{RETIRES}; {asks}")

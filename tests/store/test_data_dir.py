@@ -19,13 +19,14 @@ from indexes import served
 from raw import RawClient, block_id, is_retired, retire
 from xxhash import xxh3_64_intdigest
 
-from kvpact import Reason, codes
-from kvpact.identity import digest
-from kvpact.revocations import retirement
-from kvpact.store import directory
-from kvpact.store.directory import DataDirectory
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import Offload, Settle
+from kvpact import Reason
+from kvpact.keys.identity import digest
+from kvpact.node.volume import directory
+from kvpact.node.volume.directory import DataDirectory
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload, Settle
+from kvpact.protocol.revocations import retirement
+from kvpact.protocol.stamps import first_stamp
 
 A, B, C = map(block_id, "abc")
 OLD = b"o" * 16

@@ -7,9 +7,9 @@ import pytest
 from indexes import BLOCKS, Disk, complete, held, run_of, stamps, stamps_of, store
 from traffic import Traffic
 
-from kvpact import codes
-from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import Index
+from kvpact.node.index.index import Index
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.protocol import codes
 
 ABORT = codes.whole(codes.CANCELLED)
 LONG_S = 3600
@@ -145,8 +145,8 @@ def test_a_full_node_evicts_an_orphan_first_but_spares_the_newest_tenth():
 
 def test_orphans_take_bounded_memory_and_keep_nobody_out(monkeypatch):
     for limit in ("OPEN_POSITIONS", "ORPHAN_POSITIONS"):
-        monkeypatch.setattr(f"kvpact.store.index.MAX_{limit}", 100)
-    monkeypatch.setattr("kvpact.store.index.MAX_RIVALS", 2)
+        monkeypatch.setattr(f"kvpact.node.index.index.MAX_{limit}", 100)
+    monkeypatch.setattr("kvpact.node.index.index.MAX_RIVALS", 2)
     rng, index = random.Random(0), Index(1 << 20)
     for now in range(0, 2000, 20):
         for blocks in (run_of(rng, 10), BLOCKS[:1]):

@@ -7,10 +7,10 @@ import pytest
 from indexes import complete, held, run_of, store, walk
 from reuse import agents, agents_and_scans, chat, passing_fashions, read_twice
 
-from kvpact import codes
-from kvpact.store.eviction import FLOOR_SHARE
-from kvpact.store.index import Index
-from kvpact.wire.store_messages import Offload
+from kvpact.node.eviction.policy import FLOOR_SHARE
+from kvpact.node.index.index import Index
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload
 
 SIZE = 4096
 

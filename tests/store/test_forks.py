@@ -7,9 +7,9 @@ from itertools import pairwise
 import pytest
 from indexes import complete, hand_over, run_of, store, walk
 
-from kvpact.store.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S, VIRAL_COPY_GAP_S
-from kvpact.store.index import Index
-from kvpact.wire.store_messages import HELD, PENDING
+from kvpact.node.index.index import Index
+from kvpact.node.memory.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S, VIRAL_COPY_GAP_S
+from kvpact.protocol.messages import HELD, PENDING
 
 
 class Walker:

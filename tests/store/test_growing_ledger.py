@@ -9,8 +9,8 @@ import pytest
 from durable import durable_node, opened
 from indexes import held
 
-from kvpact.store.directory import LEDGER
-from kvpact.wire.store_messages import Offload
+from kvpact.node.volume.directory import LEDGER
+from kvpact.protocol.messages import Offload
 
 CAPACITY_BYTES = 64 << 20
 

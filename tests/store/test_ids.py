@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from kvpact.store._native import IdTable, locate
+from kvpact.node.memory._native import IdTable, locate
 
 
 @pytest.mark.parametrize("seed", range(6))

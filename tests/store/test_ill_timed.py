@@ -15,9 +15,9 @@ from indexes import retire, store
 from msgspec import msgpack
 from raw import GENERATION, RawClient, block_id, encode_frame, get_request
 
-from kvpact import codes
 from kvpact.harness.cluster.process import is_running
-from kvpact.wire.store_messages import Answer, Lookup
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Answer, Lookup
 from simulation.clock import Clock
 from simulation.network import Network
 from simulation.node import NodeHost

@@ -19,9 +19,9 @@ from indexes import (
 )
 from traffic import Traffic
 
-from kvpact import codes
-from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.ledger import CELL_BYTES, Unproven
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.node.volume.ledger import CELL_BYTES, Unproven
+from kvpact.protocol import codes
 from kvpact.timing import EXPIRY_S
 
 

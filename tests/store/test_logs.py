@@ -12,13 +12,11 @@ from durable import durable_node, restart
 from indexes import BLOCKS, hand_over, held, stamps, store
 from raw import GENERATION, RawClient, block_id, is_retired, retire, revoke
 
-from kvpact.identity import generation_id
-from kvpact.revocations import PAGE_ENTRIES, Log, retirement, split_entries, store_id, withdrawal
-from kvpact.store.index import Index
-from kvpact.store.logs import Logs
-from kvpact.store.volume import NoVolume
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import (
+from kvpact.keys.identity import generation_id
+from kvpact.node.index.index import Index
+from kvpact.node.serve.logs import Logs
+from kvpact.node.volume.volume import NoVolume
+from kvpact.protocol.messages import (
     AskLog,
     ExecutorGreeting,
     LogPage,
@@ -28,6 +26,15 @@ from kvpact.wire.store_messages import (
     Revoke,
     Serial,
 )
+from kvpact.protocol.revocations import (
+    PAGE_ENTRIES,
+    Log,
+    retirement,
+    split_entries,
+    store_id,
+    withdrawal,
+)
+from kvpact.protocol.stamps import first_stamp
 
 OLD, OLDER = generation_id("old"), generation_id("older")
 ONE, ANOTHER = store_id("one"), store_id("another")
@@ -208,7 +215,7 @@ def test_an_entry_that_cannot_be_saved_is_in_force_but_not_confirmed(monkeypatch
 
 
 def test_a_full_log_refuses_only_new_entries(monkeypatch):
-    monkeypatch.setattr("kvpact.store.logs.MAX_ENTRIES", 1)
+    monkeypatch.setattr("kvpact.node.serve.logs.MAX_ENTRIES", 1)
     _, logs = opened(NoVolume(bytes(16)))
     assert [logs.add(ONE, [retirement(name)]) for name in (OLD, OLDER, OLD)] == [True, False, True]
     assert not logs.are_in_force([retirement(OLDER)])

@@ -5,8 +5,8 @@ from array import array
 import pytest
 
 from kvpact import block_hashes
-from kvpact.chains import WIDTH, Cursor, Groups, Plan, Tail
 from kvpact.executor.matching.lineages import MAX_NAMED, MAX_PLACES, Lineages
+from kvpact.keys.chains import WIDTH, Cursor, Groups, Plan, Tail
 
 SLICE_BYTES = 16 << 10
 FITS = 1200  # blocks, in the whole store

@@ -8,12 +8,11 @@ import pytest
 from indexes import BLOCKS, store
 from msgspec import msgpack
 
-from kvpact import codes
-from kvpact.revocations import store_id
-from kvpact.store.index import Index
-from kvpact.store.node import Node
-from kvpact.wire.links import ProtocolError, Refusal
-from kvpact.wire.store_messages import (
+from kvpact.net.links import ProtocolError, Refusal
+from kvpact.node.index.index import Index
+from kvpact.node.serve.node import Node
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
     OF_ANOTHER_STORE,
     STARTING,
     Answer,
@@ -23,6 +22,7 @@ from kvpact.wire.store_messages import (
     Lookup,
     Serial,
 )
+from kvpact.protocol.revocations import store_id
 
 OWN, ORIGIN = store_id("etcd/own"), 5
 

@@ -7,10 +7,8 @@ from array import array
 import pytest
 from raw import GENERATION, RawClient, block_id, encode_frame
 
-from kvpact import codes
-from kvpact.timing import NODE_SILENCE_S, QUIET_S
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import (
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
     SUCCESSOR_BYTES,
     Answer,
     AskIdentities,
@@ -27,6 +25,8 @@ from kvpact.wire.store_messages import (
     Walk,
     Working,
 )
+from kvpact.protocol.stamps import first_stamp
+from kvpact.timing import NODE_SILENCE_S, QUIET_S
 
 A, B, C = map(block_id, "abc")
 

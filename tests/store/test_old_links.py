@@ -6,10 +6,8 @@ import os
 import pytest
 from raw import GENERATION, RawClient, block_id
 
-from kvpact import codes
-from kvpact.revocations import store_id
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import (
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
     Answer,
     ExecutorGreeting,
     Offload,
@@ -19,6 +17,8 @@ from kvpact.wire.store_messages import (
     Serial,
     Settle,
 )
+from kvpact.protocol.revocations import store_id
+from kvpact.protocol.stamps import first_stamp
 
 BLOCK = block_id("key")
 CAPACITY_BYTES = 4 << 20

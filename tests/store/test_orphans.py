@@ -6,11 +6,11 @@ from array import array
 import pytest
 from indexes import BLOCKS, complete, hand_over, held, run_of
 
-from kvpact import codes
-from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import Index
+from kvpact.node.index.index import Index
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload
 from kvpact.timing import VERDICT_S
-from kvpact.wire.store_messages import Offload
 
 
 def half_written(index, now=0.0):
@@ -54,7 +54,7 @@ def test_a_node_full_of_writes_whose_replica_died_takes_offloads_within_10_s(off
 def test_dead_replicas_that_reach_the_limit_on_staged_blocks_stop_offloads_for_under_10_s(
     monkeypatch,
 ):
-    monkeypatch.setattr("kvpact.store.index.MAX_OPEN_POSITIONS", 100)
+    monkeypatch.setattr("kvpact.node.index.index.MAX_OPEN_POSITIONS", 100)
     rng, index = random.Random(0), Index(10_000 * GRAIN_BYTES)
     blocks = run_of(rng, 60)
     tag, verdict = complete(index, blocks)

@@ -10,10 +10,10 @@ from statistics import quantiles
 
 import pytest
 
-from kvpact.store.context import OFFLOAD_STRETCH
-from kvpact.store.turns import Rank, Transfer, Turns
+from kvpact.node.link.turns import Rank, Transfer, Turns
+from kvpact.node.serve.context import OFFLOAD_STRETCH
+from kvpact.protocol.messages import TICKETS, Job
 from kvpact.timing import LONGEST_QUEUE_S, TICK_S
-from kvpact.wire.store_messages import TICKETS, Job
 
 RANKS, SLICE_BYTES, ROUND_TRIP_S, FAST = 8, 32 << 10, 0.0005, 2e9
 

@@ -5,11 +5,11 @@ import random
 import pytest
 from indexes import Disk, complete, drop, held, run_of, served, store, walk
 
-from kvpact import codes
-from kvpact.store.index import Index
-from kvpact.store.ledger import Ledger
-from kvpact.store.published import SEGMENT_COST_BYTES
-from kvpact.store.ranking import Ranking
+from kvpact.node.eviction.ranking import Ranking
+from kvpact.node.index.index import Index
+from kvpact.node.index.published import SEGMENT_COST_BYTES
+from kvpact.node.volume.ledger import Ledger
+from kvpact.protocol import codes
 
 
 @pytest.mark.parametrize(("size", "length"), [(16 << 10, 128), (512, 32), (512, 1)])

@@ -7,17 +7,17 @@ import pytest
 from indexes import Disk, complete, drop, held, retire, revoke, run_of, served, store, walk
 from msgspec import structs
 
-from kvpact import codes
-from kvpact.membership.errands import Question
-from kvpact.membership.handover import Giver, Ranges, Taker
-from kvpact.membership.shares import first_map, renumbered
-from kvpact.membership.storemap import Volume
-from kvpact.revocations import withdrawal
-from kvpact.store.shelf import Shelf
+from kvpact.cluster.errands import Question
+from kvpact.cluster.map.shares import first_map, renumbered
+from kvpact.cluster.map.storemap import Volume
+from kvpact.cluster.node.handover import Giver, Ranges, Taker
+from kvpact.net._pump import gather, scatter
+from kvpact.net.links import ProtocolError
+from kvpact.node.copy.shelf import Shelf
+from kvpact.protocol import codes
+from kvpact.protocol.messages import PIECE_BYTES
+from kvpact.protocol.revocations import withdrawal
 from kvpact.timing import EXPIRY_S
-from kvpact.wire._pump import gather, scatter
-from kvpact.wire.links import ProtocolError
-from kvpact.wire.store_messages import PIECE_BYTES
 
 CAPACITY_BYTES = 4 << 20
 VOLUMES = Volume("a", "a:1"), Volume("b", "b:1")

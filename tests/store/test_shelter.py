@@ -6,8 +6,8 @@ from collections import Counter, OrderedDict
 import pytest
 from indexes import held, store
 
-from kvpact.store.index import Index
-from kvpact.store.lru import Period
+from kvpact.node.eviction.lru import Period
+from kvpact.node.index.index import Index
 
 KIB = 1 << 10
 CAPACITY_BYTES = 4096 * KIB

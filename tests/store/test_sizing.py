@@ -6,8 +6,8 @@ import pytest
 from indexes import held, offer, run_of
 from reuse import agents, chat, passing_fashions, read_twice
 
-from kvpact.store.index import Index
-from kvpact.wire.store_messages import HIT_RATIOS
+from kvpact.node.index.index import Index
+from kvpact.protocol.messages import HIT_RATIOS
 
 SIZE = 4096
 

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from kvpact.store.stalls import Stalls
+from kvpact.node.serve.stalls import Stalls
 from kvpact.timing import TICK_S
 
 

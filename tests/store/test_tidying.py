@@ -14,14 +14,14 @@ from msgspec import msgpack
 from raw import RawClient, block_id
 from raw import retire as retire_at
 
-from kvpact import codes
-from kvpact.revocations import withdrawal
-from kvpact.store import published
-from kvpact.store.arena import GRAIN_BYTES
-from kvpact.store.index import Index
-from kvpact.store.node import Node
-from kvpact.store.published import TURN_WORK
-from kvpact.wire.store_messages import Ask, Grant, Job, Part
+from kvpact.node.index import published
+from kvpact.node.index.index import Index
+from kvpact.node.index.published import TURN_WORK
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.node.serve.node import Node
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Ask, Grant, Job, Part
+from kvpact.protocol.revocations import withdrawal
 
 OLD, NEW = b"o" * 16, b"n" * 16
 MANY = 20 * TURN_WORK  # segments

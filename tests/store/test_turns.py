@@ -8,12 +8,12 @@ from random import Random
 
 import pytest
 
-from kvpact.store.context import OFFLOAD_STRETCH, RELOAD_STRETCH
-from kvpact.store.node import RELOAD_WIDENING
-from kvpact.store.turns import Rank, Transfer, Turns
+from kvpact.node.link.turns import Rank, Transfer, Turns
+from kvpact.node.serve.context import OFFLOAD_STRETCH, RELOAD_STRETCH
+from kvpact.node.serve.node import RELOAD_WIDENING
+from kvpact.protocol import messages as store_messages
+from kvpact.protocol.messages import TICKETS
 from kvpact.timing import LONGEST_QUEUE_S, LONGEST_WAIT_S, TICK_S
-from kvpact.wire import store_messages
-from kvpact.wire.store_messages import TICKETS
 
 RATE, ROUND_TRIP_S, SLICE_BYTES, RANKS = 100e6, 0.0005, 8 << 10, 4
 

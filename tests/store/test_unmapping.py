@@ -8,7 +8,7 @@ import pytest
 from cluster import eventually
 from durable import durable_node
 
-from kvpact.store.unmapping import MOST_MAPPED_BYTES
+from kvpact.node.memory.unmapping import MOST_MAPPED_BYTES
 
 SLOTS, SLICE_BYTES = 32, 2 << 20
 

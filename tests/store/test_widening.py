@@ -3,8 +3,8 @@
 from random import Random
 from types import SimpleNamespace
 
-from kvpact.store.index import Index
-from kvpact.store.node import Node
+from kvpact.node.index.index import Index
+from kvpact.node.serve.node import Node
 
 
 def test_windows_widen_only_while_threads_wait_and_most_when_many_of_them_copy():

@@ -12,15 +12,15 @@ from random import Random
 from types import SimpleNamespace
 from unittest import mock
 
-from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, WALK, Slots, Task, own_stamps
-from kvpact.chains import Groups
 from kvpact.executor.transfer import transfers
-from kvpact.identity import split_ids
 from kvpact.ipc.table import Table
-from kvpact.revocations import Log, split_entries
+from kvpact.keys.chains import Groups
+from kvpact.keys.identity import split_ids
+from kvpact.protocol import codes
+from kvpact.protocol.messages import STARTING, LogPage, Offload, Part, Reach
+from kvpact.protocol.revocations import Log, split_entries
 from kvpact.timing import TICK_S
-from kvpact.wire.store_messages import STARTING, LogPage, Offload, Part, Reach
 
 RANGES = 4
 

@@ -9,7 +9,7 @@ from transfer.moving_store import Backend, Rank, Store, block_id
 
 from kvpact.backends.base import GET
 from kvpact.executor.transfer.log_file import LogFile
-from kvpact.revocations import PAGE_ENTRIES, Log, retirement
+from kvpact.protocol.revocations import PAGE_ENTRIES, Log, retirement
 from kvpact.timing import LOG_POLL_S
 
 BLOCKS = [block_id(place, 1) for place in range(4)]

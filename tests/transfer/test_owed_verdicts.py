@@ -4,8 +4,8 @@ import pytest
 from transfer.moving_store import Backend, Client, Map, Rank, Store, block_id
 
 from kvpact.backends.base import CLAIM
+from kvpact.protocol.stamps import first_stamp
 from kvpact.timing import EXPIRY_S
-from kvpact.wire.stamps import first_stamp
 
 TAG = b"t" * 16
 

@@ -11,7 +11,7 @@ from prompts import BLOCKS, CopiedPrompt
 from kvpact import Reason, Verdict
 from kvpact.cli import main
 from kvpact.executor.transfer.log_file import LogFile
-from kvpact.keys import place_of, stamp_of
+from kvpact.keys.forms import place_of, stamp_of
 from kvpact.sizes import MAX_KEYS
 
 CHAIN_BLOCKS = 40

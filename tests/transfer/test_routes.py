@@ -5,11 +5,11 @@ from array import array
 import pytest
 from transfer.moving_store import RANGES, Map, Rank, Store, block_id
 
-from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT
 from kvpact.executor.matching.answers import PartialReach
+from kvpact.protocol import codes
+from kvpact.protocol.messages import HELD
 from kvpact.timing import STILL_S
-from kvpact.wire.store_messages import HELD
 
 STORED = {block_id(place, name): 100 * name + place for place in range(8) for name in range(1, 4)}
 BLOCKS, STAMPS = list(STORED), list(STORED.values())

@@ -12,7 +12,7 @@ from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.preparation import prepare
 from kvpact.backends.valkey.server import Server
 from kvpact.harness.cluster import local_store
-from kvpact.wire.address import split_address
+from kvpact.net.address import split_address
 
 VENDORED = Path(__file__).parents[2] / "vendor/valkey/bin/valkey-server"
 BINARY = Path(os.environ.get("KVPACT_TEST_VALKEY", VENDORED))

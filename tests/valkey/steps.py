@@ -4,9 +4,9 @@ import time
 
 from cluster import eventually
 
-from kvpact import codes
 from kvpact.backends.valkey.keys import write_key
 from kvpact.backends.valkey.library import FUNCTION
+from kvpact.protocol import codes
 
 KEYS = [b"%d" % n for n in range(24)]
 LAST_THIRD = 10922, 16383

@@ -10,8 +10,9 @@ from cluster import agreed, eventually
 from proxy import DOWN, Proxy
 from secret_memory import reopen_over_secret_memory
 
-from kvpact import HostPool, Reason, Span, Verdict, codes
+from kvpact import HostPool, Reason, Span, Verdict
 from kvpact.backends.valkey.keys import write_key
+from kvpact.protocol import codes
 from tests.valkey.steps import complete, evict, found, new_keys, only_block, step, write
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]

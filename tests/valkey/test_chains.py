@@ -8,8 +8,8 @@ from racing import Race
 
 from kvpact import Verdict
 from kvpact.backends.valkey.keys import block_keys, key_in_slot
-from kvpact.keys import hash_of
-from kvpact.store.forks import Branches
+from kvpact.keys.forms import hash_of
+from kvpact.node.memory.forks import Branches
 from tests.valkey.steps import call, complete, publish, step
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]

@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 import pytest
 
-from kvpact import codes
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.jobs import ELSEWHERE
@@ -14,7 +13,8 @@ from kvpact.backends.valkey.keys import block_keys, key_in_slot, write_key
 from kvpact.backends.valkey.library import LIBRARY
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.server import Server
-from kvpact.revocations import ENTRY, PAGE_ENTRIES, Log, retirement, withdrawal
+from kvpact.protocol import codes
+from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES, Log, retirement, withdrawal
 from tests.valkey.steps import call, complete, publish, restart, step
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]

@@ -13,13 +13,13 @@ import pytest
 from cluster import eventually
 from valkey.exceptions import ResponseError
 
-from kvpact import codes
 from kvpact.backends.valkey import library, log
 from kvpact.backends.valkey.jobs import ELSEWHERE, MOVED
 from kvpact.backends.valkey.keys import block_keys
 from kvpact.backends.valkey.keys import slot_of_key as key_slot
 from kvpact.backends.valkey.topology import Topology
-from kvpact.revocations import withdrawal
+from kvpact.protocol import codes
+from kvpact.protocol.revocations import withdrawal
 from tests.valkey.steps import call, complete, replicated, step
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]

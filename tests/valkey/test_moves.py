@@ -16,8 +16,8 @@ from proxy import Proxy
 from valkey import ResponseError, Valkey
 
 from kvpact.harness.cluster import LocalStore
+from kvpact.net.address import split_address
 from kvpact.timing import RECOVERY_S
-from kvpact.wire.address import split_address
 from tests.valkey.steps import (
     KEYS,
     evict,

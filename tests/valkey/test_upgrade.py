@@ -9,14 +9,15 @@ from pathlib import Path
 import pytest
 from cluster import eventually
 
-from kvpact import Reason, Verdict, codes
+from kvpact import Reason, Verdict
 from kvpact.backends.valkey.keys import key_in_slot
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import retire
-from kvpact.identity import generation_id
-from kvpact.keys import hash_of
+from kvpact.keys.forms import hash_of
+from kvpact.keys.identity import generation_id
 from kvpact.migrations.valkey import _LIBRARIES, DENIED
 from kvpact.notes import cache_path
+from kvpact.protocol import codes
 from tests.valkey import released
 from tests.valkey.released import CHAINS, KEPT, OUTDATED, RETIRED, REWRITTEN, WITHDRAWN
 from tests.valkey.steps import AT_ONCE, found, name, new_keys, restart, step, write

@@ -7,7 +7,7 @@ from hashlib import blake2b
 import pytest
 
 from kvpact.backends._blocks import block_ids, mix_salts
-from kvpact.chains import PIECE
+from kvpact.keys.chains import PIECE
 from kvpact.sizes import MAX_KEY_BYTES
 
 RNG = random.Random(0)

@@ -2,8 +2,8 @@
 
 import time
 
-from kvpact.wire import cores
-from kvpact.wire.loop import Loop
+from kvpact.net import cores
+from kvpact.net.loop import Loop
 
 
 def test_work_counts_for_its_thread_and_for_the_process():

@@ -7,11 +7,11 @@ from contextlib import ExitStack
 
 from cluster import eventually
 
-from kvpact.wire import address
-from kvpact.wire.acceptor import ACCEPTS_A_TURN
-from kvpact.wire.loop import Loop
-from kvpact.wire.pump import Pump
-from kvpact.wire.tcp import TcpNetwork
+from kvpact.net import address
+from kvpact.net.acceptor import ACCEPTS_A_TURN
+from kvpact.net.loop import Loop
+from kvpact.net.pump import Pump
+from kvpact.net.tcp import TcpNetwork
 
 
 def most_queued(listener):

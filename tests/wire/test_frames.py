@@ -13,13 +13,13 @@ from raw import PREFIX, encode_frame
 from xxhash import xxh3_64_intdigest
 
 from kvpact.memory import Region
-from kvpact.wire._pump import gather, mix_checksums, scatter
-from kvpact.wire.address import tune
-from kvpact.wire.connection import Connection
-from kvpact.wire.loop import Loop
-from kvpact.wire.proofs import FRAME_MAC_BYTES
-from kvpact.wire.pump import Pump
-from kvpact.wire.transfer import DISCARD, Payload, pack_spans
+from kvpact.net._pump import gather, mix_checksums, scatter
+from kvpact.net.address import tune
+from kvpact.net.connection import Connection
+from kvpact.net.loop import Loop
+from kvpact.net.proofs import FRAME_MAC_BYTES
+from kvpact.net.pump import Pump
+from kvpact.net.transfer import DISCARD, Payload, pack_spans
 
 SLOTS = 6
 

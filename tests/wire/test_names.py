@@ -6,12 +6,12 @@ import time
 
 import pytest
 
-from kvpact.wire.address import split_address
-from kvpact.wire.loop import Loop
-from kvpact.wire.pump import Pump
-from kvpact.wire.query import node_stats
-from kvpact.wire.store_messages import PURPOSE
-from kvpact.wire.tcp import TcpNetwork
+from kvpact.net.address import split_address
+from kvpact.net.loop import Loop
+from kvpact.net.pump import Pump
+from kvpact.net.query import node_stats
+from kvpact.net.tcp import TcpNetwork
+from kvpact.protocol.messages import PURPOSE
 
 
 class NameServer:

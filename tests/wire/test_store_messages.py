@@ -9,14 +9,11 @@ import pytest
 from msgspec import DecodeError, msgpack
 from raw import RawClient
 
-from kvpact import codes
 from kvpact.backends.base import CLAIM, LOOKUP, WALK, Batch, Context, Slots, Task
-from kvpact.backends.native_client import NativeClient
-from kvpact.revocations import ENTRY, PAGE_ENTRIES, retirement, withdrawal
-from kvpact.sizes import MAX_KEYS, MAX_RANKS
-from kvpact.wire.links import ProtocolError
-from kvpact.wire.stamps import first_stamp, stamps_from
-from kvpact.wire.store_messages import (
+from kvpact.backends.native.client import NativeClient
+from kvpact.net.links import ProtocolError
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
     ANNOUNCEMENT_ID,
     MAX_MESSAGE_BYTES,
     Answer,
@@ -37,6 +34,9 @@ from kvpact.wire.store_messages import (
     Unsupported,
     decode_request,
 )
+from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES, retirement, withdrawal
+from kvpact.protocol.stamps import first_stamp, stamps_from
+from kvpact.sizes import MAX_KEYS, MAX_RANKS
 
 ID, STAMPS = b"i" * 16, array("Q", [5, 6]).tobytes()
 ENTRIES = retirement(ID) + withdrawal(5, 2)

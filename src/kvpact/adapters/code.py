@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 import torch
 
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 
 _REMOTE = "transformers_modules."  # where transformers imports a model's own code
 _LEFT_OUT = sys.stdlib_module_names | {"torch"}

@@ -14,7 +14,7 @@ import xxhash
 from torch.utils._python_dispatch import is_traceable_wrapper_subclass
 
 from kvpact.adapters.tensors import weights_of
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 
 __all__ = ["fingerprint_rank", "fingerprint_replica", "keys_under", "share_nothing", "weights_of"]
 

@@ -17,8 +17,8 @@ from typing import Any
 
 import msgspec
 
-from kvpact.identity import digest
-from kvpact.layout_parts import hidden
+from kvpact.keys.identity import digest
+from kvpact.keys.layout_parts import hidden
 from kvpact.notes import cache_path
 
 # Counts as a setting. It rises when an earlier release may have stored wrong blocks, since a key is

@@ -9,7 +9,6 @@ from itertools import compress
 
 from msgspec import structs
 
-from kvpact import codes
 from kvpact.agreement.messages import (
     KINDS,
     NO_ID,
@@ -26,6 +25,7 @@ from kvpact.agreement.messages import (
     Vote,
 )
 from kvpact.agreement.missed import MissedNames
+from kvpact.protocol import codes
 
 MAX_CLOSED = 4096  # failures remembered for ranks that have yet to make the call
 MAX_DUE_EARLY = 64  # a call that is forgotten here still has its own deadline

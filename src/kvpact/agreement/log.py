@@ -6,11 +6,11 @@ when a majority holds it, and kept until every rank has applied it.
 
 from collections import OrderedDict
 
-from kvpact import codes
 from kvpact.agreement.calls import MAX_CLOSED
 from kvpact.agreement.messages import Append, Entry, Held, Operation, Report, Tail
 from kvpact.agreement.pairing import Pairer
 from kvpact.agreement.tally import Tally
+from kvpact.protocol import codes
 
 LEADER = 0
 

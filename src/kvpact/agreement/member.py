@@ -24,7 +24,6 @@ from hashlib import blake2b
 from math import inf
 from random import Random
 
-from kvpact import codes
 from kvpact.agreement.calls import Calls
 from kvpact.agreement.endings import Endings
 from kvpact.agreement.lag import Contact
@@ -61,6 +60,7 @@ from kvpact.agreement.messages import (
     Vote,
 )
 from kvpact.agreement.seal import Seal
+from kvpact.protocol import codes
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, PROPOSER_STAGGER_S, SUSPECT_S
 
 HASTY_PROPOSALS = 2  # a quorum on quick links has sealed an epoch by a rank's second attempt

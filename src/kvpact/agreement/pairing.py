@@ -7,9 +7,9 @@ given twice in an epoch, so two attempts cannot share a write id, even if they s
 from collections import OrderedDict
 from dataclasses import dataclass, field
 
-from kvpact import codes
 from kvpact.agreement.messages import PAIRED_SERIES, Offer, Pairing
 from kvpact.agreement.missed import MAX_MISSED
+from kvpact.protocol import codes
 
 MAX_FAILED = 2 * MAX_MISSED  # of this epoch, and of earlier ones
 

@@ -9,7 +9,6 @@ from collections.abc import Container
 from functools import reduce
 from operator import gt, xor
 
-from kvpact import codes
 from kvpact.agreement.messages import (
     NO_ID,
     SERIES,
@@ -19,6 +18,7 @@ from kvpact.agreement.messages import (
     Report,
     Vote,
 )
+from kvpact.protocol import codes
 
 _UNPROVEN = bytes.maketrans(codes.whole(codes.STAGED), codes.whole(codes.INCOMPLETE_WRITE))
 

@@ -15,19 +15,19 @@ from typing import Protocol, TypeVar
 
 from msgspec import Struct, field
 
-from kvpact import codes
 from kvpact.backends._blocks import mix_salts
 from kvpact.backends.placement import Maps
 from kvpact.backends.serials import Serials
-from kvpact.chains import Groups
-from kvpact.identity import ID_BYTES, split_ids
+from kvpact.keys.chains import Groups
+from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.memory import Region
+from kvpact.net.links import Network
+from kvpact.net.transfer import Payload, pack_spans
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Identify, LogPage, Offload, Part, Reach
+from kvpact.protocol.stamps import first_stamp, stamps_from
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import QUIET_S, STILL_S
-from kvpact.wire.links import Network
-from kvpact.wire.stamps import first_stamp, stamps_from
-from kvpact.wire.store_messages import Identify, LogPage, Offload, Part, Reach
-from kvpact.wire.transfer import Payload, pack_spans
 
 T = TypeVar("T")
 

@@ -6,8 +6,8 @@ have repeated them on a new link, and the slots that they were read from may hol
 
 from collections.abc import Callable
 
-from kvpact.identity import digest
-from kvpact.wire.store_messages import Serial
+from kvpact.keys.identity import digest
+from kvpact.protocol.messages import Serial
 
 
 class Serials:

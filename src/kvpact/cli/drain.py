@@ -24,9 +24,9 @@ def add_parser(subparsers: Any) -> None:
 
 
 def run(arguments: argparse.Namespace) -> None:
-    from kvpact.membership.admin import Admin
+    from kvpact.cluster.operator.admin import Admin
+    from kvpact.net.address import join_address, split_address
     from kvpact.store_option.locator import EtcdStore, parse_store
-    from kvpact.wire.address import join_address, split_address
 
     location, node = parse_store(arguments.store), arguments.node.lower()
     if not re.fullmatch("[0-9a-f]{32}", node):

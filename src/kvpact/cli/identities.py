@@ -6,15 +6,15 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from kvpact.layout_parts import unpack
-from kvpact.store_option.locator import EtcdStore, FixedStore
-from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import (
+from kvpact.keys.layout_parts import unpack
+from kvpact.net.query import ask_nodes
+from kvpact.protocol.messages import (
     MAX_COMPARED_IDENTITIES,
     AskIdentities,
     HeldIdentity,
     Identities,
 )
+from kvpact.store_option.locator import EtcdStore, FixedStore
 
 # As `executor/operations/tasks.py` describes an identity.
 _PARTS = re.compile(
@@ -135,7 +135,7 @@ def list_identities(
 def _nodes_of(store: FixedStore | EtcdStore) -> tuple[Sequence[str], bytes]:
     if isinstance(store, FixedStore):
         return store.nodes, b""
-    from kvpact.membership.admin import Admin
+    from kvpact.cluster.operator.admin import Admin
 
     admin = Admin(store)
     return admin.existing().nodes, admin.store_id

@@ -34,8 +34,8 @@ def add_parser(subparsers: Any) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     from kvpact.client.generations import check_name
-    from kvpact.identity import generation_id
-    from kvpact.revocations import retirement
+    from kvpact.keys.identity import generation_id
+    from kvpact.protocol.revocations import retirement
     from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
 
     generation = arguments.generation
@@ -62,7 +62,7 @@ def run(arguments: argparse.Namespace) -> int:
 
 def _use_of(store: "Store", generation: str) -> GenerationUse:
     from kvpact.cli.identities import list_identities
-    from kvpact.identity import generation_id
+    from kvpact.keys.identity import generation_id
     from kvpact.store_option.locator import ValkeyStore
 
     if isinstance(store, ValkeyStore):
@@ -102,9 +102,9 @@ def _confirm(generation: str, use: GenerationUse) -> None:
 
 def _revoke_in_list(store: "FixedStore", entry: bytes) -> list[object]:
     from kvpact.backends.placement import FixedList
-    from kvpact.revocations import store_id
-    from kvpact.wire.query import ask_nodes
-    from kvpact.wire.store_messages import Answer, Revoke
+    from kvpact.net.query import ask_nodes
+    from kvpact.protocol.messages import Answer, Revoke
+    from kvpact.protocol.revocations import store_id
 
     greeting = store_id(FixedList(store.nodes).scope)
     outcomes = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, greeting)
@@ -117,7 +117,7 @@ def _revoke_in_list(store: "FixedStore", entry: bytes) -> list[object]:
 
 
 def _retire_in_etcd(store: "EtcdStore", generation: str, entry: bytes) -> int:
-    from kvpact.membership.admin import Admin
+    from kvpact.cluster.operator.admin import Admin
 
     if not (unconfirmed := Admin(store).revoke(entry)):
         print(f"retired {generation!r} in {store}")

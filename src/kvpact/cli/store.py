@@ -75,23 +75,23 @@ def _room_for_threads(count: int) -> Iterator[None]:
 
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints, inherited, logs
-    from kvpact.identity import ID_BYTES
+    from kvpact.keys.identity import ID_BYTES
     from kvpact.lifetime import exit_with_parent
     from kvpact.memory import Region, available_bytes
     from kvpact.migrations.node import upgrade
-    from kvpact.revocations import store_id
-    from kvpact.store.arena import GRAIN_BYTES
-    from kvpact.store.cached_volume import CachedVolume
-    from kvpact.store.directory import WORKING_BYTES, DataDirectory
-    from kvpact.store.index import Index
-    from kvpact.store.node import Node
-    from kvpact.store.unmapping import keep_few_pages_mapped
-    from kvpact.store.volume import NoVolume, Volume
+    from kvpact.net import address, cores
+    from kvpact.net.loop import Loop, spare_the_collector
+    from kvpact.net.pump import Pump
+    from kvpact.net.tcp import TcpNetwork
+    from kvpact.node.index.index import Index
+    from kvpact.node.memory.arena import GRAIN_BYTES
+    from kvpact.node.memory.unmapping import keep_few_pages_mapped
+    from kvpact.node.serve.node import Node
+    from kvpact.node.volume.cached_volume import CachedVolume
+    from kvpact.node.volume.directory import WORKING_BYTES, DataDirectory
+    from kvpact.node.volume.volume import NoVolume, Volume
+    from kvpact.protocol.revocations import store_id
     from kvpact.timing import TICK_S
-    from kvpact.wire import address, cores
-    from kvpact.wire.loop import Loop, spare_the_collector
-    from kvpact.wire.pump import Pump
-    from kvpact.wire.tcp import TcpNetwork
 
     inherited.start_afresh()
     capacity_bytes = parse_size(arguments.capacity)
@@ -113,8 +113,8 @@ def run(arguments: argparse.Namespace) -> None:
     data_dir = Path(arguments.data_dir).expanduser() if arguments.data_dir else None
     location = old_store = directory = agent = None
     if arguments.join is not None:
-        from kvpact.membership.agent import Agent, dialable
-        from kvpact.membership.location import parse_location
+        from kvpact.cluster.etcd.location import parse_location
+        from kvpact.cluster.node.agent import Agent, dialable
         from kvpact.migrations import etcd as old_etcd
 
         location, advertised = parse_location(arguments.join), dialable(arguments.advertise or name)

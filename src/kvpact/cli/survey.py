@@ -6,13 +6,13 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct, structs
 
+from kvpact.net.query import ask_nodes
+from kvpact.protocol.messages import HIT_RATIOS, WITHOUT_ETCD, AskStats, NodeStats
 from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
-from kvpact.wire.query import ask_nodes
-from kvpact.wire.store_messages import HIT_RATIOS, WITHOUT_ETCD, AskStats, NodeStats
 
 if TYPE_CHECKING:
-    from kvpact.membership.registry import Snapshot
-    from kvpact.membership.storemap import Volume
+    from kvpact.cluster.map.registry import Snapshot
+    from kvpact.cluster.map.storemap import Volume
 
 RATED = (
     *("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted"),
@@ -85,7 +85,7 @@ class Survey:
     def _find_members(self) -> StoreStatus:
         if isinstance(self._store, FixedStore):
             return StoreStatus([NodeStatus(address) for address in self._store.nodes])
-        from kvpact.membership.admin import Admin
+        from kvpact.cluster.operator.admin import Admin
 
         admin = Admin(self._store)
         try:
@@ -99,8 +99,8 @@ class Survey:
 
 
 def _members_in(snapshot: "Snapshot") -> StoreStatus:
-    from kvpact.membership.shares import capacities_of
-    from kvpact.membership.storemap import names
+    from kvpact.cluster.map.shares import capacities_of
+    from kvpact.cluster.map.storemap import names
 
     if (current := snapshot.map) is None:
         return StoreStatus([NodeStatus(address, "joining", share=0) for address in snapshot.nodes])

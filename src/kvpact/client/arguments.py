@@ -6,11 +6,11 @@ from collections.abc import Iterable, Sequence
 from numbers import Real
 from typing import NamedTuple
 
-from kvpact.chains import Piece
 from kvpact.client._pack import copy_keys, make_keys, pack_keys, pack_slots
 from kvpact.client.copied_keys import CopiedKeys
-from kvpact.identity import digest
-from kvpact.keys import PLACE_FIELD, PLACED, STAMP_BYTES, has_header, header
+from kvpact.keys.chains import Piece
+from kvpact.keys.forms import PLACE_FIELD, PLACED, STAMP_BYTES, has_header, header
+from kvpact.keys.identity import digest
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 IDS = range(-(1 << 63), 1 << 63)

@@ -15,8 +15,6 @@ from itertools import chain
 
 from msgspec import msgpack
 
-from kvpact import codes
-from kvpact.chains import Plan
 from kvpact.client._collector import hold_collections, release_collections
 from kvpact.client.arguments import MAX_WAIT_S
 from kvpact.client.generations import Generations
@@ -58,6 +56,8 @@ from kvpact.ipc.records import (
     agreed_id,
 )
 from kvpact.ipc.ring import HEADER_BYTES
+from kvpact.keys.chains import Plan
+from kvpact.protocol import codes
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S
 

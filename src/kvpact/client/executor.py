@@ -10,7 +10,6 @@ from typing import Self
 
 from msgspec import msgpack
 
-from kvpact.chains import Cursor
 from kvpact.client._collector import hold_collections, release_all, release_collections
 from kvpact.client.arguments import (
     IDS,
@@ -42,7 +41,6 @@ from kvpact.client.shedding import Conversations, lot
 from kvpact.client.slots import SlotInUseError
 from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
-from kvpact.identity import ID_BYTES, Namespace
 from kvpact.ipc import records
 from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SWITCHING, TURNED_AWAY
 from kvpact.ipc.records import (
@@ -58,12 +56,14 @@ from kvpact.ipc.records import (
     agreed_id,
     keys_digest,
 )
-from kvpact.keys import NO_ORIGIN
-from kvpact.layout_parts import pack
+from kvpact.keys.chains import Cursor
+from kvpact.keys.forms import NO_ORIGIN
+from kvpact.keys.identity import ID_BYTES, Namespace
+from kvpact.keys.layout_parts import pack
+from kvpact.net.address import parse_addresses, resolve_secret
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
 from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
-from kvpact.wire.address import parse_addresses, resolve_secret
 
 # Matches hold no slots, so their limit is this multiple of `max_queued_blocks`.
 MATCH_BLOCKS_FACTOR = 16

@@ -10,9 +10,9 @@ and is agreed with each match, so the ranks need not count alike or remember any
 restart. Two visits that draw one number cost a refusal, and never a wrong block.
 """
 
-from kvpact.identity import ID_BYTES, digest, generation_id
 from kvpact.ipc.channel import GENERATION_PRIVATE, GENERATION_RETIRED, Channel
-from kvpact.keys import VISIT_BYTES
+from kvpact.keys.forms import VISIT_BYTES
+from kvpact.keys.identity import ID_BYTES, digest, generation_id
 
 MAX_NAME_CHARS = 1024
 _LOGGED_CHARS = 200

@@ -27,8 +27,8 @@ from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.ipc.records import Config
 from kvpact.linux import memfd_create
 from kvpact.memory import memory_file
+from kvpact.net.address import listen_for_scrapes
 from kvpact.timing import SUSPECT_S
-from kvpact.wire.address import listen_for_scrapes
 
 # Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
 # The alarm ends a keeper whose traceback nobody reads.

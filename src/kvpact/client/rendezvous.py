@@ -9,10 +9,10 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from kvpact.client import forks
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
+from kvpact.net import address
 from kvpact.sizes import MAX_RANKS
 from kvpact.timing import SUSPECT_S, TICK_S
-from kvpact.wire import address
 
 
 def find_peers(

@@ -6,11 +6,11 @@ from enum import StrEnum, auto
 from functools import lru_cache
 from typing import NoReturn, Protocol
 
-from kvpact import codes
-from kvpact.chains import Cursor, Piece, Plan
 from kvpact.client._pack import make_keys
 from kvpact.client.arguments import checked_hashes, placed_keys
-from kvpact.keys import NO_ORIGIN, OF_PLAIN, header, origin_of
+from kvpact.keys.chains import Cursor, Piece, Plan
+from kvpact.keys.forms import NO_ORIGIN, OF_PLAIN, header, origin_of
+from kvpact.protocol import codes
 
 
 class GenerationError(RuntimeError):

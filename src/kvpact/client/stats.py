@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from kvpact import codes
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Kind, Pressure
 from kvpact.ipc.channel import (
     CODES,
@@ -18,6 +17,7 @@ from kvpact.ipc.channel import (
     RESTARTS,
 )
 from kvpact.ipc.records import MATCH, Readiness
+from kvpact.protocol import codes
 
 
 @dataclass(frozen=True, slots=True)

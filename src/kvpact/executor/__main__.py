@@ -22,8 +22,8 @@ from kvpact.ipc import records
 from kvpact.ipc.bells import EventBell, wait_readable
 from kvpact.ipc.channel import HEARTBEAT_NS, OWES_VERDICTS, STATE, Channel
 from kvpact.ipc.failure import report_exit
+from kvpact.net.loop import spare_the_collector
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, SWEEP_S
-from kvpact.wire.loop import spare_the_collector
 
 # A supervisor sends these to every process of a unit or a job. They are meant for the rank, which
 # needs its executor even to close.

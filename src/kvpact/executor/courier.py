@@ -11,8 +11,8 @@ from kvpact.ipc.channel import Channel
 from kvpact.ipc.records import Config
 from kvpact.ipc.table import Table
 from kvpact.memory import Region
+from kvpact.net.links import Network
 from kvpact.timing import COURIER_S, TICK_S
-from kvpact.wire.links import Network
 
 
 class Courier:

@@ -20,11 +20,11 @@ from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
 from kvpact.lifetime import STORE_OWNER
 from kvpact.memory import Region
+from kvpact.net import cores
+from kvpact.net.loop import Loop
+from kvpact.net.pump import Pump
+from kvpact.net.tcp import TcpNetwork
 from kvpact.timing import SUBMIT_S, TICK_S
-from kvpact.wire import cores
-from kvpact.wire.loop import Loop
-from kvpact.wire.pump import Pump
-from kvpact.wire.tcp import TcpNetwork
 
 STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
 WORKER_THREADS = 2

@@ -10,7 +10,7 @@ from typing import Any, Protocol
 
 from msgspec import msgpack, structs
 
-from kvpact import codes, crashpoints
+from kvpact import crashpoints
 from kvpact.agreement.log import LEADER
 from kvpact.agreement.member import ContradictionError, Member
 from kvpact.agreement.messages import (
@@ -48,7 +48,6 @@ from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.undecided import Comparison, Undecided
 from kvpact.health.tracker import HealthMessage
-from kvpact.identity import digest
 from kvpact.ipc.channel import (
     APPLIED,
     HEARTBEAT_NS,
@@ -73,9 +72,11 @@ from kvpact.ipc.records import (
 )
 from kvpact.ipc.table import Table
 from kvpact.ipc.writes import Writes
+from kvpact.keys.identity import digest
 from kvpact.memory import Region
+from kvpact.net.links import Network, ProtocolError
+from kvpact.protocol import codes
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
-from kvpact.wire.links import Network, ProtocolError
 
 _encode = msgpack.Encoder().encode
 

@@ -28,8 +28,8 @@ from kvpact.harness.load.meter import Clock, usage_of
 from kvpact.harness.load.recording import CAUSES
 from kvpact.harness.plan import STORE_LINGER_S, Plan
 from kvpact.harness.watchers import watch_cores, watch_owners
+from kvpact.net.query import node_stats
 from kvpact.store_option.locator import FixedStore
-from kvpact.wire.query import node_stats
 
 START_DELAY_NS = 200_000_000  # for every rank to learn the origin before it has passed
 CLOSE_TIMEOUT_S = DRAIN_TIMEOUT_S + 20

@@ -12,7 +12,7 @@
 #include <sys/eventfd.h>
 
 #define XXH_INLINE_ALL
-#include "../wire/native/xxhash/xxhash.h"
+#include "../net/native/xxhash/xxhash.h"
 
 typedef struct __attribute__((packed)) { uint32_t length; uint64_t checksum; } Header;
 

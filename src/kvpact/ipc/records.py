@@ -6,7 +6,7 @@ A call's handle is the position after its record in the request ring.
 from msgspec import Struct, field
 from xxhash import xxh3_128_digest
 
-from kvpact.chains import Cursor, Plan
+from kvpact.keys.chains import Cursor, Plan
 
 OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 

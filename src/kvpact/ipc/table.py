@@ -4,8 +4,8 @@ Each change is appended to a log in shared memory. Once the log is mostly out of
 are copied to the memory's other half, and a single word then says that the log is there.
 """
 
-from kvpact.identity import ID_BYTES
 from kvpact.ipc.ring import Ring
+from kvpact.keys.identity import ID_BYTES
 
 _WORD_BYTES = 8
 _RECORD_BYTES = ID_BYTES + 12  # besides the value: its key, and the ring's header

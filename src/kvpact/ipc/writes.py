@@ -1,7 +1,7 @@
 """Which write each of a rank's latest offloads made, and how often the call was repeated. It is in
 shared memory, and outlives any executor process. It has one user at a time."""
 
-from kvpact.identity import ID_BYTES
+from kvpact.keys.identity import ID_BYTES
 
 MAX_WRITES = 1 << 15  # twice the names that a scheduler remembers
 _WORD_BYTES = 8

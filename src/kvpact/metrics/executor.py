@@ -8,11 +8,11 @@ from prometheus_client import Histogram
 from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
-from kvpact import codes
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Pressure
 from kvpact.client.stats import read_stats
 from kvpact.ipc.channel import CODES, HEARTBEAT_NS, OUTCOMES, STATE, SWITCHING, Channel
 from kvpact.ipc.records import MATCH, OFFLOAD, READY, RELOAD, Config, Readiness
+from kvpact.protocol import codes
 from kvpact.timing import SUSPECT_S
 
 LATENCY_BUCKETS_S = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5)

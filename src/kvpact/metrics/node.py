@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from kvpact.store.node import Node
+from kvpact.node.serve.node import Node
+from kvpact.protocol.messages import HIT_RATIOS
 from kvpact.timing import NODE_SILENCE_S
-from kvpact.wire.store_messages import HIT_RATIOS
 
 _GAUGES = {
     "capacity_bytes": "Memory for blocks.",

@@ -14,15 +14,15 @@ from random import SystemRandom
 
 from msgspec import DecodeError, Struct, json, msgpack
 
-from kvpact.identity import ID_BYTES
-from kvpact.membership.client import Client, EtcdError
-from kvpact.membership.etcd import Etcd
-from kvpact.membership.etcd_log import EtcdLog
-from kvpact.membership.location import Location
-from kvpact.membership.registry import Change, publish
-from kvpact.membership.storemap import MapId, StoreMap, Volume
-from kvpact.membership.timing import CALL_TIMEOUT_S
-from kvpact.revocations import retirement
+from kvpact.cluster.etcd.client import Client, EtcdError
+from kvpact.cluster.etcd.location import Location
+from kvpact.cluster.etcd.log import EtcdLog
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map.registry import Change, publish
+from kvpact.cluster.map.storemap import MapId, StoreMap, Volume
+from kvpact.cluster.timing import CALL_TIMEOUT_S
+from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol.revocations import retirement
 
 MAP, NODES, DRAIN, RETIRED = "map", "nodes/", "drain/", "retired/"
 UNHEARD = b"unheard"  # a drained node may still be serving

@@ -1,6 +1,6 @@
 """Reads the ledger of a data directory of formats 1 to 5.
 
-It is laid out as `store/ledger.py` describes, with these differences. The number of cells depends
+It is laid out as today's is, with these differences. The number of cells depends
 on the format, and is known from the file's size. The ledger digest lay in a *witness* outside the
 directory, and also covers the retired generations and the time of a displacement. And a record with
 mark 1 has one block: id and generation (16 bytes each); stamp, block bytes and order (u64);
@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
-from kvpact.identity import ID_BYTES, split_ids
+from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.sizes import Extent
 
 _CELL_BYTES, _LAST = 128, 0xFFFF_FFFF

@@ -10,7 +10,7 @@ from mmap import mmap
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
-from kvpact.identity import ID_BYTES
+from kvpact.keys.identity import ID_BYTES
 from kvpact.migrations.ledgers import Block
 from kvpact.migrations.salts import NO_SALT, ListSalts, Salt, Salts
 from kvpact.sizes import MAX_SLICE_BYTES

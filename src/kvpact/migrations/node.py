@@ -17,16 +17,16 @@ from pathlib import Path
 
 from msgspec import json
 
-from kvpact.identity import ID_BYTES, digest
+from kvpact.keys.identity import ID_BYTES, digest
 from kvpact.linux import write_in_place
 from kvpact.memory import HUGE_PAGE_BYTES
 from kvpact.migrations import outside
 from kvpact.migrations.ledgers import Block, read_blocks
 from kvpact.migrations.names import PLACE_BYTES, named
 from kvpact.migrations.salts import ListSalts, MapSalts
-from kvpact.revocations import retirement
-from kvpact.store.arena import GRAIN_BYTES, Arena
-from kvpact.store.directory import (
+from kvpact.node.memory.arena import GRAIN_BYTES, Arena
+from kvpact.node.memory.segment import Doubt, Origin, Segment
+from kvpact.node.volume.directory import (
     BLOCKS,
     DIGEST,
     FILES,
@@ -39,10 +39,10 @@ from kvpact.store.directory import (
     Header,
     Versioned,
 )
-from kvpact.store.folder import Folder
-from kvpact.store.ledger import LEDGER_WORDS, RECORD_BLOCKS, Ledger, ledger_bytes
-from kvpact.store.saved_logs import LogFile, SavedLogs
-from kvpact.store.segment import Doubt, Origin, Segment
+from kvpact.node.volume.folder import Folder
+from kvpact.node.volume.ledger import LEDGER_WORDS, RECORD_BLOCKS, Ledger, ledger_bytes
+from kvpact.node.volume.saved_logs import LogFile, SavedLogs
+from kvpact.protocol.revocations import retirement
 
 # Retirements in fixed lists named no store. A listed node obeys this log, and passes none of it on.
 SOME_LIST = bytes(ID_BYTES)

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
-from kvpact.identity import ID_BYTES, split_ids
+from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.notes import cache_path
 
 SHARED = Path("/dev/shm")

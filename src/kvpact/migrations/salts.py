@@ -13,7 +13,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec import DecodeError, Struct, json, msgpack
 
-from kvpact.identity import ID_BYTES, digest
+from kvpact.keys.identity import ID_BYTES, digest
 
 NO_SALT = bytes(ID_BYTES)
 

@@ -20,9 +20,9 @@ from typing import Any, NamedTuple, Protocol
 from msgspec import MsgspecError, json
 from valkey.crc import key_slot
 
-from kvpact import codes
 from kvpact.notes import cache_path
-from kvpact.revocations import retirement
+from kvpact.protocol import codes
+from kvpact.protocol.revocations import retirement
 
 READER = files(__package__).joinpath("valkey.lua").read_bytes()
 

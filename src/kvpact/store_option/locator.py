@@ -8,9 +8,9 @@ from dataclasses import dataclass
 
 from kvpact.backends.valkey import location as valkey
 from kvpact.backends.valkey.location import ValkeyLocation as ValkeyStore
-from kvpact.membership import location as etcd
-from kvpact.membership.location import Location as EtcdStore
-from kvpact.wire.address import parse_addresses, split_address
+from kvpact.cluster.etcd import location as etcd
+from kvpact.cluster.etcd.location import Location as EtcdStore
+from kvpact.net.address import parse_addresses, split_address
 
 __all__ = [
     "FORMS",

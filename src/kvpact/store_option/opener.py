@@ -1,7 +1,7 @@
 """The backend for a `store=`."""
 
 from kvpact.backends.base import Backend, Context
-from kvpact.backends.native import NativeBackend
+from kvpact.backends.native.backend import NativeBackend
 from kvpact.backends.placement import FixedList
 from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 
@@ -9,7 +9,7 @@ from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 def open_backend(store: str, context: Context) -> Backend:
     parsed = parse_store(store)
     if isinstance(parsed, EtcdStore):
-        from kvpact.membership.follower import Follower
+        from kvpact.cluster.rank.follower import Follower
 
         follower = Follower(parsed, context.network, context.listener.nodes_changed)
         return NativeBackend(follower, context)

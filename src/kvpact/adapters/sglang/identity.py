@@ -31,7 +31,7 @@ from kvpact.adapters.identity import (
 )
 from kvpact.adapters.sglang.config import argument, declared_harmless
 from kvpact.adapters.sglang.ranks import gather
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 
 log = logging.getLogger(__name__)
 

@@ -19,7 +19,7 @@ from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.sglang.waits import Waits, left_s
 from kvpact.adapters.sglang.weights import Version
-from kvpact.keys import is_placed
+from kvpact.keys.forms import is_placed
 from kvpact.sizes import MAX_KEYS
 
 MAX_REQUESTS = 256  # whose pages have been found and not yet read

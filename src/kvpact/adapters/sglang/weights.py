@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from kvpact.adapters.fingerprint import FINGERPRINT_BYTES
 from kvpact.client.generations import MAX_NAME_CHARS
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 
 log = logging.getLogger(__name__)
 

@@ -27,7 +27,7 @@ from kvpact.adapters.identity import (
 )
 from kvpact.adapters.vllm.settings import Settings, has_draft_model
 from kvpact.adapters.vllm.stages import steps_to_skip
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 
 logger = logging.getLogger("vllm.kvpact")
 

@@ -15,7 +15,7 @@ from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.layout import CachedBlock, ChainLayout
 from kvpact.adapters.vllm.messages import DROPPED, Page
 from kvpact.adapters.vllm.operations import OpenOperations
-from kvpact.keys import inexact
+from kvpact.keys.forms import inexact
 
 GATHERED_TOKENS = 128  # of an answer go together: offloading 8 blocks costs little more than 1
 

@@ -21,7 +21,7 @@ from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.messages import Outcome, PlannedReload
 from kvpact.adapters.vllm.pages import POLL_S, Event, Pages, Placement
-from kvpact.keys import is_placed
+from kvpact.keys.forms import is_placed
 
 # Given a reload, a piece's id, keys and slots, and the time left. Without slots it is a lookup.
 # None if it was not accepted.

@@ -13,7 +13,7 @@ from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.topology import Topology
-from kvpact.chains import Groups
+from kvpact.keys.chains import Groups
 
 log = logging.getLogger(__name__)
 

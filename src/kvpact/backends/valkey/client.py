@@ -7,7 +7,6 @@ from functools import cache, partial
 from math import inf
 from typing import Protocol
 
-from kvpact import codes
 from kvpact.backends.base import Batch, Context, Step, Task
 from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
@@ -28,8 +27,9 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import SliceFields
-from kvpact.wire.loop import Loop
-from kvpact.wire.store_messages import LogPage
+from kvpact.net.loop import Loop
+from kvpact.protocol import codes
+from kvpact.protocol.messages import LogPage
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
 PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to this

@@ -12,7 +12,7 @@ from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
-from kvpact.wire.links import EventLoop
+from kvpact.net.links import EventLoop
 
 TOPOLOGY_GAP_S = (1.0, 3.0)
 SHORTEST_GAP_S = 0.25  # a slot that is on its way turns blocks away for as long as that takes

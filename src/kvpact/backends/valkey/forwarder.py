@@ -17,7 +17,7 @@ from kvpact.backends.valkey.keys import slot_of_key
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server
-from kvpact.wire.links import EventLoop
+from kvpact.net.links import EventLoop
 
 TIMEOUT_S = 0.5
 GAP_S = 0.05

@@ -11,7 +11,6 @@ from array import array
 from binascii import hexlify, unhexlify
 from collections.abc import Callable, Mapping, Sequence
 
-from kvpact import codes
 from kvpact.backends.base import Batch, Step, Task, own_stamps, pick, salts
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import FULL, ServerError
@@ -20,11 +19,12 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
-from kvpact.identity import ID_BYTES
-from kvpact.revocations import split_entries
+from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol import codes
+from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
+from kvpact.protocol.revocations import split_entries
+from kvpact.protocol.stamps import first_stamp, stamps_from
 from kvpact.timing import NODE_SILENCE_S
-from kvpact.wire.stamps import first_stamp, stamps_from
-from kvpact.wire.store_messages import HELD, LogPage, Reach, Serial
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way

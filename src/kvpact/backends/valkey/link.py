@@ -25,7 +25,7 @@ from kvpact.backends.valkey.preparation import Setup, prepare
 from kvpact.backends.valkey.progress import Progress
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.stream import Stream
-from kvpact.wire.loop import Loop
+from kvpact.net.loop import Loop
 
 FIRST_WAIT_S = 0.001  # before asking again for a block that awaits a verdict
 LONGEST_WAIT_S = 0.016

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from importlib.util import find_spec
 from urllib.parse import quote, unquote
 
-from kvpact.wire.address import parse_addresses
+from kvpact.net.address import parse_addresses
 
 SCHEME = "valkey://"
 

@@ -1,4 +1,4 @@
--- This server's copy of the log of revocations. kvpact/revocations.py has its rules and its format.
+-- This server's copy of the log of revocations. kvpact/protocol/revocations.py has its rules and its format.
 -- Everything is in hex here.
 
 local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'

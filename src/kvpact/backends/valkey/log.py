@@ -9,9 +9,9 @@ from collections.abc import Sequence
 
 from kvpact.backends.valkey.errors import FULL, ServerError
 from kvpact.backends.valkey.server import Server
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
 from kvpact.migrations import valkey as earlier
-from kvpact.revocations import PAGE_ENTRIES, Log, split_entries
+from kvpact.protocol.revocations import PAGE_ENTRIES, Log, split_entries
 
 _SAVED = b"kvpact_log_"
 

@@ -12,8 +12,8 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
-from kvpact.identity import generation_id
-from kvpact.revocations import retirement
+from kvpact.keys.identity import generation_id
+from kvpact.protocol.revocations import retirement
 
 KEYS_A_SCAN = 500
 _SWEEP = """#!lua flags=allow-oom,allow-cross-slot-keys

@@ -1,4 +1,4 @@
--- Who writes a block that several offloads want to. The rules are those of store/claims.py: the
+-- Who writes a block that several offloads want to. The rules are those of node/index/claims.py: the
 -- first to ask writes, and the others wait for its verdict. A rival that goes quiet may be overtaken
 -- until its write is complete. From then on it may have been reported `stored`, so those who cannot
 -- wait any longer fail, until it counts as stuck.

@@ -13,7 +13,7 @@ from kvpact.backends.valkey.errors import FULL, ServerError, error_from_reply
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.topology import Topology
-from kvpact.wire.address import split_address
+from kvpact.net.address import split_address
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
 TIMEOUT_S = 2.0

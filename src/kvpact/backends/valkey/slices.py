@@ -10,9 +10,9 @@ from collections.abc import Sequence
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
-from kvpact import codes
 from kvpact.backends.base import Slots
 from kvpact.backends.valkey.stream import PIECE_BYTES, Stream, command
+from kvpact.protocol import codes
 
 FIELDS_A_SLICE = 2
 TAIL_BYTES = 32

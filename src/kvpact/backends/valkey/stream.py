@@ -7,7 +7,7 @@ import struct
 from collections.abc import Sequence
 
 from kvpact.backends.valkey.errors import ServerError, error_from_reply
-from kvpact.wire.address import tune
+from kvpact.net.address import tune
 
 READ_BUFFER_BYTES = 64 << 10
 CHUNK_BYTES = 1 << 20  # of what is copied before it is sent, or read to be thrown away

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
-from kvpact.wire.address import join_address, split_address
+from kvpact.net.address import join_address, split_address
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,5 @@
 -- How far a chain goes on this server, where chains part, and which prefixes many of them share.
--- The rules and their names are those of store/forks.py, which says why they are safe.
+-- The rules and their names are those of node/memory/forks.py, which says why they are safe.
 -- One is left out: no first copy is put off.
 --
 -- Whether a block is a fork point is kept in its write's own key, so it lasts exactly as long as

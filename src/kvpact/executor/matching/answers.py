@@ -6,9 +6,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from kvpact.chains import Groups, Tail, homes
 from kvpact.executor.matching.past_homes import PastHomes
-from kvpact.wire.store_messages import HELD, PENDING, Reach
+from kvpact.keys.chains import Groups, Tail, homes
+from kvpact.protocol.messages import HELD, PENDING, Reach
 
 NOT_HELD = b"\0"
 

@@ -8,7 +8,7 @@ chain's places, as the rank's matches have shown them.
 from array import array
 from collections import OrderedDict
 
-from kvpact.chains import LANE_BLOCKS, Cursor, Plan
+from kvpact.keys.chains import LANE_BLOCKS, Cursor, Plan
 
 MAX_PLACES = 1 << 14  # that a rank remembers
 MAX_NAMED = 1024  # by one offload, which is enough for a quarter of a million blocks

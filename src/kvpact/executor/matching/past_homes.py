@@ -9,7 +9,7 @@ from bisect import bisect
 from collections.abc import Sequence
 from math import ceil, log
 
-from kvpact.chains import Groups, candidates, homes, owner
+from kvpact.keys.chains import Groups, candidates, homes, owner
 
 RUNS_A_LONE_HOME = 100  # at most one in so many runs has no second home ...
 MAX_DEPTH = 5  # ... but in a store of two nodes, one in 32

@@ -6,11 +6,11 @@ from math import inf
 
 from msgspec import Struct, msgpack
 
-from kvpact import codes
-from kvpact.chains import LANE_BLOCKS, Piece, Plan, Tail, candidates, deal, lay_out, owner
 from kvpact.executor.matching.answers import NOT_HELD, Answers, Question
+from kvpact.keys.chains import LANE_BLOCKS, Piece, Plan, Tail, candidates, deal, lay_out, owner
+from kvpact.protocol import codes
+from kvpact.protocol.messages import HELD
 from kvpact.timing import ALIKE_WAITS_S, LINK_QUEUE_S, SHORT_WAIT_S
-from kvpact.wire.store_messages import HELD
 
 MAX_COPIES = 1024  # that one match asks for
 SECOND_HOME_HANDICAP = 1.5  # the second home's wait counts this many times; see `_home_cost`

@@ -14,13 +14,13 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
-from kvpact import codes
-from kvpact.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, candidates, deal, owner
 from kvpact.executor.matching.answers import Answers, Question, Store
 from kvpact.executor.matching.placing import MatchResult, conclude
 from kvpact.executor.matching.prompts import Prompts
+from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, candidates, deal, owner
+from kvpact.protocol import codes
+from kvpact.protocol.messages import HELD, PENDING, SUCCESSOR_BYTES, Reach
 from kvpact.timing import TICK_S
-from kvpact.wire.store_messages import HELD, PENDING, SUCCESSOR_BYTES, Reach
 
 MAX_SPARE_HOMES = 32
 # Release 0.2 kept a run on one node, up to a lane's length. Such a run is *narrow*. It may end

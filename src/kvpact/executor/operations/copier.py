@@ -13,10 +13,10 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from kvpact import codes
 from kvpact.backends.base import Slots
 from kvpact.executor.matching.placing import Copy
 from kvpact.ipc.records import OFFLOAD, RELOAD
+from kvpact.protocol import codes
 
 BUFFER_BYTES = 8 << 20
 MAX_BUFFER_SLOTS = 256

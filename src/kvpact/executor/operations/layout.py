@@ -2,8 +2,8 @@
 
 from collections.abc import Sequence
 
-from kvpact.identity import digest
-from kvpact.wire.store_messages import Part
+from kvpact.keys.identity import digest
+from kvpact.protocol.messages import Part
 
 
 class ShardLayout:

@@ -32,12 +32,11 @@ from math import inf
 from msgspec import Struct, msgpack
 from xxhash import xxh3_128_digest
 
-from kvpact import codes, crashpoints
+from kvpact import crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
-from kvpact.chains import Plan
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
@@ -61,6 +60,9 @@ from kvpact.ipc.records import (
     Submit,
 )
 from kvpact.ipc.writes import Writes
+from kvpact.keys.chains import Plan
+from kvpact.net.links import EventLoop
+from kvpact.protocol import codes
 from kvpact.timing import (
     BRIEF_WAIT_S,
     HEARTBEAT_S,
@@ -69,7 +71,6 @@ from kvpact.timing import (
     OVERDUE_S,
     STILL_S,
 )
-from kvpact.wire.links import EventLoop
 
 _encode = msgpack.Encoder().encode
 _YES = codes.whole(codes.HIT)

@@ -7,17 +7,17 @@ from collections.abc import Callable, Iterator, Sequence
 from hashlib import blake2b
 from itertools import accumulate, groupby, pairwise
 
-from kvpact import codes
 from kvpact.backends._blocks import block_ids
 from kvpact.backends.base import CLAIM, GET, LOOKUP, Slots, Step, Task, own_stamps
-from kvpact.chains import PIECE
 from kvpact.executor.matching.lineages import Lineages
 from kvpact.executor.operations.copier import CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.transfer.transfers import Transfers
-from kvpact.identity import ID_BYTES
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
-from kvpact.wire.store_messages import Offload
+from kvpact.keys.chains import PIECE
+from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20

@@ -21,9 +21,9 @@ from kvpact.executor.replica.welcome import LoadNews
 from kvpact.executor.transfer.undecided import Undecided
 from kvpact.health.pace import Crawled
 from kvpact.health.tracker import Healed, Trouble, View
-from kvpact.identity import digest
+from kvpact.keys.identity import digest
+from kvpact.net.links import Attempt, Link, Network, ProtocolError, Refusal
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, TICK_S
-from kvpact.wire.links import Attempt, Link, Network, ProtocolError, Refusal
 
 PURPOSE = "rank"
 MAX_MESSAGE_BYTES = 32 << 20

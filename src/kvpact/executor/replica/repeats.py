@@ -16,12 +16,12 @@ from math import inf
 from msgspec import Struct, msgpack
 from xxhash import xxh3_128_digest
 
-from kvpact import codes
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import RELOAD, Submit
 from kvpact.ipc.writes import Writes
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Id
 from kvpact.timing import OVERDUE_S, PEER_TIMEOUT_S
-from kvpact.wire.store_messages import Id
 
 MAX_OPEN = 256  # beyond that, blocks are withdrawn without asking
 

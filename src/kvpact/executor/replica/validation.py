@@ -1,6 +1,5 @@
 """What a peer's message must satisfy, beyond its types, before the agreement may see it."""
 
-from kvpact import codes
 from kvpact.agreement.messages import (
     PAIRED_SERIES,
     STAMP_BYTES,
@@ -18,6 +17,7 @@ from kvpact.agreement.messages import (
 )
 from kvpact.executor.matching.placing import decode_match_result
 from kvpact.executor.replica.welcome import LoadNews
+from kvpact.protocol import codes
 
 MAX_ROUND = 1 << 48
 

@@ -18,12 +18,12 @@ from collections.abc import Callable, Sequence
 from itertools import compress
 from math import inf
 
-from kvpact import codes
 from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, Backend, Batch, Trip, pick
-from kvpact.chains import owner
 from kvpact.executor.transfer.routes import is_outdated, place_at, routes_of
+from kvpact.keys.chains import owner
+from kvpact.net.links import EventLoop
+from kvpact.protocol import codes
 from kvpact.timing import MAP_LAG_S
-from kvpact.wire.links import EventLoop
 
 NO_NODE = ""  # of a batch that only keeps its task open
 

@@ -10,8 +10,8 @@ All times here are on the network's clock: the node's time goes on while this ra
 from collections.abc import Callable, Sequence
 from math import inf
 
-from kvpact import codes
 from kvpact.backends.base import Task
+from kvpact.protocol import codes
 from kvpact.timing import DOUBT_S, HEARTBEAT_S, ORPHANED_S, OVERDUE_S
 
 LOST = -inf

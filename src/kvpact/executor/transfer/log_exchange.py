@@ -10,9 +10,9 @@ from random import Random
 from typing import Protocol
 
 from kvpact.backends.base import NodeClient
-from kvpact.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, split_entries, withdrawal
-from kvpact.wire.stamps import first_stamp
-from kvpact.wire.store_messages import LogPage, Offload
+from kvpact.protocol.messages import LogPage, Offload
+from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, split_entries, withdrawal
+from kvpact.protocol.stamps import first_stamp
 
 
 class LogCopy(Protocol):

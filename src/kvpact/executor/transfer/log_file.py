@@ -15,7 +15,7 @@ from typing import Annotated
 from msgspec import Meta, MsgspecError, json
 
 from kvpact.notes import cache_path, write_note
-from kvpact.revocations import ENTRY
+from kvpact.protocol.revocations import ENTRY
 from kvpact.store_option.locator import FixedStore, ValkeyStore, parse_store
 
 _Entry = Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]

@@ -16,7 +16,6 @@ from functools import partial
 from math import inf
 from typing import NamedTuple, Protocol
 
-from kvpact import codes
 from kvpact.backends.base import Backend, Batch, Context, Slots, Task
 from kvpact.backends.serials import Serials
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
@@ -24,6 +23,9 @@ from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
 from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
+from kvpact.net.links import Network
+from kvpact.protocol import codes
+from kvpact.protocol.messages import MAX_OPEN_REQUESTS, STARTING, Reach
 from kvpact.timing import (
     HEARTBEAT_S,
     IDLE_LINK_S,
@@ -37,8 +39,6 @@ from kvpact.timing import (
     SWEEP_S,
     TICK_S,
 )
-from kvpact.wire.links import Network
-from kvpact.wire.store_messages import MAX_OPEN_REQUESTS, STARTING, Reach
 
 MAX_FLYING = MAX_OPEN_REQUESTS // 4  # batches of one kind
 WINDOW_BYTES = 8 << 20  # each way, to a node that grants no turns

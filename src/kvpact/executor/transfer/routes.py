@@ -13,11 +13,11 @@ from collections.abc import Iterable, Sequence
 from itertools import compress
 
 from kvpact.backends.base import Backend, Task
-from kvpact.chains import owner
 from kvpact.executor.matching.answers import PartialReach
 from kvpact.health.tracker import admits
-from kvpact.identity import ID_BYTES
-from kvpact.wire.store_messages import HELD, PENDING, Reach
+from kvpact.keys.chains import owner
+from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol.messages import HELD, PENDING, Reach
 
 Shares = dict[str, tuple[int, int]]
 """Of reads and of offloads, for the nodes that are not sent all."""

@@ -12,7 +12,6 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import compress
 
-from kvpact import codes
 from kvpact.backends.base import (
     CLAIM,
     GET,
@@ -38,6 +37,14 @@ from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.executor.transfer.walks import Walks
 from kvpact.health.tracker import Healed, Trouble
 from kvpact.ipc.table import Table
+from kvpact.net.links import Network
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
+    MAX_BATCH_BLOCKS,
+    MAX_DESCRIPTION_CHARACTERS,
+    Identify,
+    Reach,
+)
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
 from kvpact.timing import (
@@ -48,13 +55,6 @@ from kvpact.timing import (
     SHORT_WAIT_S,
     STILL_S,
     TICK_S,
-)
-from kvpact.wire.links import Network
-from kvpact.wire.store_messages import (
-    MAX_BATCH_BLOCKS,
-    MAX_DESCRIPTION_CHARACTERS,
-    Identify,
-    Reach,
 )
 
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted

@@ -9,8 +9,8 @@ from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
-from kvpact import codes
 from kvpact.executor.transfer.verdicts import Verdicts
+from kvpact.protocol import codes
 from kvpact.timing import COURIER_S
 
 

@@ -17,16 +17,16 @@ from math import inf
 
 from msgspec import Struct, field, msgpack
 
-from kvpact import codes
 from kvpact.backends.base import Task
-from kvpact.chains import owner
 from kvpact.executor.transfer.log_exchange import withdrawal_entry
 from kvpact.executor.transfer.nodes import Nodes
-from kvpact.identity import ID_BYTES
 from kvpact.ipc.table import Table
+from kvpact.keys.chains import owner
+from kvpact.keys.identity import ID_BYTES
+from kvpact.net.links import EventLoop
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload, Part
 from kvpact.timing import CLOSING_S, COURIER_S, EXPIRY_S
-from kvpact.wire.links import EventLoop
-from kvpact.wire.store_messages import Offload, Part
 
 _SOME_NODE = ""  # stands for those of a map that only a predecessor has seen
 MAX_UNDELIVERED = 1024  # verdicts of nodes that have left, and may return

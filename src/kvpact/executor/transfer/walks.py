@@ -8,12 +8,12 @@ from math import inf
 from msgspec import Struct, field
 
 from kvpact.backends.base import WALK, Batch, Task
-from kvpact.chains import Groups, owner
 from kvpact.executor.matching.past_homes import PastHomes
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
-from kvpact.identity import ID_BYTES
-from kvpact.wire.store_messages import HELD, Identify, Part, Reach
+from kvpact.keys.chains import Groups, owner
+from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol.messages import HELD, Identify, Part, Reach
 
 MAX_AWAY = 8  # nodes that a match names to its scheduler
 

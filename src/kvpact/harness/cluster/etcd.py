@@ -10,15 +10,15 @@ from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from kvpact.cluster.etcd.location import parse_location
 from kvpact.harness.cluster.node import Node
 from kvpact.harness.cluster.process import START_TIMEOUT_S, Context, Process, reserve_port
 from kvpact.harness.cluster.relay import Relay
 from kvpact.harness.errors import HarnessError
-from kvpact.membership.location import parse_location
-from kvpact.wire.address import split_address
+from kvpact.net.address import split_address
 
 if TYPE_CHECKING:
-    from kvpact.membership.admin import Admin
+    from kvpact.cluster.operator.admin import Admin
 
 STORE_NAME = "local"
 POLL_GAP_S = 0.1
@@ -62,7 +62,7 @@ class LocalEtcd:
         return [*self.members.values(), *self.relays.values()]
 
     def admin(self) -> "Admin":
-        from kvpact.membership.admin import Admin
+        from kvpact.cluster.operator.admin import Admin
 
         return Admin(parse_location(self.url))
 

@@ -16,7 +16,7 @@ import psutil
 
 from kvpact.harness.cluster.relay import Rule
 from kvpact.lifetime import exit_with_parent
-from kvpact.wire.address import split_address
+from kvpact.net.address import split_address
 
 CHUNK_BYTES = 256 << 10
 

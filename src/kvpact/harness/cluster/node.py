@@ -3,8 +3,8 @@
 import sys
 
 from kvpact.harness.cluster.process import Context, Process
-from kvpact.wire.query import node_stats
-from kvpact.wire.store_messages import NodeStats
+from kvpact.net.query import node_stats
+from kvpact.protocol.messages import NodeStats
 
 
 class Node(Process):

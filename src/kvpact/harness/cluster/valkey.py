@@ -13,9 +13,9 @@ from kvpact.backends.valkey.location import SCHEME, ValkeyLocation, parse_locati
 from kvpact.harness.cluster.node import Node
 from kvpact.harness.cluster.process import Context, reserve_port
 from kvpact.harness.errors import HarnessError
+from kvpact.net.address import split_address
+from kvpact.protocol.messages import NodeStats
 from kvpact.sizes import parse_size
-from kvpact.wire.address import split_address
-from kvpact.wire.store_messages import NodeStats
 
 
 class Servers:

@@ -14,7 +14,7 @@ from kvpact.harness.history import tables as t
 from kvpact.harness.history.tables import Recorder, Table, op_number
 from kvpact.harness.load.due import Operation
 from kvpact.harness.load.meter import Clock
-from kvpact.keys import PLACE_FIELD, STAMP_FIELD
+from kvpact.keys.forms import PLACE_FIELD, STAMP_FIELD
 
 CAUSES = ["", t.TOO_LATE, t.NO_MATCH, *(reason.name.lower() for reason in Reason)]
 CAUSES += [f"refused_{pressure.name.lower()}" for pressure in Pressure]

@@ -1,0 +1,1 @@
+"""kvpact's own store nodes as a backend."""

@@ -1,0 +1,36 @@
+"""Whether a node's answer fits the batch that it speaks of. One that does not costs its link."""
+
+from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch
+from kvpact.protocol import codes
+from kvpact.protocol.messages import HELD, Answer, Reach
+
+_NEGATIVE = bytes(
+    (*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE, codes.MOVED)
+)
+_ALLOWED = {
+    CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
+    PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
+    OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
+    GET: _NEGATIVE + bytes((codes.HIT,)),
+    LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
+}
+
+
+def answer_fits(batch: Batch, answer: Answer) -> bool:
+    blocks = len(answer.codes)
+    return (
+        answer.start >= 0
+        and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)
+        and (len(answer.stamps) == 8 * blocks or not (answer.stamps or codes.HIT in answer.codes))
+        and not answer.codes.strip(_ALLOWED[batch.step])
+    )
+
+
+def reach_fits(batch: Batch, reach: Reach) -> bool:
+    numbers = (*reach.forks, *reach.marks, reach.shared, reach.viral)
+    return (
+        batch.step is WALK
+        and min(numbers) >= 0
+        and max(numbers) <= len(reach.held) == len(batch.positions)
+        and len(reach.stamps) == 8 * reach.held.count(HELD)
+    )

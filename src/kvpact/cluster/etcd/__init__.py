@@ -1,0 +1,1 @@
+"""A store's map and log in etcd."""

@@ -1,0 +1,145 @@
+"""When the map changes. Snapshots go in and transactions come out: no I/O, no clock.
+
+Nodes only write their own records. An editor folds all that these say into one new map, so nodes
+that start together do not race. Several edit at once, and a compare-and-swap picks one proposal.
+"""
+
+from collections.abc import Collection, Mapping
+from math import inf
+from random import Random
+
+from kvpact.cluster.map.registry import Change, Record, Snapshot, publish
+from kvpact.cluster.map.shares import Draft, first_map
+from kvpact.cluster.map.silences import Finding, Silences
+from kvpact.cluster.map.storemap import StoreMap, names
+from kvpact.cluster.timing import CALL_TIMEOUT_S, ROUND_S
+
+MAX_NAMED = 8  # events in one line of the log
+
+Records = Mapping[str, Record]  # of the nodes that are running, by name
+
+
+class MapEditor:
+    def __init__(self, rng: Random) -> None:
+        self.busy = False  # the map is about to change, so the next snapshot is wanted soon
+        self._silences, self._rng = Silences(), rng
+        self._step_s = -inf
+        self._stepped_from: object = None
+        self._at_rest: object = None  # the last state that called for no change
+
+    def propose(
+        self, snapshot: Snapshot, findings: Mapping[str, Finding], now: float
+    ) -> Change | None:
+        """For a snapshot with every record. `findings` are of the members that have none."""
+        current = snapshot.map
+        start = current.id if current else set(snapshot.records)
+        if start != self._stepped_from:
+            # Before the first map, each new node may be followed by others that started with it.
+            self._stepped_from, self._step_s = start, now + (ROUND_S if current else CALL_TIMEOUT_S)
+        may_step, self.busy = now >= self._step_s, now < self._step_s
+        if current is None:
+            volumes = [record.volume for record in snapshot.records.values()]
+            if not (may_step and volumes):
+                return None
+            return publish(snapshot, first_map(volumes, self._rng), "the store is new")
+        records = _running(snapshot, findings)
+        self._silences.note([m.name for m in current.members if m.name not in records], now)
+        overdue = [n for n in self._silences.overdue(findings) if n not in snapshot.restarting]
+        if (state := (current.id, records, overdue, may_step)) == self._at_rest:
+            return None
+        if new := next_map(current, records, overdue, may_step, self._rng):
+            self.busy = True
+            return publish(snapshot, new, _events(current, new))
+        self._at_rest = state
+        return None
+
+
+def _running(snapshot: Snapshot, findings: Mapping[str, Finding]) -> Records:
+    taken = {record.volume.address for record in snapshot.records.values()}
+    answered = {
+        name: record
+        for name, (record, _) in findings.items()
+        if record and record.volume.name == name and record.volume.address not in taken
+    }
+    return answered | dict(snapshot.records)
+
+
+def next_map(
+    current: StoreMap, records: Records, overdue: Collection[str], may_step: bool, rng: Random
+) -> StoreMap | None:
+    """None if nothing is to be done."""
+    draft = Draft(current)
+    newcomers = _admit(draft, records)
+    _evict(draft, records, overdue, newcomers)
+    for name in records.keys() & draft.members.keys():
+        report = records[name].report
+        if may_step:  # there is no hurry, and each new map has ranks ask some nodes again
+            draft.unlist_holder(name, report.clean_at)
+        if report.of == len(current.owners):
+            draft.list_holder(name, [i for i in report.strays if 0 <= i < report.of])
+    if may_step:
+        _step(draft, records, names(current.members))
+    return draft.finish(rng)
+
+
+def _admit(draft: Draft, records: Records) -> dict[str, str]:
+    """Returns the names of those that are new to the store, by address."""
+    newcomers = {}
+    for name, record in records.items():
+        earlier = record.formerly or record.volume.address
+        if not draft.knows(name) and earlier not in records:
+            draft.rename(earlier, name)  # it succeeds a node that was named by that address
+        if not draft.knows(name):
+            newcomers[record.volume.address] = name
+        if name in draft.members or name in draft.absent or name not in draft.drained:
+            draft.admit(record.volume)
+    return newcomers
+
+
+def _evict(
+    draft: Draft, records: Records, overdue: Collection[str], newcomers: Mapping[str, str]
+) -> None:
+    """Ranks know only addresses, so a member that has lost its own to another goes at once."""
+    running = [name for name in draft.members if name in records]
+    heirs = [name for name in running if name not in draft.drained] or running
+    taken = {record.volume.address for record in records.values()}
+    for name, member in list(draft.members.items()):
+        if heirs and name not in records and (name in overdue or member.address in taken):
+            successor = newcomers.get(member.address)
+            draft.evict(name, [successor] if successor else heirs)
+    for name, volume in list(draft.absent.items()):
+        if volume.address in taken and not volume.has_directory:
+            draft.forget(name)
+
+
+def _step(draft: Draft, records: Records, known_to_ranks: Collection[str]) -> None:
+    """The last member cannot be drained."""
+    wanted = [name for name in draft.members if name not in draft.drained] or list(draft.members)
+    leavers = sorted(draft.members.keys() - wanted)
+    for name in leavers:
+        if not draft.has_blocks(name):
+            draft.forget(name)
+    ready = [name for name in draft.members if name in records and name in known_to_ranks]
+    if leavers:  # a drain does not wait for a member that is silent or restarting
+        wanted = [name for name in wanted if name in records] or wanted
+    draft.even_out(wanted, ready)
+
+
+def _events(old: StoreMap, new: StoreMap) -> str:
+    before, after, drained = old.shares(), new.shares(), names(new.drained)
+    addresses, were_absent = {m.name: m.address for m in old.members}, names(old.absent)
+    events = [f"{v.address} is evicted" for v in new.absent if v.name not in were_absent]
+    gone = before.keys() - after.keys() - names(new.absent)
+    events += [f"{addresses[name]} has left" for name in sorted(gone & drained)]
+    shifts = len(old.owners) == len(new.owners) and not events
+    for member in new.members:
+        name, address = member.name, member.address
+        if name not in before:
+            events.append(f"{address} {'is back' if name in were_absent else 'joins'}")
+        elif addresses[name] != address:
+            events.append(f"{addresses[name]} is now at {address}")
+        elif shifts and name in drained and after[name] < before[name]:
+            events.append(f"{address} drains")
+    more = f" and {len(events) - MAX_NAMED} more" if len(events) > MAX_NAMED else ""
+    rest = "shares are evened out" if old.since != new.since else "holders have reported"
+    return ", ".join(events[:MAX_NAMED]) + more or rest

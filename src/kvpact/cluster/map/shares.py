@@ -1,0 +1,259 @@
+"""How the next map is made. Pure: no I/O and no clock.
+
+Whoever loses a range is listed as its holder, so no change has to wait for blocks to move.
+"""
+
+import heapq
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from math import ceil, floor
+from random import Random
+
+from msgspec import structs
+
+from kvpact.cluster.map.storemap import MAX_RANGES, Holding, MapId, StoreMap, Volume
+from kvpact.sizes import MIN_RANGES
+
+RANGES_A_NODE = 24  # at least; so one range more or less changes a share by under 5%
+RAMP_STEPS = 3  # a node takes or gives up its share in up to this many maps
+SMALL_STEP = 1 / 256  # of all ranges: so much may always move at once
+MAX_REMEMBERED = 4096  # absent nodes, and as many drained ones
+
+Capacities = Mapping[str, int]  # of the nodes that should own ranges, by name
+
+
+def capacities_of(volumes: Collection[Volume]) -> dict[str, int]:
+    """One that is unknown counts as the mean."""
+    known = [volume.capacity_bytes for volume in volumes if volume.capacity_bytes > 0] or [1]
+    mean = sum(known) // len(known)
+    return {volume.name: max(volume.capacity_bytes, 0) or mean for volume in volumes}
+
+
+def first_map(volumes: Collection[Volume], rng: Random) -> StoreMap:
+    members = tuple(sorted(volumes, key=lambda volume: volume.address))
+    capacities = capacities_of(members)
+    ranges, total, running = _ranges_for(capacities), sum(capacities.values()), 0
+    owners: list[int] = []
+    for index, capacity in enumerate(capacities.values()):
+        running += capacity
+        owners += [index] * (ranges * running // total - len(owners))
+    first = MapId(rng.getrandbits(64), 1, rng.getrandbits(32))
+    return StoreMap(first, members, tuple(owners), (1,) * ranges)
+
+
+def renumbered(old: StoreMap, after: int, rng: Random) -> StoreMap:
+    """The same map, with a version later than its own and than `after`."""
+    new = MapId(old.id.origin, max(old.version, after) + 1, rng.getrandbits(32))
+    return structs.replace(old, id=new)
+
+
+def is_even(store_map: StoreMap) -> bool:
+    """Whether each member is within one range of its fair share."""
+    shares, ranges = store_map.shares(), len(store_map.owners)
+    capacities = capacities_of(store_map.members)
+    return ranges >= _ranges_for(capacities) and all(
+        abs(shares[name] - fair) < 1 for name, fair in _fair(capacities, ranges).items()
+    )
+
+
+def _ranges_for(capacities: Capacities) -> int:
+    """Enough for the smallest node, unless it is under a quarter of the mean."""
+    total = sum(capacities.values())
+    needed = RANGES_A_NODE * min(total / min(capacities.values()), 4 * len(capacities))
+    return min(max(1 << (ceil(needed) - 1).bit_length(), MIN_RANGES), MAX_RANGES)
+
+
+def _fair(capacities: Capacities, ranges: int) -> dict[str, float]:
+    total = sum(capacities.values())
+    return {name: ranges * capacity / total for name, capacity in capacities.items()}
+
+
+@dataclass(frozen=True)
+class _Listing:
+    """As in `Holding`."""
+
+    version: int
+    is_owed: bool = False
+
+
+class Draft:
+    """The map after `old`, while it is being made. Nodes go by their names."""
+
+    def __init__(self, old: StoreMap) -> None:
+        self.members = {volume.name: volume for volume in old.members}
+        self.absent = {volume.name: volume for volume in old.absent}
+        self.drained = {volume.name: volume for volume in old.drained}
+        self._old, self._version = old, old.version + 1
+        self._since = list(old.since)
+        self._fair: dict[str, float] = {}
+        self._holdings: dict[str, dict[int, _Listing]] = {}  # by node and range
+        for holding in old.holdings:
+            listed = dict.fromkeys(holding.ranges, _Listing(holding.version, holding.is_owed))
+            self._holdings.setdefault(holding.name, {}).update(listed)
+        self._owed = {index for each in old.holdings if each.is_owed for index in each.ranges}
+        self._owned: dict[str, list[int]] = {name: [] for name in self.members}
+        # A node gives up the last of its list first, which holds the fewest blocks.
+        for index in sorted(range(len(old.since)), key=lambda i: (i in self._owed, old.since[i])):
+            self._owned[old.members[old.owners[index]].name].append(index)
+
+    def knows(self, name: str) -> bool:
+        return name in self.members or name in self.absent or name in self.drained
+
+    def has_blocks(self, name: str) -> bool:
+        return bool(self._owned.get(name) or self._holdings.get(name))
+
+    def rename(self, old: str, new: str) -> None:
+        for volumes in (self.members, self.absent, self.drained):
+            if old in volumes:
+                volumes[new] = structs.replace(volumes.pop(old), name=new)
+        if old in self._owned:
+            self._owned[new] = self._owned.pop(old)
+        if old in self._holdings:
+            self._holdings[new] = self._holdings.pop(old)
+
+    def admit(self, volume: Volume) -> None:
+        """A node that is new, has moved, or is back. The last gets its ranges back at once, since
+        it has their blocks. A new one owns nothing yet, so ranks can connect before it does."""
+        name = volume.name
+        self.members[name] = volume
+        self._owned.setdefault(name, [])
+        if name in self.drained:
+            self.drained[name] = volume
+        if self.absent.pop(name, None) is None:
+            return
+        held = self._holdings.get(name, {})
+        owed = {index for index, listing in held.items() if listing.is_owed}
+        held.update({index: _Listing(held[index].version) for index in owed})
+        self._owed -= owed
+        if name not in self.drained:
+            for heir, ranges in self._owned.items():
+                if heir != name and not owed.isdisjoint(ranges):
+                    self._owned[heir] = [index for index in ranges if index not in owed]
+                    for index in filter(owed.__contains__, ranges):
+                        self._pass(index, heir, name)
+
+    def evict(self, name: str, heirs: Collection[str]) -> None:
+        """A range is owed to the first node that was evicted with it, which has most of it."""
+        staying = [volume for other, volume in self.members.items() if other != name]
+        self._fair = _fair(capacities_of(staying), len(self._since))
+        poorest = self._heap(heirs, 1)
+        for index in self._owned.pop(name):
+            heir = poorest[0][1]
+            self._pass(index, name, heir, is_owed=index not in self._owed)
+            self._owed.add(index)
+            heapq.heapreplace(poorest, (self._surplus(heir), heir))
+        self.absent[name] = self.members.pop(name)
+
+    def forget(self, name: str) -> None:
+        """A node that owns nothing, with whatever it holds. If it was drained, it stays so."""
+        assert not self._owned.pop(name, None)
+        self.members.pop(name, None)
+        self.absent.pop(name, None)
+        self._holdings.pop(name, None)
+
+    def list_holder(self, name: str, ranges: Iterable[int]) -> None:
+        held = self._holdings.setdefault(name, {})
+        for index in set(ranges).difference(self._owned[name], held):
+            held[index] = _Listing(self._version)
+
+    def unlist_holder(self, name: str, up_to_version: int) -> None:
+        held = self._holdings.get(name, {})
+        self._holdings[name] = {i: at for i, at in held.items() if at.version > up_to_version}
+
+    def even_out(self, wanted: Collection[str], ready: Sequence[str]) -> None:
+        """One step towards fair shares for the `wanted`, in which only the `ready` give or take.
+
+        A range moves only from above a fair share to below one, and only while one of the two
+        is a whole range off. A node that is less off waits for those that are, even if they have
+        no part in this step. So no range moves twice, and none for a rounding's sake.
+        """
+        capacities = capacities_of([self.members[name] for name in wanted])
+        while len(self._since) < _ranges_for(capacities):
+            self._double()
+        self._fair = _fair(capacities, len(self._since))
+        small = floor(len(self._since) * SMALL_STEP)
+        mean = len(self._since) / len(self._fair)
+        left = {n: max(ceil(self._fair.get(n, mean) / RAMP_STEPS), small) for n in ready}
+        richest, poorest = self._heap(ready, -1), self._heap(ready, 1)
+        later = [0, *(self._surplus(name) for name in self._owned if name not in left)]
+        more_extra, more_lack = max(later), -min(later)
+        while richest and poorest:
+            giver, taker = richest[0][1], poorest[0][1]
+            extra, lack = self._surplus(giver), -self._surplus(taker)
+            if min(extra, lack) <= 0 or max(extra, lack) < 1:
+                break
+            if extra < 1 <= more_extra or lack < 1 <= more_lack:
+                break
+            if (index := self._take_for(taker, giver)) is None:
+                heapq.heappop(poorest)
+                more_lack = max(more_lack, lack)
+                continue
+            self._pass(index, giver, taker)
+            left[taker] -= 1
+            left[giver] -= giver not in self._fair  # only a leaver's giving is ramped
+            if left[taker]:
+                heapq.heapreplace(poorest, (self._surplus(taker), taker))
+            else:
+                heapq.heappop(poorest)
+                more_lack = max(more_lack, lack - 1)
+            if left[giver]:
+                heapq.heapreplace(richest, (-self._surplus(giver), giver))
+            else:
+                heapq.heappop(richest)
+                more_extra = max(more_extra, extra - 1)
+
+    def finish(self, rng: Random) -> StoreMap | None:
+        """None if nothing has changed."""
+        for name in list(self.absent)[:-MAX_REMEMBERED]:
+            self.forget(name)
+        members = tuple(sorted(self.members.values(), key=lambda volume: volume.address))
+        owners = [0] * len(self._since)
+        for number, member in enumerate(members):
+            for index in self._owned[member.name]:
+                owners[index] = number
+        grouped: dict[tuple[int, str, bool], list[int]] = {}
+        for name, held in self._holdings.items():
+            for index, listing in sorted(held.items()):
+                grouped.setdefault((listing.version, name, listing.is_owed), []).append(index)
+        new = structs.replace(
+            self._old,
+            members=members,
+            owners=tuple(owners),
+            since=tuple(self._since),
+            holdings=tuple(
+                Holding(name, version, tuple(ranges), is_owed)
+                for (version, name, is_owed), ranges in sorted(grouped.items())
+            ),
+            absent=tuple(self.absent.values()),
+            drained=tuple(self.drained.values())[-MAX_REMEMBERED:],
+        )
+        return None if new == self._old else renumbered(new, 0, rng)
+
+    def _take_for(self, taker: str, giver: str) -> int | None:
+        """Not a range that the taker still holds. Two maps would then put the two nodes in opposite
+        orders, and ranks with different maps would send one block's slices to different nodes."""
+        ranges, held = self._owned[giver], self._holdings.get(taker, {})
+        at = next((at for at in reversed(range(len(ranges))) if ranges[at] not in held), None)
+        return None if at is None else ranges.pop(at)
+
+    def _pass(self, index: int, giver: str, taker: str, is_owed: bool = False) -> None:
+        """The caller has taken the range off the giver's list."""
+        self._owned[taker].append(index)
+        self._since[index] = self._version
+        self._holdings.get(taker, {}).pop(index, None)
+        self._holdings.setdefault(giver, {})[index] = _Listing(self._version, is_owed)
+
+    def _double(self) -> None:
+        count = len(self._since)
+        self._since *= 2
+        self._owed |= {index + count for index in self._owed}
+        for name, ranges in self._owned.items():
+            self._owned[name] = [half for index in ranges for half in (index, index + count)]
+        for held in self._holdings.values():
+            held.update({index + count: listing for index, listing in held.items()})
+
+    def _surplus(self, name: str) -> float:
+        return len(self._owned[name]) - self._fair.get(name, 0)
+
+    def _heap(self, nodes: Iterable[str], sign: int) -> list[tuple[float, str]]:
+        return sorted((sign * self._surplus(name), name) for name in nodes)

@@ -1,0 +1,155 @@
+"""Makes a node a member of a store in etcd, and runs its rounds on a thread beside its loop."""
+
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from random import SystemRandom
+from typing import Protocol, TypeVar
+
+from msgspec import DecodeError, json
+
+from kvpact.cluster.etcd.client import Client, EtcdError
+from kvpact.cluster.etcd.location import Location
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.etcd.threads import start_beside
+from kvpact.cluster.map.registry import Record
+from kvpact.cluster.map.storemap import Volume
+from kvpact.cluster.node.member import Member
+from kvpact.cluster.node.rounds import Rounds, step_aside
+from kvpact.cluster.rank.finder import read_seeds
+from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
+from kvpact.net.address import join_address, split_address
+from kvpact.net.links import Network
+from kvpact.node.copy.shelf import Shelf
+from kvpact.node.serve.node import Node
+from kvpact.notes import cache_path, write_note
+from kvpact.protocol.revocations import store_id
+
+NOTE = "members"
+MAX_STORES = 4  # whose maps a directory remembers, so that a mistyped name costs it none
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+
+class Directory(Protocol):
+    id: bytes
+    earlier_address: str
+
+    def read_note(self, name: str) -> bytes: ...
+
+    def write_note(self, name: str, data: bytes) -> None: ...
+
+
+def dialable(address: str) -> str:
+    """In its one spelling. Raises ValueError."""
+    host, port = split_address(address)
+    if not port or set(host) <= set("0.:"):
+        raise ValueError(f"executors cannot dial {address}; give --advertise with what they can")
+    return join_address(host, port)
+
+
+class Agent:
+    def __init__(
+        self,
+        location: Location,
+        node: Node,
+        network: Network,
+        address: str,
+        directory: Directory | None,
+        prepare: Callable[[Etcd], None],
+    ) -> None:
+        """`prepare` is as in `rounds.Host`."""
+        self.prepare = prepare
+        self._location, self._loop, self._directory = location, node.loop, directory
+        self._cached: Path = cache_path("map", str(location._replace(seeds=())), address)
+        self._maps = self._read_maps()
+        self._is_failing = self._has_left = False
+        name = directory.id.hex() if directory else address
+        volume = Volume(name, address, node.index.arena.capacity_bytes, bool(directory))
+        formerly = directory.earlier_address if directory else ""
+        self._record = Record(volume, os.urandom(12).hex(), formerly)
+        known = self._maps.get(location.name, b""), read_seeds(location)
+        store, shelf = store_id(location.scope), Shelf(node)
+        self.member = Member(network, store, self._record, node.logs, shelf, *known)
+        node.join(self.member)
+        self._client = Client(location)
+        self._rounds = Rounds(Etcd(self._client, location.name), self.member, self, SystemRandom())
+        start_beside(node.loop, self._run)
+
+    def leave(self) -> None:
+        """Once the loop has ended, so that no round can go on."""
+        self._has_left = True
+        if self.member.has_left:
+            log.info("drained; exiting")
+        etcd, deadline_s = Etcd(self._client.copy(), self._location.name), self.now() + PATIENCE_S
+        while not self.member.etcd_trouble and self.now() < deadline_s:
+            with suppress(EtcdError):
+                return step_aside(etcd, self._record)
+            time.sleep(HURRIED_ROUND_S)
+        log.warning("etcd does not answer, so this counts as a crash, not a restart")
+
+    # As `rounds.Host`.
+
+    def now(self) -> float:
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+    def on_loop(self, call: Callable[[], T]) -> T:
+        results: list[T] = []
+        done = threading.Event()
+
+        def run() -> None:
+            results.append(call())
+            done.set()
+
+        self._loop.call_from_thread(run)
+        done.wait()
+        return results[0]
+
+    def save_map(self, packed_map: bytes) -> bool:
+        if self._maps.get(name := self._location.name) == packed_map and not self._is_failing:
+            return True
+        others = [(other, packed) for other, packed in self._maps.items() if other != name]
+        self._maps = dict([*others, (name, packed_map)][-MAX_STORES:])
+        try:
+            if self._directory:
+                self._directory.write_note(NOTE, json.encode(self._maps))
+            else:
+                write_note(self._cached, self._maps)
+            self._is_failing = False
+        except OSError as error:
+            if not self._is_failing:
+                log.warning(
+                    "cannot save the map in %s (%s), so this node might not restart while etcd is "
+                    "away",
+                    "the data directory" if self._directory else self._cached,
+                    error.strerror,
+                )
+            self._is_failing = True
+        return not self._is_failing
+
+    def _read_maps(self) -> dict[str, bytes]:
+        with suppress(OSError, DecodeError, ValueError):
+            note = self._directory.read_note(NOTE) if self._directory else self._cached.read_bytes()
+            return json.decode(note, type=dict[str, bytes])
+        return {}
+
+    def _run(self) -> None:
+        said, well_s = "", self.now()  # most troubles end in a moment, and are worth no warning
+        while not self._has_left:
+            gap_s = self._rounds.run_one()
+            obstacle = self.member.obstacle
+            trouble = obstacle or self._rounds.trouble
+            state = "nothing" if obstacle else "by its last map" if trouble else "as usual"
+            if not trouble:
+                if state != said:
+                    log.info("serving in %s as %s", self._location, self._record.volume.name)
+                said, well_s = state, self.now()
+            elif state != said and self.now() > well_s + PATIENCE_S:
+                log.warning("serving %s: %s", said := state, trouble)
+            time.sleep(gap_s)

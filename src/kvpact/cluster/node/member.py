@@ -1,0 +1,288 @@
+"""A node's part in a store in etcd. All of it runs on the node's loop, and `rounds` feeds it.
+
+It serves by the latest map that it has heard of, from etcd, from other nodes or from its own last
+process. It needs etcd for nothing but changes of the map.
+
+One thing must be current, and that is the log: a node that was down, or whose directory is an old
+copy, may hold revoked blocks. So it serves none until it has merged the log of etcd, or else those
+of most of its map's nodes.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
+from math import inf
+from typing import NamedTuple
+
+from msgspec import Struct, json, structs
+
+from kvpact.cluster.errands import Errand, Errands, Question
+from kvpact.cluster.map.registry import Record, read_record
+from kvpact.cluster.map.silences import Finding
+from kvpact.cluster.map.storemap import MapId, StoreMap, names, unpack_map
+from kvpact.cluster.node.followers import Followers
+from kvpact.cluster.node.handover import Giver, Ranges, Taker
+from kvpact.cluster.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, PARTING_S, PATIENCE_S, ROUND_S
+from kvpact.net.links import REFUSED, Network, ProtocolError, Refusal
+from kvpact.node.copy.shelf import Shelf
+from kvpact.node.serve.logs import Logs
+from kvpact.node.serve.member import Asker
+from kvpact.protocol.messages import (
+    OF_ANOTHER_STORE,
+    WITHOUT_ETCD,
+    AskLog,
+    AskMap,
+    Hand,
+    LogPage,
+    MapNews,
+)
+from kvpact.protocol.revocations import Log, split_entries
+from kvpact.timing import HEARTBEAT_S, TICK_S
+
+PEERS_ASKED = 4  # for their maps and logs, about once a second while etcd is away
+MOST_PEERS_ASKED = 256  # at a time, by a node that starts meanwhile
+
+
+class View(NamedTuple):
+    """A member at one instant, for its rounds."""
+
+    record: Record
+    map: StoreMap | None
+    packed_map: bytes
+    latest: MapId  # of that map, or a later one that it has heard of
+    log_sum: bytes
+    log_count: int
+
+
+class Member:
+    def __init__(
+        self,
+        network: Network,
+        store_id: bytes,
+        record: Record,
+        logs: Logs,
+        shelf: Shelf,
+        packed_map: bytes = b"",
+        seeds: Sequence[str] = (),
+    ) -> None:
+        """`packed_map` is the last one of an earlier process. Without one, and without etcd, it
+        asks the `seeds`."""
+        self.etcd_trouble = "etcd has not answered yet"
+        self._loop, self._rng = network.loop, network.rng
+        self._store_id, self._record, self._logs, self._seeds = store_id, record, logs, seeds
+        self._errands, self._followers = Errands(network, store_id), Followers(self._news)
+        self._ranges = ranges = Ranges(record.volume)
+        self._giver = Giver(record.volume.name, ranges, shelf, lambda: self._loop.now)
+        self._taker = Taker(ranges, shelf, lambda: self._loop.now)
+        self._packed_map, self._map_id, self._latest = b"", MapId(), MapId()
+        self._packed_record = json.encode(record)  # as of its last round
+        self._started_s, self._etcd_s = self._loop.now, -inf  # and when etcd last answered
+        self._has_etcds_log = self._has_tried_peers = self._is_caught_up = False
+        self._merged_from: set[str] = set()  # addresses
+        self._asking: set[str] = set()
+        self._findings: dict[str, Finding | None] = {}  # by address; None before the first
+        self._was_in = self._is_out = False  # by a map that was current; and as drained
+        self._out_s = inf
+        self._hear_map(packed_map)
+        self._was_in = False
+        self._errands.start(self._consult_peers())
+
+    @property
+    def log(self) -> Log:
+        return self._logs.of(self._store_id)
+
+    # For the node.
+
+    @property
+    def map_version(self) -> int:
+        return self._map_id.version
+
+    @property
+    def obstacle(self) -> str:
+        if not self._is_caught_up:
+            return f"it awaits the map and the log of revocations: {self.etcd_trouble or 'soon'}"
+        if self._is_out and not self._was_in:
+            address = self._record.volume.address
+            return f"it was drained; `kvpact drain --undo {address}` lets it join again"
+        return ""
+
+    @property
+    def trouble(self) -> str:
+        is_cut_off = self.etcd_trouble and not self._is_in_touch
+        return self.obstacle or (WITHOUT_ETCD + self.etcd_trouble if is_cut_off else "")
+
+    @property
+    def has_left(self) -> bool:
+        """Only the process that was drained ends, so that a supervisor's next one stays up."""
+        return self._was_in and self._loop.now > self._out_s + PARTING_S
+
+    def admits(self, origin: int) -> bool:
+        """Whether the caller's map may be of this store, and not of a namesake in another etcd."""
+        return not origin or self._map_id.origin in (0, origin)
+
+    def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
+        return self._ranges.elsewhere(blocks)
+
+    def answer(self, asker: Asker, request: Struct) -> None:
+        if isinstance(request, AskMap):
+            if (known := MapId.unpack(request.known_map_id)).follows(self._latest):
+                self._latest = known
+            self._followers.ask(asker, known)
+        elif isinstance(request, Hand):
+            asker.send(self._taker.answer(asker, request))
+        else:
+            raise ProtocolError("a request that no node answers")
+
+    def forget(self, asker: Asker) -> None:
+        self._followers.forget(asker)
+        self._taker.forget(asker)
+
+    def turn(self, now: float) -> float:
+        self._errands.turn()
+        self._followers.turn(self._map_id, now)
+        return HEARTBEAT_S if self._giver.is_idle else TICK_S
+
+    # For its rounds.
+
+    def view(self) -> View:
+        report = self._giver.report()
+        record = structs.replace(self._record, report=report, has_read_log=self._has_etcds_log)
+        self._packed_record = json.encode(record)
+        log, current = self.log, self._ranges.map
+        return View(record, current, self._packed_map, self._latest, log.sum, len(log.entries))
+
+    def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:
+        """`entries` are all that etcd's log has and the node's may lack."""
+        self._etcd_s, self.etcd_trouble = self._loop.now, ""
+        self._has_etcds_log |= self._merge(entries)
+        if current and (current.id > self._map_id or current.id.origin != self._map_id.origin):
+            self._adopt(current, packed_map)
+        elif current and current.id == self._map_id:
+            self._was_in |= self._record.volume.name in names(current.members)
+        self._check_caught_up()
+
+    def probe(self, addresses: Iterable[str]) -> Mapping[str, Finding]:
+        """Keeps asking exactly these who is there. Returns what it has found so far."""
+        known, self._findings = self._findings, {}
+        for address in addresses:
+            self._findings[address] = known.get(address)
+            if address not in known:
+                self._errands.start(self._probe(address))
+        return {address: found for address, found in self._findings.items() if found is not None}
+
+    # The map and the log.
+
+    @property
+    def _is_in_touch(self) -> bool:
+        return self._loop.now < self._etcd_s + ALIVE_TTL_S
+
+    def _news(self, known: MapId) -> MapNews:
+        packed = self._packed_map if self._map_id.follows(known) else b""
+        return MapNews(self._is_in_touch, self._map_id.pack(), packed, self._packed_record)
+
+    def _hear_map(self, packed_map: bytes) -> None:
+        with suppress(ValueError):
+            if packed_map and (heard := unpack_map(packed_map)).id.follows(self._map_id):
+                self._adopt(heard, packed_map)
+
+    def _adopt(self, current: StoreMap, packed_map: bytes) -> None:
+        if not self._latest.follows(current.id):
+            self._latest = current.id
+        self._map_id, self._packed_map = current.id, packed_map
+        self._ranges.follow(current)
+        name = self._record.volume.name
+        is_in = name in names(current.members)
+        self._was_in |= is_in
+        self._is_out = name in names(current.drained) - names((*current.members, *current.absent))
+        self._out_s = min(self._out_s, self._loop.now) if self._is_out else inf
+
+    def _merge(self, entries: list[bytes]) -> bool:
+        """Whether they are in force, which they are even if the disk has refused them."""
+        return self._logs.add(self._store_id, entries) or self._logs.are_in_force(entries)
+
+    def _check_caught_up(self) -> None:
+        """etcd may just have been restored, so a node that has its log tries its peers too."""
+        if self._is_caught_up or (current := self._ranges.map) is None:
+            return
+        own = self._record.volume
+        peers = {m.address for m in current.members if m.name != own.name} - {own.address}
+        has_most = 2 * (len(peers & self._merged_from) + 1) > len(peers) + 1
+        has_most &= self._loop.now > self._started_s + PATIENCE_S
+        if has_most or (self._has_etcds_log and (self._merged_from or self._has_tried_peers)):
+            self._is_caught_up = True
+            self._errands.start(self._giver.run())
+
+    # Its questions to other nodes.
+
+    def _consult_peers(self) -> Errand[None]:
+        """While it starts, and while etcd is away or slow."""
+        while True:
+            self._check_caught_up()
+            now, current = self._loop.now, self._ranges.map
+            if self._is_caught_up and now < self._etcd_s + CALL_TIMEOUT_S:
+                yield self._etcd_s + CALL_TIMEOUT_S - now
+                continue
+            peers = {*(current.nodes if current else ()), *self._seeds} - self._asking
+            peers.discard(self._record.volume.address)
+            count = PEERS_ASKED
+            if not self._is_caught_up:
+                peers -= self._merged_from
+                count = MOST_PEERS_ASKED if now > self._started_s + ROUND_S else count
+            for address in self._rng.sample(sorted(peers), min(len(peers), count)):
+                self._asking.add(address)
+                self._errands.start(self._consult(address))
+            yield CALL_TIMEOUT_S if self._is_caught_up else ROUND_S / 4
+
+    def _consult(self, address: str) -> Errand[None]:
+        news = yield Question(address, AskMap(self._map_id.pack()))
+        if isinstance(news, MapNews):
+            self._hear_map(news.packed_map)
+            is_kin = self.admits(MapId.unpack(news.map_id).origin)
+            if is_kin and (yield from self._merge_log_of(address)) and self._counts(news):
+                self._merged_from.add(address)
+        self._asking.discard(address)
+        self._has_tried_peers |= not self._asking
+        self._check_caught_up()
+
+    def _counts(self, news: MapNews) -> bool:
+        """A peer that has started empty may have forgotten the log. That matters only to a node
+        with blocks from before."""
+        peer, current = finding_of(news).record, self._ranges.map
+        if not self._record.volume.has_directory:
+            return True
+        if peer is None or current is None:
+            return False
+        is_member = peer.volume.name in names(current.members)
+        return peer.has_read_log or (peer.volume.has_directory and is_member)
+
+    def _merge_log_of(self, address: str) -> Errand[bool]:
+        skip = 0
+        while isinstance(page := (yield Question(address, AskLog(1, self.log.sum, skip))), LogPage):
+            try:
+                entries = split_entries(page.entries)
+            except ValueError:
+                break
+            if not self._merge(entries):
+                break
+            skip += len(entries)
+            if not entries or skip >= page.total:
+                return True
+        return False
+
+    def _probe(self, address: str) -> Errand[None]:
+        while address in self._findings:
+            answer = yield Question(address, AskMap(self._map_id.pack()))
+            if address in self._findings:
+                origin = MapId.unpack(answer.map_id).origin if isinstance(answer, MapNews) else 0
+                found = finding_of(answer) if self.admits(origin) else Finding(refused=True)
+                self._findings[address] = found
+            yield None
+            yield ROUND_S
+
+
+def finding_of(answer: object) -> Finding:
+    """A reset is no refusal: a proxy gives one for a broken link too."""
+    if isinstance(answer, MapNews):
+        with suppress(ValueError):
+            return Finding(read_record(answer.record))
+    is_foreign = isinstance(answer, Refusal) and answer.reason == OF_ANOTHER_STORE
+    return Finding(refused=is_foreign or answer == REFUSED)

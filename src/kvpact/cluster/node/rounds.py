@@ -1,0 +1,248 @@
+"""A node's loop over etcd. The simulation runs it as it is, with a clock and an etcd of its own.
+
+Each round reads the keys, hands the map and the log to the `Member`, and makes at most one change:
+it registers the node, puts back what etcd has lost, rewrites the node's report, or edits the map.
+"""
+
+import logging
+from collections.abc import Callable, Mapping
+from functools import partial
+from math import inf
+from random import Random
+from typing import Protocol, TypeVar
+
+from msgspec import json, structs
+
+from kvpact.cluster.etcd.client import EtcdError
+from kvpact.cluster.etcd.log import EMPTY_SUM, EtcdLog
+from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map.editor import MapEditor
+from kvpact.cluster.map.registry import (
+    AT,
+    LIVE,
+    RESTARTING,
+    Change,
+    Record,
+    Report,
+    Snapshot,
+    publish,
+)
+from kvpact.cluster.map.shares import renumbered
+from kvpact.cluster.map.silences import Finding
+from kvpact.cluster.map.storemap import names
+from kvpact.cluster.node.member import Member, View
+from kvpact.cluster.timing import (
+    ALIVE_TTL_S,
+    HURRIED_ROUND_S,
+    LONGEST_ROUND_S,
+    RESTART_S,
+    ROUND_S,
+)
+
+ROUNDS_A_SECOND = 1250  # of all nodes together; a larger store has longer gaps
+NO_SPACE = "database space exceeded"
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+
+class TwinError(ValueError):
+    """Another live process has the node's directory, or its address."""
+
+
+class Host(Protocol):
+    def now(self) -> float:
+        """On a clock that counts pauses."""
+
+    def on_loop(self, call: Callable[[], T]) -> T:
+        """Waits for the node's loop, so a node whose loop is stuck falls silent and is evicted."""
+
+    def save_map(self, packed_map: bytes) -> bool:
+        """False if it could not. That costs only time, since an older map is never wrong."""
+
+    def prepare(self, etcd: Etcd) -> None:
+        """Before the first snapshot. It is called again if it raises EtcdError."""
+
+
+class Rounds:
+    def __init__(self, etcd: Etcd, member: Member, host: Host, rng: Random) -> None:
+        self.trouble = ""  # why the node is not registered
+        self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
+        self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
+        self._has_begun = self._has_run_in_it = self._is_probing = self._edits = False
+        self._seen, self._is_saved = b"", True  # the map
+        self._asked_s = -inf
+        self._lease, self._kept_s = 0, -inf
+        self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
+        self._crowd_gap_s = 0.0
+        self._retry_gap_s = HURRIED_ROUND_S  # doubles with each failure in a row
+
+    def run_one(self) -> float:
+        """Returns how long to wait until the next. Raises TwinError."""
+        host, member, began_s = self._host, self._member, self._host.now()
+        try:
+            gap_s = self._round(self._view(member.view))
+        except EtcdError as error:
+            self.trouble = member.etcd_trouble = str(error)
+            gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
+            # Time that was spent on a timeout counts as the gap.
+            return max(max(gap_s, self._crowd_gap_s) - (host.now() - began_s), HURRIED_ROUND_S)
+        self._retry_gap_s = HURRIED_ROUND_S
+        return max(gap_s, self._crowd_gap_s / (4 if self._edits else 1))
+
+    def _view(self, look: Callable[[], View]) -> View:
+        """The map is saved before the node reports anything by it."""
+        view = self._host.on_loop(look)
+        if view.packed_map != self._seen:
+            self._seen, self._is_saved = view.packed_map, False
+            self._alert_until_s = self._host.now() + 2 * ROUND_S
+        self._is_saved = self._is_saved or self._host.save_map(view.packed_map)
+        return view
+
+    def _round(self, before: View) -> float:
+        """Returns the gap that a small store would leave."""
+        volume, asked_s = before.record.volume, self._host.now()
+        if not self._has_begun:
+            self._host.prepare(self._etcd)
+        if asked_s > self._asked_s + ALIVE_TTL_S:
+            self._etcd.forget()
+        snapshot, self._asked_s = self._etcd.snapshot(volume), asked_s
+        self._crowd_gap_s = min(snapshot.live_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
+        own = snapshot.records.get(volume.name)
+        is_registered = own is not None and own.process == before.record.process
+        # Busy rounds may skip it, but never by more than LONGEST_ROUND_S (see `silences`).
+        due_s = self._kept_s + min(ROUND_S, LONGEST_ROUND_S - self._crowd_gap_s)
+        if is_registered and asked_s >= due_s:
+            self._etcd.keep_alive(self._lease)
+            self._kept_s = asked_s
+        view = self._view(partial(self._hand_over, snapshot, self._read_log(snapshot, before)))
+        if view.log_sum != self._log.copy.sum:
+            self._write_log(view)
+        change = self._put_back(snapshot, before)
+        self._has_begun = True
+        self._edits = is_registered and volume.name in snapshot.editors
+        if not (own and is_registered):
+            change = change or self._register(snapshot, view.record)
+        else:
+            self.trouble = ""
+            change = change or self._rewrite(snapshot, own, view) or self._edit()
+        if change and self._etcd.commit(change):
+            if change.cause:
+                log.info("%s", change.cause)
+            return 0.0  # its effect is the next thing to act on
+        is_busy = change or self.trouble or (self._edits and self._editor.busy)
+        return HURRIED_ROUND_S if is_busy or asked_s < self._alert_until_s else ROUND_S
+
+    def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
+        self._member.hear_etcd(snapshot.map, snapshot.packed_map, entries)
+        return self._member.view()
+
+    def _read_log(self, snapshot: Snapshot, view: View) -> list[bytes]:
+        """What the node lacks of it."""
+        if (snapshot.log_head or EMPTY_SUM) == view.log_sum:
+            if self._log.copy.sum != view.log_sum:
+                self._log.assume(self._member.log.entries[: view.log_count])
+            return []
+        self._log.read(snapshot.log_head)
+        return self._member.log.lacks(self._log.copy.entries)
+
+    def _write_log(self, view: View) -> None:
+        """An etcd that is full must not keep the node from the rest of its round."""
+        if lacking := self._log.copy.lacks(self._member.log.entries[: view.log_count]):
+            try:
+                self._log.append(lacking)
+            except EtcdError as error:
+                if NO_SPACE not in str(error):
+                    raise
+
+    def _put_back(self, snapshot: Snapshot, view: View) -> Change | None:
+        """`view` is from before the snapshot, so a later map in it shows that etcd has gone back.
+
+        A node with no directory knows nothing that is worth founding a store anew for, until it has
+        run in that store. Its last process may have been in another of the same name.
+        """
+        current, own = snapshot.map, view.map
+        if current is None:
+            is_worth_it = view.record.volume.has_directory or self._has_run_in_it
+            latest = own if is_worth_it else None
+        else:
+            self._has_run_in_it = True
+            if not view.latest.follows(current.id):
+                return None
+            latest = own if own and own.id.follows(current.id) else current
+        if latest is None:
+            return None
+        new = renumbered(latest, view.latest.version, self._rng)
+        return publish(snapshot, new, "etcd had lost the latest map")
+
+    def _register(self, snapshot: Snapshot, record: Record) -> Change | None:
+        """The keys of a process that has just died are replaced, once that is certain."""
+        name, address = record.volume.name, record.volume.address
+        rivals = [snapshot.records.get(name), snapshot.occupants.get(address)]
+        others = [rival for rival in rivals if rival and rival.process != record.process]
+        findings = self._probe([rival.volume.address for rival in others])
+        self.trouble = "it is registering"
+        for rival in others:
+            found = findings.get(at := rival.volume.address, Finding())
+            what = f"the address {at}" if at == address else f"this directory's id, at {at}"
+            if found.record and found.record.process == rival.process:
+                raise TwinError(
+                    f"another running node has {what}; give each node its own --advertise, and a "
+                    "directory that is no copy of another's"
+                )
+            if not (found.refused or found.record):
+                self.trouble = f"another node has {what}, and does not answer"
+                return None
+        put = {
+            LIVE + name: json.encode(record),
+            AT + address: json.encode(structs.replace(record, report=Report())),
+        }
+        stale = {key for o in others for key in (LIVE + o.volume.name, AT + o.volume.address)}
+        self._lease, self._kept_s = self._etcd.grant(ALIVE_TTL_S), self._host.now()
+        delete = (RESTARTING + name, *sorted(stale - put.keys()))
+        return Change(snapshot.unchanged(*put), put, delete, lease=self._lease)
+
+    def _rewrite(self, snapshot: Snapshot, own: Record, view: View) -> Change | None:
+        """Only if that would change the map, so that a large store at rest writes nothing."""
+        report, name = view.record.report, own.volume.name
+        is_listed = view.map is not None and any(
+            each.name == name and own.report.clean_at < each.version <= report.clean_at
+            for each in view.map.holdings
+        )
+        is_wrong = own.report.clean_at > (view.map.version if view.map else 0)
+        if not (is_listed or is_wrong or report.strays != own.report.strays):
+            return None
+        put = {LIVE + name: json.encode(view.record)}
+        return Change(snapshot.unchanged(*put), put, lease=self._lease)
+
+    def _edit(
+        self,
+    ) -> Change | None:
+        if not self._edits:
+            self._probe([])
+            return None
+        snapshot = self._etcd.snapshot()
+        members = snapshot.map.members if snapshot.map else ()
+        silent = {m.name: m.address for m in members if m.name not in snapshot.records}
+        found = self._probe(list(silent.values()))
+        findings = {other: found[at] for other, at in silent.items() if at in found}
+        return self._editor.propose(snapshot, findings, self._host.now())
+
+    def _probe(self, addresses: list[str]) -> Mapping[str, Finding]:
+        if not (addresses or self._is_probing):
+            return {}
+        self._is_probing = bool(addresses)
+        return self._host.on_loop(partial(self._member.probe, addresses))
+
+
+def step_aside(etcd: Etcd, record: Record) -> None:
+    """For a process that ends. A node with a directory is taken to be restarting."""
+    name, address = record.volume.name, record.volume.address
+    snapshot = etcd.snapshot(record.volume)
+    if (own := snapshot.records.get(name)) and own.process == record.process:
+        is_member = snapshot.map is not None and name in names(snapshot.map.members)
+        waits = is_member and record.volume.has_directory
+        put, lease = ({RESTARTING + name: b""}, etcd.grant(RESTART_S)) if waits else ({}, 0)
+        keys = LIVE + name, AT + address
+        etcd.commit(Change(snapshot.unchanged(AT + address), put, keys, lease=lease))

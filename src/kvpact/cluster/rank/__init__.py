@@ -1,0 +1,1 @@
+"""How a rank finds a store's nodes, and follows its map."""

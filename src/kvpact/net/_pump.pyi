@@ -1,0 +1,118 @@
+from array import array
+from collections.abc import Callable, Sequence, Sized
+from hashlib import blake2b
+from typing import TypeAlias
+
+from kvpact.net.links import Handler
+from kvpact.net.transfer import Payload
+
+_Extents: TypeAlias = list[tuple[int, int]] | tuple[bytes, Sequence[int]]  # see transfer.py
+
+def gather(memory: memoryview, extents: _Extents, size: int, /) -> bytes:
+    """The first `size` bytes of the extents."""
+
+def scatter(memory: memoryview, extents: _Extents, data: memoryview, /) -> None:
+    """Copy `data` to the start of the extents. A negative offset discards."""
+
+def mix_checksums(
+    memory: memoryview, extents: _Extents, slice_bytes: int, sums: array[int], /
+) -> None:
+    """XOR the XXH3-64 of each slice in the extents into its sum."""
+
+class Transfer:
+    """Sends `head`, the extents of `memory`, and `sums` if `sums_follow`. With no head it receives
+    them instead. Given the `file` that `memory` maps, a sender lends the kernel its pages, and
+    with -1 it copies them. Unless `slice_bytes` is 0 it does what `mix_checksums` does on the way.
+    The first `skip` bytes count as moved."""
+
+    def __init__(
+        self,
+        socket: int,
+        file: int,
+        head: bytes | memoryview | None,
+        memory: memoryview,
+        extents: _Extents,
+        sums: array[int],
+        slice_bytes: int,
+        sums_follow: bool,
+        skip: int,
+        /,
+    ) -> None: ...
+    @property
+    def moved(self) -> int: ...
+    @property
+    def outcome(self) -> int | None:
+        """None while unfinished, and then 0 or an errno."""
+
+    def step(self) -> int | None:
+        """Move what the socket allows, on this thread. Returns `outcome`."""
+
+class Workers:
+    """Transfers in one direction, in order for each socket. A socket's number is written to the
+    pipe `notices` when a transfer on it fails, or has been received."""
+
+    def __init__(self, epoll: int, notices: int, sending: bool, sockets: int, /) -> None: ...
+    def work(self) -> None:
+        """Take turns on this thread, until `notices` is added to `epoll`."""
+
+    def add(self, transfer: Transfer, /) -> None: ...
+    def forget(self, socket: int, /) -> None:
+        """Drop the socket's transfers. Once this returns no thread touches their memory."""
+
+class Poller:
+    """The base of `loop.Loop`, which sets the private fields and has `_run_timers`."""
+
+    now: float
+    """Seconds that this process has run. A pause of our own must not time out its peers."""
+    before_sleep: list[Callable[[], None]]
+    _handlers: dict[int, Callable[[int], None]]
+    _forgotten: set[int]  # since the last wait
+    _epoll_fd: int
+    _timer_s: float  # when `_run_timers` is due
+    _max_step_s: float  # of `now`, in one turn
+
+    def run_once(self, timeout_s: float, /) -> bool:
+        """Wait for events, handle them, and say if there were any. The caller flushes first."""
+
+    def flush(self) -> None:
+        """Make the calls in `before_sleep`, until there are none."""
+
+class ProtocolError(Exception):
+    """The other side broke the protocol. Raised by a handler, it costs that link and no more."""
+
+class Framer:
+    """The base of `connection.Connection`, which has the methods that are named here."""
+
+    handler: Handler
+    sent_hash: blake2b  # once these are set, each frame has a MAC: see `proofs.frame_hashes`
+    received_hash: blake2b
+    max_message: int
+    closed: bool
+    written: int  # bytes given to `send`
+    _sent: int
+    _received: int
+    _partial: bytearray  # the start of a frame's head
+    _takes_slices: bool  # so input is left to `_on_slices`
+
+    def __init__(
+        self,
+        socket: int,
+        before_sleep: list[Callable[[], None]],
+        inbox: memoryview,
+        transfers: Sized,
+        /,
+    ) -> None: ...
+    def send(self, message: bytes, payload: Payload | None = None, /) -> None:
+        """Queue a frame. One with a payload is left to `_send_slices`."""
+
+    def flush(self) -> None:
+        """Calls `_flush_behind` if there are `transfers`, or the socket does not take it all."""
+
+    def _queue_head(
+        self, message: bytes, sums: array[int], slice_bytes: int, sums_follow: bool, /
+    ) -> None: ...
+    def _queue_slices(self, memory: memoryview, extents: _Extents, /) -> None: ...
+    def _take_unsent(self) -> bytes: ...
+    def _on_events(self, events: int, /) -> None:
+        """Reads once, and gives each frame to the handler. A payload then goes to `_receive`, a
+        hang-up to `_on_broken`, and any exception to `_on_error`."""

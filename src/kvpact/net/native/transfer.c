@@ -1,0 +1,158 @@
+/* One payload on its way through one socket: a head, a body in shared memory, and perhaps the sums.
+ *
+ * Checksums are taken a chunk at a time, just before a chunk is sent or just after it has arrived,
+ * so that the copy and the hash read it from the processor's cache once between them. */
+
+#include "pump.h"
+
+#include <errno.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+#define MAX_VECTORS 512
+#define CHUNK_BYTES (128 << 10)
+#define UNCUT_BYTES (1 << 20)    /* lending copies nothing, so a short body is not worth chunks */
+#define SENDFILE_BYTES (8 << 10) /* below this a copy is cheaper than lending pages */
+#define WAKE_BYTES (1 << 20)
+#define SINK_BYTES (256 << 10)
+
+static char sink[SINK_BYTES];
+
+static int is_sending(const Transfer *t) { return t->head.buf != NULL; }
+
+static int64_t bytes_left(const Transfer *t) {
+    return t->head.len + t->body.size + t->tail_bytes - t->moved;
+}
+
+static int lends_pages(const Transfer *t, Py_ssize_t index) {
+    return t->file >= 0 && index < t->body.count && t->body.items[index].length >= SENDFILE_BYTES;
+}
+
+static void advance(Transfer *t, int64_t count) {
+    t->moved += count;
+    int64_t of_body = Py_MIN(Py_MAX(t->moved - t->head.len, 0), t->body.size);
+    cursor_advance(&t->cursor, &t->body, of_body - t->cursor.passed);
+}
+
+/* One system call, which moves the body no further than to `end`. */
+static ssize_t move_once(Transfer *t, int64_t end) {
+    struct iovec vectors[MAX_VECTORS + 1], *vector = vectors;
+    Cursor at = t->cursor;
+    int64_t head_left = Py_MAX(t->head.len - t->moved, 0), offered = head_left;
+    if (head_left) *vector++ = (struct iovec){(char *)t->head.buf + t->moved, head_left};
+    while (at.passed < end && vector < vectors + MAX_VECTORS) {
+        Extent extent = t->body.items[at.index];
+        int64_t count = Py_MIN(extent.length - at.within, end - at.passed);
+        off_t offset = extent.offset + at.within;
+        if (lends_pages(t, at.index)) {
+            if (vector > vectors) break;
+            return sendfile(t->socket, t->file, &offset, count);
+        }
+        if (extent.offset < 0) *vector++ = (struct iovec){sink, count = Py_MIN(count, SINK_BYTES)};
+        else *vector++ = (struct iovec){(char *)t->body.memory.buf + offset, count};
+        cursor_advance(&at, &t->body, count);
+        offered += count;
+    }
+    if (at.passed == t->body.size && t->tail_bytes) {
+        int64_t count = Py_MIN(bytes_left(t), t->tail_bytes);
+        *vector++ = (struct iovec){(char *)t->mixer.sums.buf + t->tail_bytes - count, count};
+        offered += count;
+    }
+    struct msghdr message = {.msg_iov = vectors, .msg_iovlen = vector - vectors};
+    if (!is_sending(t)) return recvmsg(t->socket, &message, 0);
+    return sendmsg(t->socket, &message, MSG_NOSIGNAL | (offered < bytes_left(t) ? MSG_MORE : 0));
+}
+
+/* Without this a receiver that keeps up is woken for every packet. */
+static int wake_at(Transfer *t, int bytes) {
+    if (is_sending(t) || bytes == t->low_water) return 0;
+    t->low_water = bytes;
+    return setsockopt(t->socket, SOL_SOCKET, SO_RCVLOWAT, &bytes, sizeof bytes);
+}
+
+/* sendfile cannot say that more follows, so each call would end in a short packet. */
+static void cork(Transfer *t, int on) {
+    if (on == t->corked) return;
+    t->corked = on;
+    setsockopt(t->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+}
+
+int transfer_step(Transfer *t) {
+    int mixes = t->mixer.slice_bytes > 0;
+    while (1) {
+        if (mixes && !is_sending(t)) mix_up_to(&t->mixer, &t->body, t->cursor.passed, 1);
+        if (!bytes_left(t)) break;
+        int64_t end = t->body.size;
+        if (mixes && !(end <= UNCUT_BYTES && lends_pages(t, t->cursor.index)))
+            end = Py_MIN(t->cursor.passed + CHUNK_BYTES, end);
+        if (mixes && is_sending(t)) mix_up_to(&t->mixer, &t->body, end, 0);
+        if (lends_pages(t, t->cursor.index) && (mixes || t->body.count > 1)) cork(t, 1);
+        ssize_t count = move_once(t, end);
+        if (count > 0) advance(t, count);
+        else if (count == 0) return ECONNRESET;
+        else if (errno == EAGAIN) break;
+        else if (errno != EINTR) return errno;
+    }
+    if (bytes_left(t)) return wake_at(t, Py_MIN(bytes_left(t), WAKE_BYTES)) ? errno : UNFINISHED;
+    cork(t, 0);
+    return wake_at(t, 1) ? errno : 0;
+}
+
+static PyObject *transfer_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    Transfer *t = (Transfer *)PyType_GenericAlloc(type, 0);
+    PyObject *extents;
+    long long slice_bytes, skip;
+    int sums_follow;
+    if (!t) return NULL;
+    if (!PyArg_ParseTuple(args, "iiz*w*Ow*LpL", &t->socket, &t->file, &t->head, &t->body.memory,
+                          &extents, &t->mixer.sums, &slice_bytes, &sums_follow, &skip))
+        goto failed;
+    t->mixer.slice_bytes = slice_bytes;
+    t->tail_bytes = sums_follow ? t->mixer.sums.len : 0;
+    if (extents_open(&t->body, extents, !is_sending(t) && !slice_bytes)) goto failed;
+    if (slice_bytes && mixer_open(&t->mixer, &t->body)) goto failed;
+    int only_for_senders = t->file >= 0 || (slice_bytes && sums_follow);
+    if (skip < 0 || skip > bytes_left(t) || (only_for_senders && !is_sending(t))) {
+        PyErr_SetString(PyExc_ValueError, "no such transfer can be made");
+        goto failed;
+    }
+    t->outcome = UNFINISHED;
+    t->low_water = 1;
+    advance(t, skip);
+    return (PyObject *)t;
+failed:
+    Py_DECREF(t);
+    return NULL;
+}
+
+static void transfer_free(Transfer *t) {
+    PyTypeObject *type = Py_TYPE((PyObject *)t);
+    PyBuffer_Release(&t->head);
+    extents_close(&t->body);
+    mixer_close(&t->mixer);
+    PyObject_Free(t);
+    Py_DECREF(type);
+}
+
+static PyObject *get_outcome(Transfer *t, void *unused) {
+    int outcome = t->outcome;
+    return outcome == UNFINISHED ? Py_NewRef(Py_None) : PyLong_FromLong(outcome);
+}
+
+static PyObject *get_moved(Transfer *t, void *unused) { return PyLong_FromLongLong(t->moved); }
+
+static PyObject *step(Transfer *t, PyObject *unused) {
+    Py_BEGIN_ALLOW_THREADS
+    t->outcome = transfer_step(t);
+    Py_END_ALLOW_THREADS
+    return get_outcome(t, NULL);
+}
+
+static PyMethodDef methods[] = {{"step", (PyCFunction)step, METH_NOARGS}, {0}};
+static PyGetSetDef fields[] = {{"outcome", (getter)get_outcome}, {"moved", (getter)get_moved}, {0}};
+static PyType_Slot slots[] = {
+    {Py_tp_new, transfer_new}, {Py_tp_dealloc, transfer_free},
+    {Py_tp_methods, methods}, {Py_tp_getset, fields}, {0}};
+PyType_Spec transfer_spec = {"kvpact.net._pump.Transfer", sizeof(Transfer), 0, 0, slots};

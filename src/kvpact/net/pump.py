@@ -1,0 +1,88 @@
+"""Worker threads for transfers that are large or have to wait.
+
+A thread takes whichever socket is ready and gives it back when it would block, so a paused peer
+never holds one. The threads run in `native/workers.c`, and never take the GIL.
+"""
+
+import os
+import resource
+import select
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+
+from kvpact.net._pump import Transfer, Workers
+from kvpact.net.loop import Loop
+from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+
+MAX_SOCKETS = 1 << 20
+NOTICES_READ_BYTES = 4096
+OFFLOAD_NICENESS = 5  # when cores are short, reloads and verdicts get them first
+# The least that is worth two wake-ups. An executor's loop serves one rank, and has time to copy.
+# A node's loop has all ranks' slices arrive at once, and would move them one after another.
+EXECUTOR_WORKER_BYTES, NODE_WORKER_BYTES = 2 << 20, 512 << 10
+
+
+class _Threads:
+    def __init__(self, notices: int, sending: bool, threads: int, for_offloads: bool) -> None:
+        self._epoll = select.epoll()
+        sockets = min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], MAX_SOCKETS)
+        self.workers = Workers(self._epoll.fileno(), notices, sending, sockets)
+        self._notices = notices
+        self._most_threads = threads
+        self._threads: list[threading.Thread] = []
+        self._for_offloads = for_offloads
+
+    def add(self, transfer: Transfer) -> None:
+        if len(self._threads) < self._most_threads:
+            self._threads.append(threading.Thread(target=self._work, name="pump", daemon=True))
+            self._threads[-1].start()
+        self.workers.add(transfer)
+
+    def close(self) -> None:
+        self._epoll.register(self._notices, select.EPOLLOUT)
+        for thread in self._threads:
+            thread.join()
+        self._epoll.close()
+
+    def _work(self) -> None:
+        # Both calls act on this thread alone. A batch thread that is woken lets the loop that woke
+        # it finish its turn, while the loop's caches are still warm.
+        with suppress(OSError):  # a sandbox may forbid them
+            os.nice(OFFLOAD_NICENESS if self._for_offloads else 0)
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        self.workers.work()
+
+
+class Pump:
+    def __init__(self, loop: Loop, threads: int, sends_offloads: bool = False) -> None:
+        """An executor sends offloads and receives reloads. A node does the opposite."""
+        self._notices_out, self._notices_in = os.pipe()
+        self.sending = _Threads(self._notices_in, True, threads, sends_offloads)
+        self.receiving = _Threads(self._notices_in, False, threads, not sends_offloads)
+        self._least_bytes = EXECUTOR_WORKER_BYTES if sends_offloads else NODE_WORKER_BYTES
+        self.listeners: dict[int, Callable[[], None]] = {}
+        """By socket: called when one of its transfers may have failed or been received."""
+        loop.watch(self._notices_out, select.EPOLLIN, self._on_notices)
+
+    def takes(self, payload: Payload) -> bool:
+        """Whether a worker should move it, and not the loop. Batches of small slices are short."""
+        size = payload.slice_bytes
+        return size >= ZERO_COPY_BYTES and size * len(payload.sums) >= self._least_bytes
+
+    def forget(self, fd: int) -> None:
+        """Drop the socket's transfers. Once this returns no thread touches their memory."""
+        del self.listeners[fd]
+        self.sending.workers.forget(fd)
+        self.receiving.workers.forget(fd)
+
+    def close(self) -> None:
+        self.sending.close()
+        self.receiving.close()
+        os.close(self._notices_out)
+        os.close(self._notices_in)
+
+    def _on_notices(self, _: int) -> None:
+        for fd in memoryview(os.read(self._notices_out, NOTICES_READ_BYTES)).cast("i"):
+            if listener := self.listeners.get(fd):
+                listener()

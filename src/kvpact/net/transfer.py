@@ -1,0 +1,87 @@
+"""Slices on their way between a socket and shared memory."""
+
+from array import array
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
+
+from msgspec import Struct
+
+from kvpact.memory import Region
+from kvpact.net._pump import Transfer, mix_checksums
+from kvpact.sizes import Extent
+
+DISCARD = -1
+"""The offset of bytes that are read and thrown away."""
+ZERO_COPY_BYTES = 32 << 10
+LONG_OFFLOAD_BYTES = 256 << 10
+_NO_MEMORY = memoryview(bytearray())
+_NO_SUMS = array("Q")
+
+Extents = list[Extent] | tuple[bytes, Sequence[int]]
+"""Where bytes lie: listed one by one, or as a pool's `pack_spans` and some of its slots."""
+
+
+def pack_spans(spans: Iterable[tuple[int, int, int]]) -> bytes:
+    """Each span is an offset, a length, and the stride from one slot to the next."""
+    return array("q", chain.from_iterable(spans)).tobytes()
+
+
+def is_lent(slice_bytes: int, offloaded: int) -> bool:
+    """Whether slices are *lent*: sent straight from their memory, which must then stay as it is
+    until the other side has them. Other slices are copied when they are sent.
+
+    An offload learns of their arrival from its answer. A node needs an extra message for that,
+    which small slices are not worth, so it gives 0 for `offloaded`.
+    """
+    return slice_bytes >= ZERO_COPY_BYTES or slice_bytes * offloaded >= LONG_OFFLOAD_BYTES
+
+
+class Payload(Struct, gc=False):
+    """Equal slices and one sum for each.
+
+    If it is `checksummed`, each slice's checksum is XORed into its sum as it is sent or arrives,
+    so what the writer put there comes out at the reader if the bytes did. A receiver may read
+    `sums` only once the payload has `arrived`.
+    """
+
+    region: Region
+    extents: Extents
+    slice_bytes: int
+    sums: "array[int]"
+    checksummed: int = False
+    arrived: Callable[[bool], None] | None = None  # told whether all of it came
+
+    @property
+    def lent(self) -> bool:
+        """For a sender. Only an offload's takes checksums."""
+        return is_lent(self.slice_bytes, len(self.sums) if self.checksummed else 0)
+
+    def mix_checksums(self) -> None:
+        mix_checksums(self.region.view, self.extents, self.slice_bytes, self.sums)
+
+    def discard(self) -> None:
+        """For a receiver that no longer wants the slices."""
+        self.extents, self.checksummed = [(DISCARD, self.slice_bytes * len(self.sums))], False
+
+    def lending(self, fd: int, head: bytes) -> Transfer:
+        """The sums follow the slices if they are checksummed, and else belong in `head`."""
+        region, follow = self.region, bool(self.checksummed)
+        hashed_bytes = self.slice_bytes * follow
+        file = region.fd if region.sendable else -1
+        return Transfer(
+            fd, file, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
+        )
+
+    def copying(self, fd: int, head: bytes) -> Transfer:
+        """Takes no checksum. What it has moved no longer depends on the region."""
+        return Transfer(fd, -1, head, self.region.view, self.extents, _NO_SUMS, 0, False, 0)
+
+    def receiving(self, fd: int, sums_follow: bool, skip: int) -> Transfer:
+        memory, hashed_bytes = self.region.view, self.slice_bytes if self.checksummed else 0
+        return Transfer(
+            fd, -1, None, memory, self.extents, self.sums, hashed_bytes, sums_follow, skip
+        )
+
+
+def sending_bytes(fd: int, data: bytes | memoryview) -> Transfer:
+    return Transfer(fd, -1, data, _NO_MEMORY, [], _NO_SUMS, 0, False, 0)

@@ -1,0 +1,163 @@
+"""A node's blocks as a handover reads and writes them. `cluster/node/handover.py` has the rules.
+
+A block keeps its write's stamp and checksums, so a reader still checks it against what was written.
+"""
+
+from array import array
+from collections.abc import Callable, Collection, Iterator
+from itertools import compress
+from typing import NamedTuple
+
+from kvpact.keys.identity import ID_BYTES, split_ids
+from kvpact.net._pump import gather, scatter
+from kvpact.net.links import ProtocolError
+from kvpact.node.index.staging import Staging, Writes
+from kvpact.node.memory.arena import footprint
+from kvpact.node.memory.segment import Origin, Segment
+from kvpact.node.serve.node import Node
+from kvpact.protocol.messages import MAX_PIECES, PIECE_BYTES, Piece
+
+SCANNED_BLOCKS = 2048  # at a time
+SUM_BYTES = 8
+
+Write = tuple[bytes, int]
+"""A block's id, and the stamp of one write of it."""
+
+
+class _Arriving(NamedTuple):
+    """A block that is longer than a piece."""
+
+    staging: Staging
+    writes: Writes
+    expected: tuple[bytes, bytes, int, int, int]  # as `_mark` gives it
+
+
+class Shelf:
+    def __init__(self, node: Node) -> None:
+        self._node, self._index, self._published = node, node.index, node.index.published
+        self._arriving: dict[object, _Arriving] = {}  # by giver
+
+    def scan(self, choose: Callable[[list[bytes]], Collection[bytes]]) -> Iterator[list[Write]]:
+        """The chosen among all that it holds throughout, a few milliseconds' work at a time."""
+        ids, stamps = bytearray(), array("Q")
+
+        def chosen() -> list[Write]:
+            blocks = split_ids(bytes(ids))
+            wanted = choose(blocks)
+            found = (
+                [w for w in zip(blocks, stamps, strict=True) if w[0] in wanted] if wanted else []
+            )
+            del ids[:], stamps[:]
+            return found
+
+        for segments in self._published.scan():
+            for segment in segments:
+                ids += segment.packed_ids
+                stamps += segment.stamps
+            if len(stamps) >= SCANNED_BLOCKS or not segments:
+                yield chosen()
+        yield chosen()
+
+    def unsettled(self, orphans: bool) -> set[bytes]:
+        """The blocks with a write that has no verdict. An orphan's writer has long been silent."""
+        return self._index.unsettled(orphans)
+
+    def read(self, writes: list[Write], offset: int) -> tuple[int, list[Piece]]:
+        """How many of the writes it has dealt with, and one message's worth of those that it holds.
+        A block that is too long for that comes alone, from `offset` on."""
+        pieces: list[Piece] = []
+        left_bytes = PIECE_BYTES
+        for at, segment, start, stop in self._published.exactly(*_apart(writes)):
+            each_bytes = segment.origin.size + SUM_BYTES * segment.origin.ranks
+            count = min(stop - start, max(left_bytes // each_bytes, not pieces))
+            if count > 0:
+                pieces.append(self._piece(segment, start, start + count, 0 if pieces else offset))
+                left_bytes -= count * each_bytes
+            if count < stop - start or len(pieces) == MAX_PIECES:
+                return at + count, pieces
+        return len(writes), pieces
+
+    def write(self, giver: object, piece: Piece) -> list[bool] | int:
+        """Whether the giver may delete each block, or else the offset that it should go on from.
+        It may delete one that is here now, that is revoked, or that could never fit."""
+        index, size = self._index, _checked_size(piece)
+        blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
+        if footprint(piece.block_bytes) > index.arena.capacity_bytes:
+            return [True] * len(blocks)
+        index.clock_s = self._node.clock()
+        if room := self._room_for(giver, piece):
+            staging, writes = room
+            self._fill(writes, piece, size)
+            if (offset := piece.offset + size) < piece.block_bytes:
+                self._arriving[giver] = _Arriving(staging, writes, _mark(piece, offset))
+                return offset
+            index.adopt(staging, piece.depth)
+        self._published.mark_forks(list(compress(blocks, piece.forks)))
+        return [
+            is_held or self._published.is_revoked(piece.generation, stamps[at : at + 1])
+            for at, is_held in enumerate(self._published.has(blocks, stamps))
+        ]
+
+    def forget(self, giver: object) -> None:
+        """Drop what is half-way in."""
+        if arriving := self._arriving.pop(giver, None):
+            self._index.abandon(arriving.staging)
+
+    def drop(self, writes: list[Write]) -> None:
+        self._published.drop(*_apart(writes))
+
+    def _piece(self, segment: Segment, start: int, stop: int, offset: int) -> Piece:
+        origin, count = segment.origin, stop - start
+        offset = offset if offset < origin.size > PIECE_BYTES else 0
+        size = min(origin.size - offset, PIECE_BYTES)
+        extents = self._index.arena.slices(segment.starts[start:stop], offset, size)
+        is_fork = stop == segment.count and bool(segment.branches and segment.branches.is_fork)
+        return Piece(
+            *(origin.generation, origin.identity, origin.size, origin.ranks, segment.depth),
+            max(self._node.clock() - origin.written_s, 0.0),
+            segment.packed_ids[start * ID_BYTES : stop * ID_BYTES],
+            segment.stamps[start:stop].tobytes(),
+            segment.sums[start * origin.ranks : stop * origin.ranks].tobytes(),
+            bytes(count - 1) + bytes([is_fork]),
+            offset,
+            gather(self._node.region.view, extents, size * count),
+        )
+
+    def _room_for(self, giver: object, piece: Piece) -> tuple[Staging, Writes] | None:
+        index, now, begun = self._index, self._node.loop.now, self._arriving.get(giver)
+        if begun and begun.expected == _mark(piece, piece.offset) and not begun.staging.closed:
+            del self._arriving[giver]
+            index.hold(begun.staging.offload.tag, now)
+            return begun.staging, begun.writes
+        self.forget(giver)
+        if piece.offset:
+            return None
+        written_s = index.clock_s - piece.age_s
+        origin = Origin(piece.generation, piece.identity, piece.block_bytes, piece.ranks, written_s)
+        return index.reserve(origin, split_ids(piece.ids), array("Q", piece.stamps), now)
+
+    def _fill(self, writes: Writes, piece: Piece, size: int) -> None:
+        ranks, sums, data = piece.ranks, array("Q", piece.sums), memoryview(piece.data)
+        for at, n in enumerate(writes.positions):
+            writes.sums[at * ranks : (at + 1) * ranks] = sums[n * ranks : (n + 1) * ranks]
+            extents = self._index.arena.slices([writes.starts[at]], piece.offset, size)
+            scatter(self._node.region.view, extents, data[n * size : (n + 1) * size])
+
+
+def _apart(writes: list[Write]) -> tuple[list[bytes], "array[int]"]:
+    return [block for block, _ in writes], array("Q", [stamp for _, stamp in writes])
+
+
+def _mark(piece: Piece, offset: int) -> tuple[bytes, bytes, int, int, int]:
+    return piece.ids, piece.stamps, piece.block_bytes, piece.ranks, offset
+
+
+def _checked_size(piece: Piece) -> int:
+    """How many bytes it has of each block."""
+    count, odd = divmod(len(piece.ids), ID_BYTES)
+    size = min(piece.block_bytes - piece.offset, PIECE_BYTES)
+    lengths = len(piece.stamps), len(piece.sums), len(piece.forks), len(piece.data)
+    fits = lengths == (8 * count, SUM_BYTES * count * piece.ranks, count, size * count)
+    if odd or size <= 0 or not fits or not all(array("Q", piece.stamps)):
+        raise ProtocolError("a piece that does not add up")
+    return size

@@ -1,0 +1,225 @@
+"""Chooses which blocks a full node drops. Pure: no I/O and no clock.
+
+It drops those that promise the fewest hits for their room (`worths.py`, `ranking.py`). That alone
+would starve a model whose blocks are worth less than another's, or differ from them in a way that
+the node cannot see. So an identity that has had fewer hits than an LRU would have given it
+(`lru.py`) is *sheltered*: whatever it uses stays for as long as an LRU would keep it.
+
+Whatever has been learned, a new block is spared until a tenth of the capacity has been written
+after it: published after it, or staged after it and not aborted.
+
+The clock is the count of bytes published. A turnover is one capacity of it.
+"""
+
+from collections.abc import Callable, Iterable
+
+from kvpact.node.eviction.ghosts import Ghosts
+from kvpact.node.eviction.lru import Lru, would_hold
+from kvpact.node.eviction.ranking import Ranking
+from kvpact.node.eviction.sizing import Sizing
+from kvpact.node.eviction.worths import STEPS_PER_TURNOVER, Worths, tier_after
+from kvpact.node.memory.segment import Segment
+from kvpact.protocol.messages import NodeStats
+
+FLOOR_SHARE = 0.1
+LESSON_STEPS = 2  # between two updates of the worths
+GHOST_TURNOVERS = 32
+MAX_GHOSTS_BYTES = 128 << 20
+MAX_UNSHELTERED_AT_ONCE = 16  # for each victim, so that no one eviction pays for thousands
+
+
+def _unused(segment: Segment) -> bool:
+    """Whether it has had no use since it was published, as far as the clock can tell."""
+    return not segment.tier or (segment.used_at == segment.published_at and not segment.walks)
+
+
+class Policy:
+    """Tracks one node's published segments."""
+
+    def __init__(self, capacity_bytes: int, ghost_limit_bytes: int, stats: NodeStats) -> None:
+        self.is_costly: Callable[[Segment], bool] = lambda _: False  # as `Segment.costly`
+        self.taken_bytes = 0  # by staged writes, less those that were never published
+        self.held_bytes = 0
+        self.held_segments = 0
+        ghost_limit_bytes = min(ghost_limit_bytes, MAX_GHOSTS_BYTES)
+        self.ghosts = Ghosts(ghost_limit_bytes, GHOST_TURNOVERS * capacity_bytes)
+        self._capacity_bytes = capacity_bytes
+        self._floor_bytes = int(capacity_bytes * FLOOR_SHARE) + 1
+        self._step_bytes = max(1, capacity_bytes // STEPS_PER_TURNOVER)
+        self._clock = self._uses = self._learned_at = self._resumed_at = 0
+        self._worths = Worths(capacity_bytes)
+        self._ranking = Ranking(self._worths, self._step_bytes)
+        self._lru = Lru(capacity_bytes)
+        self.sizing = Sizing(capacity_bytes)
+        self._stats = stats
+
+    def remembers(self, block: bytes) -> bool:
+        return block in self.ghosts.by_first_id
+
+    def is_restored(self, segment: Segment) -> bool:
+        return segment.published_at <= self._resumed_at
+
+    def hit_ratios(self, scales: Iterable[float]) -> dict[float, float]:
+        """As `Sizing.hit_ratios`."""
+        return self.sizing.hit_ratios(scales, max(self._clock, 1) / self._capacity_bytes)
+
+    def resume(self, held_bytes: int) -> None:
+        """The node has held so much since before a restart. `restore` will be given it all."""
+        self._clock = self._learned_at = self._resumed_at = self.held_bytes = held_bytes
+
+    def restore(self, segment: Segment, newer_bytes: int) -> None:
+        """As `add`, for a segment after which `newer_bytes` were written before the restart. Call
+        `keep_longer` afterwards, once for each run."""
+        segment.published_at = self._resumed_at - newer_bytes
+        self._hold([segment], [], segment.published_at)
+
+    def keep_longer(self, earlier: list[Segment], used_at: int) -> None:
+        """Queue these segments behind one that follows them in their run, and was used then."""
+        for segment in reversed(earlier):
+            self._ranking.dequeue(segment)
+            segment.period = self._lru.use(segment.total_bytes, segment.period)
+            self._enqueue(segment, max(used_at, segment.used_at))
+        self._lru.keep_under(self._capacity_bytes + 1)
+
+    def sort(self, segment: Segment) -> list[Segment]:
+        """Give a new segment its tier, splitting it where its blocks differ in their past."""
+        ghosts, parts, new_blocks = self.ghosts.by_first_id, [segment], segment.count
+        while found := ghosts.first(segment.ids):
+            at, ghost = found
+            if at:
+                parts.append(segment := segment.split(at))
+            ghosts.remove(ghost.first_id)
+            count = ghost.blocks_in(segment)
+            rest = segment.split(count) if count < segment.count else None
+            segment.tier, segment.used_at, segment.period = ghost.tier, ghost.used_at, ghost.period
+            self._count_return(segment, hit=False)
+            new_blocks -= count
+            self._stats.missed_evicted += count
+            if rest is None:
+                break
+            parts.append(segment := rest)
+        self._stats.missed_new += new_blocks
+        return parts
+
+    def add(self, segments: list[Segment], earlier: list[Segment]) -> None:
+        """An offload was published. `earlier` are held segments that come before it in its run."""
+        size = sum([segment.total_bytes for segment in segments])
+        self._clock += size
+        self.held_bytes += size
+        self._lru.count_write(segments[0].origin.identity, size, self._clock)
+        depth = earlier[-1].depth if earlier else 0
+        for segment in segments:
+            depth = segment.depth = max(segment.depth, depth)
+            segment.published_at, segment.taken_at = self._clock, self.taken_bytes
+        self._hold(segments, earlier, self._clock)
+        if self._clock - self._learned_at >= LESSON_STEPS * self._step_bytes:
+            self._learned_at = self._clock
+            self._worths.learn(LESSON_STEPS, self.held_segments)
+            self.sizing.decay(LESSON_STEPS / STEPS_PER_TURNOVER)
+            self._ranking.rank_again()
+
+    def touch(self, segments: list[Segment]) -> None:
+        """A stretch of a chain was matched, reloaded or offered again."""
+        for segment in reversed(segments):
+            self._ranking.dequeue(segment)
+            self._count_return(segment, hit=True)
+            self._count_use(segment)
+            self._enqueue(segment, self._clock)
+
+    def split(self, head: Segment, tail: Segment) -> None:
+        self._ranking.split(head, tail)
+        self.held_segments += 1
+
+    def remove(self, segment: Segment, remember: bool) -> None:
+        """`remember` if its blocks may come back, and would then be worth more than new ones."""
+        self._ranking.dequeue(segment)
+        self.held_bytes -= segment.total_bytes
+        self.held_segments -= 1
+        if remember:
+            self.ghosts.add(segment, self._clock)
+        else:
+            self._lru.forget(segment.total_bytes, segment.period)
+
+    def victim(self, incoming_bytes: int = 0, costly: bool = False) -> Segment | None:
+        """The segment whose tail should make room for a write. None if all are too new.
+
+        With `costly` the room is wanted in the lists or the ledger. Only the segments that take
+        more than their share of those go for that, and the search is brief, since it may fail at
+        every turn.
+        """
+        long_ago = self._clock - self._floor_bytes
+        taken_long_ago = self.taken_bytes + incoming_bytes - self._floor_bytes
+        if max(long_ago, taken_long_ago) < 0:  # all are new, which saves looking at each
+            return None
+
+        def may_go(segment: Segment) -> bool:
+            return segment.published_at <= long_ago or segment.taken_at <= taken_long_ago
+
+        if costly:
+            return next(filter(may_go, self._costly_firsts()), None)
+        self._end_shelter()
+        # Blocks that were just matched are about to be reloaded, so they go only if they must.
+        for oldest in self._ranking.firsts(self._clock):
+            if oldest.used_at <= long_ago or (_unused(oldest) and may_go(oldest)):
+                return oldest
+        return next(filter(may_go, self._ranking.segments(self._clock)), None)
+
+    def last_resort(self) -> Segment | None:
+        """What to evict when `victim` finds every block too new.
+
+        If new blocks hold over half of the node, one huge offload brought most of them, and its
+        oldest part goes. Otherwise staged writes fill the node. Nothing goes then, since their
+        verdicts will soon free room or move the clock on.
+        """
+        if self.held_bytes <= self._capacity_bytes // 2:
+            return None
+        segments = self._ranking.segments(self._clock)
+        return min(segments, key=lambda segment: (segment.published_at, segment.use_number))
+
+    def oldest_costly(self) -> Segment | None:
+        """The costly segment that has been unused for longest, however new it is."""
+        return min(self._costly_firsts(), key=lambda segment: segment.use_number, default=None)
+
+    def _costly_firsts(self) -> Iterable[Segment]:
+        return (segment for segment in self._ranking.firsts(self._clock) if segment.costly)
+
+    def _end_shelter(self) -> None:
+        """For segments that an LRU would have dropped by now."""
+        self._lru.keep_under(self.held_bytes)
+        for _ in range(MAX_UNSHELTERED_AT_ONCE):
+            segment = self._ranking.first_sheltered
+            if segment is None or would_hold(segment.period):
+                return
+            self._ranking.dequeue(segment)
+            segment.sheltered = False
+            self._ranking.enqueue(segment)
+
+    def _hold(self, segments: list[Segment], earlier: list[Segment], used_at: int) -> None:
+        """Each is queued behind those that follow it in its run."""
+        self.held_segments += len(segments)
+        for segment in reversed(segments):
+            self._count_use(segment)
+            self._enqueue(segment, used_at)
+        self.keep_longer(earlier, used_at)
+
+    def _enqueue(self, segment: Segment, used_at: int) -> None:
+        self._uses += 1
+        segment.use_number, segment.used_at = self._uses, used_at
+        segment.sheltered = self._lru.is_owed(segment.origin.identity)
+        segment.costly = self.is_costly(segment)
+        self._ranking.enqueue(segment)
+
+    def _count_use(self, segment: Segment) -> None:
+        size = segment.total_bytes
+        self._worths.count_entry(segment.tier, size)
+        self.sizing.count_entry(segment.tier, size)
+        segment.period = self._lru.use(size, segment.period)
+
+    def _count_return(self, segment: Segment, hit: bool) -> None:
+        """Its blocks are wanted again, which raises their tier."""
+        size, clock = segment.total_bytes, self._clock
+        age = clock // self._step_bytes - segment.used_at // self._step_bytes
+        self._lru.compare(segment.origin.identity, size, segment.period, hit, clock)
+        self.sizing.count_return(segment.tier, clock - segment.used_at, size, hit)
+        self._worths.count_return(segment.tier, age, size)
+        segment.tier = tier_after(segment.tier, age)

@@ -1,0 +1,132 @@
+"""A node's segments, the least worthy first and the sheltered last. Pure: no I/O and no clock.
+
+Of equals, the one unused for longest comes first. A block that lies deep in its chain is worth
+less, since it is of use only while all that comes before it is kept, on other nodes too.
+
+A chain is evicted from its end, never from its middle, for these reasons:
+
+- A block is wanted whenever its successor is, so its tier is no lower, and nor is its worth.
+- A later block of a run is at least as deep.
+- Of blocks that were used together, the later ones are queued first.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from heapq import merge
+from itertools import chain, product
+from operator import attrgetter
+
+from kvpact.node.eviction.worths import HORIZON_STEPS, TIERS, Worths
+from kvpact.node.memory.segment import Segment
+
+DEPTH_DISCOUNTS = (1.0, 0.87, 0.8, 0.76)
+SHALLOW_BLOCKS = 64  # into its offload, for depth 0; each further depth reaches twice as far
+
+_use_number = attrgetter("use_number")
+
+_Cohort = tuple[int, int, int, bool]
+"""The step of a segment's last use, its tier, its depth, and whether it is costly. Segments with
+the same are worth the same, and stand in one queue."""
+_SHELTERS: list[_Cohort] = [(-1, 0, 0, False), (-1, 0, 0, True)]  # for all sheltered segments
+
+
+def depth_at(position: int) -> int:
+    """For blocks that begin so far into an offload. An offload begins at its chain's first miss,
+    so they are at least that far into the chain."""
+    return min((position // SHALLOW_BLOCKS).bit_length(), len(DEPTH_DISCOUNTS) - 1)
+
+
+class Ranking:
+    def __init__(self, worths: Worths, step_bytes: int) -> None:
+        self._worths = worths
+        self._step_bytes = step_bytes
+        # Each queue is a linked list, since a large dict would stop the node whenever it grew.
+        self._firsts: dict[_Cohort, Segment] = {}
+        self._lasts: dict[_Cohort, Segment] = {}
+        self._ranks: list[list[_Cohort]] = []
+        self._ranked: set[_Cohort] = set()  # all that are in `_ranks`
+        self._ranked_step = -1
+
+    def __del__(self) -> None:
+        """The collector does not see segments, so it cannot undo their links."""
+        for first in self._firsts.values():
+            segment: Segment | None = first
+            while segment:
+                behind, segment.ahead, segment.behind = segment.behind, None, None
+                segment = behind
+
+    @property
+    def first_sheltered(self) -> Segment | None:
+        return min(filter(None, map(self._firsts.get, _SHELTERS)), key=_use_number, default=None)
+
+    def enqueue(self, segment: Segment) -> None:
+        cohort = self._cohort(segment)
+        if last := self._lasts.get(cohort):
+            last.behind, segment.ahead = segment, last
+        else:
+            self._firsts[cohort] = segment
+            if cohort not in self._ranked:
+                self.rank_again()
+        self._lasts[cohort] = segment
+
+    def dequeue(self, segment: Segment) -> None:
+        ahead, behind, cohort = segment.ahead, segment.behind, self._cohort(segment)
+        segment.ahead = segment.behind = None
+        if ahead:
+            ahead.behind = behind
+        elif behind:
+            self._firsts[cohort] = behind
+        if behind:
+            behind.ahead = ahead
+        elif ahead:
+            self._lasts[cohort] = ahead
+        else:
+            del self._firsts[cohort], self._lasts[cohort]
+
+    def split(self, head: Segment, tail: Segment) -> None:
+        """The tail goes just ahead of its head."""
+        tail.ahead, tail.behind, head.ahead = head.ahead, head, tail
+        if tail.ahead:
+            tail.ahead.behind = tail
+        else:
+            self._firsts[self._cohort(head)] = tail
+
+    def rank_again(self) -> None:
+        """At the next need, as when the worths have changed."""
+        self._ranked_step = -1
+
+    def firsts(self, clock: int) -> Iterator[Segment]:
+        """The first of each queue."""
+        for equals in self._by_rank(clock):
+            yield from sorted(equals, key=_use_number)
+
+    def segments(self, clock: int) -> Iterator[Segment]:
+        for equals in self._by_rank(clock):
+            yield from merge(*map(_queue, equals), key=_use_number)
+
+    def _by_rank(self, clock: int) -> Iterator[list[Segment]]:
+        """The first of each queue. Those of one worth and one step come together."""
+        now, firsts = clock // self._step_bytes, self._firsts
+        if self._ranked_step != now:
+            ranks = defaultdict(list)
+            coming = product([now], range(TIERS), range(len(DEPTH_DISCOUNTS)), (False, True))
+            for cohort in {*firsts, *coming} - {*_SHELTERS}:
+                step, tier, depth, _ = cohort
+                worth = self._worths.by_tier[tier][min(now - step, HORIZON_STEPS)]
+                ranks[worth * DEPTH_DISCOUNTS[depth], step].append(cohort)
+            self._ranks = [ranks[rank] for rank in sorted(ranks)] + [_SHELTERS]
+            self._ranked, self._ranked_step = set(chain(*self._ranks)), now
+        for cohorts in self._ranks:
+            if equals := [firsts[cohort] for cohort in cohorts if cohort in firsts]:
+                yield equals
+
+    def _cohort(self, segment: Segment) -> _Cohort:
+        if segment.sheltered:
+            return _SHELTERS[segment.costly]
+        return segment.used_at // self._step_bytes, segment.tier, segment.depth, segment.costly
+
+
+def _queue(segment: Segment | None) -> Iterator[Segment]:
+    while segment:
+        yield segment
+        segment = segment.behind

@@ -1,0 +1,1 @@
+"""Which writes a node holds, from their first slice to their eviction."""

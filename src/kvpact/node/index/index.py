@@ -1,0 +1,681 @@
+"""Which write of each block a node serves. Pure: no I/O and no clock.
+
+Slices are staged under their offload's tag. Once a write has them all it is *complete*, and until
+its verdict comes it is *in doubt*. Only a `stored` verdict publishes it. No write hides or
+replaces another.
+
+A write in doubt may have been agreed `stored`, so it is saved before any rank hears that it is
+complete, and no timer drops it. It goes only when its room is needed, as `room.py` allows. An exact
+key exists only for a `stored` write, so its holder is served one in doubt. Nobody else is.
+
+No revoked write is in doubt: a new entry of the log ends those that are, and no other becomes
+complete.
+
+Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
+it decides once for all of them.
+"""
+
+from array import array
+from collections import ChainMap, OrderedDict
+from collections.abc import Callable, Collection, Container
+from itertools import groupby
+from math import inf
+from operator import itemgetter
+
+from msgspec import Struct
+
+from kvpact.keys.identity import digest
+from kvpact.node.eviction.ranking import depth_at
+from kvpact.node.index.claims import Claims
+from kvpact.node.index.orphans import Orphans
+from kvpact.node.index.published import Published, Stretch
+from kvpact.node.index.room import Room
+from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Staging, Writes
+from kvpact.node.memory.arena import Arena, Numbers, footprint
+from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved, Segment
+from kvpact.protocol import codes
+from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload
+from kvpact.protocol.stamps import first_stamp
+from kvpact.sizes import MAX_KEYS
+from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
+
+MAX_TOMBSTONES = 1 << 16
+MAX_OPEN_POSITIONS = 1 << 19
+MAX_ORPHAN_POSITIONS = 1 << 19
+MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
+
+_HOLDINGS = b"".join(
+    {codes.HIT: HELD, codes.RIVAL_WRITE: PENDING}.get(c, b"\0") for c in range(256)
+)
+_STAGED, _STORED, _HIT, _ABSENT = (
+    bytes([code]) for code in (codes.STAGED, codes.STORED, codes.HIT, codes.ABSENT)
+)
+
+
+class Arrival(Struct, gc=False):
+    """One rank's slices of a batch, between `stage` and `staged`."""
+
+    staging: Staging
+    rank: int
+    positions: list[int]
+    outcome: bytearray  # STAGED for each slice that has room
+    stamps: bytes  # as from `claim`
+    starts: Numbers  # of the blocks whose slices have room
+    # Its whole writes that a rival's complete one holds back, each with its index in `outcome`.
+    held_back: tuple[tuple[int, Writes], ...] = ()
+
+
+class Index:
+    def __init__(self, capacity_bytes: int, persistence: Persistence | None = None) -> None:
+        self.arena = Arena(capacity_bytes)
+        self.stats = NodeStats(capacity_bytes=capacity_bytes)
+        self.published = Published(self.arena, self.stats, persistence)
+        self.order = 0  # of the writes that last became complete
+        self.clock_s = 0.0
+        """The owner keeps this at the time on a clock that outlasts pauses and restarts. Every
+        `now`, in contrast, stands still while the node does, so that a pause expires nothing."""
+        self._persistence = persistence
+        self._in_doubt: dict[bytes, tuple[Writes, ...]] = {}  # complete writes, oldest first
+        self._stagings: OrderedDict[bytes, Staging] = OrderedDict()  # the longest silent first
+        self._orphans = Orphans()  # which are not among `_stagings`
+        self._by_tag = ChainMap(self._stagings, self._orphans.by_tag)
+        self._claims = Claims(self.published, self._in_doubt, self._by_tag)
+        self._open_positions = 0  # the answers of all stagings and orphans
+        self._room = Room(
+            self.arena,
+            self.published,
+            persistence,
+            self._stagings.values(),
+            self._orphans,
+            self.abandon,
+            self._evict,
+        )
+        self._tombstones: OrderedDict[bytes, int] = OrderedDict()  # with why each offload failed
+        self._reservations = 0  # so far
+
+    @property
+    def awaits_verdicts(self) -> bool:
+        return any(staging.any_complete for staging in self._stagings.values())
+
+    def restore(self, saved: Saved) -> None:
+        """Take up what a new index's persistence holds."""
+        assert self._persistence
+        doubts = sorted(self._persistence.read_doubts(saved, self.arena), key=lambda d: d[0].order)
+        for (tag, order, keys), segment in doubts:
+            origin, stamp = segment.origin, first_stamp(tag)
+            if not stamp <= min(segment.stamps) <= max(segment.stamps) < stamp + keys:
+                # Copies, whose stamps do not show their positions. Their originals still serve.
+                self._forget(segment.entries)
+                self.arena.give(segment.starts, origin.size)
+                continue
+            if (staging := self._stagings.get(tag)) is None:
+                offload = Offload(tag, origin.generation, keys, origin.ranks, origin.size)
+                staging = self._stagings[tag] = Staging(offload, origin, stamp, 0, -inf)
+            self._count_in(staging, writes := staging.restore(segment, order))
+            self._grant(staging, writes.positions)
+            self.published.policy.taken_bytes += len(writes.ids) * footprint(origin.size)
+            self._begin_doubt(staging, writes)
+        self.published.restore(saved)
+
+    def obey_map(self, elsewhere: Callable[[list[bytes]], Collection[bytes]]) -> None:
+        """Begin no write of a block that the node's map gives to another; see `Member`."""
+        self._claims.elsewhere = elsewhere
+
+    def start(self, now: float) -> None:
+        """The node begins to serve, so the silence of restored offloads counts from now. Their
+        writers may have been dead for long, so they keep no rival out until they are heard from."""
+        for staging in self._stagings.values():
+            staging.heard_s, staging.is_unheard = now, True
+
+    def tidy(self) -> bool:
+        """Call once a turn. It does a few milliseconds of the work that a restart or a revocation
+        has left, and returns True if the next turn should follow at once."""
+        return self.published.tidy(self.clock_s)
+
+    def prepare(self, coming_bytes: int) -> bool:
+        """Call once a turn, with how much may be staged before the next. False if those writes
+        should wait for another turn: `stage` makes all their room in one step, and among small
+        blocks that would take long. This makes it a few milliseconds at a time."""
+        return self.published.evict_ahead(coming_bytes, self.clock_s)
+
+    def snapshot(self) -> NodeStats:
+        stats = self.stats
+        stats.blocks = self.published.blocks
+        stats.used_bytes = self.arena.capacity_bytes - self.arena.free_bytes
+        for scale, ratio in self.published.policy.hit_ratios(HIT_RATIOS).items():
+            setattr(stats, HIT_RATIOS[scale], ratio)
+        return stats
+
+    # Writing
+
+    def begin(self, offload: Offload, now: float, identity: bytes = NO_IDENTITY) -> Staging | int:
+        """The offload's record, or the code that all its blocks get."""
+        if staging := self._stagings.get(offload.tag) or self._orphans.by_tag.get(offload.tag):
+            if staging.offload != offload:
+                return codes.PEER_MISMATCH
+            self.hold(offload.tag, now)
+        elif offload.generation in self.published.revoked.retired:
+            return codes.RETIRED
+        elif offload.tag in self._tombstones:
+            return self._tombstones[offload.tag]
+        if self._too_many_open(now):
+            return codes.STORE_FULL
+        if staging is None:
+            size, ranks = offload.block_bytes, offload.ranks
+            origin = Origin(offload.generation, identity, size, ranks, self.clock_s)
+            staging = Staging(offload, origin, first_stamp(offload.tag), now, now)
+            self._stagings[offload.tag] = staging
+        return staging
+
+    def follows(self, staging: Staging, earlier: bytes) -> None:
+        """As `Put.earlier` says. Call it before the offload takes any room."""
+        if staging.earlier is None:
+            staging.earlier = earlier if self.published.keep_heads(earlier) else b""
+
+    def hold(self, tag: bytes, now: float) -> int:
+        """The offload is still open. STAGED if the node has kept its writes."""
+        if (staging := self._revive(tag)) is None:
+            return codes.ABSENT
+        staging.heard_s, staging.is_unheard = now, False
+        self._stagings.move_to_end(tag)
+        return codes.ABSENT if staging.any_evicted else codes.STAGED
+
+    def progressed(
+        self, tag: bytes, now: float, still_s: float = 0.0, long_s: float | None = inf
+    ) -> int:
+        """As `hold`. The offload got further `still_s` ago, here or elsewhere, so its rivals should
+        go on waiting for it. `long_s` ago it had a long transfer under way; as in `Hold`."""
+        if (code := self.hold(tag, now)) == codes.STAGED:
+            staging = self._stagings[tag]
+            staging.progress_s = max(staging.progress_s, now - still_s)
+            if long_s is None:
+                staging.troubled = True
+            else:
+                staging.long_transfer_s = max(staging.long_transfer_s, now - long_s)
+        return code
+
+    def on_link(self, tag: bytes, now: float, for_s: float) -> None:
+        """The offload has spent so much more time in this node's queue, or on its link."""
+        if staging := self._stagings.get(tag):
+            staging.on_link_s += for_s
+            self.progressed(tag, now, long_s=0 if staging.on_link_s > SHORT_WAIT_S else inf)
+
+    def knows(self, tag: bytes, blocks: list[bytes]) -> bool:
+        """Whether the offload has begun, or any of these blocks is here, on its way or moved."""
+        claims = self._claims
+        return (
+            tag in self._stagings
+            or not claims.all_unknown(blocks)
+            or bool(claims.elsewhere(blocks))
+        )
+
+    def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
+        """Whether a claim of the block would get no answer yet."""
+        return self._claims.must_wait(staging, block, now)
+
+    def rival_progress_s(self, staging: Staging, blocks: list[bytes]) -> float:
+        """When another offload that is writing any of these blocks last got further. The long
+        transfer of any of them that has met no fault becomes this one's."""
+        rivals = self._claims.writers(blocks) - {staging}
+        longs_s = [rival.long_transfer_s for rival in rivals if not rival.troubled]
+        staging.long_transfer_s = max([staging.long_transfer_s, *longs_s])
+        return max((rival.progress_s for rival in rivals), default=-inf)
+
+    def claim(
+        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+    ) -> tuple[bytes, bytes]:
+        """Which writes are needed, and the packed stamps of blocks that are here."""
+        self._open_positions -= len(staging.answers)
+        outcome, present = self._claims.decide(staging, positions, blocks, now)
+        self._open_positions += len(staging.answers)
+        if present:
+            self.published.touch(present, self.clock_s)
+        return outcome, staging.hit_stamps(positions)
+
+    def join(
+        self, offload: Offload, positions: list[int], blocks: list[bytes], rank: int, now: float
+    ) -> Arrival | None:
+        """`begin` and `stage` in one step, if another rank has sent this very batch and so had
+        everything decided. That is so for all ranks but the first, most of the time."""
+        staging, bit, count = self._stagings.get(offload.tag), 1 << rank, len(positions)
+        if staging is None or (writes := staging.writes.get(positions[0])) is None:
+            return None
+        same = writes.ids == blocks and writes.positions == positions and staging.offload == offload
+        if writes.begun & bit or not same:
+            return None
+        staging.heard_s = staging.progress_s = now
+        self._stagings.move_to_end(offload.tag)
+        writes.begun |= bit
+        writes.arriving |= bit
+        outcome, stamps = bytearray(_STAGED * count), bytes(8 * count)
+        return Arrival(staging, rank, positions, outcome, stamps, writes.starts)
+
+    def stage(
+        self,
+        staging: Staging,
+        positions: list[int],
+        blocks: list[bytes],
+        rank: int,
+        now: float,
+        originals: "Numbers | None" = None,
+    ) -> Arrival:
+        """Find room for one rank's slices. It is held until `staged` or `broken_off`. Copies keep
+        the stamps of their `originals`."""
+        staging.progress_s, bit = now, 1 << rank
+        wanted, stamps = self.claim(staging, positions, blocks, now)
+        if originals:
+            staging.originals = dict(zip(positions, originals, strict=True)) | staging.originals
+        outcome = bytearray(wanted)
+        arrival = Arrival(staging, rank, positions, outcome, stamps, array("Q"))
+        at = outcome.find(codes.STAGED)
+        while at >= 0:
+            stop = len(outcome) - len(outcome[at:].lstrip(_STAGED))
+            batch = (positions, blocks)
+            if stop - at < len(positions):
+                batch = positions[at:stop], blocks[at:stop]
+            if (writes := staging.writes.get(positions[at])) is None:
+                writes = self._allocate(staging, *batch, now)
+            elif writes.begun & bit:
+                writes = None
+            else:
+                writes = staging.align(writes, *batch)
+            if writes:
+                writes.begun |= bit
+                writes.arriving |= bit
+                arrival.starts += writes.starts
+                at += len(writes.ids)
+            elif positions[at] in staging.writes:  # sent twice, or under another id
+                outcome[at] = codes.INCOMPLETE_WRITE
+            else:
+                outcome[at:stop] = bytes([codes.STORE_FULL]) * (stop - at)
+                staging.answer(batch[0], codes.STORE_FULL)
+                self._claims.found_no_room(staging, batch[1])
+            at = outcome.find(codes.STAGED, at)
+        return arrival
+
+    def staged(self, arrival: Arrival, sums: Numbers) -> bytes:
+        """The slices have arrived in full. STORED for each write that is now complete."""
+        staging, outcome, rank = arrival.staging, arrival.outcome, arrival.rank
+        at = outcome.find(codes.STAGED)
+        while at >= 0:
+            writes = self._let_go(arrival, at)
+            stop = at + len(writes.ids)
+            if staging.closed:
+                outcome[at:stop] = bytes([codes.INCOMPLETE_WRITE]) * (stop - at)
+            else:
+                writes.sums[rank :: staging.origin.ranks] = sums[at:stop]
+                writes.missing -= 1
+                whole = not writes.missing
+                if whole and not self._claims.none_written(writes.ids):
+                    arrival.held_back += ((at, writes),)
+                elif whole:
+                    outcome[at:stop] = bytes([self._complete(staging, writes)]) * (stop - at)
+            at = outcome.find(codes.STAGED, stop)
+        if arrival.held_back:
+            self.judge_again(arrival, staging.progress_s)
+        return bytes(outcome)
+
+    def judge_again(self, arrival: Arrival, now: float, may_wait: bool = True) -> None:
+        """End the writes that are held back as HIT, or complete them. Those that still await a
+        rival's verdict are RIVAL_WRITE, and stay held back if `may_wait`."""
+        staging, held_back, arrival.held_back = arrival.staging, arrival.held_back, ()
+        for at, rest in held_back:
+            positions, ids, start = rest.positions, rest.ids, 0
+            if staging.closed or arrival.positions[at] not in staging.writes:  # or evicted
+                continue
+            for code, same in groupby(self._claims.objections(staging, ids, now)):
+                stop = start + len(list(same))
+                part = positions[start:stop], ids[start:stop]
+                writes = staging.align(staging.writes[positions[start]], *part)
+                assert writes
+                if code == codes.RIVAL_WRITE and may_wait:
+                    arrival.held_back += ((at + start, writes),)
+                elif code != codes.STAGED:
+                    staging.answer(writes.positions, code)
+                if code == codes.HIT:
+                    stamps = self._claims.stamps(writes.ids)
+                    staging.stamps.update(zip(writes.positions, stamps, strict=True))
+                    arrival.stamps = staging.hit_stamps(arrival.positions)
+                outcome = self._complete(staging, writes) if code == codes.STAGED else code
+                arrival.outcome[at + start : at + stop] = bytes([outcome]) * (stop - start)
+                start = stop
+
+    def broken_off(self, arrival: Arrival) -> None:
+        """The slices will not arrive, so their writes can never be complete."""
+        at = arrival.outcome.find(codes.STAGED)
+        while at >= 0:
+            at = arrival.outcome.find(codes.STAGED, at + len(self._let_go(arrival, at).ids))
+
+    def settle(self, tag: bytes, verdict: bytes) -> None:
+        """Publish the writes that were agreed `stored`, and abort the others."""
+        if max(verdict) > codes.HIT:
+            self._bury(tag, max(verdict))
+        if (staging := self._revive(tag)) is None:
+            return
+        verdict = verdict.ljust(staging.offload.count, _ABSENT)
+        all_stored = not verdict.strip(_STORED)
+        stored, any_rival = [], False
+        for writes in self._close(staging):
+            if writes.order:
+                any_rival |= self._end_doubt(writes, writes.ids)
+            if writes.order and all_stored:
+                stored.append(writes)
+                continue
+            kept = [writes.order > 0 and verdict[at] == codes.STORED for at in writes.positions]
+            lost = staging.select(writes, [not keep for keep in kept])
+            self.stats.aborted += len(lost.ids)
+            self._forget(lost.entries)
+            self._room.free(staging, lost)
+            if any(kept):
+                stored.append(staging.select(writes, kept))
+        self.stats.published += sum([len(writes.ids) for writes in stored])
+        # An offload that repeats a block is its own rival, and `add` takes an id only once.
+        for together in [[writes] for writes in stored] if any_rival else [stored]:
+            self.published.add(staging.segments(together), self.clock_s, staging.earlier or b"")
+
+    def abstain(self, tag: bytes, rank: int, ranks: int) -> bool:
+        """True if every rank has now given up on the verdict, and so the offload has failed."""
+        if (staging := self._by_tag.get(tag)) is None:
+            return False
+        staging.abstained |= 1 << rank
+        if by_all := staging.abstained == (1 << ranks) - 1:
+            self.settle(tag, codes.whole(codes.REPLICA_INCOMPLETE))
+        return by_all
+
+    def abstentions(self) -> Abstentions:
+        return [(tag, each.abstained) for tag, each in self._by_tag.items() if each.abstained]
+
+    def restore_abstentions(self, abstentions: Abstentions) -> None:
+        for tag, abstained in abstentions:
+            if staging := self._by_tag.get(tag):
+                staging.abstained = abstained
+
+    def reserve(
+        self, origin: Origin, blocks: list[bytes], stamps: Numbers, now: float
+    ) -> tuple[Staging, Writes] | None:
+        """Room for `stored` writes from another node, as far as they fit, and are neither here
+        nor revoked. Of two writes of a block it takes one. `Writes.positions` says which.
+
+        The caller fills in their bytes and sums, for as long as `hold` says STAGED, and then calls
+        `adopt` or `abandon`."""
+        published, self._reservations = self.published, self._reservations + 1
+        wanted = {
+            blocks[at]: at
+            for at, held in enumerate(published.has(blocks, stamps))
+            if not (held or published.is_revoked(origin.generation, stamps[at : at + 1]))
+        }
+        tag = digest("reservation", self._reservations)
+        offload = Offload(tag, origin.generation, len(blocks), origin.ranks, origin.size)
+        if not wanted or isinstance(staging := self.begin(offload, now), int):
+            return None
+        staging.origin, staging.originals = origin, dict(enumerate(stamps))
+        if writes := self._allocate(staging, list(wanted.values()), list(wanted), now):
+            self._grant(staging, writes.positions)
+            return staging, writes
+        self.abandon(staging)
+        return None
+
+    def adopt(self, staging: Staging, depth: int) -> None:
+        """Publish what was reserved, unless it has been revoked or the ledger has no room."""
+        if staging.closed:
+            return
+        saved = [
+            writes
+            for writes in staging.distinct_writes()
+            if self._room.save(staging, writes, self.order + 1, self.clock_s)
+        ]
+        for writes in self._close(staging):
+            if writes in saved:
+                segment = staging.segment(writes)
+                segment.depth = min(depth, depth_at(MAX_KEYS))
+                self.published.add([segment], self.clock_s)
+            else:
+                self._room.free(staging, writes)
+
+    def abandon(self, staging: Staging) -> None:
+        """Drop all its writes, with no verdict."""
+        if staging.closed:
+            return
+        self._revive(staging.offload.tag)
+        self._bury(staging.offload.tag, codes.INCOMPLETE_WRITE)
+        for writes in self._close(staging):
+            self.stats.expired += len(writes.ids)
+            self._give_up(staging, writes, writes)
+
+    def revoke(self, entries: list[bytes]) -> None:
+        """Drop what these entries of a log name, and take none of it from now on."""
+        self.published.revoke(entries)
+        for staging in [each for each in self._by_tag.values() if self._is_revoked(each)]:
+            self.abandon(staging)
+
+    def unsettled(self, orphans: bool = True) -> set[bytes]:
+        """The blocks with a write that has been granted or has begun, and has no verdict."""
+        stagings = (self._by_tag if orphans else self._stagings).values()
+        begun = {block for each in stagings for w in each.distinct_writes() for block in w.ids}
+        return begun.union(self._claims.lined_up)
+
+    def expire(self, now: float) -> None:
+        """Drop the incomplete writes of offloads that have long been silent."""
+        while self._stagings:
+            staging = next(iter(self._stagings.values()))
+            if now - staging.heard_s < EXPIRY_S:
+                break
+            if not staging.any_complete:
+                self.abandon(staging)
+            elif any(writes.arriving for writes in staging.writes.values()):
+                self.hold(staging.offload.tag, now)  # until that link stalls, and is closed
+            else:
+                self._orphan(staging)
+        while self._orphans.positions > MAX_ORPHAN_POSITIONS and (oldest := self._orphans.oldest):
+            self.abandon(oldest)
+
+    # Reading
+
+    def find(
+        self, blocks: list[bytes], order: int, wanted: "Numbers | None" = None
+    ) -> tuple[bytes, list[Stretch]]:
+        """For a reader that arrived when `self.order` was `order`: a code a block, and the hits.
+        `wanted` has for each the stamp of the one write that will do, or 0 for any."""
+        published, in_doubt = self.published, self._in_doubt
+        found = published.exactly(blocks, wanted) if wanted else list(published.stretches(blocks))
+        if len(found) == 1 and found[0][3] - found[0][2] == len(blocks):
+            return _HIT * len(blocks), found
+        outcome = bytearray(_ABSENT * len(blocks))
+        for at, _, start, stop in found:
+            outcome[at : at + stop - start] = _HIT * (stop - start)
+        if in_doubt and not in_doubt.keys().isdisjoint(blocks):
+            segments: dict[Writes, Segment] = {}
+            for at, block in enumerate(blocks):
+                if outcome[at] == codes.HIT or block not in in_doubt:
+                    continue
+                if not (wanted and wanted[at]):
+                    if any(self._is_awaited(writes, order) for writes in in_doubt[block]):
+                        outcome[at] = codes.RIVAL_WRITE
+                elif segment := self._in_doubt_with(block, wanted[at], segments):
+                    start, outcome[at] = segment.ids.index(block), codes.HIT
+                    found.append((at, segment, start, start + 1))
+            found.sort(key=itemgetter(0))
+        return bytes(outcome), found
+
+    def may_serve_any(self, blocks: list[bytes]) -> bool:
+        """False only if every read of these would miss."""
+        return not self._claims.none_written(blocks)
+
+    def awaited(self, blocks: list[bytes], order: int) -> list[Staging]:
+        """The offloads whose verdicts may turn a miss of that reader's into a hit."""
+        if not (doubted := list(self._in_doubt.keys() & blocks)):
+            return []
+        held = self.published.has(doubted, array("Q", [0]) * len(doubted))
+        missing = [block for block, is_held in zip(doubted, held, strict=True) if not is_held]
+        doubts = {writes for block in missing for writes in self._in_doubt[block]}
+        tags = sorted({writes.tag for writes in doubts if self._is_awaited(writes, order)})
+        return [self._stagings[tag] for tag in tags]
+
+    def holdings(
+        self, blocks: list[bytes], order: int, arriving: Container[bytes]
+    ) -> tuple[bytes, set[bytes]]:
+        """As `Reach.held`, and the tags of all offloads that are writing these blocks. One that is
+        still `arriving` cannot have been agreed, so its blocks are not PENDING."""
+        if self._claims.all_unknown(blocks):  # as in at least one of a run's two homes
+            return bytes(len(blocks)), set()
+        in_doubt = self._in_doubt
+        held = self.find(blocks, order)[0].translate(_HOLDINGS)
+        tags = {rival.offload.tag for rival in self._claims.writers(blocks)}
+        tags = {tag for tag in tags if tag in self._stagings}
+        if PENDING in held and any(tag in arriving for tag in tags):
+            arrived = {tag for tag in tags if tag not in arriving}
+            held = bytes(
+                0 if code == PENDING[0] and arrived.isdisjoint(w.tag for w in in_doubt[b]) else code
+                for b, code in zip(blocks, held, strict=True)
+            )
+        return held, tags
+
+    def _is_awaited(self, writes: Writes, order: int) -> bool:
+        """Nobody waits for an orphan, nor for a write that became complete after the question."""
+        return writes.order <= order and writes.tag in self._stagings
+
+    def _in_doubt_with(
+        self, block: bytes, stamp: int, segments: dict[Writes, Segment]
+    ) -> Segment | None:
+        """An unlisted segment with that write. `segments` has those that were made so far."""
+        for writes in self._in_doubt[block]:
+            if writes not in segments:
+                segments[writes] = self._by_tag[writes.tag].segment(writes)
+            if segments[writes].stamps[writes.ids.index(block)] == stamp:
+                return segments[writes]
+        return None
+
+    # Staged writes
+
+    def _too_many_open(self, now: float) -> bool:
+        """Dead replicas' writes could fill the limit until they expire, and keep all others out for
+        too long. So the limit rises by as much again for each ORPHANED_S of the longest silence."""
+        offloads = len(self._stagings) + len(self._orphans.by_tag)
+        positions = self._open_positions + STAGING_POSITIONS * offloads - self._orphans.positions
+        if positions <= MAX_OPEN_POSITIONS:
+            return False
+        silent_s = now - next(iter(self._stagings.values())).heard_s
+        return positions > MAX_OPEN_POSITIONS * (1 + silent_s // ORPHANED_S)
+
+    def _allocate(
+        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+    ) -> Writes | None:
+        if writes := self._room.allocate(staging, positions, blocks, now, self.clock_s):
+            self._count_in(staging, writes)
+        return writes
+
+    def _grant(self, staging: Staging, positions: list[int]) -> None:
+        """For writes that came with no claim."""
+        self._open_positions += len({*positions} - staging.answers.keys())
+        staging.answer(positions, codes.STAGED)
+
+    def _count_in(self, staging: Staging, writes: Writes) -> None:
+        count = len(writes.ids)
+        staging.writes.update(dict.fromkeys(writes.positions, writes))
+        self.stats.staged_writes += count
+        self.stats.staged_bytes += count * staging.origin.size
+
+    def _orphan(self, staging: Staging) -> None:
+        for writes in staging.distinct_writes():
+            if not writes.order:
+                self.stats.expired += len(writes.ids)
+                self._take_out(staging, writes, len(writes.ids))
+        if not staging.writes:
+            return self.abandon(staging)
+        self._claims.release(staging, staging.claimed)
+        staging.senders.clear()
+        self._orphans.add(self._stagings.pop(staging.offload.tag))
+
+    def _revive(self, tag: bytes) -> Staging | None:
+        """The offload's record, which is no orphan any more. The caller holds it or closes it."""
+        if orphan := self._orphans.take(tag):
+            self._stagings[tag] = orphan
+        return self._stagings.get(tag)
+
+    def _evict(self, staging: Staging, writes: Writes, count: int) -> None:
+        self.stats.evicted += count
+        self._take_out(staging, writes, count)
+        if staging.offload.tag in self._orphans.by_tag and not staging.writes:
+            self.abandon(staging)
+
+    def _take_out(self, staging: Staging, writes: Writes, count: int) -> None:
+        """As `_give_up`, for the first `count` of them. The others can still be published."""
+        gone = staging.evict(writes, count)
+        self._claims.release(staging, gone.ids)
+        self.stats.staged_writes -= count
+        self.stats.staged_bytes -= count * staging.origin.size
+        self._give_up(staging, writes, gone)
+
+    def _let_go(self, arrival: Arrival, at: int) -> Writes:
+        writes = arrival.staging.writes[arrival.positions[at]]
+        writes.arriving &= ~(1 << arrival.rank)
+        if arrival.staging.closed:
+            self._room.free(arrival.staging, writes)
+        return writes
+
+    def _complete(self, staging: Staging, writes: Writes) -> int:
+        in_doubt = self._in_doubt
+        if self.published.revoked.has_withdrawals and self.published.is_revoked(
+            staging.origin.generation, staging.stamps_at(writes.positions)
+        ):
+            return codes.INCOMPLETE_WRITE
+        for block in sorted(in_doubt.keys() & writes.ids):
+            if len(rivals := in_doubt.get(block, ())) >= MAX_RIVALS:
+                if not (orphan := self._orphans.by_tag.get(rivals[0].tag)):
+                    return codes.RIVAL_WRITE
+                self.abandon(orphan)
+        if not self._room.save(staging, writes, self.order + 1, self.clock_s):
+            return codes.STORE_FULL
+        writes.order = self.order + 1
+        self._begin_doubt(staging, writes)
+        return codes.STORED
+
+    def _begin_doubt(self, staging: Staging, writes: Writes) -> None:
+        in_doubt = self._in_doubt
+        if in_doubt.keys().isdisjoint(writes.ids):
+            in_doubt.update(dict.fromkeys(writes.ids, (writes,)))
+        else:
+            for block in writes.ids:
+                in_doubt[block] = (*in_doubt.get(block, ()), writes)
+        self.order = writes.order
+        staging.any_complete, staging.taken_at = True, self.published.policy.taken_bytes
+
+    def _end_doubt(self, writes: Writes, ids: list[bytes]) -> bool:
+        """For these of its blocks. True if any has other writes in doubt."""
+        all_doubts = list(map(self._in_doubt.pop, ids))
+        if sum(map(len, all_doubts)) == len(ids):
+            return False
+        for block, doubts in zip(ids, all_doubts, strict=True):
+            if others := tuple(other for other in doubts if other is not writes):
+                self._in_doubt[block] = others
+        return True
+
+    def _is_revoked(self, staging: Staging) -> bool:
+        stamps = staging.stamps_at(list(staging.writes) or [0])
+        return self.published.is_revoked(staging.origin.generation, stamps)
+
+    def _forget(self, entries: Numbers) -> None:
+        if self._persistence:
+            self._persistence.remove(entries)
+
+    def _give_up(self, staging: Staging, writes: Writes, part: Writes) -> None:
+        """No verdict came for this part of the writes."""
+        if writes.order:
+            self._end_doubt(writes, part.ids)
+            self._forget(part.entries)
+        self._room.free(staging, part)
+
+    def _close(self, staging: Staging) -> list[Writes]:
+        """Returns its writes."""
+        del self._stagings[staging.offload.tag]
+        staging.closed = True
+        self._open_positions -= len(staging.answers)
+        self.stats.staged_writes -= len(staging.writes)
+        self.stats.staged_bytes -= len(staging.writes) * staging.origin.size
+        self._claims.release(staging, staging.claimed)
+        return staging.distinct_writes()
+
+    def _bury(self, tag: bytes, code: int) -> None:
+        self._tombstones[tag] = code
+        if len(self._tombstones) > MAX_TOMBSTONES:
+            self._tombstones.popitem(last=False)

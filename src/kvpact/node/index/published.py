@@ -1,0 +1,619 @@
+"""The blocks that a node holds, by id and by run. Pure: no I/O and no clock.
+
+A block never changes. If two writes of one are both `stored`, the node keeps both. The one that
+began later is listed by its id, and the other, which is *superseded*, only by its id and stamp.
+
+Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
+segments of the saved records after a restart, and removing the blocks that the log has revoked.
+No reader can tell, since each search does either job first for the blocks that it is asked about.
+"""
+
+from array import array
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import compress, groupby
+from operator import attrgetter, itemgetter
+
+from kvpact.keys.identity import ID_BYTES
+from kvpact.node.eviction.policy import Policy
+from kvpact.node.index.unread import Unread
+from kvpact.node.memory._native import IdTable, locate, untrack
+from kvpact.node.memory.arena import Arena, Numbers, footprint
+from kvpact.node.memory.forks import Branches, Marks, Walks, successor
+from kvpact.node.memory.loans import Loans
+from kvpact.node.memory.segment import Persistence, Saved, Segment
+from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
+from kvpact.protocol.revocations import Log
+from kvpact.sizes import MAX_KEYS
+
+PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
+MAX_OPEN_WALKS = 256  # many are never followed by a reload, so the count must not grow for ever
+AGE_SMOOTHING = 0.02
+LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
+MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
+LARGE_SHARE = 1 / 16  # of the capacity; a chain that has more may come to evict itself
+
+# The node's own memory: what it takes to list blocks, and how much of it they may have.
+BLOCK_COST_BYTES = 88  # its id, start, stamp and ledger entry, and its slot in the table
+SUM_COST_BYTES = 8
+SEGMENT_COST_BYTES = 1600
+MEMORY_SHARE, EXTRA_MEMORY_BYTES = 0.08, 20 << 20  # of the capacity, and on top of that
+GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
+# The ledger: the most that it takes for them, in records that are half empty, and its size.
+BLOCK_LEDGER_BYTES, SUM_LEDGER_BYTES, SEGMENT_LEDGER_BYTES = 64, 16, 128
+LEDGER_SHARE = 0.03  # of the capacity
+
+# Work is counted in segments made or removed, of about 15 microseconds each.
+TURN_WORK = 128  # in one turn, for each job that can wait
+# A large sweep's last segments cost ten times more, since each frees a megabyte of Python's heap.
+SWEEP_WORK = 16
+BLOCKS_A_WORK = 32  # blocks that cost one more unit of work; so do this many segments looked at
+REQUEUED_A_WORK = 4  # and this many that are queued again
+
+_LATEST, _EARLIER, _REPEATED = range(3)  # what a new write is, beside those that the node holds
+
+Stretch = tuple[int, Segment, int, int]
+"""Where in a request some blocks begin, their segment, and their start and stop in it."""
+Loan = Numbers
+"""Where the blocks of one answer start in the arena."""
+
+
+@dataclass(slots=True)
+class Holding:
+    blocks: int = 0
+    stored_bytes: int = 0
+
+
+def _place(block: bytes) -> bytes:
+    return block[:PLACE_BYTES].ljust(ID_BYTES)
+
+
+def _listing_bytes(blocks: int, sums: int, segments: int) -> int:
+    return blocks * BLOCK_COST_BYTES + sums * SUM_COST_BYTES + segments * SEGMENT_COST_BYTES
+
+
+def _is_costly(segment: Segment, listing_share: float, saved: bool) -> bool:
+    """Whether a node full of such segments would overfill its lists, or its ledger."""
+    blocks, sums, total_bytes = segment.count, len(segment.sums), segment.total_bytes
+    ledger_bytes = blocks * BLOCK_LEDGER_BYTES + sums * SUM_LEDGER_BYTES + SEGMENT_LEDGER_BYTES
+    overfills_ledger = saved and ledger_bytes > total_bytes * LEDGER_SHARE
+    return overfills_ledger or _listing_bytes(blocks, sums, 1) > total_bytes * listing_share
+
+
+class Published:
+    def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
+        capacity_bytes = arena.capacity_bytes
+        self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
+        self.revoked = Log()  # all that is in force on the node
+        self.loans = Loans(arena)
+        self.work = 0  # so far
+        self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
+        memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
+        self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats)
+        self._arena = arena
+        self._stats = stats
+        self._persistence = persistence
+        self._runs: IdTable[list[Segment]] = IdTable()  # by place; each follows those it extends
+        self._unread: Unread | None = None
+        self._unread_bytes = self._unread_blocks = 0
+        self._sweep_cursor: int | None = None  # among the runs, while some may be revoked
+        self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
+        self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
+        self._walks = Walks()
+        self.marks = Marks()
+        self._listed_blocks = self._sums = 0
+        self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
+        self._least_eviction_bytes = int(capacity_bytes * LEAST_EVICTION_SHARE)
+
+    @property
+    def blocks(self) -> int:
+        return self._listed_blocks + self._unread_blocks
+
+    def limit_memory(self, most_bytes: int) -> None:
+        """Where memory is short, hold fewer small blocks rather than be killed."""
+        listing_bytes, ghost_bytes = most_bytes * (1 - GHOSTS_SHARE), most_bytes * GHOSTS_SHARE
+        self._limit_listing(min(self._listing_limit_bytes, int(listing_bytes)))
+        self.policy.ghosts.limit_bytes = min(self.policy.ghosts.limit_bytes, int(ghost_bytes))
+
+    def restore(self, saved: Saved) -> None:
+        assert self._persistence
+        free_bytes = self._arena.free_bytes
+        self._unread = Unread(saved, self._persistence, self._arena)
+        self._unread_blocks = saved.blocks
+        self._unread_bytes = free_bytes - self._arena.free_bytes
+        self.policy.resume(self._unread_bytes)
+        self._tidy_for(TURN_WORK)
+
+    def tidy(self, clock_s: float) -> bool:
+        """One turn's part of the long jobs. True if more may be left."""
+        work = TURN_WORK if self._unread else SWEEP_WORK
+        return self._trim_listing(clock_s) | self._tidy_for(work)
+
+    def holds_any(self, blocks: list[bytes]) -> bool:
+        """Revoked ones may count."""
+        if self._unread:
+            self._read_early(self._unread, blocks)
+        return self.segments.first(blocks) is not None or self._any_superseded(blocks)
+
+    def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
+        """The latest write of each held one. The caller may split or remove each as it comes."""
+        if self._unread:
+            self._read_early(self._unread, blocks)
+        if self._superseded:
+            self._promote(blocks)
+        at = 0
+        while found := self.segments.first(blocks, at):
+            at, segment = found
+            if self._sweep_cursor is not None and self._drop_revoked(segment):
+                self._promote(blocks)
+            else:
+                start, stop = locate(segment.packed_ids, blocks, at)
+                yield at, segment, start, stop
+                at += stop - start
+
+    def exactly(self, blocks: list[bytes], stamps: Numbers) -> list[Stretch]:
+        """The held ones among these writes. A stamp of 0 stands for the block's latest."""
+        found: list[Stretch] = []
+        for at, segment, start, stop in self.stretches(blocks):
+            wanted, held = stamps[at : at + stop - start], segment.stamps[start:stop]
+            if wanted == held or not any(wanted):
+                found.append((at, segment, start, stop))
+            else:
+                same = [n for n, stamp in enumerate(wanted) if stamp in (0, held[n])]
+                found += [(at + n, segment, start + n, start + n + 1) for n in same]
+        if self._any_superseded(blocks):
+            found += self._superseded_among(blocks, stamps)
+            found.sort(key=itemgetter(0))
+        return found
+
+    def has(self, blocks: list[bytes], stamps: Numbers) -> list[bool]:
+        """For each of these writes."""
+        held = [False] * len(blocks)
+        for at, _, start, stop in self.exactly(blocks, stamps):
+            held[at : at + stop - start] = [True] * (stop - start)
+        return held
+
+    def is_revoked(self, generation: bytes, stamps: Numbers) -> bool:
+        """Whether any of these writes is."""
+        log = self.revoked
+        if generation in log.retired or not log.has_withdrawals:
+            return generation in log.retired
+        first, last = min(stamps), max(stamps)
+        if last - first < MAX_KEYS and not log.withdraws_any(first, last):
+            return False
+        return any(map(log.is_withdrawn, stamps))
+
+    def scan(self) -> Iterator[list[Segment]]:
+        """All that stay meanwhile, a few at a time. None while it still reads saved records."""
+        while self._unread:
+            self._tidy_for(TURN_WORK)
+            yield []
+        runs, cursor = self._runs.some(0)
+        while runs:
+            yield [segment for run in runs for segment in run]
+            runs, cursor = self._runs.some(cursor)
+
+    def mark_forks(self, blocks: list[bytes]) -> None:
+        for block in blocks:
+            for segment in self._isolate([block]):
+                segment.branches = segment.branches or Branches()
+                segment.branches.is_fork = True
+                self._record_fork(segment)
+
+    def add(self, segments: list[Segment], clock_s: float, earlier: bytes = b"") -> None:
+        """Publish blocks of one offload, whose ids differ. `earlier` has its chain's places."""
+        parts, forks = [], []
+        for segment in segments:
+            if self._persistence:
+                self._persistence.publish(segment.entries)
+            forks += [
+                held.last_id
+                for _, held, _, stop in self.stretches(segment.ids)
+                if stop == held.count and held.branches and held.branches.is_fork
+            ]
+            for new in self._make_way(segment):
+                parts += self.policy.sort(new)
+        if not parts:
+            return
+        self.policy.add(parts, self._chain_at(earlier + parts[0].first_id[:PLACE_BYTES]))
+        for part in parts:
+            self._list(part)
+        self.mark_forks(forks)
+        self._trim_listing(clock_s)
+
+    def keep_heads(self, places: bytes) -> bool:
+        """An offload is about to need room, and its chain has these places, end to end. If that
+        chain must give the room, it is to be from its end. False if it is too small to matter."""
+        chain = self._chain_at(places)
+        if sum([each.total_bytes for each in chain]) <= self._arena.capacity_bytes * LARGE_SHARE:
+            return False
+        self.policy.keep_longer(chain, max([segment.used_at for segment in chain]))
+        return True
+
+    def touch(self, blocks: list[bytes], clock_s: float) -> None:
+        """The blocks were reloaded, or claimed again. If a walk has just found them, it has already
+        counted this use."""
+        used = []
+        for _, segment, start, stop in self.stretches(blocks):
+            if segment.walks:
+                segment.walks -= stop == segment.count
+                self.policy.sizing.count_matched((start - stop) * footprint(segment.origin.size))
+            else:
+                used.append(self._narrow(segment, start, stop))
+        if used:
+            self.policy.touch(used)
+            self._trim_listing(clock_s)
+
+    def walk(
+        self, blocks: list[bytes], held: bytes, successors: bytes, now: float, clock_s: float
+    ) -> Reach:
+        """A walk has found those of its blocks for which `held` has HELD."""
+        used, forks, last = [], [], held.rfind(HELD) + 1
+        stamps = array("Q")
+        # Without the gaps between them, a lane's pieces stay one segment.
+        numbers = list(compress(range(1, last + 1), held.replace(PENDING, b"\0")))
+        for at, whole, start, stop in self.stretches([blocks[n - 1] for n in numbers]):
+            segment, number = self._narrow(whole, start, stop), numbers[at + stop - start - 1]
+            segment.walks = min(segment.walks + 1, MAX_OPEN_WALKS)
+            self.policy.sizing.count_matched(segment.total_bytes)
+            used.append(segment)
+            stamps += segment.stamps
+            if number == last:
+                branches = segment.branches = segment.branches or Branches()
+                if not branches.is_fork:
+                    branches.stopped(successor(successors, number), now)
+                    self._record_fork(segment)
+            if segment.branches and segment.branches.is_fork:
+                forks.append((number, segment.branches))
+        reach = self._walks.reach(held, successors, forks, now)
+        reach.stamps, reach.marks = stamps.tobytes(), self.marks.among(blocks)
+        if used:
+            reach.restored = any(map(self.policy.is_restored, used))
+            reach.hot = self._walks.is_hot(used[0].tier, now)
+            self.policy.touch(used)
+            self._trim_listing(clock_s)
+        if held_bytes := self.policy.held_bytes:
+            reach.capacity_blocks = self._arena.capacity_bytes * len(self.segments) // held_bytes
+        reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
+        return reach
+
+    def drop(self, blocks: list[bytes], stamps: Numbers) -> None:
+        """These very writes."""
+        writes = dict.fromkeys(zip(blocks, stamps, strict=True))
+        found = self.exactly([block for block, _ in writes], array("Q", [s for _, s in writes]))
+        for _, segment, start, stop in sorted(found, key=itemgetter(2), reverse=True):
+            self._remove(self._narrow(segment, start, stop))
+
+    def revoke(self, entries: list[bytes]) -> None:
+        if self.revoked.merge(entries):
+            self._sweep_cursor = 0
+            self._tidy_for(TURN_WORK)
+
+    def evict(self, incoming_bytes: int, clock_s: float) -> bool:
+        """One step towards room for so many bytes. False if nothing may go."""
+        if self._tidy_for_room():
+            return True
+        victim = self.policy.victim(incoming_bytes)
+        if not victim and self._tidy_a_little():  # older blocks may be unread, or revoked
+            return True
+        if victim := victim or self.policy.last_resort():
+            self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
+        return victim is not None
+
+    def evict_costly(self, clock_s: float, even_new: bool = False) -> bool:
+        """One step towards room in the ledger. False if nothing may go."""
+        if self._tidy_for_room():
+            return True
+        assert self._persistence
+        in_vain = self._persistence.is_mostly_in_doubt  # so large blocks have next to none of it
+        victim = self.policy.victim(costly=True) if in_vain else self._costly_victim()
+        if not victim and self._tidy_a_little():
+            return True
+        if not victim and even_new:
+            victim = self.policy.oldest_costly()
+        if victim:
+            self._evict_tail(victim, 0, clock_s)
+        return victim is not None
+
+    def evict_ahead(self, coming_bytes: int, clock_s: float) -> bool:
+        """Evict for bytes that are about to be staged, until the rest would be quick to do then.
+
+        False if this turn's work ran out first. The bytes may never come, so they do not count as
+        written.
+        """
+        arena, policy, enough = self._arena, self.policy, self.work + TURN_WORK
+        coming_bytes = min(coming_bytes, int(arena.capacity_bytes * MOST_AHEAD_SHARE))
+        while (missing_bytes := coming_bytes - arena.free_bytes) > 0:
+            if not self._tidy_for_room():
+                if not (victim := policy.victim()):
+                    break
+                usual_bytes = min(victim.total_bytes, policy.held_bytes // policy.held_segments)
+                if missing_bytes <= usual_bytes * TURN_WORK // 2:
+                    break
+                self._evict_tail(victim, missing_bytes, clock_s)
+            if self.work >= enough:
+                return False
+        return True
+
+    def avoid_crumbs(self, count: int, size: int, clock_s: float) -> None:
+        """These blocks fit. If they would need crumbs, evict a little more: see arena.py."""
+        arena, enough = self._arena, self.work + TURN_WORK // 4
+        most_free_bytes = arena.free_bytes + 2 * count * footprint(size)
+        while (
+            (wanted_bytes := arena.bytes_to_avoid_crumbs(count, size))
+            and arena.free_bytes < most_free_bytes
+            and self.work < enough
+            and (victim := self.policy.victim())
+        ):
+            self._evict_tail(victim, wanted_bytes, clock_s)
+
+    def lend(self, stretches: list[Stretch]) -> Loan:
+        """Keep these blocks' space as it is, until `take_back`."""
+        loan = array("Q")
+        for _, segment, start, stop in stretches:
+            loan += segment.starts[start:stop]
+        self.loans.lend(loan)
+        return loan
+
+    def take_back(self, loan: Loan) -> None:
+        self.loans.take_back(loan)
+
+    def _limit_listing(self, limit_bytes: int) -> None:
+        self._listing_limit_bytes = limit_bytes
+        share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
+        self.policy.is_costly = partial(_is_costly, listing_share=share, saved=saved)
+
+    def _chain_at(self, places: bytes) -> list[Segment]:
+        """The segments of these runs, in order. Branches that a run's last walk left aside were
+        used before it, and are no part of the chain."""
+        chain = []
+        starts = range(0, len(places), PLACE_BYTES)
+        for place in dict.fromkeys([_place(places[at : at + PLACE_BYTES]) for at in starts]):
+            if run := self._runs.get(place):
+                last_used_at = max([segment.used_at for segment in run])
+                chain += [segment for segment in run if segment.used_at == last_used_at]
+        return sorted(chain, key=attrgetter("published_at")) if len(starts) > 1 else chain
+
+    def _any_superseded(self, blocks: list[bytes]) -> bool:
+        return bool(self._superseded) and not self._superseded.keys().isdisjoint(blocks)
+
+    def _superseded_among(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Stretch]:
+        for at, (block, stamp) in enumerate(zip(blocks, stamps, strict=True)):
+            if segment := self._superseded.get(block, {}).get(stamp):
+                self._drop_revoked(segment)
+            if segment := self._superseded.get(block, {}).get(stamp):
+                start = segment.ids.index(block)
+                yield at, segment, start, start + 1
+
+    def _promote(self, blocks: list[bytes]) -> None:
+        """Where a block's latest write has gone, the one before takes its place."""
+        for block in filter(self._superseded.__contains__, blocks):
+            if block not in self.segments:
+                segment = max(self._superseded[block].values(), key=lambda s: s.origin.written_s)
+                start = segment.ids.index(block)
+                self._rename(self._narrow(segment, start, start + 1), superseded=False)
+
+    def _make_way(self, new: Segment) -> list[Segment]:
+        """The parts of it that are to be listed. Of two writes of a block the earlier becomes
+        superseded, and a write that is here already is freed."""
+        if self.segments.first(new.ids) is None and not self._any_superseded(new.ids):
+            return [new]
+        fates = [self._fate(write, new.origin.written_s) for write in new.writes]
+        outdated, at = list(compress(new.ids, [fate == _LATEST for fate in fates])), 0
+        while found := self.segments.first(outdated, at):
+            at, held = found
+            self._rename(self._narrow(held, *locate(held.packed_ids, outdated, at)), True)
+        parts: list[Segment] = []
+        for fate, same in groupby(reversed(fates)):
+            at = new.count - len(list(same))
+            part = new.split(at) if at else new
+            if fate == _REPEATED:
+                self._free(part)
+            else:
+                part.superseded = fate == _EARLIER
+                parts.insert(0, part)
+        return parts
+
+    def _fate(self, write: tuple[bytes, int], written_s: float) -> int:
+        block, stamp = write
+        held = self.segments.get(block)
+        is_latest = held and held.stamps[held.ids.index(block)] == stamp
+        if is_latest or stamp in self._superseded.get(block, ()):
+            return _REPEATED
+        return _EARLIER if held and held.origin.written_s > written_s else _LATEST
+
+    def _drop_revoked(self, segment: Segment) -> bool:
+        """False if it has no such block."""
+        if not self.is_revoked(segment.origin.generation, segment.stamps):
+            return False
+        if segment.origin.generation in self.revoked.retired:
+            self._remove(segment)
+            return True
+        stop = segment.count
+        for withdrawn, same in groupby(map(self.revoked.is_withdrawn, segment.stamps[::-1])):
+            start = stop - len(list(same))
+            if withdrawn:
+                self._remove(self._narrow(segment, start, stop))
+            stop = start
+        return True
+
+    def _tidy_for(self, work: int) -> bool:
+        enough = self.work + work
+        while self._tidy_a_little():
+            if self.work >= enough:
+                return True
+        return False
+
+    def _tidy_for_room(self) -> bool:
+        """Revoked blocks go before any other. True if one has gone, or has been found."""
+        free_bytes, work = self._arena.free_bytes, self.work
+        while self._tidy_a_little() and self.work == work:
+            pass
+        return bool(self._stale) or self._arena.free_bytes > free_bytes
+
+    def _tidy_a_little(self) -> bool:
+        """False if there was nothing to do."""
+        if self._stale:
+            if (segment := self._stale.pop()).published:
+                self._drop_revoked(segment)
+        elif self._unread:
+            if (record := self._unread.take_oldest()) is None:
+                self._unread = None
+            else:
+                self._read([record], in_order=True)
+        elif self._sweep_cursor is not None:
+            runs, self._sweep_cursor = self._runs.some(self._sweep_cursor)
+            segments = [segment for run in runs for segment in run]
+            self._stale = [s for s in segments if self.is_revoked(s.origin.generation, s.stamps)]
+            self.work += len(segments) // BLOCKS_A_WORK
+            if not runs:
+                self._sweep_cursor = None
+        else:
+            return False
+        return True
+
+    def _read_early(self, unread: Unread, blocks: list[bytes]) -> None:
+        self._read(unread.take_holding(blocks), in_order=False)
+
+    def _read(self, records: Iterable[int], in_order: bool) -> None:
+        """Records that are read in order keep their age, so new blocks are spared as before the
+        restart. Others are about to be used, and count as the newest."""
+        assert self._persistence
+        places = {}
+        for record in records:
+            for saved in self._persistence.read(record, self._arena):
+                self._unread_blocks -= saved.count
+                rest_bytes = self._unread_bytes - saved.total_bytes
+                for segment in self._make_way(saved):
+                    self._unread_bytes -= segment.total_bytes
+                    self._list(segment)
+                    self.policy.restore(segment, self._unread_bytes if in_order else 0)
+                    self.work += 1
+                    places[segment.place] = segment.used_at
+                    self._drop_revoked(segment)
+                self.policy.held_bytes -= self._unread_bytes - rest_bytes  # repeated writes
+                self._unread_bytes = rest_bytes
+        for place, used_at in places.items():
+            earlier = (self._runs.get(place) or [])[:-1]
+            self.policy.keep_longer(earlier, used_at)
+            self.work += len(earlier) // REQUEUED_A_WORK
+
+    def _isolate(self, blocks: list[bytes]) -> Iterator[Segment]:
+        """Segments that hold these blocks and no others."""
+        for _, segment, start, stop in self.stretches(blocks):
+            yield self._narrow(segment, start, stop)
+
+    def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
+        if stop < segment.count:
+            self._split(segment, stop)
+        return self._split(segment, start) if start else segment
+
+    def _split(self, head: Segment, at: int) -> Segment:
+        tail = head.split(at)
+        head.untrack()
+        tail.untrack()
+        self._name(tail)
+        self.policy.split(head, tail)
+        run = self._runs[head.place]
+        run.insert(run.index(head) + 1, tail)
+        return tail
+
+    def _name(self, segment: Segment) -> None:
+        if segment.superseded:
+            for block, stamp in segment.writes:
+                self._superseded.setdefault(block, {})[stamp] = segment
+        else:
+            self.segments.put(segment.packed_ids, segment)
+
+    def _unname(self, segment: Segment) -> None:
+        if not segment.superseded:
+            return self.segments.remove(segment.packed_ids)
+        for block, stamp in segment.writes:
+            del self._superseded[block][stamp]
+            if not self._superseded[block]:
+                del self._superseded[block]
+
+    def _rename(self, segment: Segment, superseded: bool) -> None:
+        self._unname(segment)
+        segment.superseded = superseded
+        self._name(segment)
+
+    def _list(self, segment: Segment) -> None:
+        origin, count = segment.origin, segment.count
+        self._name(segment)
+        segment.place = _place(segment.last_id)
+        if run := self._runs.get(segment.place):
+            run.append(segment)
+        else:
+            self._runs.put(segment.place, run := [segment])
+            untrack(run)
+        segment.untrack()
+        self.work += 1 + count // BLOCKS_A_WORK
+        self._listed_blocks += count
+        self._sums += len(segment.sums)
+        holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
+        holding.blocks += count
+        holding.stored_bytes += count * origin.size
+
+    def _remove(self, segment: Segment, evicted: bool = False) -> None:
+        origin, count = segment.origin, segment.count
+        self.policy.remove(segment, remember=evicted and not segment.superseded)
+        self._unname(segment)
+        run = self._runs[segment.place]
+        run.remove(segment)
+        if not run:
+            self._runs.remove(segment.place)
+        self.work += 1 + count // BLOCKS_A_WORK
+        self._listed_blocks -= count
+        self._sums -= len(segment.sums)
+        holding = self.holdings[origin[:2]]
+        holding.blocks -= count
+        holding.stored_bytes -= count * origin.size
+        if not holding.blocks:
+            del self.holdings[origin[:2]]
+        segment.published = False
+        self._free(segment)
+
+    def _free(self, segment: Segment) -> None:
+        if self._persistence:
+            self._persistence.remove(segment.entries)
+        self.loans.free(segment.starts, segment.origin.size)
+
+    def _evict_tail(self, victim: Segment, wanted_bytes: int, clock_s: float) -> None:
+        wanted_bytes = max(wanted_bytes, self._least_eviction_bytes, 1)
+        count = -(-wanted_bytes // footprint(victim.origin.size))
+        if count < victim.count:
+            victim = self._split(victim, victim.count - count)
+        stats, age_s = self._stats, max(clock_s - victim.origin.written_s, 0)
+        mean_s = age_s if stats.eviction_age_s is None else stats.eviction_age_s
+        weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
+        stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
+        stats.evicted += victim.count
+        self._remove(victim, evicted=True)
+
+    @property
+    def _counts(self) -> tuple[int, int, int]:
+        return self.blocks, self._sums, self.policy.held_segments
+
+    def _costly_victim(self) -> Segment | None:
+        """For when the published segments take more than their share. If none is known as costly,
+        some have become so by being split or scattered, and any may go."""
+        policy = self.policy
+        return policy.victim(costly=True) or (None if policy.oldest_costly() else policy.victim())
+
+    def _trim_listing(self, clock_s: float) -> bool:
+        """Very small blocks use up the node's own memory before they fill the arena. True if it
+        stopped short of the limit, to keep the turn short."""
+        enough = self.work + TURN_WORK // 4
+        while _listing_bytes(*self._counts) > self._listing_limit_bytes and (
+            victim := self._costly_victim()
+        ):
+            self._evict_tail(victim, 0, clock_s)
+            if self.work >= enough:
+                return True
+        return False
+
+    def _record_fork(self, segment: Segment) -> None:
+        if self._persistence and segment.branches and segment.branches.is_fork:
+            self._persistence.mark_fork(segment.entries[-1])

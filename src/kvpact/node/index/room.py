@@ -1,0 +1,139 @@
+"""Room for staged writes, in the arena and in the ledger. Pure: no I/O and no clock.
+
+Orphans give way first, once they are as old as a published block must be. Then published blocks do.
+If that is not enough, all offloads that have gone silent do: at once if none of their writes is
+complete, and otherwise only as `orphans.py` allows.
+"""
+
+from array import array
+from collections.abc import Callable, Collection
+from itertools import takewhile
+from math import inf
+
+from kvpact.node.eviction.policy import FLOOR_SHARE
+from kvpact.node.index.orphans import Orphans, evictable
+from kvpact.node.index.published import Published
+from kvpact.node.index.staging import Staging, Writes
+from kvpact.node.memory.arena import Arena, footprint
+from kvpact.node.memory.segment import Doubt, Persistence
+from kvpact.timing import ORPHANED_S, TICK_S, VERDICT_S
+
+
+class Room:
+    def __init__(
+        self,
+        arena: Arena,
+        published: Published,
+        persistence: Persistence | None,
+        stagings: Collection[Staging],
+        orphans: Orphans,
+        abandon: Callable[[Staging], None],
+        evict: Callable[[Staging, Writes, int], None],
+    ) -> None:
+        """`stagings` stays current, with the longest silent first. `abandon` drops all of an
+        offload's writes, and `evict` so many of the first of some. Both end in `free`."""
+        self._arena = arena
+        self._published = published
+        self._persistence = persistence
+        self._stagings = stagings
+        self._orphans = orphans
+        self._abandon = abandon
+        self._evict = evict
+        self._scanned_s = -inf
+
+    def allocate(
+        self,
+        staging: Staging,
+        positions: list[int],
+        blocks: list[bytes],
+        now: float,
+        clock_s: float,
+    ) -> Writes | None:
+        """Writes for as many of the first blocks as are new, differ, and find room."""
+        origin, count = staging.origin, len(blocks)
+        if not staging.writes.keys().isdisjoint(positions):
+            count = next(at for at, position in enumerate(positions) if position in staging.writes)
+        if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
+            count = 1
+        if not (count := self._make_room(staging, count, now, clock_s)):
+            return None
+        starts = self._arena.take(count, origin.size)
+        self._published.policy.taken_bytes += count * footprint(origin.size)
+        sums = array("Q", [0]) * (count * origin.ranks)
+        tag = staging.offload.tag
+        return Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
+
+    def save(self, staging: Staging, writes: Writes, order: int, clock_s: float) -> bool:
+        """Put writes that are about to be complete in the ledger. False if it has no room."""
+        if not (persistence := self._persistence):
+            return True
+        segment, offload = staging.segment(writes), staging.offload
+        doubt = Doubt(offload.tag, order, offload.count)
+        while (entries := persistence.add(segment, doubt, self._arena)) is None:
+            if self._evict_old_orphan(0) or self._published.evict_costly(clock_s):
+                continue
+            if persistence.grow():
+                continue
+            # The ledger holds under a tenth of the capacity. To wait for that would be for ever.
+            if orphan := self._orphans.oldest:
+                self._abandon(orphan)
+            elif not self._published.evict_costly(clock_s, even_new=True):
+                silent = next(iter(self._stagings))  # writes that await verdicts fill the ledger
+                if staging.heard_s - silent.heard_s < ORPHANED_S:
+                    return False
+                self._abandon(silent)
+        writes.entries = entries
+        return True
+
+    def free(self, staging: Staging, writes: Writes) -> None:
+        """Does nothing while slices are still being copied in. The last to end calls it again."""
+        if not writes.arriving:
+            size = staging.origin.size
+            self._published.loans.free(writes.starts, size)
+            self._published.policy.taken_bytes -= len(writes.starts) * footprint(size)
+
+    def _make_room(self, staging: Staging, count: int, now: float, clock_s: float) -> int:
+        """How many of the blocks now fit."""
+        arena, published, block_bytes = self._arena, self._published, footprint(staging.origin.size)
+        count = min(count, arena.capacity_bytes // block_bytes)
+        if arena.free_bytes + published.policy.held_bytes < count * block_bytes:
+            self._clear_silent(staging, count * block_bytes, now)
+            count = min(count, (arena.free_bytes + published.policy.held_bytes) // block_bytes)
+        while arena.free_bytes < (wanted := count * block_bytes):
+            if not (
+                self._evict_old_orphan(wanted)
+                or published.evict(wanted, clock_s)
+                or self._clear_silent(staging, wanted, now)
+            ):
+                break
+        if count := min(count, arena.free_bytes // block_bytes):
+            published.avoid_crumbs(count, staging.origin.size, clock_s)
+        return count
+
+    def _evict_old_orphan(self, incoming_bytes: int) -> bool:
+        """One step, if a tenth of the capacity has been written after the oldest."""
+        if not (orphan := self._orphans.oldest):
+            return False
+        later_bytes = self._published.policy.taken_bytes + incoming_bytes - orphan.taken_at
+        if later_bytes <= self._arena.capacity_bytes * FLOOR_SHARE:
+            return False
+        writes, size = next(reversed(orphan.writes.values())), footprint(orphan.origin.size)
+        missing_bytes = incoming_bytes - self._arena.free_bytes
+        count = -(-missing_bytes // size) if missing_bytes > 0 else len(writes.ids)
+        self._evict(orphan, writes, min(count, len(writes.ids)))
+        return True
+
+    def _clear_silent(self, asking: Staging, wanted_bytes: int, now: float) -> bool:
+        """Nothing published can make room, so take it from silent offloads. True if any came."""
+        if now - self._scanned_s < 4 * TICK_S:  # since a search that found none
+            return False
+        arena, stagings, before = self._arena, self._stagings, self._arena.free_bytes
+        for staging in list(takewhile(lambda s: now - s.heard_s >= VERDICT_S, stagings)):
+            if not staging.any_complete:
+                self._abandon(staging)
+        silent_first = [*self._orphans.by_tag.values(), *stagings]
+        for staging, writes, count in evictable(silent_first, asking, wanted_bytes, arena, now):
+            self._evict(staging, writes, count)
+        if arena.free_bytes == before:
+            self._scanned_s = now
+        return arena.free_bytes > before

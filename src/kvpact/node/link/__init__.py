@@ -1,0 +1,1 @@
+"""Who may use a node's link, and when."""

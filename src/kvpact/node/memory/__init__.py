@@ -1,0 +1,1 @@
+"""Where blocks lie in a node's memory."""

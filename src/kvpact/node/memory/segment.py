@@ -1,0 +1,191 @@
+"""The unit in which a node keeps published blocks, and what it asks of persistence.
+
+Blocks that arrive together are mostly read, and evicted, together. So the node decides once for
+all of them, and splits them only where something sets them apart.
+"""
+
+from array import array
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from itertools import compress
+from mmap import mmap
+from operator import ne
+from typing import NamedTuple, Protocol
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from kvpact.keys.identity import ID_BYTES, split_ids
+from kvpact.node.memory._native import untrack
+from kvpact.node.memory.arena import Arena, Numbers, footprint
+from kvpact.node.memory.forks import Branches
+
+MAX_SEGMENT_BLOCKS = 256
+RECENT_BATCHES = 64
+NO_IDENTITY = bytes(ID_BYTES)
+
+
+@lru_cache(RECENT_BATCHES)
+def shared_ids(packed: bytes) -> list[bytes]:
+    """The ids one by one. A batch's walk, all its ranks and its publication share one list, which
+    nothing may change."""
+    return split_ids(packed)
+
+
+class Origin(NamedTuple):
+    """What all the blocks of one offload have in common."""
+
+    generation: bytes
+    identity: bytes
+    size: int  # of a block, in bytes
+    ranks: int
+    written_s: float  # when the offload began here, in Unix time
+
+
+class Period(Struct, eq=False, gc=False):
+    """A stretch of a node's uses of blocks, as `lru.py` counts them."""
+
+    held_bytes: int = 0  # of the blocks last used in it; 0 once an LRU would have dropped them
+
+
+class Segment(Struct, eq=False, gc=False):
+    """Published blocks of one offload, in the order of their chain. Never empty."""
+
+    origin: Origin
+    packed_ids: bytes  # end to end
+    starts: Numbers  # in the arena
+    stamps: Numbers  # name the writes
+    sums: Numbers  # `ranks` checksums for each block
+    entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, if there is one
+    branches: Branches | None = None  # of the last block
+    place: bytes = b""  # of the run under which it is listed
+    published: bool = True  # False once it has gone
+    superseded: bool = False  # the node got later writes of these, so only exact keys find them
+
+    # The eviction policy's own.
+    tier: int = 0
+    depth: int = 0
+    use_number: int = 0  # rises with each use of any segment
+    used_at: int = 0
+    published_at: int = 0
+    taken_at: int = 0
+    walks: int = 0  # that have counted as a use, so the reloads that follow them must not
+    period: Period | None = None
+    sheltered: bool = False
+    costly: bool = False  # it takes more than its share of the node's lists, or of the ledger
+    ahead: "Segment | None" = None  # its neighbours in its queue
+    behind: "Segment | None" = None
+
+    def __repr__(self) -> str:
+        """The default would print its whole queue."""
+        return f"<Segment of {self.count} blocks from {self.first_id.hex()}>"
+
+    @property
+    def count(self) -> int:
+        return len(self.starts)
+
+    @property
+    def ids(self) -> list[bytes]:
+        return shared_ids(self.packed_ids)
+
+    @property
+    def writes(self) -> Iterator[tuple[bytes, int]]:
+        """Each block's id and stamp."""
+        return zip(self.ids, self.stamps, strict=True)
+
+    @property
+    def first_id(self) -> bytes:
+        return self.packed_ids[:ID_BYTES]
+
+    @property
+    def last_id(self) -> bytes:
+        return self.packed_ids[-ID_BYTES:]
+
+    @property
+    def total_bytes(self) -> int:
+        return len(self.starts) * footprint(self.origin.size)
+
+    def untrack(self) -> None:
+        untrack(self.origin, self.starts, self.stamps, self.sums, self.entries)
+
+    def split(self, at: int) -> "Segment":
+        """Keep the first `at` blocks, and return the others."""
+        assert 0 < at < len(self.starts)
+        sums_at = at * self.origin.ranks
+        tail = replace(
+            self,
+            packed_ids=self.packed_ids[at * ID_BYTES :],
+            starts=self.starts[at:],
+            stamps=self.stamps[at:],
+            sums=self.sums[sums_at:],
+            entries=self.entries[at:],
+        )
+        self.packed_ids = self.packed_ids[: at * ID_BYTES]
+        self.starts, self.stamps = self.starts[:at], self.stamps[:at]
+        self.sums, self.entries, self.branches = self.sums[:sums_at], self.entries[:at], None
+        return tail
+
+    def extend(self, other: "Segment") -> None:
+        """Take in the blocks of another, which follow its own in the same offload."""
+        self.packed_ids += other.packed_ids
+        self.starts += other.starts
+        self.stamps += other.stamps
+        self.sums += other.sums
+        self.entries += other.entries
+
+
+class Doubt(NamedTuple):
+    """What a node must know of complete writes, to apply their verdict after a restart."""
+
+    tag: bytes
+    order: int
+    keys: int  # of the whole offload
+
+
+class Persistence(Protocol):
+    """Remembers the published and the complete writes across a restart. Each call has taken effect
+    for good by the time it returns."""
+
+    @property
+    def is_mostly_in_doubt(self) -> bool:
+        """Whether writes without a verdict have over half of its room."""
+
+    def list_blocks(self, saved: "Saved", hints: mmap, arena: Arena) -> None:
+        """Take each saved block's space, and fill the hints of `unread.py`. That is quick, while
+        making segments is not."""
+
+    def read(self, record: int, arena: Arena) -> list[Segment]:
+        """The segments of a saved record, in the order of their chain. Only once for each."""
+
+    def read_doubts(self, saved: "Saved", arena: Arena) -> Iterator[tuple[Doubt, Segment]]:
+        """The writes that had no verdict. Takes their space."""
+
+    def add(self, segment: Segment, doubt: Doubt, arena: Arena) -> "Numbers | None":
+        """An entry for each block, all of them in doubt. None if there is no room."""
+
+    def grow(self) -> bool:
+        """Make more room, at a cost in memory. False if it cannot."""
+
+    def publish(self, entries: Numbers) -> None:
+        """The writes that were added with these, and were not `stored`, must have been removed."""
+
+    def remove(self, entries: Numbers) -> None:
+        """Those in doubt may be removed twice."""
+
+    def mark_fork(self, entry: int) -> None: ...
+
+
+class Saved(NamedTuple):
+    """What persistence gives back at a start."""
+
+    records: Numbers  # the oldest first
+    blocks: int
+    oldest_s: float  # when the first of them was written
+    doubts: Sequence[int] = ()  # the records of writes that had no verdict
+
+
+def common_length(one: Sequence[object], other: Sequence[object]) -> int:
+    """How many leading items are equal."""
+    if one == other:
+        return len(one)
+    return next(compress(range(len(one)), map(ne, one, other)), min(len(one), len(other)))

@@ -1,0 +1,1 @@
+"""A node's loop, and its answers to each link's requests."""

@@ -1,0 +1,83 @@
+"""What all the links of a node share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Protocol
+
+from msgspec import msgpack
+
+from kvpact.memory import Region
+from kvpact.net.links import Network
+from kvpact.node.index.index import Index
+from kvpact.node.link.turns import Turns
+from kvpact.node.serve.clients import Client, Clients
+from kvpact.node.serve.member import Member
+from kvpact.protocol.messages import Busy
+from kvpact.timing import OVERDUE_S
+
+# A job is due this many times its own transfer time after it came. With 8, a reload of 1 ms passes
+# one of 100 ms, unless that has waited for 800 ms already. Offloads get less, since a long one
+# keeps its slots while it waits.
+RELOAD_STRETCH = 8
+OFFLOAD_STRETCH = 2
+
+_BUSY = msgpack.encode(Busy())
+
+Attempt = Callable[[bool], bool]
+"""Answers a request and returns True, unless a rival's write is in the way and it may wait."""
+
+
+@dataclass(slots=True, eq=False)
+class Waiter:
+    """A request that waits for the verdict on a rival's write."""
+
+    client: Client
+    attempt: Attempt
+    deadline_s: float
+
+
+class Receiver(Protocol):
+    """A link on which a frame of slices is arriving."""
+
+    def report_progress(self) -> None: ...
+
+
+class Context:
+    def __init__(
+        self, network: Network, region: Region, index: Index, clock: Callable[[], float]
+    ) -> None:
+        self.loop, self.clock = network.loop, clock
+        self.region, self.index = region, index
+        self.member: Member | None = None
+        self.clients = Clients()
+        self.inbound = Turns(OFFLOAD_STRETCH)
+        self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
+        self.waiters: list[Waiter] = []
+        self.receiving: dict[Receiver, float] = {}  # since when, or when it was last told so
+        self.slow_puts: dict[Receiver, float] = {}  # those of them that move, and since when
+        self.settled = False  # a verdict came, so a waiter may be free to go
+        self.abstained = False  # a rank has, in this turn
+        self.stopping = False  # so it takes no more writes
+        self._round_s = self._spoke_s = -1.0  # see `keep_talking`
+
+    @property
+    def map_version(self) -> int:
+        return self.member.map_version if self.member else 0
+
+    @property
+    def offload_wait_s(self) -> float:
+        """Small puts need no turn, so `inbound` does not see them. But on a link that has slowed
+        down they may be the only queue, so the time that they are taking counts too."""
+        now = self.loop.now
+        return max(self.inbound.wait_s, now - min(self.slow_puts.values(), default=now))
+
+    def keep_talking(self) -> None:
+        """Call it between requests. The loop reads all links before it answers on any, which takes
+        seconds if the node has far too much work or too little of a core."""
+        if self.loop.now != self._round_s:
+            self._round_s, self._spoke_s = self.loop.now, self.clock()
+        elif self.clock() - self._spoke_s > OVERDUE_S:
+            for client in [client for client in self.clients if client.use]:
+                client.link.send(_BUSY)
+                client.link.flush()
+            self._spoke_s = self.clock()

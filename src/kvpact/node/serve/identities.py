@@ -1,0 +1,68 @@
+"""Which identities use a node, so that an operator can see who shares blocks with whom."""
+
+from collections import Counter, OrderedDict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from math import inf
+
+from kvpact.node.index.published import Holding
+from kvpact.protocol.messages import (
+    MAX_LISTED_IDENTITIES,
+    AskIdentities,
+    HeldIdentity,
+    Identify,
+    Identities,
+)
+
+MAX_REMEMBERED = 1024
+
+Key = tuple[bytes, bytes]  # a generation and an identity
+
+
+@dataclass(slots=True, eq=False)
+class Use:
+    """Shared by the links that name one identity."""
+
+    key: Key
+    description: str
+    layout_parts: bytes = b""
+    used_s: float | None = None
+
+
+class Uses:
+    def __init__(self) -> None:
+        self._uses: OrderedDict[Key, Use] = OrderedDict()  # the last to be named comes last
+
+    def named(self, request: Identify) -> Use:
+        key = (request.generation, request.identity)
+        use = self._uses.setdefault(key, Use(key, request.description))
+        use.layout_parts = use.layout_parts or request.layout_parts
+        self._uses.move_to_end(key)
+        if len(self._uses) > MAX_REMEMBERED:
+            self._uses.popitem(last=False)
+        return use
+
+    def report(
+        self,
+        request: AskIdentities,
+        holdings: Mapping[Key, Holding],
+        of_links: Iterable[Use],
+        clock_s: float,
+    ) -> Identities:
+        uses, links = dict(self._uses), Counter[Key]()
+        for use in of_links:
+            uses.setdefault(use.key, use)
+            links[use.key] += 1
+        keys = list(dict.fromkeys([*uses, *holdings]))
+        if request.compared:  # an identity covers its generation, so each has one key
+            keys = [key for key in keys if key[1] in request.compared][: len(request.compared)]
+        rows = []
+        for key in keys:
+            if request.generation in (None, key[0]):
+                use, held = uses.get(key) or Use(key, ""), holdings.get(key) or Holding()
+                idle_s = None if use.used_s is None else clock_s - use.used_s
+                counts = (held.blocks, held.stored_bytes, links[key])
+                parts = use.layout_parts if request.compared else b""
+                rows.append(HeldIdentity(key[1], key[0], use.description, *counts, idle_s, parts))
+        rows.sort(key=lambda row: inf if row.idle_s is None else row.idle_s)
+        return Identities(request.id, rows[request.skip :][:MAX_LISTED_IDENTITIES], len(rows))

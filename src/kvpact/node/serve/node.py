@@ -1,0 +1,220 @@
+"""A store node: one thread decides, and the network's threads copy.
+
+It takes its links, time and randomness from what it is given, so the simulation runs it as it is.
+"""
+
+from collections.abc import Callable, Sequence
+
+from msgspec import DecodeError, msgpack
+
+from kvpact.keys.identity import ID_BYTES
+from kvpact.memory import Region
+from kvpact.net.links import Link, Network, ProtocolError, Refusal
+from kvpact.node.index.index import Index
+from kvpact.node.serve.context import Context
+from kvpact.node.serve.identities import Uses
+from kvpact.node.serve.logs import Logs
+from kvpact.node.serve.member import Member
+from kvpact.node.serve.session import Desk, Session
+from kvpact.node.serve.stalls import Stalls
+from kvpact.node.volume.volume import NoVolume, Volume
+from kvpact.protocol.messages import (
+    FROM_EXECUTOR,
+    MAX_MESSAGE_BYTES,
+    OF_ANOTHER_STORE,
+    PURPOSE,
+    STARTING,
+    ExecutorGreeting,
+    LogPage,
+    NodeGreeting,
+    NodeStats,
+)
+from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
+
+MAX_PEER_MESSAGE_BYTES = 1 << 20  # from another node of its map, which hands blocks over
+# A block's first slice takes the room of all its ranks, so room is made well ahead of the window.
+ROOM_WINDOWS, LEAST_ROOM_BYTES = 16, 64 << 20
+WAITING_THREADS = 0.5  # on average, for a core; with more the node is short of cores
+# Slices then wait in their own sockets, and not in the way of questions, so the windows grow. That
+# for offloads grows less, or they would take the cores from reloads.
+OFFLOAD_WIDENING, RELOAD_WIDENING = 3, 16
+# With so many cores busy the node mostly copies, and each thread needs a long turn of its own.
+COPYING_CORES, COPYING_WIDENING = 3, 8
+
+
+def _caller_of(greeting: bytes) -> tuple[bytes, ExecutorGreeting | None]:
+    """The store that a greeting names, if any, and all of it if it is an executor's."""
+    store_id, executor = greeting, None
+    if greeting.startswith(FROM_EXECUTOR):
+        try:
+            executor = msgpack.decode(greeting.removeprefix(FROM_EXECUTOR), type=ExecutorGreeting)
+        except DecodeError:
+            raise ProtocolError("a greeting that cannot be read") from None
+        store_id = executor.store_id
+    if len(store_id) not in (0, ID_BYTES):
+        raise ProtocolError("a greeting that names no store")
+    return store_id, executor
+
+
+class Node:
+    def __init__(
+        self,
+        network: Network,
+        listener: object,
+        region: Region,
+        index: Index,
+        clock: Callable[[], float],
+        addresses: Sequence[str] = (),
+        volume: Volume | None = None,
+        store_id: bytes = b"",
+    ) -> None:
+        """`clock` goes on through pauses of the process, unlike the loop's.
+        `store_id` is for a node in a map, which serves no other store. Call `join` next."""
+        lead_s = network.date() - clock()
+        # It begins at the date, so that the times of writes outlast a reboot.
+        self.clock: Callable[[], float] = lambda: clock() + lead_s
+        self.loop, self.region, self.index = network.loop, region, index
+        self._process = network.rng.randbytes(ID_BYTES)
+        self._volume = volume or NoVolume(self._process)
+        self._store_id = store_id
+        self.logs = Logs(index, self._volume, store_id, self._announce)
+        self.stalls = Stalls(clock())  # kept up by whoever runs the loop
+        self.context = Context(network, region, index, self.clock)
+        self._desk = Desk(self.logs, Uses(), self.stats)
+        self._inbound_busy_s = 0.0  # as last seen
+        self._stop_by_s = self._tick_s = 0.0
+        self._swept_s, self._started_s = self.loop.now, self.clock()
+        index.restore_abstentions(self._volume.abstentions)
+        index.start(self.loop.now)
+        network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
+
+    @property
+    def serving(self) -> bool:
+        return not (self.context.member and self.context.member.obstacle)
+
+    @property
+    def stopping(self) -> bool:
+        return self.context.stopping
+
+    @property
+    def stopped(self) -> bool:
+        """After `stop`: whether the process may end without losing a block that was stored."""
+        return self.stopping and (
+            self.loop.now >= self._stop_by_s or not self.index.awaits_verdicts
+        )
+
+    def join(self, member: Member) -> None:
+        """Take new writes only where this member's map says."""
+        self.context.member = member
+        self.index.obey_map(member.elsewhere)
+
+    def stop(self) -> None:
+        """Take no more writes, and go on serving until `stopped`."""
+        if not self.stopping:
+            self.context.stopping, self._stop_by_s = True, self.loop.now + VERDICT_S
+
+    def turn(self) -> float:
+        """Call after every batch of input. Returns how long the node may then sleep."""
+        context, now = self.context, self.loop.now
+        inbound, outbound, tick = context.inbound, context.outbound, now >= self._tick_s
+        if context.waiters and (context.settled or tick):
+            self._wake_waiters()
+        context.settled = False
+        if context.abstained:  # before the flush that confirms them
+            context.abstained = False
+            self._volume.save_abstentions(self.index.abstentions())
+        sleep_s = context.member.turn(now) if context.member else HEARTBEAT_S
+        if tick:
+            self._tick_s = now + TICK_S
+            self._report_progress(now)
+            if now - self._swept_s >= SWEEP_S:
+                self._sweep(now)
+        has_room = not inbound.jobs or self.index.prepare(self._coming_bytes())
+        sleep_s = min(sleep_s, inbound.advance(now) if has_room else 0, outbound.advance(now))
+        self.loop.flush()
+        if self.index.tidy():
+            return 0
+        busy = context.waiters or context.receiving or inbound.jobs or outbound.jobs
+        return min(sleep_s, TICK_S if busy else HEARTBEAT_S)
+
+    def used_cores(self, running: float, waiting: float) -> None:
+        """How many of its threads have lately had a core, and waited for one, on average."""
+        inbound, outbound = self.context.inbound.path, self.context.outbound.path
+        short = inbound.short_of_cores = outbound.short_of_cores = waiting > WAITING_THREADS
+        widening = COPYING_WIDENING if running > COPYING_CORES else OFFLOAD_WIDENING
+        inbound.widening = widening if short else 1
+        # A short reload waits for the turns of a long one. So those grow only while they must
+        # keep up with offloads, which would otherwise take their cores.
+        offloading, self._inbound_busy_s = inbound.busy_s > self._inbound_busy_s, inbound.busy_s
+        outbound.widening = RELOAD_WIDENING if short and offloading else 1
+
+    def stats(self) -> NodeStats:
+        stats, context = self.index.snapshot(), self.context
+        stats.connections = len(context.clients)
+        stats.obstacle = context.member.trouble if context.member else ""
+        stats.uptime_s = self.clock() - self._started_s
+        inbound, outbound = context.inbound, context.outbound
+        stats.busy_in_s, stats.busy_out_s = inbound.path.busy_s, outbound.path.busy_s
+        stats.wait_in_s, stats.wait_out_s = inbound.wait_s, outbound.wait_s
+        stats.shed_in, stats.shed_out = inbound.shed_jobs, outbound.shed_jobs
+        stats.stalled_s, stats.stalled_share = self.stalls.total_s, self.stalls.share
+        return stats
+
+    def _admit(self, greeting: bytes) -> bytes | Refusal:
+        (store_id, executor), member = _caller_of(greeting), self.context.member
+        if self._store_id and store_id not in (b"", self._store_id):
+            return Refusal(OF_ANOTHER_STORE, final=False)
+        if executor and member and member.obstacle:
+            return Refusal(STARTING + member.obstacle, final=False)
+        if executor and member and not member.admits(executor.origin):
+            return Refusal(OF_ANOTHER_STORE, final=False)
+        if not self.context.clients.make_room(self.loop.now):
+            return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
+        log_sum = self.logs.of(store_id).sum
+        return msgpack.encode(NodeGreeting(self._volume.id, self._process, log_sum))
+
+    def _opened(self, link: Link, greeting: bytes) -> None:
+        store_id, executor = _caller_of(greeting)
+        session = link.handler = Session(self.context, self._desk, link, store_id)
+        is_peer = self._store_id and store_id and not executor
+        link.max_message = MAX_PEER_MESSAGE_BYTES if is_peer else MAX_MESSAGE_BYTES
+        self.context.clients.add(session, executor.serial if executor else None)
+
+    def _announce(self, store_id: bytes, page: LogPage) -> None:
+        self.context.settled = True  # a write that others wait for may have gone
+        for client in self.context.clients.ranks_of(store_id):
+            client.link.send(msgpack.encode(page))
+
+    def _coming_bytes(self) -> int:
+        """At most how much room the turns that are in flight, or granted next, will take."""
+        inbound = self.context.inbound
+        asked_bytes = sum([job.queued_bytes + job.flying_bytes for job in inbound.jobs.values()])
+        return min(asked_bytes, max(ROOM_WINDOWS * inbound.path.window_bytes, LEAST_ROOM_BYTES))
+
+    def _wake_waiters(self) -> None:
+        context = self.context
+        waiters, context.waiters = context.waiters, []
+        self.index.clock_s = self.clock()
+        for waiter in waiters:
+            may_wait = self.loop.now < waiter.deadline_s
+            if waiter.client.link.closed or waiter.attempt(may_wait):
+                waiter.client.waiting -= 1
+            else:
+                context.waiters.append(waiter)
+            context.keep_talking()
+
+    def _report_progress(self, now: float) -> None:
+        receiving, inbound = self.context.receiving, self.context.inbound
+        for receiver, told_s in list(receiving.items()):
+            if now - told_s >= HEARTBEAT_S and receiver in receiving:
+                receiving[receiver] = now
+                receiver.report_progress()
+        # An offload that only waits for the link must not be overtaken, nor expire.
+        for tag in filter(inbound.is_moving, inbound.jobs):
+            self.index.on_link(tag, now, TICK_S)
+
+    def _sweep(self, now: float) -> None:
+        self._swept_s = now
+        self.index.expire(now)
+        for client in list(self.context.clients):
+            client.check_progress(now)

@@ -1,0 +1,265 @@
+"""A client's walks, lookups and reloads on a node."""
+
+from array import array
+from dataclasses import dataclass
+from functools import partial
+from itertools import compress, count
+from operator import not_
+
+from kvpact.keys.identity import ID_BYTES
+from kvpact.net.links import ProtocolError
+from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.node.index.published import Loan, Stretch
+from kvpact.node.link.turns import Rank, Transfer, Turn
+from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.extents import slice_extents
+from kvpact.node.serve.batches import unpack_ids, unpack_stamps
+from kvpact.node.serve.channel import Channel
+from kvpact.node.serve.context import Attempt
+from kvpact.node.serve.verdict_wait import VerdictWait
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
+    MAX_OPEN_REQUESTS,
+    PENDING,
+    SUCCESSOR_BYTES,
+    Answer,
+    Drop,
+    Get,
+    Lookup,
+    Part,
+    Reach,
+    Walk,
+)
+from kvpact.timing import RECOVERY_S, SUSPECT_S
+
+MIN_PROGRESS_BYTES = 1 << 20  # in RECOVERY_S, while one answer keeps blocks from being evicted
+EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
+
+
+@dataclass(slots=True)
+class _Unreleased:
+    """An answer that its reader has yet to confirm."""
+
+    get: Get
+    turn: Turn | None
+    loan: Loan  # of blocks that the kernel may still be sending from the arena
+    cost_bytes: int
+    checked_s: float
+    progress: int | None = None
+
+
+def _asked(read: Lookup | Get, turn: Turn | None = None) -> tuple[list[bytes], "Numbers | None"]:
+    """Its blocks and the stamps that it wants, or those of one turn."""
+    blocks, wanted = read.blocks, read.wanted
+    if turn:
+        start, stop = turn.start, turn.start + turn.slices
+        blocks, wanted = blocks[ID_BYTES * start : ID_BYTES * stop], wanted[8 * start : 8 * stop]
+    ids = unpack_ids(blocks)
+    return ids, unpack_stamps(wanted, len(ids))
+
+
+def _open_to_any(read: Walk | Lookup | Get) -> list[bytes]:
+    """The blocks of which any write will do. Only for those is a verdict worth waiting for."""
+    blocks, wanted = (unpack_ids(read.blocks), None) if isinstance(read, Walk) else _asked(read)
+    return list(compress(blocks, map(not_, wanted))) if wanted else blocks
+
+
+class Reloads:
+    def __init__(self, channel: Channel) -> None:
+        self.cost_bytes = 0  # of the node's own memory
+        self._channel = channel
+        self._node, self._index = channel.node, channel.node.index
+        self._transfers: dict[int, tuple[Transfer, Get]] = {}  # by the id of their `Get`
+        self._unreleased: dict[int, _Unreleased] = {}  # by receipt
+        self._rank = Rank()
+        self._receipts = count(1)
+
+    @property
+    def owes_receipts(self) -> bool:
+        return bool(self._unreleased)
+
+    def walk(self, walk: Walk) -> None:
+        """It is answered at once. Only the walker can tell whether a PENDING block is worth waiting
+        for, since another node may know that its offload is far from its verdict."""
+        node, index = self._node, self._index
+        node.outbound.give_way(node.loop.now)
+        blocks, order = unpack_ids(walk.blocks), index.order
+        if len(walk.successors) != SUCCESSOR_BYTES * len(blocks):
+            raise ProtocolError("a walk that does not add up")
+        held, tags = index.holdings(blocks, order, node.inbound.jobs)
+        reach = index.published.walk(blocks, held, walk.successors, node.loop.now, index.clock_s)
+        reach.id, reach.map_version = walk.id, node.map_version
+        reach.offload_wait_s, reach.reload_wait_s = node.offload_wait_s, node.outbound.wait_s
+        reach.arriving = sorted(tags & node.inbound.jobs.keys())
+        reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
+        self._channel.send(reach)
+        if reach.pending:
+            self._await_verdicts(walk, order, partial(self._walk_again, walk, reach, order))
+
+    def lookup(self, lookup: Lookup) -> None:
+        order = self._index.order
+        if not self._look_up(lookup, order, lookup.patient):
+            self._await_verdicts(lookup, order, partial(self._look_up, lookup, order))
+
+    def get(self, get: Get) -> None:
+        unfinished = len(self._transfers) + len(self._unreleased)
+        if unfinished >= MAX_OPEN_REQUESTS or get.id in self._transfers:
+            raise ProtocolError("too many unfinished requests")
+        order = self._index.order
+        if not self._begin(get, order, get.patient):
+            self._await_verdicts(get, order, partial(self._begin, get, order))
+
+    def drop(self, drop: Drop) -> None:
+        """The damage may have happened on the way, or in the reader's own memory."""
+        if not 0 < drop.stamp < 1 << 64:
+            raise ProtocolError("a drop that names no write")
+        published, write = self._index.published, ([drop.block], array("Q", [drop.stamp]))
+        if (found := published.exactly(*write)) and (own := self._slices(drop.part, found)):
+            own.mix_checksums()
+            if own.sums[0] != drop.salt:
+                published.drop(*write)
+
+    def release(self, receipt: int) -> None:
+        if (unreleased := self._unreleased.pop(receipt, None)) is None:
+            return
+        self.cost_bytes -= unreleased.cost_bytes
+        self._index.published.take_back(unreleased.loan)
+        if unreleased.turn:
+            self._end_turn(unreleased.get, unreleased.turn, moved=True)
+
+    def withdraw(self, request_id: int) -> None:
+        if found := self._transfers.pop(request_id, None):
+            self.cost_bytes -= len(found[1].blocks) + len(found[1].wanted)
+            self._node.outbound.cut_short(found[0], self._node.loop.now)
+
+    def close(self) -> None:
+        for request_id in list(self._transfers):
+            self.withdraw(request_id)
+        for receipt, unreleased in list(self._unreleased.items()):
+            if unreleased.turn:  # which has not arrived, and so says nothing of the link's speed
+                self._node.outbound.remove(unreleased.turn.transfer, self._node.loop.now)
+            self.release(receipt)
+
+    def keeps_an_answer(self, progress: int, now: float) -> bool:
+        """Whether its oldest answer is unreleased although the link has long had little to do."""
+        if (oldest := next(iter(self._unreleased.values()), None)) is None:
+            return False
+        if oldest.progress is None or progress - oldest.progress >= MIN_PROGRESS_BYTES:
+            oldest.progress, oldest.checked_s = progress, now
+        return now - oldest.checked_s > RECOVERY_S
+
+    def _await_verdicts(self, read: Walk | Lookup | Get, order: int, attempt: Attempt) -> None:
+        def writers() -> list[Channel]:
+            awaited = self._index.awaited(_open_to_any(read), order)
+            alive = [each for each in awaited if self._node.loop.now - each.heard_s < SUSPECT_S]
+            return [sender for staging in alive for sender in staging.senders.values()]
+
+        self._channel.attempt(VerdictWait(self._channel, attempt, writers))
+
+    def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
+        blocks = unpack_ids(walk.blocks)
+        if may_wait and self._index.awaited(blocks, order):
+            return False
+        reach.held, reach.pending = self._index.holdings(blocks, order, ())[0], []
+        reach.stamps = b"".join(
+            segment.stamps[start:stop]
+            for _, segment, start, stop in self._index.find(blocks, order)[1]
+        )
+        reach.map_version = self._node.map_version
+        self._channel.send(reach)
+        return True
+
+    def _look_up(self, lookup: Lookup, order: int, may_wait: bool) -> bool:
+        outcome, stamps, _ = self._find(*_asked(lookup), order)
+        if may_wait and codes.RIVAL_WRITE in outcome:
+            return False
+        self._channel.answer(Answer(lookup.id, outcome, stamps))
+        return True
+
+    def _find(
+        self, blocks: list[bytes], wanted: "Numbers | None", order: int
+    ) -> tuple[bytes, bytes, list[Stretch]]:
+        """The codes and stamps of an answer, and where its hits are."""
+        outcome, stretches = self._index.find(blocks, order, wanted)
+        member = self._node.member
+        if member and codes.ABSENT in outcome and (elsewhere := set(member.elsewhere(blocks))):
+            outcome = bytes(
+                codes.MOVED if code == codes.ABSENT and block in elsewhere else code
+                for block, code in zip(blocks, outcome, strict=True)
+            )
+        stamps = array("Q", bytes(8 * len(outcome)))
+        for at, segment, start, stop in stretches:
+            stamps[at : at + stop - start] = segment.stamps[start:stop]
+        return outcome, stamps.tobytes(), stretches
+
+    def _begin(self, get: Get, order: int, may_wait: bool) -> bool:
+        index, outbound, blocks = self._index, self._node.outbound, _asked(get)[0]
+        if self._channel.link.closed:  # as in `_answer`
+            return True
+        if may_wait and index.awaited(_open_to_any(get), order):
+            return False
+        size_bytes = get.awaited_bytes + len(blocks) * get.part.slice_bytes
+        small = len(blocks) <= get.most_slices and size_bytes <= outbound.unasked_bytes
+        if small or not index.may_serve_any(blocks):  # a miss needs no turn
+            self._answer(get, order, None)
+            return True
+        on_turn = partial(self._take_turn, get, order)
+        on_shed = partial(self._channel.shed, get.id)
+        shape = len(blocks), get.part.slice_bytes, get.most_slices
+        transfer = Transfer(*shape, on_turn, on_shed, self._rank)
+        self._transfers[get.id] = transfer, get
+        self.cost_bytes += len(get.blocks) + len(get.wanted)
+        self._channel.line_up(outbound, get.id, transfer, get.job)
+        return True
+
+    def _take_turn(self, get: Get, order: int, turn: Turn) -> None:
+        if turn.timed:
+            self._channel.time_round_trip(self._node.outbound)
+        if not self._answer(get, order, turn):
+            self._end_turn(get, turn, moved=False)
+
+    def _end_turn(self, get: Get, turn: Turn, moved: bool) -> None:
+        if turn.transfer.job:
+            self._node.outbound.ended(turn, self._node.loop.now, moved)
+            if turn.transfer.job is None:
+                self.withdraw(get.id)
+
+    def _answer(self, get: Get, order: int, turn: Turn | None) -> bool:
+        """False if the answer has no slices."""
+        if self._channel.link.closed:  # an echo has found it broken, and nobody would end the loan
+            return False
+        index, (blocks, wanted) = self._index, _asked(get, turn)
+        outcome, stamps, stretches = self._find(blocks, wanted, order)
+        answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
+        payload = self._slices(get.part, stretches) if stretches else None
+        lent = get.part.slice_bytes >= ZERO_COPY_BYTES
+        if payload and (turn or lent):
+            loan = index.published.lend(stretches if lent else [])
+            cost_bytes = EXTENT_COST_BYTES * max(len(payload.sums), len(payload.extents))
+            answer.receipt = next(self._receipts)
+            now = self._node.loop.now
+            self._unreleased[answer.receipt] = _Unreleased(get, turn, loan, cost_bytes, now)
+            self.cost_bytes += cost_bytes
+        if payload:
+            index.stats.slices_out += len(payload.sums)
+            index.stats.bytes_out += len(payload.sums) * payload.slice_bytes
+        if get.counts:
+            hits = outcome.count(codes.HIT)
+            index.stats.hits += hits
+            index.stats.misses += len(outcome) - hits
+        self._channel.answer(answer, payload)
+        if stretches and get.counts:
+            index.published.touch(blocks, index.clock_s)  # last, since it may evict
+        return payload is not None
+
+    def _slices(self, part: Part, stretches: list[Stretch]) -> Payload | None:
+        index, rank, size = self._index, part.rank, part.slice_bytes
+        starts, sums = array("Q"), array("Q")
+        for _, segment, start, stop in stretches:
+            ranks = segment.origin.ranks
+            if part.offset + size > segment.origin.size or rank >= ranks:
+                self._channel.link.close("a slice outside its block")
+                return None
+            starts += segment.starts[start:stop]
+            sums += segment.sums[start * ranks + rank : stop * ranks : ranks]
+        return Payload(self._node.region, slice_extents(index.arena, starts, part), size, sums)

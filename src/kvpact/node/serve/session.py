@@ -1,0 +1,195 @@
+"""One client's link to a node. `offloads.py` and `reloads.py` serve its requests about blocks."""
+
+from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from kvpact import crashpoints
+from kvpact.net.links import Link, ProtocolError
+from kvpact.net.transfer import Payload
+from kvpact.node.memory.arena import Numbers
+from kvpact.node.serve.channel import Channel
+from kvpact.node.serve.context import Context
+from kvpact.node.serve.identities import Uses
+from kvpact.node.serve.logs import Logs
+from kvpact.node.serve.offloads import Offloads
+from kvpact.node.serve.reloads import Reloads
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
+    Abstain,
+    Answer,
+    Ask,
+    AskIdentities,
+    AskLog,
+    AskStats,
+    Claim,
+    Drop,
+    Echo,
+    Get,
+    Hold,
+    Identify,
+    LogPage,
+    Lookup,
+    Mark,
+    NodeStats,
+    Ping,
+    Put,
+    Release,
+    Revoke,
+    Settle,
+    Unsupported,
+    Walk,
+    Withdraw,
+    decode_request,
+)
+from kvpact.protocol.revocations import split_entries
+from kvpact.timing import RECOVERY_S, SWEEP_S
+
+
+class Desk(NamedTuple):
+    """What a node answers from, when it is asked about anything but blocks."""
+
+    logs: Logs
+    uses: Uses
+    stats: Callable[[], NodeStats]
+
+
+class Session(Channel):
+    def __init__(self, node: Context, desk: Desk, link: Link, store_id: bytes) -> None:
+        super().__init__(node, link, store_id)
+        self.offloads = Offloads(self)
+        self.reloads = Reloads(self)
+        self._desk = desk
+        self._charged_s = -inf
+        self._progress = -1
+        self._progress_s = 0.0
+
+    def on_frame(self, message: bytes, sums: Numbers, slice_bytes: int) -> Payload | None:
+        request, node, index = decode_request(message), self.node, self.node.index
+        index.stats.requests += 1
+        index.clock_s = node.clock()
+        now = self.asked_s = node.loop.now
+        if now - self._charged_s > SWEEP_S:  # often enough to tell the idlest client
+            self._charged_s = now
+            node.clients.note_use(self)
+        match request:
+            case Put():
+                self._begin_use()
+                return self.offloads.put(request, sums, slice_bytes)
+            case Release():
+                self.reloads.release(request.receipt)
+            case Get():
+                self._begin_use()
+                self.reloads.get(request)
+            case Claim():
+                self._begin_use()
+                self.offloads.claim(request)
+            case Ask():
+                self.offloads.ask(request)
+            case Walk():
+                self._begin_use()
+                self.reloads.walk(request)
+            case Mark():
+                self._begin_use()
+                index.published.marks.add(request.block)
+            case Settle():
+                index.settle(request.tag, request.codes)
+                node.settled = True
+                crashpoints.reach("published")
+                if request.id:
+                    self.answer(Answer(request.id))
+            case Abstain():
+                node.settled |= index.abstain(request.tag, request.rank, request.ranks)
+                node.abstained = True
+                self.answer(Answer(request.id))
+            case Lookup():
+                self._begin_use()
+                self.reloads.lookup(request)
+            case Hold():
+                self.offloads.hold(request)
+            case Ping():
+                self.answer(Answer(request.id))
+            case Echo():
+                self.echoed()
+            case Withdraw():
+                self.withdraw(request.id)
+            case Drop():
+                self.reloads.drop(request)
+            case Revoke() | AskLog():
+                self._about_the_log(request)
+            case _:
+                self._about_the_node(request)
+        node.keep_talking()
+        return None
+
+    def on_close(self, cause: str) -> None:
+        self.node.clients.remove(self)
+        if self.node.member:
+            self.node.member.forget(self)
+        self.offloads.close()
+        self.reloads.close()
+
+    def withdraw(self, request_id: int) -> None:
+        self.offloads.withdraw(request_id)
+        self.reloads.withdraw(request_id)
+
+    def backlog_bytes(self) -> int:
+        return self.link.queued_bytes + self.reloads.cost_bytes
+
+    def check_progress(self, now: float) -> None:
+        link = self.link
+        owes = link.busy or self.reloads.owes_receipts or self.offloads.owes_slices
+        progress = link.progress() if owes else -1
+        if progress < 0 or progress != self._progress:
+            self._progress, self._progress_s = progress, now
+        elif now - self._progress_s > RECOVERY_S:
+            link.close("stalled")
+        if self.reloads.keeps_an_answer(progress, now):
+            link.close("keeps an answer without reading it")
+
+    def _begin_use(self) -> None:
+        """Before each request that names blocks."""
+        if member := self.node.member:
+            if member.obstacle:  # so its log may lack an entry
+                raise ProtocolError(f"a request for blocks, while {member.obstacle}")
+            if not self.store_id:
+                raise ProtocolError("a request for blocks of no store")
+        if self.use:
+            self.use.used_s = self.node.index.clock_s
+
+    def _about_the_log(self, request: Revoke | AskLog) -> None:
+        if not self.store_id:
+            raise ProtocolError("a request for the log of no store")
+        logs = self._desk.logs
+        if isinstance(request, AskLog):
+            log = logs.of(self.store_id)
+            page = b"" if log.sum == request.known_sum else log.page(request.skip)
+            return self.send(LogPage(request.id, log.sum, len(log.entries), page))
+        try:
+            entries = split_entries(request.entries)
+        except ValueError as error:
+            raise ProtocolError(str(error)) from None
+        answer = Answer(request.id)
+        if not logs.add(self.store_id, entries):
+            is_in_force = logs.are_in_force(entries)
+            answer.codes = codes.whole(codes.NODE_UNHEALTHY if is_in_force else codes.STORE_FULL)
+        self.answer(answer)
+
+    def _about_the_node(self, request: Struct) -> None:
+        node, index, desk = self.node, self.node.index, self._desk
+        match request:
+            case Identify():
+                self.use = desk.uses.named(request)
+            case AskStats():
+                self.send(desk.stats())
+            case AskIdentities():
+                uses = [client.use for client in node.clients if client.use]
+                self.send(desk.uses.report(request, index.published.holdings, uses, index.clock_s))
+            case Unsupported():
+                self.send(request)
+            case _ if node.member and self.store_id:
+                node.member.answer(self, request)
+            case _:
+                raise ProtocolError("a request about a map, on a link of a fixed list or of none")

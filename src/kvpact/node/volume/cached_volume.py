@@ -1,0 +1,19 @@
+"""The volume of a listed node that has no data directory."""
+
+import os
+
+from kvpact.keys.identity import ID_BYTES
+from kvpact.node.volume.saved_logs import SavedLogs
+from kvpact.node.volume.volume import NoVolume
+
+
+class CachedVolume(NoVolume):
+    """A fixed list has no etcd to keep its log, so each node keeps a copy in the cache folder."""
+
+    def __init__(self, address: str) -> None:
+        super().__init__(os.urandom(ID_BYTES))
+        self._saved = SavedLogs.in_cache(address)
+        self.logs = self._saved.logs
+
+    def append_log(self, store_id: bytes, entries: list[bytes]) -> None:
+        self._saved.append_log(store_id, entries)

@@ -1,0 +1,283 @@
+"""`--data-dir`: a node's id, its blocks and its logs, which outlive its process.
+
+A node is its directory, at whatever address and on whatever machine. Blocks never change, so the
+files need no proof of being current: a copy or a backup has right blocks, only fewer.
+
+The blocks and the ledger are mapped and never synced. They outlast a kill and a clean reboot. After
+a power cut the ledger seldom matches its digest, and the node then starts without blocks.
+
+    kvpact.json       the `Header`
+    kvpact.blocks     the arena
+    kvpact.ledger     as ledger.py describes
+    kvpact.digest     the ledger digest twice, as u64. The two differ only during a change
+    kvpact.log        as saved_logs.py describes
+    kvpact.note-NAME  what other parts of the node keep
+
+All files have mode 0600.
+"""
+
+import errno
+import logging
+import os
+from array import array
+from collections.abc import Iterable
+from contextlib import ExitStack, suppress
+from math import inf
+from pathlib import Path
+from resource import RLIMIT_AS, RLIMIT_FSIZE, getrlimit
+from typing import Annotated
+
+import msgspec
+import psutil
+
+from kvpact.keys.identity import ID_BYTES
+from kvpact.linux import is_in_memory, write_in_place
+from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
+from kvpact.node.index.staging import Abstentions
+from kvpact.node.memory.segment import Saved
+from kvpact.node.volume.folder import Folder
+from kvpact.node.volume.ledger import (
+    CELL_BYTES,
+    LEDGER_WORDS,
+    Backing,
+    Ledger,
+    Unproven,
+    first_cells,
+    ledger_bytes,
+)
+from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
+from kvpact.sizes import format_size
+
+FORMAT_VERSION = 6
+HEADER, BLOCKS, LEDGER, DIGEST, LOG = FILES = (
+    "kvpact.json",
+    "kvpact.blocks",
+    "kvpact.ledger",
+    "kvpact.digest",
+    "kvpact.log",
+)
+MAX_HEADER_BYTES = 4096
+MAX_ABSTENTIONS = 1 << 14
+WORKING_BYTES = 16 << 20  # the least that a node needs beside its arena and its program
+UNREADABLE = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+
+log = logging.getLogger(__name__)
+
+
+class Versioned(msgspec.Struct):
+    kvpact_data_version: int
+
+
+class Header(Versioned):
+    id: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
+    capacity_bytes: int
+    earlier_address: str = ""  # by which the map knew the node, if that was before nodes had ids
+
+    def save(self, folder: Folder) -> None:
+        folder.replace(HEADER, msgspec.json.encode(self) + b"\n")
+
+
+class DataDirectory(ExitStack):
+    """Locks the directory, and resumes from it or starts it afresh."""
+
+    id: bytes
+    earlier_address: str
+    region: Region
+    ledger: Ledger
+    saved: Saved
+    logs: dict[bytes, list[bytes]]
+
+    def __init__(self, path: Path, capacity_bytes: int) -> None:
+        super().__init__()
+        self.path = path
+        self._capacity_bytes = capacity_bytes
+        self._sizes = {
+            BLOCKS: capacity_bytes,
+            LEDGER: ledger_bytes(capacity_bytes),
+            DIGEST: 8 * LEDGER_WORDS,
+        }
+        self._folder = Folder(path)
+        self.callback(self._folder.close)
+        with ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            self._load()
+            on_failure.pop_all()
+
+    @property
+    def abstentions(self) -> Abstentions:
+        with suppress(*UNREADABLE):
+            return msgspec.json.decode(self.read_note("abstentions"), type=Abstentions)
+        return []
+
+    def save_abstentions(self, abstentions: Abstentions) -> None:
+        """If that fails, a restart leaves their writes in doubt."""
+        with suppress(OSError):
+            self.write_note("abstentions", msgspec.json.encode(abstentions[-MAX_ABSTENTIONS:]))
+
+    def append_log(self, store_id: bytes, entries: Iterable[bytes]) -> None:
+        """Synced. Raises OSError."""
+        self._saved_logs.append_log(store_id, entries)
+
+    def read_note(self, name: str) -> bytes:
+        return self._folder.read(f"kvpact.note-{name}")
+
+    def write_note(self, name: str, data: bytes) -> None:
+        """Whole or not at all, and synced. Raises OSError. Threads may write different notes."""
+        self._folder.replace(f"kvpact.note-{name}", data)
+
+    def _load(self) -> None:
+        folder = self._folder
+        folder.check_names(FILES)
+        header, log_file = self._read_header(), LogFile(self.path / LOG)
+        try:
+            if header is None:
+                is_new = not any(map(folder.status, FILES))
+                raise Unproven("the directory is new" if is_new else f"{HEADER} is damaged")
+            self.saved = self._resume(header, log_file)
+            log.info("resuming with %d blocks from %s", self.saved.blocks, self.path)
+        except Unproven as why:
+            header = header or Header(FORMAT_VERSION, os.urandom(ID_BYTES).hex(), 0)
+            self._start_afresh(header, log_file)
+            self.saved = Saved(array("I"), 0, inf)
+            log.warning("starting empty in %s: %s", self.path, why)
+        self.id, self.earlier_address = bytes.fromhex(header.id), header.earlier_address
+        self._saved_logs = SavedLogs(log_file, spare_path(header.id))
+        self.logs = self._saved_logs.logs
+        self.region = Region(folder.descriptor(BLOCKS))
+        self.callback(self.region.close)
+
+    def _read_header(self) -> Header | None:
+        text = self._folder.read(HEADER, MAX_HEADER_BYTES)
+        try:
+            version = msgspec.json.decode(text, type=Versioned).kvpact_data_version
+            if version == FORMAT_VERSION:
+                return msgspec.json.decode(text, type=Header)
+        except UNREADABLE:
+            if text and not any(map(self._folder.status, FILES[1:])):
+                raise ValueError(
+                    f"{self.path / HEADER} is not a store node's; choose another --data-dir"
+                ) from None
+            return None
+        raise ValueError(
+            f"{self.path} has data format version {version}, and this kvpact reads 1 to "
+            f"{FORMAT_VERSION}; run the kvpact that wrote it, or remove its kvpact.* files"
+        )
+
+    def _resume(self, header: Header, log_file: LogFile) -> Saved:
+        if header.capacity_bytes != self._capacity_bytes:
+            raise Unproven(f"its capacity was {header.capacity_bytes} bytes")
+        for name, size in self._sizes.items():
+            status = self._folder.status(name)
+            if status is None or status.st_size != size:
+                raise Unproven(f"{name} is missing or resized")
+        if not log_file.is_whole:  # it may have revoked some of the blocks
+            raise Unproven(f"{LOG} is missing or damaged")
+        # A copy that was made of hard links is another directory, with these very files.
+        self._folder.lock(self.enter_context(self._folder.open(LEDGER)).fileno())
+        self._allocate()  # a tool may have punched holes since
+        self.ledger = self._map_ledger()
+        return self.ledger.load()
+
+    def _start_afresh(self, header: Header, log_file: LogFile) -> None:
+        folder = self._folder
+        self._check_room()
+        try:
+            folder.remove(*self._sizes)  # new files, since a hard-linked copy may share the old
+            header.capacity_bytes = self._capacity_bytes
+            log_file.rewrite()
+            header.save(folder)
+            for name in self._sizes:  # or a full disk would kill the node at its next write
+                with folder.open(name, os.O_CREAT) as file:
+                    write_in_place(file.fileno())
+            self.use_huge_pages()
+            self._allocate()
+        except OSError as error:
+            folder.remove(*self._sizes)
+            message = f"cannot make the files in {self.path}: {error.strerror}"
+            raise OSError(error.errno, message) from None
+        folder.lock(self.enter_context(folder.open(LEDGER)).fileno())
+        self.ledger = self._map_ledger()
+
+    def _check_room(self) -> None:
+        """Before anything is removed, so that a mistyped capacity loses nothing."""
+        statuses = [self._folder.status(name) for name in self._sizes]
+        held = sum(status.st_blocks * 512 for status in statuses if status)
+        needed = sum(self._first_sizes().values()) + ROOM_BYTES + MAX_HEADER_BYTES
+        disk = os.statvfs(self.path)
+        free = disk.f_bavail * disk.f_frsize + held
+        if disk.f_blocks and needed > free:
+            raise OSError(
+                errno.ENOSPC,
+                f"{self.path} needs {format_size(needed)} of space, and its file system has "
+                f"{format_size(free)} free; lower --capacity or make room",
+            )
+        needed += WORKING_BYTES
+        if needed > (available := available_bytes() + held):
+            raise OSError(
+                errno.ENOMEM,
+                f"{self.path} needs {format_size(needed)} of memory, and "
+                f"{format_size(available)} are available; lower --capacity",
+            )
+        largest = max(self._sizes.values())
+        address_space = psutil.Process().memory_info().vms + needed
+        address_space += self._sizes[LEDGER] - self._first_sizes()[LEDGER]
+        for limit, flag, size in [(RLIMIT_AS, "v", address_space), (RLIMIT_FSIZE, "f", largest)]:
+            if 0 <= getrlimit(limit)[0] < size:
+                raise OSError(
+                    errno.ENOMEM,
+                    f"{self.path} needs a `ulimit -{flag}` of {format_size(size)}; "
+                    "raise it, or lower --capacity",
+                )
+
+    def _map_ledger(self) -> Ledger:
+        cells, words = (Region(self._folder.descriptor(name)) for name in (LEDGER, DIGEST))
+        backing = Backing(self._first_safe_cells(), self._grow_ledger)
+        ledger = Ledger(cells.view, words.view.cast("Q"), backing)
+        cells.close()
+        words.close()
+        return ledger
+
+    def _first_safe_cells(self) -> int:
+        """A disk's pages are cached in pieces as large as a huge page, and a write needs space for
+        all of its piece. If the disk is full, one that reaches into a hole would kill the node."""
+        first_bytes, marks = self._first_sizes()[LEDGER], self._sizes[LEDGER] // (1 + CELL_BYTES)
+        with self._folder.open(LEDGER) as file:
+            if not is_in_memory(file.fileno()) and first_bytes < self._sizes[LEDGER]:
+                first_bytes -= first_bytes % HUGE_PAGE_BYTES
+        return (first_bytes - marks) // CELL_BYTES
+
+    def _grow_ledger(self, end_bytes: int, more_bytes: int) -> bool:
+        start = end_bytes - more_bytes
+        end_bytes = min(end_bytes + -end_bytes % HUGE_PAGE_BYTES, self._sizes[LEDGER])
+        with suppress(OSError), self._folder.open(LEDGER) as file:
+            if available_bytes() > end_bytes - start + WORKING_BYTES:
+                os.posix_fallocate(file.fileno(), start, end_bytes - start)
+                return True
+        return False
+
+    def _first_sizes(self) -> dict[str, int]:
+        """How much of each file has memory from the start."""
+        cells = self._sizes[LEDGER] // (1 + CELL_BYTES)
+        first_bytes = cells + min(cells, first_cells(self._capacity_bytes)) * CELL_BYTES
+        return self._sizes | {LEDGER: first_bytes}
+
+    def _allocate(self) -> None:
+        for name, size in self._first_sizes().items():
+            with self._folder.open(name) as file:
+                # Allocating visits every page, even of a file that lacks none: 1 s for 24 GiB.
+                status = os.fstat(file.fileno())
+                if min(status.st_size, status.st_blocks * 512) < size:
+                    os.posix_fallocate(file.fileno(), 0, size)
+                if status.st_size < self._sizes[name]:
+                    file.truncate(self._sizes[name])
+
+    def use_huge_pages(self) -> None:
+        """For new blocks on a tmpfs. With small pages, a node takes 0.1 s a GiB just to exit."""
+        with self._folder.open(BLOCKS, os.O_CREAT) as file:
+            file.truncate(self._capacity_bytes)
+            # Written through the file, a page that does not fit is an error and not a signal.
+            for offset in range(0, self._capacity_bytes, HUGE_PAGE_BYTES):
+                os.pwrite(file.fileno(), b"\0", offset)
+        region = Region(self._folder.descriptor(BLOCKS))
+        region.use_huge_pages()
+        region.close()

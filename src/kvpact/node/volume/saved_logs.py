@@ -1,0 +1,142 @@
+"""A node's copies of its stores' logs of revocations, on disk.
+
+A file is records of 64 bytes: a store's id, an entry of its log, and a digest of the two. Zeros
+follow. They keep room for the next records, so that a full disk does not stop a retirement.
+"""
+
+import logging
+import os
+import socket
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from kvpact.keys.identity import ID_BYTES, digest
+from kvpact.notes import cache_path
+from kvpact.protocol.revocations import ENTRY
+
+RECORD_BYTES = 2 * ID_BYTES + ENTRY.size
+ROOM_BYTES = 1 << 18  # a file's size is a multiple of it
+
+log = logging.getLogger(__name__)
+
+
+class LogFile:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.records: dict[tuple[bytes, bytes], None] = {}  # stores and entries, in order
+        data = b""
+        with suppress(FileNotFoundError, NotADirectoryError):
+            data = path.read_bytes()
+        self.is_whole = bool(data) and not len(data) % ROOM_BYTES
+        used_bytes = len(data.rstrip(b"\0"))
+        self._end = used_bytes + -used_bytes % RECORD_BYTES
+        for at in range(0, self._end, RECORD_BYTES):
+            record = data[at : at + RECORD_BYTES]
+            store, entry = record[:ID_BYTES], record[ID_BYTES:-ID_BYTES]
+            if record == _pack(store, entry):
+                self.records[store, entry] = None
+            else:
+                self.is_whole = False
+
+    def add(self, records: Iterable[tuple[bytes, bytes]]) -> None:
+        """Synced. Raises OSError."""
+        new = dict.fromkeys(record for record in records if record not in self.records)
+        if new:
+            self._end = _write(self.path, self._end, new)
+            self.records |= new
+
+    def rewrite(self) -> None:
+        """Makes it whole, of the records that could be read."""
+        draft = self.path.with_name(f"{self.path.name}.new")
+        draft.unlink(missing_ok=True)
+        self._end = _write(draft, 0, self.records)
+        draft.rename(self.path)
+        sync_folder(self.path.parent)
+        self.is_whole = True
+
+
+class SavedLogs:
+    """An entry is saved once the `main` file has it. The `spare` one, in the cache folder, is for
+    when the main one is lost, damaged or put back from a backup."""
+
+    def __init__(self, main: LogFile | None, spare_path: Path) -> None:
+        self._main, self._spare_path = main, spare_path
+        self._spare: LogFile | None = None
+        self._records = dict(main.records) if main else {}
+        self._add_to_spare(self._records)
+        self._records |= self._spare.records if self._spare else {}
+        if main:
+            main.add(self._records)
+
+    @classmethod
+    def in_cache(cls, address: str) -> "SavedLogs":
+        """For a node with no directory. Machines may share a home, and all listen on 0.0.0.0."""
+        return cls(None, spare_path(socket.gethostname(), address))
+
+    @property
+    def logs(self) -> dict[bytes, list[bytes]]:
+        """The entries, by the id of their store."""
+        logs: dict[bytes, list[bytes]] = {}
+        for store_id, entry in self._records:
+            logs.setdefault(store_id, []).append(entry)
+        return logs
+
+    def append_log(self, store_id: bytes, entries: Iterable[bytes]) -> None:
+        """Raises OSError."""
+        records = dict.fromkeys((store_id, entry) for entry in entries)
+        if self._main:
+            self._main.add(records)
+        self._records |= records
+        self._add_to_spare(self._records if self._spare is None else records)
+
+    def _add_to_spare(self, records: dict[tuple[bytes, bytes], None]) -> None:
+        try:
+            self._spare = self._spare or LogFile(self._spare_path)
+            self._spare.add(records)
+        except OSError as error:
+            self._spare = None
+            log.warning(
+                "cannot keep revocations in %s (%s); set XDG_CACHE_HOME to a folder that this node "
+                "may write",
+                self._spare_path,
+                error.strerror,
+            )
+
+
+def spare_path(*about: str) -> Path:
+    return cache_path("node-log", *about).with_suffix("")
+
+
+def sync_folder(path: Path) -> None:
+    fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(fd)
+    finally:
+        os.close(fd)
+
+
+def _pack(store: bytes, entry: bytes) -> bytes:
+    return store + entry + digest(store, entry)
+
+
+def _write(path: Path, at: int, records: Iterable[tuple[bytes, bytes]]) -> int:
+    """Returns where the records end."""
+    data = b"".join(_pack(*record) for record in records)
+    end = at + len(data)
+    path.parent.mkdir(0o700, parents=True, exist_ok=True)
+    with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
+        size = os.fstat(file.fileno()).st_size
+        if size < (wanted := max(end + -end % ROOM_BYTES, ROOM_BYTES)):
+            try:
+                os.posix_fallocate(file.fileno(), 0, wanted)
+            except OSError:
+                file.truncate(size)  # or an odd size would pass for damage
+                raise
+        file.seek(at)
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+    if not size:
+        sync_folder(path.parent)
+    return end

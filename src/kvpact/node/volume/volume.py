@@ -1,0 +1,38 @@
+"""What a node keeps for its next process, apart from its blocks."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+from kvpact.node.index.staging import Abstentions
+
+
+class Volume(Protocol):
+    @property
+    def id(self) -> bytes: ...
+
+    @property
+    def logs(self) -> Mapping[bytes, list[bytes]]:
+        """Entries, by the id of their store. The node reads them once, when it starts."""
+
+    @property
+    def abstentions(self) -> Abstentions: ...
+
+    def append_log(self, store_id: bytes, entries: list[bytes]) -> None:
+        """Raises OSError unless they are kept."""
+
+    def save_abstentions(self, abstentions: Abstentions) -> None: ...
+
+
+class NoVolume:
+    """Keeps it all in memory."""
+
+    def __init__(self, node_id: bytes) -> None:
+        self.id = node_id
+        self.logs: dict[bytes, list[bytes]] = {}
+        self.abstentions: Abstentions = []
+
+    def append_log(self, store_id: bytes, entries: list[bytes]) -> None:
+        self.logs.setdefault(store_id, []).extend(entries)
+
+    def save_abstentions(self, abstentions: Abstentions) -> None:
+        self.abstentions = abstentions

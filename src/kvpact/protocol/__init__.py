@@ -1,0 +1,1 @@
+"""What executors and nodes say to each other, and what its codes and stamps mean."""

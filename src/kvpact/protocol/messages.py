@@ -1,0 +1,514 @@
+"""What executors and store nodes say to each other. A reply repeats its request's id.
+
+A later release may append fields to any message, which this one ignores. It may add requests, each
+with its id as the first field, which this one answers with `Unsupported`.
+"""
+
+from typing import Annotated, get_args
+
+from msgspec import Meta, Struct, ValidationError, msgpack
+
+from kvpact.keys.identity import ID_BYTES
+from kvpact.keys.layout_parts import MAX_PACKED_BYTES
+from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES
+from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
+
+PURPOSE = "store node"
+OF_ANOTHER_STORE = "it belongs to another store"
+STARTING = "it is starting: "  # opens the refusal of a node that is alive, but cannot serve yet
+WITHOUT_ETCD = "it serves by its last map: "  # opens the `obstacle` of a node that is cut off
+FROM_EXECUTOR = b"from an executor: "  # longer than a store's id
+MAX_MESSAGE_BYTES = 100 << 10  # a `Get` of MAX_KEYS exact keys
+MAX_BATCH_BLOCKS = 256
+MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
+MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not released
+SUCCESSOR_BYTES = 4
+TICKETS = 1 << 12
+PIECE_BYTES = 256 << 10  # of blocks, in one message of a handover
+MAX_PIECES = 32  # in that message, which keeps each node busy for a few milliseconds
+MAX_HOLD_TAGS = 1024
+MAX_DESCRIPTION_CHARACTERS = 1024
+MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
+MAX_COMPARED_IDENTITIES = 16  # whose layouts' parts one answer holds
+
+Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
+# What a message has for each block is packed end to end, so that no side makes an object for each.
+Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
+Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
+Stamps = bytes  # array("Q")
+Places = Annotated[bytes, Meta(max_length=4096)]  # array("I")
+# Under overload the highest are shed first. A conversation's offloads all have the same.
+Ticket = Annotated[int, Meta(ge=1, le=TICKETS)]
+Age = Annotated[float, Meta(ge=0, le=1e12)]  # seconds; no two machines' clocks are compared
+LogEntries = Annotated[bytes, Meta(max_length=PAGE_ENTRIES * ENTRY.size)]
+
+
+class Plain(Struct, array_like=True, gc=False):
+    pass
+
+
+class Part(Plain):
+    """Where one rank's slice lies in a block."""
+
+    rank: Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
+    offset: Annotated[int, Meta(ge=0)]
+    slice_bytes: Annotated[int, Meta(ge=1, le=MAX_SLICE_BYTES)]
+
+
+class Offload(Plain):
+    """One offload, as every rank of its replica describes it."""
+
+    tag: Id  # of the epoch, the operation, the generation and the keys
+    generation: Id
+    count: Annotated[int, Meta(ge=1, le=MAX_KEYS)]
+    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
+    block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
+
+
+class Job(Plain):
+    """What one operation moves over this node's link. Every rank says the same."""
+
+    name: Id
+    size_bytes: Annotated[int, Meta(ge=1, le=MAX_KEYS * MAX_RANKS * MAX_SLICE_BYTES)]
+    patience_s: Age  # it is of no use if it cannot begin by then
+    ticket: Ticket = TICKETS
+    width: Annotated[float, Meta(ge=1, le=MAX_KEYS)] = 1.0  # the whole operation, over this part
+    flooded: bool = False  # nodes have lately shed many of its replica's offloads
+    replica: int = 0  # its epoch. The ranks of one replica are taken to share a link
+
+
+class Serial(Plain):
+    """Where a link stands among those of one rank to one address."""
+
+    caller: Id
+    number: int  # a later link has a higher one
+
+
+class ExecutorGreeting(Plain):
+    """Opens a link that carries blocks. Any other caller greets with its store's id, or with
+    nothing."""
+
+    serial: Serial
+    store_id: Id
+    origin: int = 0  # of its map, if it has one
+
+    def encode(self) -> bytes:
+        return FROM_EXECUTOR + msgpack.encode(self)
+
+
+class NodeGreeting(Plain):
+    """What a node says when a link opens."""
+
+    volume: Id  # the node's id, which outlasts its address
+    process: Id  # new at every start
+    log_sum: bytes = b""  # of its log for the caller's store
+
+
+class Tagged(Plain, tag=True):
+    pass
+
+
+class Put(Tagged, tag=0):
+    """Stage the frame's slices. STORED in the answer says that the write is now complete.
+
+    It uses a turn if it has the id of an `Ask`. Otherwise the slices come unasked, which is allowed
+    up to the `unasked_bytes` of the node's last answer.
+
+    Slices that no `Claim` has preceded are an *offer*: a claim that never waits. The slices of any
+    position that is not STAGED or STORED are thrown away.
+    """
+
+    id: int
+    offload: Offload
+    part: Part
+    positions: Positions
+    blocks: Blocks
+    start: int = 0  # among the slices that were asked for; the answer repeats it
+    stamps: Stamps = b""  # only for copies, which keep those of their originals
+    earlier: Places = b""  # in a long chain: the places that lead up to the offload, in order
+
+
+class Ask(Tagged, tag=22):
+    """For turns in which to send so many slices. Leads to `Grant`s, or to `Shed`."""
+
+    id: int
+    job: Job
+    part: Part
+    slices: Annotated[int, Meta(ge=1, le=MAX_KEYS)]
+    most_slices: Annotated[int, Meta(ge=1, le=MAX_BATCH_BLOCKS)]  # in a turn
+
+
+class Grant(Tagged, tag=23):
+    """Send a `Put` with the next slices now."""
+
+    id: int
+    slices: int
+
+
+class Shed(Tagged, tag=24):
+    """The job would wait too long for the link. Every rank of it is told the same."""
+
+    id: int
+    for_deadline: bool  # too long for the caller, and not for the node
+
+
+class Echo(Tagged, tag=27):
+    """From a node, to time a round trip or to learn that it has read all that was sent before.
+    The executor sends it back at once."""
+
+
+class Withdraw(Tagged, tag=25):
+    """An `Ask` or a `Get` wants no more turns. Not answered."""
+
+    id: int
+
+
+class Claim(Tagged, tag=1):
+    """Before an offload's slices: HIT, STAGED (send it), RIVAL_WRITE (ask again) or MOVED.
+    An overloaded node may say `Shed` instead."""
+
+    id: int
+    offload: Offload
+    positions: Annotated[bytes, Meta(max_length=MAX_KEYS * 2)]  # those that it has on this node
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
+    patience_s: Age  # it waits for no rival for longer, nor for all this time if that stands still
+    ticket: Ticket = TICKETS
+    earlier: Places = b""  # as in `Put`
+
+
+class Lookup(Tagged, tag=26):
+    id: int
+    blocks: Blocks
+    patient: bool  # wait a little for the verdict on a block's complete write
+    wanted: Stamps = b""  # as in `Get`
+
+
+class Get(Tagged, tag=2):
+    """Leads to an `Answer` with slices for each turn, from the first block on, or to `Shed`."""
+
+    id: int
+    job: Job
+    part: Part
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_KEYS * ID_BYTES)]
+    most_slices: Annotated[int, Meta(ge=1, le=MAX_BATCH_BLOCKS)]  # in an answer
+    patient: bool
+    counts: bool = False  # one rank of a replica sets this, and its reload counts as a use
+    awaited_bytes: int = 0  # of the link's earlier gets
+    wanted: Stamps = b""  # for each block the one write that will do, or 0 for any
+
+
+class Settle(Tagged, tag=3):
+    """An offload's agreed verdict: one code a position, or one negative code for all."""
+
+    tag: Id
+    codes: Annotated[bytes, Meta(min_length=1, max_length=MAX_KEYS)]
+    id: int = 0  # answered, unless 0
+
+
+class Abstain(Tagged, tag=32):
+    """This rank has ended without the offload's verdict. Once all have, none has reported `stored`,
+    and the node aborts it."""
+
+    id: int
+    tag: Id
+    rank: Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
+    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]  # of the replica, however they share shards
+
+
+class Release(Tagged, tag=4):
+    """The reader has every byte of this answer, so its turn is over and its space may be reused."""
+
+    receipt: int
+
+
+class Drop(Tagged, tag=5):
+    """A slice has failed its checksum. The write goes only if the node's own copy does too."""
+
+    block: Id
+    stamp: int
+    part: Part
+    salt: int  # what the slice's sum should be, with its checksum mixed into it again
+
+
+class Ping(Tagged, tag=6):
+    id: int
+
+
+class Revoke(Tagged, tag=34):
+    """Adds to the log of the link's store. The answer comes once the entries are saved and in
+    force. With the code STORE_FULL they are not in force, and with any other they are not saved.
+    """
+
+    id: int
+    entries: LogEntries
+
+
+class AskLog(Tagged, tag=35):
+    """For the log of the link's store. The answer is a `LogPage`."""
+
+    id: int
+    known_sum: Id  # of the caller's copy
+    skip: Annotated[int, Meta(ge=0, le=1 << 32)] = 0
+
+
+ANNOUNCEMENT_ID = 0
+
+
+class LogPage(Tagged, tag=36):
+    """With ANNOUNCEMENT_ID it comes unasked, and has entries that are new to the node."""
+
+    id: int
+    sum: Id
+    total: int
+    entries: LogEntries  # those after `skip`, unless the sums are equal
+
+
+class Unsupported(Tagged, tag=37):
+    """The reply to a request of a later release. The link stays open."""
+
+    id: int
+    reason: str
+
+
+class AskStats(Tagged, tag=8):
+    id: int
+
+
+class Hold(Tagged, tag=9):
+    """These offloads are still open, so their writes must not expire. The answer has one code a
+    tag: STAGED if the node has kept all that it was sent, and otherwise a negative one."""
+
+    id: int
+    tags: Annotated[list[Id], Meta(min_length=1, max_length=MAX_HOLD_TAGS)]
+    still_s: list[Age] = []  # for each, since it last got any further on any node
+    # Since it, or a rival ahead of it, had a long transfer under way. None if it has met a fault.
+    long_s: list[Age | None] = []
+
+
+class Walk(Tagged, tag=12):
+    """Which of these blocks of a chain are here? An `Answer` in place of a `Reach` means that the
+    node may not serve them now."""
+
+    id: int
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
+    # For each, a few bytes that stand for the chain's next block, wherever it is. Zeros if none.
+    successors: Annotated[bytes, Meta(max_length=MAX_WALK_BLOCKS * SUCCESSOR_BYTES)]
+
+
+class Mark(Tagged, tag=29):
+    """The block is a fork point at its run's other home. Not answered."""
+
+    block: Id
+
+
+HELD, PENDING = b"\1", b"\2"
+
+
+class Reach(Tagged, tag=13):
+    """The answer to a `Walk`. A number n stands for its nth block, and 0 for none."""
+
+    id: int
+    held: bytes  # for each block HELD, PENDING if its write may have been agreed, or else zero
+    forks: list[int] = []  # the fork points
+    shared: int = 0  # the last that many different chains have lately passed
+    viral: int = 0  # the last shared one that carries a large part of the node's walks
+    copy: bool = False  # this walker is the one to make the missing copies of `shared`
+    remembered: bool = False  # the node evicted the first missing block, and would value it
+    offload_wait_s: float = 0.0  # how long its link needs for the offloads that are queued
+    reload_wait_s: float = 0.0
+    pending: list[bytes] = []  # the tags of the PENDING writes. If any, a later Reach follows.
+    arriving: list[bytes] = []  # of offloads of these blocks that cannot have been agreed yet
+    restored: bool = False  # some were stored before the node started, perhaps by an older release
+    hot: bool = False  # they are read again and again, and this walker may copy them
+    capacity_blocks: int = 0  # of the sizes that the node holds; 0 if it cannot tell
+    stamps: Stamps = b""  # of the HELD blocks only, in order
+    map_version: int = 0  # the node's
+    marks: list[int] = []  # the blocks that a `Mark` has named, held or not
+
+
+class Working(Tagged, tag=14):
+    """Sent unasked while a frame arrives slowly, or a verdict does, so that a slow path is not
+    taken for a pause."""
+
+    received: int | None = None  # bytes, on this link, if it is for a frame
+    put: tuple[int, int] | None = None  # the id and start of one that has come, and awaits a rival
+
+
+class Busy(Tagged, tag=28):
+    """Sent unasked while requests wait for the node's own thread, so that it is not taken for
+    paused. It is no progress."""
+
+
+class Identify(Tagged, tag=18):
+    """The identity under which this link's requests are made from now on. Not answered."""
+
+    identity: Id
+    generation: Id
+    description: Annotated[str, Meta(max_length=MAX_DESCRIPTION_CHARACTERS)]  # for people
+    layout_parts: Annotated[bytes, Meta(max_length=MAX_PACKED_BYTES)] = b""  # only from rank 0
+
+
+class AskIdentities(Tagged, tag=19):
+    id: int
+    generation: Id | None = None  # only those of this generation
+    skip: Annotated[int, Meta(ge=0)] = 0
+    # If any are given, only these identities are listed, and with their `layout_parts`.
+    compared: Annotated[tuple[Id, ...], Meta(max_length=MAX_COMPARED_IDENTITIES)] = ()
+
+
+class HeldIdentity(Plain):
+    identity: Id  # zeros for blocks whose writer named none
+    generation: Id
+    description: str  # empty from a restart until an executor names it again
+    blocks: int
+    stored_bytes: int
+    links: int  # open ones that use it
+    idle_s: float | None  # since its last request; None if there was none since the node started
+    layout_parts: bytes = b""
+
+
+class Identities(Tagged, tag=20):
+    """Up to MAX_LISTED_IDENTITIES, the most recently used first."""
+
+    id: int
+    identities: list[HeldIdentity]
+    total: int
+
+
+class AskMap(Tagged, tag=40):
+    """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
+
+    known_map_id: bytes
+
+
+class MapNews(Tagged, tag=41):
+    in_touch: bool  # with etcd, so this was the latest map a moment ago
+    map_id: bytes
+    packed_map: bytes  # empty unless it is later than the known one
+    record: bytes  # what the node says of itself in etcd
+
+
+class Piece(Plain):
+    """Some whole blocks of one offload, or a part of one."""
+
+    generation: Id
+    identity: Id
+    block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
+    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
+    depth: Annotated[int, Meta(ge=0)]  # in their chain, as eviction counts it
+    age_s: Age
+    ids: Blocks
+    stamps: Stamps
+    sums: bytes  # array("Q"), with one for each rank of each block
+    forks: bytes  # for each block, whether it is a fork point
+    offset: Annotated[int, Meta(ge=0)]
+    data: bytes
+
+
+class Hand(Tagged, tag=42):
+    """From a node to the owner of these blocks. With none, it only asks. The answer is `Handed`."""
+
+    map_id: bytes
+    pieces: Annotated[list[Piece], Meta(max_length=MAX_PIECES)]
+
+
+class Handed(Tagged, tag=43):
+    map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
+    kept: bytes = b""  # for each block, whether the giver may delete it
+    offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
+    wait: bool = False  # another giver has the turn
+
+
+class Answer(Tagged, tag=10):
+    id: int
+    codes: bytes = b""
+    stamps: Stamps = b""  # one for each code, if any is HIT
+    start: int = 0  # the first block that it speaks of, among those of the request
+    receipt: int = 0  # if not 0, to be given back in a `Release`
+    unasked_bytes: int = 0  # how much the link may have in flight without a turn, from now on
+    final: bool = False  # of a claim: asking again would not change a RIVAL_WRITE
+    rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
+    rival_long_s: float | None = None  # likewise, since one had a long transfer under way
+    map_version: int = 0  # the node's, by which it said MOVED
+
+
+class NodeStats(Struct, tag=11, array_like=True):
+    capacity_bytes: int = 0
+    used_bytes: int = 0
+    staged_bytes: int = 0
+    blocks: int = 0
+    staged_writes: int = 0
+    connections: int = 0
+    eviction_age_s: float | None = None  # how long the last evicted blocks had been stored
+    requests: int = 0
+    slices_in: int = 0
+    slices_out: int = 0
+    bytes_in: int = 0
+    bytes_out: int = 0
+    hits: int = 0
+    misses: int = 0
+    published: int = 0
+    aborted: int = 0
+    expired: int = 0
+    evicted: int = 0
+    started_s: float = 0.0  # Unix time
+    uptime_s: float = 0.0
+    # Blocks that had to be written: those that the node remembers evicting, and those it never saw.
+    missed_evicted: int = 0
+    missed_new: int = 0
+    # Of the bytes lately used or written, those that it held; and estimates for other capacities.
+    hit_ratio: float | None = None
+    hit_ratio_at_half: float | None = None
+    hit_ratio_at_twice: float | None = None
+    hit_ratio_at_four_times: float | None = None
+    obstacle: str = ""  # why it does not serve, or cannot follow its map
+    # The link: "in" carries offloads, and "out" reloads.
+    busy_in_s: float = 0.0  # in all: the time with a turn in flight
+    busy_out_s: float = 0.0
+    wait_in_s: float = 0.0  # how long the link needs for all that is queued now
+    wait_out_s: float = 0.0
+    shed_in: int = 0  # jobs
+    shed_out: int = 0
+    stalled_s: float = 0.0  # in all: the time in which the node could not have answered
+    stalled_share: float = 0.0  # the same, as a share of the last ten seconds or so
+
+
+HIT_RATIOS = {
+    0.5: "hit_ratio_at_half",
+    1: "hit_ratio",
+    2: "hit_ratio_at_twice",
+    4: "hit_ratio_at_four_times",
+}
+"""The field of `NodeStats` for each multiple of the capacity."""
+
+
+WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
+BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Release | Withdraw | Drop
+NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
+LogRequest = Revoke | AskLog
+Request = BlockRequest | NodeRequest | LogRequest
+
+_REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}
+_decode_request = msgpack.Decoder(Request).decode
+
+
+class _AnyRequest(Plain):
+    """Every request that a later release adds begins like this."""
+
+    tag: int
+    id: int
+
+
+def decode_request(message: bytes) -> Request | Unsupported:
+    """A request, or the reply to one that this release does not know. Raises DecodeError."""
+    try:
+        request: Request = _decode_request(message)
+    except ValidationError as error:
+        try:
+            unknown = msgpack.decode(message, type=_AnyRequest)
+        except ValidationError:
+            raise error from None
+        if unknown.tag in _REQUEST_TAGS:
+            raise
+        return Unsupported(unknown.id, f"this node knows no request {unknown.tag}; upgrade it")
+    return request

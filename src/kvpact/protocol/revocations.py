@@ -1,0 +1,100 @@
+"""What a store must never serve again. Pure: no I/O and no clock.
+
+Blocks never change, so a block is wrong only if it was revoked. A store's revocations form one
+*log*, which only grows. Copies of it merge by union, in any order and any number of times, so
+whoever has one may pass it to whoever lacks it, and no copy is ever too old to be believed.
+"""
+
+import struct
+from bisect import bisect_right
+from collections.abc import Iterable
+
+from kvpact.keys.identity import ID_BYTES, digest
+from kvpact.sizes import MAX_KEYS
+
+# A kind, its subject and a number. Kinds that this release does not know are kept and passed on.
+ENTRY = struct.Struct(f"<Q{ID_BYTES}sQ")
+RETIREMENT = 1  # the subject is a generation's id
+WITHDRAWAL = 2  # the subject begins with an offload's first stamp; the number counts its blocks
+PAGE_ENTRIES = 2048  # in one message
+MAX_ENTRIES = 1 << 20
+
+
+def store_id(scope: str) -> bytes:
+    """Names the store that a log belongs to: `etcd/NAME`, or a fixed list as it is spelled."""
+    return digest("store", scope)
+
+
+def retirement(generation: bytes) -> bytes:
+    return ENTRY.pack(RETIREMENT, generation, 0)
+
+
+def withdrawal(first_stamp: int, count: int) -> bytes:
+    """Revokes the writes of one offload, wherever they have been copied to."""
+    return ENTRY.pack(WITHDRAWAL, first_stamp.to_bytes(8, "little"), count)
+
+
+def split_entries(packed: bytes) -> list[bytes]:
+    """Raises ValueError unless these are whole entries, end to end."""
+    if len(packed) % ENTRY.size:
+        raise ValueError(f"{len(packed)} bytes are no whole number of revocations")
+    return [packed[at : at + ENTRY.size] for at in range(0, len(packed), ENTRY.size)]
+
+
+class Log:
+    """One copy of a store's log."""
+
+    def __init__(self, entries: Iterable[bytes] = ()) -> None:
+        self.entries: list[bytes] = []  # in the order in which this copy learned them
+        self.retired: set[bytes] = set()  # generations
+        self._known: set[bytes] = set()
+        self._sum = 0
+        self._withdrawn: list[tuple[int, int]] = []  # the start and stop of stamps, sorted
+        self.merge(entries)
+
+    def __contains__(self, entry: bytes) -> bool:
+        return entry in self._known
+
+    @property
+    def sum(self) -> bytes:
+        """Equal for two copies if they have the same entries, in whatever order."""
+        return self._sum.to_bytes(ID_BYTES)
+
+    @property
+    def has_withdrawals(self) -> bool:
+        return bool(self._withdrawn)
+
+    def lacks(self, entries: Iterable[bytes]) -> list[bytes]:
+        return [entry for entry in dict.fromkeys(entries) if entry not in self._known]
+
+    def merge(self, entries: Iterable[bytes]) -> list[bytes]:
+        """Returns those that were new."""
+        new, withdrawals = self.lacks(entries), len(self._withdrawn)
+        for entry in new:
+            kind, subject, number = ENTRY.unpack(entry)
+            self._sum ^= int.from_bytes(digest(entry))
+            if kind == RETIREMENT:
+                self.retired.add(subject)
+            elif kind == WITHDRAWAL:
+                start = int.from_bytes(subject[:8], "little")
+                self._withdrawn.append((start, start + min(number, MAX_KEYS)))
+        if len(self._withdrawn) > withdrawals:
+            self._withdrawn.sort()
+        self._known.update(new)
+        self.entries += new
+        return new
+
+    def page(self, skip: int) -> bytes:
+        return b"".join(self.entries[skip : skip + PAGE_ENTRIES])
+
+    def is_withdrawn(self, stamp: int) -> bool:
+        return self.withdraws_any(stamp, stamp)
+
+    def withdraws_any(self, first: int, last: int) -> bool:
+        """Of the stamps from `first` to `last`."""
+        at = bisect_right(self._withdrawn, (last, 1 << 65))
+        while at and first - self._withdrawn[at - 1][0] < MAX_KEYS:
+            at -= 1
+            if first < self._withdrawn[at][1]:
+                return True
+        return False
