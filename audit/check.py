@@ -70,6 +70,7 @@ def check(events):
         "retired": sum(bool(event["confirmed"]) for event in record.events["retire"]),
         "stalls": Counter(stall["of"] for stall in record.events["stall"]),
         "judged": judged,
+        "unjudged_in_moves": len(record.unjudged),
         "flags": Counter(f"{f['promise']} {f['rule']}" for f in flags.values() if not f["stalled"]),
         "in_stalls": Counter(f"{f['promise']} {f['rule']}" for f in flags.values() if f["stalled"]),
     }

@@ -99,8 +99,8 @@ class Moves(Faults):
         for move in moves:
             node, old_links = move["node"], self.rng.choice(["cut", "keep"])
             await self.rig.move(node, old_links)
-            all_cut = restarts or node == FLOATING or (node, old_links) == (PROXIED, "cut")
-            move["to"] = to if all_cut else None
+            cuts = node == FLOATING or (node, old_links) == (PROXIED, "cut")
+            move |= {"to": to, "cuts": cuts, "restarts": restarts}
 
     async def revive(self, node, number):
         if number == SIGSTOP:

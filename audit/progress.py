@@ -30,25 +30,26 @@ class Losses:
             times.sort()
         self.floor_blocks = setup["capacity"] / 10 / size
 
-    def allowed(self, nodes, writers, writing, stored, read):
-        """For blocks on these nodes that were written from `writing` on and then `stored`.
-        `writers` are the replicas that have ever offloaded them."""
-        setup = self.record.setup
-        for node in range(setup["nodes"]) if nodes is None else nodes:
-            written_to = self.record.leads_to(node, writing, stored)
-            if written_to is None or written_to != self.record.leads_to(node, read, read):
-                return True
-        for fault in self.record.faults_between(writing, read, VERDICT_S):
-            recent = stored > fault["t"] - VERDICT_S
+    def allowed(self, nodes, writers, writing, stored, op, exact=False):
+        """For blocks on these nodes that `writers` wrote from `writing` on and then `stored`, and
+        that the operation did not find."""
+        record, setup, read = self.record, self.record.setup, op.ended
+        faults = record.faults_between(writing, read, VERDICT_S)
+        if self.elsewhere(nodes, writers, writing, stored, op, faults):
+            return True
+        # An exact key proves the verdict. But a write that lacks one stays behind in a handover.
+        proven = exact and setup["store"] != "valkey" and not record.map_changed(writing, read)
+        for fault in faults:
+            in_doubt = stored > fault["t"] - VERDICT_S and not proven
             here = nodes is None or fault["node"] in nodes
-            if here and (fault["loses"] == "all" or (fault["loses"] and recent)):
+            if here and (fault["loses"] == "all" or (fault["loses"] and in_doubt)):
                 return True
             if here and fault["what"] == "restore node" and not self.in_backup(fault, stored):
                 return True
             # Without a majority of the writers, nobody may be left to tell the node the verdict.
             gone = fault["what"].startswith("kill") or fault["end"] - fault["t"] > RECOVERY_S
             most = fault["replica"] in writers and len(fault["ranks"]) * 2 >= setup["ranks"]
-            if recent and gone and most:
+            if in_doubt and gone and most:
                 return True
         return setup["evicts"] and any(
             bisect.bisect(times, read) - bisect.bisect(times, writing - VERDICT_S)
@@ -57,13 +58,27 @@ class Losses:
             if nodes is None or node in nodes
         )
 
+    def elsewhere(self, nodes, writers, writing, stored, op, faults):
+        """Whether an address may have led the writer to one machine, and the reader to another."""
+        record, replica = self.record, op["replica"]
+        if writers == {replica} and all(f["replica"] not in (None, replica) for f in faults):
+            return False  # it has the same links
+        for node in range(record.setup["nodes"]) if nodes is None else nodes:
+            machines = {
+                record.leads_to(node, *span) for span in [(writing, stored), (op.began, op.ended)]
+            }
+            if None in machines:
+                record.unjudged.add(op["op"])
+            if None in machines or len(machines) > 1:
+                return True
+        return False
+
     def in_backup(self, restore, stored):
         """Not if a fault held its verdict up until then, or it may have changed nodes since."""
-        record, saved = self.record, restore["backup"]
-        held = record.faults_between(saved, saved - 0.001, VERDICT_S)
-        moves = [*record.events["change"], *(f for f in record.faults if f["changes_map"])]
-        moved = any(m["t"] < restore["t"] and saved < m["end"] + RECOVERY_S for m in moves)
-        return stored + VERDICT_S < min([saved, *(f["t"] for f in held)]) and not moved
+        saved = restore["backup"]
+        held = [f["t"] for f in self.record.faults_between(saved, saved, VERDICT_S)]
+        moved = self.record.map_changed(saved, restore["t"])
+        return stored + VERDICT_S < min([saved, *held]) and not moved
 
 
 def writers_of(record, op, blocks):
@@ -95,14 +110,14 @@ def kept_write(record, losses, op, at):
     block, nodes = op["blocks"][at], record.nodes_at(op.places and [op.places[at]])
     exact = op["kind"] == "reload" and op.asked[at]
     for write in record.offloads[op.generation, block]:
-        span = write.began, write.first_done, op.ended
+        span = write.began, write.first_done
         if (
             write.first_done < op.began
             and write.verdict(block) == "s"
             and write.keys[write.positions[block]] == op.keys[at]
             and (not exact or record.named_writes.get(op.asked[at]) == write["op"])
             and record.withdrawn.get(write["op"], math.inf) > op.ended
-            and not losses.allowed(nodes, {write["replica"]}, *span)
+            and not losses.allowed(nodes, {write["replica"]}, *span, op, exact)
         ):
             return write if exact or not any(rivals(record, op, block)) else None
     return None
@@ -145,7 +160,7 @@ def lost_prefix(record):
             if (
                 saved["t"] < op.began
                 and not record.node_faults(op["replica"], nodes, op.began, op.ended)
-                and not losses.allowed(nodes, writers, writing, saved["t"], op.ended)
+                and not losses.allowed(nodes, writers, writing, saved["t"], op)
             ):
                 yield op, f"only {hits} hits, though the request of match {saved['op']} saved more"
 

@@ -99,6 +99,7 @@ class Record:
                     f["t"] for f in kills if f["replica"] == op["replica"] and f["end"] > op.began
                 )
                 op.ended = max(op.last_sent, next(own, 0))
+        self.unjudged = set()  # operations whose misses may have come from a link to an old machine
         self.withdrawn = {event["op"]: event["t"] for event in self.events["repeated"]}
         self.offloads = defaultdict(list)  # by generation and block
         for op in self.of_kind("offload"):
@@ -165,13 +166,21 @@ class Record:
     def retiring(self, generation, t):
         return any(r["generation"] == generation and r["t"] < t for r in self.events["retire"])
 
+    def map_changed(self, start, end):
+        changes = [*self.events["change"], *(f for f in self.faults if f["changes_map"])]
+        return any(each["t"] < end and start < each["end"] + RECOVERY_S for each in changes)
+
     def leads_to(self, node, start, end):
-        """The machine to which the node's address led all this while, or None if not known."""
-        machine = "first"
-        for fault in self.faults:
-            if fault["what"] == "move" and fault["node"] == node and fault["t"] <= end:
-                machine = fault["to"] if fault["end"] + VERDICT_S < start else None
-        return machine
+        """The machine to which the node's address led all this while, or None if not known. A link
+        from before a move may stay open until it is cut, or the replicas restart."""
+        machine, old_links = "first", False
+        for move in self.faults:
+            if move["what"] == "move" and move["t"] <= end:
+                is_over = move["end"] + VERDICT_S < start
+                if move["node"] == node:
+                    machine, old_links = move["to"], not (is_over and move["cuts"])
+                old_links &= not (is_over and move["restarts"])
+        return None if old_links else machine
 
     def spans_switch(self, op):
         """Whether a rank switched since the call, or since the first match that it builds on."""

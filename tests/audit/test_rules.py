@@ -71,7 +71,12 @@ class Story:
 
     def fault(self, t, what="pause node", replica=None, ranks=(), node=None, **more):
         self.add("fault", t, end=t + 1, what=what, replica=replica, ranks=ranks, node=node)
-        self.events[-1] |= {"loses": None, "changes_map": False} | more
+        self.events[-1] |= {
+            "loses": None,
+            "changes_map": False,
+            "cuts": True,
+            "restarts": False,
+        } | more
 
     def rival(self):
         """A second write of the plain key, at the same time as the first."""
@@ -240,13 +245,50 @@ def test_a_move_excuses_no_other_write_for_an_exact_key(by_exact_key):
     assert story.flagged() == ({"other_write"} if by_exact_key else set())
 
 
-@pytest.mark.parametrize(("to", "excused"), [("first", False), ("spare", True), (None, True)])
-def test_a_machine_that_gets_its_address_back_has_its_blocks(to, excused):
+@pytest.mark.parametrize(
+    ("second_move", "excused"),
+    [
+        ({"to": "first"}, False),
+        ({"to": "spare"}, True),
+        ({"to": "first", "cuts": False}, True),
+        ({"to": "first", "cuts": False, "restarts": True}, False),
+    ],
+)
+def test_a_machine_that_gets_its_address_back_has_its_blocks(second_move, excused):
     story = Story()
     story.fail(RELOAD, "absent")
     story.fault(103, "move", node=NODE, to="spare")
-    story.fault(106, "move", node=NODE, to=to)
+    story.fault(106, "move", node=NODE, **second_move)
     assert story.flagged() == (set() if excused else {"lost_block"})
+
+
+@pytest.mark.parametrize(
+    ("reader", "restarts", "excused"), [(0, False, False), (1, False, True), (1, True, False)]
+)
+def test_an_old_link_excuses_only_another_replica_until_they_restart(reader, restarts, excused):
+    story = Story()
+    story.fail(RELOAD, "absent")
+    story.change("call", RELOAD, replica=reader)
+    story.fault(65, "move", node=NODE, to="spare", cuts=False)
+    story.fault(67, "move", node=0, to="spare", restarts=restarts)
+    assert story.flagged() == (set() if excused else {"lost_block"})
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [{"what": "kill ranks", "replica": 0, "ranks": [0, 1]}, {"node": NODE, "loses": "recent"}],
+)
+@pytest.mark.parametrize("exact", [True, False])
+@pytest.mark.parametrize("drained", [True, False])
+def test_a_lost_verdict_excuses_an_exact_key_only_if_the_map_has_changed(fault, exact, drained):
+    story = Story()
+    story.fail(RELOAD, "absent")
+    story.fault(100.5, **fault)
+    if not exact:
+        story.change("sent", RELOAD, asked=[None, None])
+    if drained:
+        story.add("change", 110, what="drain and join", node=0, end=115)
+    assert story.flagged() == ({"lost_block"} if exact and not drained else set())
 
 
 @pytest.mark.parametrize(("backup_s", "excused"), [(99, True), (101, True), (104, False)])

@@ -21,11 +21,12 @@ def shift_dates(tmp_path, monkeypatch):
     path = tmp_path / "shift"
     shifting = "import time; date = time.time; "
     shifting += f"time.time = lambda: date() + float(open({str(path)!r}).read())\n"
-    popen = subprocess.Popen.__init__
+    popen, shifted = subprocess.Popen.__init__, []
 
     def start_shifted(process, command, **options):
         if "-c" in command:
             command[command.index("-c") + 1] = shifting + command[command.index("-c") + 1]
+            shifted.append(process)
         popen(process, command, **options)
 
     def shift(seconds):
@@ -34,7 +35,8 @@ def shift_dates(tmp_path, monkeypatch):
 
     shift(0)
     monkeypatch.setattr(subprocess.Popen, "__init__", start_shifted)
-    return shift
+    yield shift
+    assert shifted, "executors are no longer started with -c"
 
 
 @pytest.mark.slow

@@ -67,6 +67,16 @@ def test_a_lost_verdict_excuses_only_its_own_write(story, fault, own):
     assert story.broken() == (set() if own else {"unreadable"})
 
 
+@pytest.mark.parametrize("fault", ["9 partition node:0 for=11", "9 restart rank:0.*"])
+@pytest.mark.parametrize(("join_s", "excused"), [(None, False), (30, True), (55, False)])
+def test_a_lost_verdict_excuses_an_exact_key_only_once_the_map_has_changed(
+    story, fault, join_s, excused
+):
+    a_store_in_etcd(story, fault + f"; {join_s} join node:1" * bool(join_s))
+    story.reload(50, [1], asked=story.offload(8.9, [1], node=0), node=0)
+    assert story.broken() == (set() if excused else {"unreadable"})
+
+
 @pytest.mark.parametrize(
     ("faults", "written_s", "excused"),
     [

@@ -15,6 +15,7 @@ from kvpact.harness.checks.footprints import Footprints, Span, overlaps
 from kvpact.harness.checks.kept import (
     SETTLE_S,
     losses,
+    losses_of_exact_keys,
     lost_in,
     may_have_lost_any,
     unevicted_until_us,
@@ -55,7 +56,11 @@ class _Rules:
         return asked["first_submit_us"] - self._skew_us, asked["last_report_us"] + self._skew_us
 
     def _promised(
-        self, stored: Blocks, asked: Blocks, needs: Literal["its node", "any node", "its prefix"]
+        self,
+        stored: Blocks,
+        asked: Blocks,
+        needs: Literal["its node", "any node", "its prefix"],
+        exact: bool = False,
     ) -> Array:
         """Whether a write was reported before each was asked for, and must outlast the asking."""
         history, reach, everywhere = self._history, self._reach, np.ones(len(self._keys), bool)
@@ -71,7 +76,7 @@ class _Rules:
         # From when it was due, since a write under placed keys rests on its request's match.
         due_us = stored["due_us"] - self._skew_us
         until_us = unevicted_until_us(history, due_us, rests_on)
-        for loss in losses(history):
+        for loss in (losses_of_exact_keys if exact else losses)(history):
             if needs == "any node":  # a copy may be younger than the backup
                 loss = loss._replace(saved_s=None)
             lost = of_stored(lost_in(history, reach, loss, holds)) & (due_us <= loss.end_s * 1e6)
@@ -125,20 +130,21 @@ class _Rules:
         exact = blocks["asked"] != t.NO_STAMP
         if (reads & exact).any():
             stamps = np.where(exact, blocks["asked"], blocks["named"])
-            asked, cases = self._owed(renumber(self._keys, stamps), reads & exact)
+            asked, cases = self._owed(renumber(self._keys, stamps), reads & exact, exact=True)
             self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
         if (reads & ~exact).any():
-            asked, cases = self._owed(self._keys, reads & ~exact)
+            asked, cases = self._owed(self._keys, reads & ~exact, exact=False)
             cases &= self._unrivalled(asked, among=cases & self._absent[asked.at])
             self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
 
-    def _owed(self, names: Array, reads: Array) -> tuple[Blocks, Array]:
+    def _owed(self, names: Array, reads: Array, exact: bool) -> tuple[Blocks, Array]:
         """A read at the very place that was written needs only that write's nodes. One at another
         place, such as that of a copy, may need any."""
         stored, asked = self._verdicts == t.STORED, self._under(names, reads)
-        cases = self._promised(self._under(names, stored), asked, "any node")
+        cases = self._promised(self._under(names, stored), asked, "any node", exact)
         placed = renumber(names, self._outcomes.blocks["place"])
-        cases |= self._promised(self._under(placed, stored), self._under(placed, reads), "its node")
+        own = self._under(placed, stored), self._under(placed, reads)
+        cases |= self._promised(*own, "its node", exact)
         return asked, cases
 
     def check_written_once(self) -> None:
