@@ -1,5 +1,5 @@
-/* How one entry of a store's log spreads. It follows revocations.py, node/serve/logs.py and
- * executor/transfer/log_exchange.py.
+/* How one entry of a store's log spreads. It follows protocol/revocations.py,
+ * node/serve/logs.py and executor/transfer/log_exchange.py.
  *
  * An operator gives the entry to two nodes. Nodes and ranks restart with what they have saved, and
  * a node may also be put back to before the entry, with the revoked block. Each link carries

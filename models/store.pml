@@ -1,6 +1,6 @@
 /* One block that never changes, on two nodes: rival writes, copies, a withdrawal and a reload.
- * It follows node/index/index.py. Writes are numbered from 1, and each has a slice from two ranks. A
- * write's number is its stamp. The last goes to node 1, as when an address leads elsewhere.
+ * It follows node/index/index.py. Writes are numbered from 1, and each has a slice from two ranks.
+ * A write's number is its stamp. The last goes to node 1, as when an address leads elsewhere.
  *
  * The agreement is one step here. Its verdict may reach the node late or never, and a rival may
  * give up waiting for it at any moment, so several writes can be `stored` on one node. The

@@ -11,10 +11,12 @@ from dataclasses import dataclass
 from itertools import count
 from math import inf
 from random import Random
+from unittest.mock import patch
 
 from msgspec import msgpack
 
 from kvpact import Kind
+from kvpact.executor.transfer import transfers
 from kvpact.protocol.messages import PURPOSE, Identify, Ping, Settle
 from simulation.clock import Clock
 from simulation.network import Endpoint
@@ -132,7 +134,8 @@ def flap(replicas, seed, naive=False, verdicts_an_offload=RANKS):
     clock, schedule, sent = Clock(seed), Random(seed), Counter()
     setup = Setup(RANKS, 0 if naive else replicas, capacity_blocks=400 * replicas, slots=32)
     setup.max_queued_blocks = setup.slots
-    with running(clock, setup) as world:
+    # Replicas that have long met no rival send a block's slices with its claim.
+    with running(clock, setup) as world, patch.object(transfers, "WINS_BEFORE_OFFERS", 0):
         [node] = world.nodes
 
         def tally(link, frame):

@@ -271,7 +271,7 @@ def test_slices_go_with_their_claim_only_if_they_are_few_and_claims_are_being_wo
         return rank.backend.sent[sent].step
 
     assert [first_step() for _ in range(34)] == [CLAIM] * 32 + [OFFER] * 2
-    assert first_step(placed=False) is first_step(blocks=256) is CLAIM
+    assert first_step(placed=False) is OFFER and first_step(blocks=256) is CLAIM
     rank.nodes["n0"].lost_claims = codes.HIT
     assert [first_step() for _ in range(3)] == [OFFER, CLAIM, CLAIM]
 

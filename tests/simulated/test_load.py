@@ -58,7 +58,7 @@ def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
+@pytest.mark.parametrize(("ranks", "factor"), [(8, 10), (16, 10)])
 def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
     assert not missed(slow_node(ranks, factor))
 

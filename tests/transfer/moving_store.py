@@ -12,7 +12,7 @@ from random import Random
 from types import SimpleNamespace
 from unittest import mock
 
-from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT, WALK, Slots, Task, own_stamps
+from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Slots, Task, own_stamps
 from kvpact.executor.transfer import transfers
 from kvpact.ipc.table import Table
 from kvpact.keys.chains import Groups
@@ -58,6 +58,8 @@ def place_of(block):
 
 
 class Store:
+    takes_offers = False  # slices that come with their claim
+
     def __init__(self, owners, seed=0):
         self.rng, self.loop = Random(seed), SimpleNamespace(now=0.0)
         self.maps = [None, Map(tuple(owners))]  # by version
@@ -207,10 +209,10 @@ class Client:
         if not owns and block not in staged:
             return codes.MOVED
         staged[block] = own_stamps(task, [position])[0]
-        return codes.STORED if batch.step is PUT else codes.STAGED
+        return codes.STORED if batch.step in (PUT, OFFER) else codes.STAGED
 
     def takes_offer(self, slices):
-        return False
+        return self.store.takes_offers
 
     def progress(self, writes):
         return 0

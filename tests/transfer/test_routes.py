@@ -5,8 +5,9 @@ from array import array
 import pytest
 from transfer.moving_store import RANGES, Map, Rank, Store, block_id
 
-from kvpact.backends.base import CLAIM, GET, LOOKUP, PUT
+from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT
 from kvpact.executor.matching.answers import PartialReach
+from kvpact.executor.transfer import transfers
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD
 from kvpact.timing import STILL_S
@@ -65,8 +66,11 @@ def test_every_read_finds_every_block_at_any_step_of_a_handover(seed):
 
 
 @pytest.mark.parametrize("seed", range(60))
-def test_all_ranks_write_a_block_to_one_node_and_tell_it_the_verdict(seed):
+@pytest.mark.parametrize("offers", [False, True])
+def test_all_ranks_write_a_block_to_one_node_and_tell_it_the_verdict(seed, offers, monkeypatch):
+    monkeypatch.setattr(transfers, "WINS_BEFORE_OFFERS", 0)
     store = filled(seed)
+    store.takes_offers = offers
     ranks = [Rank(store) for _ in range(3)]
     move_some(store)
     for name in store.maps[-1].nodes:  # a giver lets go only once the taker has the map
@@ -74,7 +78,8 @@ def test_all_ranks_write_a_block_to_one_node_and_tell_it_the_verdict(seed):
             store.nodes[name].version = len(store.maps) - 1
     for number in range(6):
         tag, new = bytes([number]) * 16, [block_id(place, 10 + number) for place in range(8)]
-        tasks = [rank.start(CLAIM, BLOCKS + new, tag=tag) for rank in ranks]
+        placed = bool(number % 2)
+        tasks = [rank.start(CLAIM, BLOCKS + new, tag=tag, placed=placed) for rank in ranks]
         while any(task not in rank.done for task, rank in zip(tasks, ranks, strict=True)):
             stir(store)
         for task, rank in zip(tasks, ranks, strict=True):
@@ -86,6 +91,7 @@ def test_all_ranks_write_a_block_to_one_node_and_tell_it_the_verdict(seed):
         writers = [node for node in store.nodes.values() if node.staged[tag]]
         assert sorted(block for node in writers for block in node.staged[tag]) == sorted(new)
         assert all(node.verdicts.count(tag) == len(ranks) for node in writers)
+    assert offers == any(step is OFFER for n in store.nodes.values() for step, _ in n.requests)
 
 
 def test_ranks_do_not_split_at_a_holder_that_has_yet_to_learn_that_it_owned_the_range():

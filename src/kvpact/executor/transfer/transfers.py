@@ -323,9 +323,9 @@ class Transfers:
     # Claims.
 
     def _worth_offering(self, batch: Batch) -> bool:
-        """A match has just found placed blocks absent, so unless replicas are racing for them,
-        their claim is won. It can then go with the slices, which saves a round trip."""
-        expected = batch.task.placed and self._claims_won >= WINS_BEFORE_OFFERS
+        """A rank whose recent claims were all won will likely win the next. That can then go with
+        the slices, which saves a round trip."""
+        expected = self._claims_won >= WINS_BEFORE_OFFERS
         fresh = batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE
         # Only a claim tells the node how little patience is left.
         fresh = fresh and self._loop.now < batch.task.patient_until_s
@@ -341,9 +341,8 @@ class Transfers:
                 task.fail(wanted, task.stopped)
             else:
                 self._ask(task, PUT, {node: wanted}, batch.hop, batch.trip)
-        if task.placed:
-            won = not contested and codes.HIT not in block_codes
-            self._claims_won = self._claims_won + 1 if won else 0
+        won = not contested and codes.HIT not in block_codes
+        self._claims_won = self._claims_won + 1 if won else 0
         # An offer overtakes nobody, so even an offload that is out of time makes one claim.
         out_of_time = batch.step is CLAIM and batch.queued_s > task.patient_until_s
         # A node that keeps lines knows how long the offload can wait, and says when that is over.
