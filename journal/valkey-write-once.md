@@ -32,7 +32,7 @@ A verdict that meets a moving hash slot used to count as told after 0.5 s, since
 counts only when it has arrived, so a successor or a courier takes it over. `stored` can then take up to 4 s in a slot whose move is stuck.
 
 A wrong guess: that an abort could note its write as settled before it knew whether the slot was still there. A repeat
-at the old server then passed for a delivery, and left the write behind on the new one. Four converted tests showed it.
+at the old server then passed for a delivery, and left the write behind on the new one. A converted test showed it.
 
 ## Where the log lies
 
