@@ -93,13 +93,19 @@ def directories(capacity_bytes):
         yield lambda: DataDirectory(Path(folder), capacity_bytes)
 
 
+def index_in(directory, capacity_bytes):
+    index = Index(capacity_bytes, directory.ledger)
+    index.restore(directory.saved)
+    return index
+
+
 def request_costs():
     capacity_bytes = HELD_BLOCKS * RANKS * 512
     for blocks in (1, 16, 128):
         with directories(capacity_bytes) as opened, opened() as directory:
             for name, index in (
                 ("in memory", Index(capacity_bytes)),
-                ("--data-dir", directory.index),
+                ("--data-dir", index_in(directory, capacity_bytes)),
             ):
                 session = session_of(index)
                 spend(session, 256, HELD_BLOCKS // 256)
@@ -115,10 +121,17 @@ def resume_time(capacity_bytes):
     with directories(capacity_bytes) as opened:
         with opened() as directory:
             slice_bytes = capacity_bytes // HELD_BLOCKS // RANKS
-            spend(session_of(directory.index), 16, HELD_BLOCKS // 16, slice_bytes, reload=False)
+            spend(
+                session_of(index_in(directory, capacity_bytes)),
+                16,
+                HELD_BLOCKS // 16,
+                slice_bytes,
+                reload=False,
+            )
         started_s = time.monotonic()
         with opened() as directory:
-            blocks, seconds = directory.index.snapshot().blocks, time.monotonic() - started_s
+            blocks = index_in(directory, capacity_bytes).snapshot().blocks
+            seconds = time.monotonic() - started_s
             print(f"resumed {blocks} blocks in {capacity_bytes >> 20} MiB in {seconds:.3f} s")
 
 

@@ -140,7 +140,7 @@ def measure(store, nodes):
         admin.wait_even(nodes, PATIENCE_S)
     with sample("at rest"):
         time.sleep(SAMPLE_S)
-    with sample("an editor dies, until all know"):
+    with sample("an editor falls silent, until all know"):
         running[0] = 0
         until_all_follow(nodes - 1)
     with sample("a join, until all know"):

@@ -58,7 +58,9 @@ class Probe(contextlib.ExitStack):
         for keys in filter(None, key_lists):
             slots = [range(slot, slot + len(keys))] if kind in ("reload", "offload") else []
             op_id, slot = next(self._ids), slot + len(keys)
-            submissions.append([getattr(rank, kind)(op_id, keys, *slots) for rank in self._ranks])
+            options = {"if_absent": True} if kind == "offload" else {}
+            calls = [getattr(rank, kind) for rank in self._ranks]
+            submissions.append([call(op_id, keys, *slots, **options) for call in calls])
         return [[each.result(30) for each in ranks][0] for ranks in submissions]  # noqa: RUF015
 
     def _matched(self, requests: list[Request]) -> Iterator[list[tuple[Request, Completion]]]:
@@ -71,7 +73,7 @@ class Probe(contextlib.ExitStack):
     def prefix_hits(self, requests: list[Request]) -> int:
         hits, cached = 0, self._plan.prompt_cache
         for some in self._matched(requests):
-            prefixes = [done.keys[cached * r.shared : done.leading_hits] for r, done in some]
+            prefixes = [done.exact_keys[cached * r.shared : done.leading_hits] for r, done in some]
             hits += sum(done.leading_hits for done in self._run("reload", prefixes))
         return hits
 
