@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
-the fix cost. *Open* means that some or all of it is among the [known issues](../../README.md#known-issues).
+the fix cost. *Open* means that some or all of it is among the [known issues](../../docs/known-issues.md).
 The ids have gaps.
 
 | Id | State | Bug |
