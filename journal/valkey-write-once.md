@@ -62,25 +62,28 @@ They hid a block by ending its label, and which labels have ended is only in the
 
 The first form always scanned twice. It took 73 s, but on a machine that was fully loaded.
 
-Two cases cannot be decided, and both are opened, since each block there is one whole `stored` write of its key:
+The old library may not know: the server has restarted from a file, or a hash slot has come and no old replica has handed it over.
 
-- **The server has restarted from a file, and no old replica has called since.** The old library would hide everything, as it did after any
-  restart. The times of expiry tell which write is the latest, so a label counts as ended if a later write in the same hash slot has another. A label
-  that ended with no write after it cannot be seen in a file.
-- **A lone server behind a proxy has had no old replica for 11 s.** 0.6 and 0.7 would drop its plain keys at the next call, in case the address had
-  been elsewhere. If they have already done so, the keys stay hidden.
+| Option | Outcome |
+|---|---|
+| Open all such blocks but those whose label a later write beside them shows to have ended | Built first. A file that was saved before a plain key was replaced then gave the replaced write, which 0.7 would have hidden |
+| Open none | Chains are what engines store, and a reshard near the upgrade would lose them. Not built |
+| **Delete such plain keys, and judge placed ones by the later writes** | A placed key was written only once. The times of expiry tell which write is the latest |
+
+So the plain keys of a slot that has moved unseen are lost (what is left of K358). To keep them would take the old handover. The first form also kept a lapsed term of 0.6 or
+0.7 from ending. That went for the same reason. Two things cannot be seen: a withdrawal that came after the file was saved, and keys that an abandoned migration had left on a server
+which does not own their slot, since no script may read those.
 
 Old copies of shared prompts are not read. They have stamps of their own, so no withdrawal of their original could name them.
 
-`tests/valkey/released.py` makes the snapshots with the real releases. The same scenes were also opened with no restart in between, on one
-server and on three: all five releases' blocks were read (*once*).
+`tests/valkey/released.py` makes the snapshots with the real releases. A snapshot lacks the library's variables, so the tests run the old library and give the blocks the labels that it
+draws. The same scenes were also opened with no restart in between, on one server and on three: all five releases' blocks were read (*once*).
 
-## What was given up
+## A migration that is cancelled too late
 
-0.7 held writes back on the source of a migration that had just been cancelled, until an executor had asked the target whether it had taken over (K365).
-That read the command counts at every call, and still lost the writes if the target was silent. It is gone. For as long as gossip takes, such a source now
-acknowledges writes that Valkey will drop, as a primary does just before a failover. Writes that were complete before the cancel are kept, though one whose verdict went
-to that source is found only by its exact key.
+Its source acknowledges writes until gossip tells it of the new owner, and Valkey then drops them (K365). A wrong turn: that was first left as a limit, like the writes that a failover
+loses. But 0.7 kept those writes as a rule. Now a source completes and publishes nothing in an export's slots for 2 to 3 s after that has ended without success. 0.7 asked the target in order to go on sooner, and
+lost the writes if that was silent. To wait is simpler and covers that case too. It costs one `INFO commandstats` in each call that completes or publishes in a cluster.
 
 ## Speed
 

@@ -27,5 +27,6 @@ prefixes. The server sees the same as if its address had been away. That is [K15
 replaced writes itself, and the swap then sees the same as in a rolling upgrade. To miss there would cost every rolling upgrade
 its plain keys. It has a test in `tests/known_bugs/test_valkey.py`.
 
-**How it ended.** With [write-once blocks](../valkey-write-once.md) the old block is one whole `stored` write of its key, which is
-all that a plain key promises. It is opened unless the old release had hidden it. See `tests/valkey/test_upgrade.py`.
+**How it ended.** With [write-once blocks](../valkey-write-once.md) an old plain key is opened only if the old release's own
+library would serve it at that moment. It is then one whole `stored` write of its key, which is all that a plain key now promises.
+See `tests/valkey/test_upgrade.py`.

@@ -19,4 +19,6 @@ The target likewise lost the slots that it gained just after the swap had read i
 swap voids a ticket that an old replica has drawn, and the source then yields its labels to that ticket. No fix has
 been tried, and it has no test of its own.
 
-**How it ended.** With [write-once blocks](../valkey-write-once.md) there is no swap. See `tests/valkey/test_upgrade.py`.
+**How it ended.** With [write-once blocks](../valkey-write-once.md) there is no swap, and chains are kept. Plain keys are still
+lost in a slot that the old release has not handed over yet, since nothing vouches for them. See `tests/valkey/test_upgrade.py`
+and `tests/known_bugs/test_valkey.py`.

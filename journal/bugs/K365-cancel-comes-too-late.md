@@ -19,6 +19,6 @@ export. It goes on once an executor has heard from the target that the import is
 loss is as before. So it is if the source hears no gossip for 2 s, and no executor asks it for the slots. The source sees the same
 as with a target that has died, where its slots must work again. It has a test in `tests/known_bugs/test_valkey.py`.
 
-**How it ended.** With [write-once blocks](../valkey-write-once.md) a late write costs no other block of its slot. The guard above
-is gone, so a write that the source takes after the cancel is dropped by Valkey whether or not the target is silent. That is
-listed as a limit. See `tests/valkey/test_migration_model.py`.
+**How it ended.** With [write-once blocks](../valkey-write-once.md) the source waits out gossip, and asks the target nothing. So a
+silent target costs no write either. A source that hears no gossip for 2 s still takes writes that Valkey drops, which is a limit.
+See `tests/valkey/test_migration_model.py`.

@@ -10,7 +10,9 @@ from kvpact import Reason, ReplicaError
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start, version  # noqa: F401
 from tests.valkey.test_migration_model import cancel_too_late, rig  # noqa: F401
+from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
+from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
 
 # ruff: noqa: F811
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -57,11 +59,20 @@ def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
     assert json.loads(done.stdout)["checks"]["late"]["violations"] == 0
 
 
-@open_bug("a limit: Valkey drops what a server takes after its hash slot has gone")
-def test_a_write_that_follows_a_cancel_that_came_too_late_is_kept(rig):
+@open_bug("a limit: Valkey drops what a server takes while it is cut off from its cluster")
+def test_a_source_that_hears_no_gossip_for_seconds_after_a_late_cancel_loses_no_write(rig):
     source, target, _ = rig.servers
     cancel_too_late(rig, key := rig.blocks(source)[0])
-    assert rig.write(source, key) == rig.read(target, key)
+    assert eventually(lambda: rig.write(source, key)) == rig.read(target, key)
+
+
+@open_bug("K358")
+def test_plain_keys_whose_slot_has_moved_unseen_by_the_old_release_outlast_the_upgrade(restored):
+    source, target = store = restored("0.7", 2)
+    stamp = Running(store, "0.7").write(PLAIN[0])
+    Move(store, source, PLAIN[0]).atomic()
+    target.connect()
+    assert served(target, PLAIN[0]) == stamp
 
 
 @open_bug("K164")

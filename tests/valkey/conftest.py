@@ -74,11 +74,14 @@ def version(binary):
 
 
 @pytest.fixture
-def rules():
-    """The ACL rules that the manual gives."""
+def rules(version):
+    """The ACL rules that the manual gives for this version."""
     manual = (Path(__file__).parents[2] / "docs/valkey.md").read_text()
     lists = [words.split() for words in re.findall(r"`\n?([~+][^`]*)`", manual)]
-    return dict(zip(("server", "cluster", "retire"), lists, strict=True))
+    rules = dict(zip(("server", "cluster", "retire"), lists, strict=True))
+    if version >= 9:
+        rules["cluster"] += re.search(r"`ACL SETUSER USER ([^`]*)`", manual)[1].split()
+    return rules
 
 
 @pytest.fixture

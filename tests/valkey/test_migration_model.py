@@ -273,7 +273,8 @@ def test_a_cancelled_export_costs_no_block_while_its_target_is_silent(rig):
     rig.export(a, b, key)
     assert rig.write(a, meanwhile) and rig.write(a, other) and rig.read(a, other)
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    assert rig.read(a, key) and rig.write(a, key)
+    assert rig.read(a, key) and rig.write(a, other)
+    eventually(lambda: rig.write(a, key), 4)
     b.resume()
     assert rig.read(a, key) and rig.read(a, meanwhile) and rig.read(a, other)
 
@@ -287,13 +288,14 @@ def test_an_export_is_cancelled_while_its_target_may_still_take_over(rig):
     rig.wait_for(b, b"failover-granted")
     b.pause()
     a.ask("CLUSTER", "CANCELSLOTMIGRATIONS")
-    assert rig.write(a, later)
+    stored = rig.write(a, later)
     b.resume()
     b.ask("DEBUG", "SLOTMIGRATION", "PREVENT-FAILOVER", 0)
     rig.wait_until_no_migration_runs()
     owner = rig.owner(key)
     assert rig.read(owner, key) == first > 0
-    assert rig.write(owner, later) == rig.read(owner, later) > 0
+    assert rig.read(owner, later) == stored
+    assert eventually(lambda: rig.write(owner, later), 4) == rig.read(owner, later)
 
 
 @pytest.mark.parametrize("outranks", [False, True])
@@ -381,18 +383,35 @@ def test_an_export_is_cancelled_after_its_target_has_taken_over(rig, winner):
         rig.agree(owner, key)
     assert rig.read(owner, key) == (first if owner is a else 0)
     assert rig.read(owner, kept)
-    assert rig.write(owner, key) == rig.read(owner, key) > 0
+    assert eventually(lambda: rig.write(owner, key), 4) == rig.read(owner, key)
 
 
-def test_a_cancel_that_comes_too_late_loses_no_write_that_was_complete_before(rig):
+@pytest.mark.parametrize("target_is_silent", [False, True])
+def test_a_cancel_that_comes_too_late_loses_no_stored_write(rig, target_is_silent):
     a, b, _ = rig.servers
-    earlier, awaiting = rig.blocks(a, 2)
+    earlier, awaiting, later = rig.blocks(a, 3)
     assert rig.write(a, earlier)
     assert complete(a, awaiting, 1) == codes.STORED
+    rig.stored[awaiting].append(1)
     cancel_too_late(rig, earlier)
-    step(a, "publish", awaiting, 1)
-    assert rig.read(b, earlier)
-    assert step(b, "get", awaiting, 1)[:2] == (ELSEWHERE, 1)
+    if target_is_silent:
+        b.pause()
+    is_turned_away = step(a, "publish", awaiting, 1)[0] == MOVED
+    stored = rig.write(a, later)
+    b.resume()
+    if is_turned_away:  # so an executor takes it to the slot's new owner
+        step(b, "publish", awaiting, 1)
+    assert rig.read(b, earlier) and rig.read(b, awaiting)
+    assert rig.read(b, later) == stored
+
+
+def test_the_log_of_ended_migrations_is_not_read_at_each_call(rig):
+    a, b, _ = rig.servers
+    rig.export(a, b, *rig.blocks(a))
+    rig.wait_for(a, b"success")
+    before = a.calls("cluster|getslotmigrations")
+    assert all(rig.write(a, key) for key in rig.blocks(a, 50))
+    assert a.calls("cluster|getslotmigrations") - before <= 1
 
 
 class Scenario:
@@ -424,7 +443,8 @@ class Scenario:
             for key in set(self.keys) - self.written if each != self.abandon else ():
                 is_overwritten = each == self.send_back and after[key]
                 assert is_overwritten or before[key] in (0, after[key]), "a block was lost"
-        assert all(self.rig.write(self.owner, key) for key in self.keys)
+        for key in self.keys:  # which waits after a cancelled export
+            eventually(partial(self.rig.write, self.owner, key), 4)
         assert all(self.rig.read(self.owner, key) for key in self.keys)
 
     def other(self):

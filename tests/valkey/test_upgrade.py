@@ -3,14 +3,19 @@
 import base64
 import gzip
 import json
+import re
+import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+from hashlib import sha1
 from pathlib import Path
+from statistics import mode
 
 import pytest
 from cluster import eventually
 
 from kvpact import Reason, Verdict
-from kvpact.backends.valkey.keys import key_in_slot
+from kvpact.backends.valkey.keys import key_in_slot, slot_of_key
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import retire
 from kvpact.keys.forms import hash_of
@@ -20,7 +25,18 @@ from kvpact.notes import cache_path
 from kvpact.protocol import codes
 from tests.valkey import released
 from tests.valkey.released import CHAINS, KEPT, OUTDATED, RETIRED, REWRITTEN, WITHDRAWN
-from tests.valkey.steps import AT_ONCE, found, name, new_keys, restart, step, write
+from tests.valkey.steps import (
+    AT_ONCE,
+    fail,
+    found,
+    name,
+    new_keys,
+    restart,
+    step,
+    wait_until_well,
+    write,
+)
+from tests.valkey.test_resharding import Move
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 WITH_LIBRARIES = ["0.2", "0.3", "0.4", "0.5", "0.6", "0.7"]
@@ -28,7 +44,7 @@ WITH_LIBRARIES = ["0.2", "0.3", "0.4", "0.5", "0.6", "0.7"]
 
 @pytest.fixture
 def restored(start, version):
-    def restored(release, servers=1, *options):
+    def restored(release, servers=1, *options, running=False):
         if version < 9 and release in released.RELEASES:
             pytest.skip("the snapshots are of Valkey 9")
         store = start(servers, *options)
@@ -37,9 +53,34 @@ def restored(start, version):
         for server in store if release not in released.RELEASES else ():  # only its library is kept
             library = Path(__file__).with_name(f"library-{release}.lua.gz").read_bytes()
             server.ask("FUNCTION", "LOAD", gzip.decompress(library))
+        if running:
+            take_back_the_restart(store, release)
         return store
 
     return restored
+
+
+def take_back_the_restart(store, release):
+    """A snapshot lacks the release's labels, which are random. So its library is run, and the
+    blocks that counted when the snapshot was taken get the labels that it draws."""
+    blocks = [(server, key) for server, key in store.held() if not key.endswith(b"?")]  # no claims
+    states = [(server, key, server.ask("HGET", key, "state")) for server, key in blocks]
+    commonest = mode(state[:16] for _, _, state in states)
+    old = None if release == "0.1" else Running(store, release, empty=False)
+
+    @cache
+    def label(server, slot):
+        if not old:  # as its script has it
+            name = re.search(rb"master_replid:(\w+)", server.ask("INFO", "replication"))[1]
+            name += b"%d  " % (store.index(server) + 1) * (len(store) > 1)
+            return sha1(name).hexdigest()[:16].encode()
+        old.server, trial = server, key_in_slot(slot, b"0")
+        old.write(trial)
+        return server.ask("HGET", trial[:-1], "state")[:16]
+
+    for server, key, state in states:
+        if len(store) > 1 or state.startswith(commonest):
+            server.ask("HSET", key, "state", label(server, slot_of_key(key)) + state[16:])
 
 
 @pytest.fixture
@@ -62,17 +103,21 @@ def assert_reloads(replica, keys):
 
 def assert_whole(replica, release="0.7"):
     assert_reloads(replica, assert_reloads(replica, KEPT + REWRITTEN))
+    assert found(replica, OUTDATED + WITHDRAWN) == {None}
+    assert_chains(replica, release)
+
+
+def assert_chains(replica, release):
     for hashes in CHAINS if release != "0.1" else ():
         match = replica.run("match", hashes)
         assert match.leading_hits == len(hashes)
         assert_reloads(replica, match.keys)
-    assert found(replica, OUTDATED + WITHDRAWN) == {None}
 
 
 @pytest.mark.parametrize("servers", released.SERVERS)
 @pytest.mark.parametrize("release", released.RELEASES)
-def test_a_releases_snapshot_opens_whole(restored, join, release, servers):
-    store = restored(release, servers)
+def test_what_a_release_stored_opens_whole(restored, join, release, servers):
+    store = restored(release, servers, running=True)
     replica = join(store)
     assert_whole(replica, release)
     assert set(replica.run("offload", KEPT, [0] * 24, if_absent=True).verdicts) == {Verdict.HIT}
@@ -82,8 +127,22 @@ def test_a_releases_snapshot_opens_whole(restored, join, release, servers):
     assert set(straggler.run("offload", RETIRED, [0] * 8).reasons) == {Reason.RETIRED}
 
 
+@pytest.mark.parametrize("servers", released.SERVERS)
+@pytest.mark.parametrize("release", released.RELEASES)
+def test_a_snapshot_that_its_release_has_not_run_on_opens_but_for_its_plain_keys(
+    restored, join, release, servers
+):
+    """They may have been replaced since it was taken."""
+    store = restored(release, servers)
+    assert_chains(replica := join(store), release)
+    assert found(replica, KEPT + REWRITTEN + OUTDATED + WITHDRAWN) == {None}
+    assert set(join(store, generation="old").run("offload", RETIRED, [0] * 8).reasons) == {
+        Reason.RETIRED
+    }
+
+
 def test_old_blocks_outlast_a_restart_a_reshard_and_the_old_library(restored, join):
-    source, target = store = restored("0.7", 2, *AT_ONCE)
+    source, target = store = restored("0.7", 2, *AT_ONCE, running=True)
     replica = join(store)
     source.ask("FUNCTION", "DELETE", _LIBRARIES[7])
     source.ask("SAVE")
@@ -95,7 +154,7 @@ def test_old_blocks_outlast_a_restart_a_reshard_and_the_old_library(restored, jo
 
 
 def test_an_old_chain_goes_on_and_can_be_retired(restored, join):
-    store = restored("0.7", 2)
+    store = restored("0.7", 2, running=True)
     replica, longer = join(store), CHAINS[-1] + new_keys("more", 4)
     assert all(replica.run("offload", replica.run("match", longer).keys[-4:], range(4)).ok)
     assert replica.run("match", longer).leading_hits == len(longer)
@@ -104,14 +163,14 @@ def test_an_old_chain_goes_on_and_can_be_retired(restored, join):
 
 
 def test_ranks_that_start_together_keep_every_block(restored, join):
-    store = (server,) = restored("0.7")
+    store = (server,) = restored("0.7", running=True)
     with ThreadPoolExecutor(8) as threads:
         assert not any(setup.advice for setup in threads.map(lambda _: server.connect(), range(8)))
     assert_whole(join(store))
 
 
 def test_a_member_that_is_silent_during_the_upgrade_keeps_its_blocks(restored, join):
-    away, other = store = restored("0.7", 2)
+    away, other = store = restored("0.7", 2, running=True)
     away.pause()
     other.connect()
     away.resume()
@@ -119,7 +178,7 @@ def test_a_member_that_is_silent_during_the_upgrade_keeps_its_blocks(restored, j
 
 
 def test_the_documented_permissions_suffice_and_fewer_are_named(restored, join, rules):
-    store = (server,) = restored("0.7")
+    store = (server,) = restored("0.7", running=True)
     server.ask("ACL", "SETUSER", "ranks", "on", ">word", *rules["server"], "-scan")
     assert server.connect("ranks:word@").advice == DENIED
     store.url = f"valkey://ranks:word@{server.address}"
@@ -130,14 +189,14 @@ def test_the_documented_permissions_suffice_and_fewer_are_named(restored, join, 
 
 
 def test_a_full_server_that_evicts_nothing_is_opened_and_keeps_its_limit(restored, join):
-    store = (server,) = restored("0.7", 1, "--maxmemory-policy", "noeviction")
+    store = (server,) = restored("0.7", 1, "--maxmemory-policy", "noeviction", running=True)
     server.ask("CONFIG", "SET", "maxmemory", 1000)
     assert_whole(join(store))
     assert server.ask("CONFIG", "GET", "maxmemory")[1] == b"1000"
 
 
 def test_a_retirement_that_only_a_machine_has_noted_holds(restored, join):
-    store = restored("0.7")
+    store = restored("0.7", running=True)
     note = cache_path("retired-on-valkey", store[0].address)
     note.parent.mkdir(parents=True, exist_ok=True)
     note.write_text(json.dumps([base64.b64encode(generation_id("g1")).decode()]))
@@ -147,14 +206,20 @@ def test_a_retirement_that_only_a_machine_has_noted_holds(restored, join):
 class Running:
     """A release's library, called as that release's replicas did."""
 
-    def __init__(self, store, release):
+    def __init__(self, store, release, empty=True):
         self.store, self.server, self.release = store, store[0], release
         self.function, self.stamp = _LIBRARIES[int(release[2:])], 1 << 62
-        for server in store:
+        for server in store if empty else ():
             server.ask("FLUSHALL")
+        self.connect()
+
+    def connect(self):
+        store = self.store
+        for server in store:
             self.call("check", server=server)
-        if release >= "0.5":
-            self.call("retire", 2)
+        if self.release >= "0.5":
+            for server in store:
+                self.call("retire", 2, server=server)
             for server in store if len(store) > 1 else ():
                 self.take_slots(server)
 
@@ -188,6 +253,7 @@ def served(server, key):
 
 
 PLAIN = [b"kvpact:{%b}:" % key_in_slot(slot, b"")[8:12] for slot in range(4)]
+PLACED = key_in_slot(0, b"0")
 
 
 @pytest.mark.parametrize("servers", [1, 2])
@@ -232,18 +298,40 @@ def test_what_0_7_has_withdrawn_or_been_told_is_retired_is_not_read(restored):
     assert step(old.server, "claim", retired, 1, generation_id("unmarked"))[0] == codes.RETIRED
 
 
-@pytest.mark.parametrize("has_noticed", [False, True])
-def test_plain_keys_behind_a_proxy_outlast_a_time_without_replicas(restored, has_noticed):
-    """Unless 0.7 has dropped them since. Its replicas' term is a moment here."""
+def test_plain_keys_whose_term_has_lapsed_stay_hidden(restored):
+    """Its address may have led to another server meanwhile. The term is a moment here."""
     old = Running(restored("0.7"), "0.7")
     seconds, _ = old.server.ask("TIME")
     old.call("dialled", (int(seconds) + 1) * 1000, 1, 500, 0)
-    stamp = old.write(PLAIN[0])
+    stamps = [old.write(key) for key in (PLAIN[0], PLACED)]
     eventually(lambda: int(old.server.ask("TIME")[0]) >= int(seconds) + 2)
-    if has_noticed:
-        assert not old.hits(PLAIN[0])
     old.server.connect()
-    assert served(old.server, PLAIN[0]) == (0 if has_noticed else stamp)
+    assert [served(old.server, key) for key in (PLAIN[0], PLACED)] == [0, stamps[1]]
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize("release", WITH_LIBRARIES)
+def test_an_old_file_brings_no_replaced_write_back(restored, release, servers):
+    old = Running(restored(release, servers), release)
+    old.write(PLAIN[0])
+    old.server.ask("SAVE")
+    old.write(PLAIN[0])
+    restart(old.server)
+    assert old.server.ask("DBSIZE") == 1
+    old.server.connect()
+    assert not served(old.server, PLAIN[0])
+
+
+def test_a_files_chain_from_before_its_latest_label_stays_hidden(restored):
+    old, later = Running(restored("0.7"), "0.7"), key_in_slot(1, b"1")
+    old.write(PLACED)
+    old.end_era()
+    time.sleep(0.01)
+    stamp = old.write(later)
+    old.server.ask("SAVE")
+    restart(old.server)
+    old.server.connect()
+    assert [served(old.server, key) for key in (PLACED, later)] == [0, stamp]
 
 
 def test_replicas_of_0_7_behind_a_proxy_go_on_through_the_upgrade(restored):
@@ -260,10 +348,88 @@ def test_replicas_of_0_7_behind_a_proxy_go_on_through_the_upgrade(restored):
     assert old.hits(PLAIN[0]) and old.write(PLAIN[1])
 
 
+def test_a_member_that_is_marked_as_failed_during_the_upgrade_keeps_its_blocks(restored):
+    away, *others = store = restored("0.6", 3, "--cluster-node-timeout", 1000)
+    stamp = Running(store, "0.6").write(PLAIN[0])
+    fail([away], others)
+    for server in others:
+        eventually(lambda s=server: b"cluster_state:ok" in s.ask("CLUSTER", "INFO"))
+        server.connect()
+    away.resume()
+    wait_until_well(store)
+    away.connect()
+    assert served(away, PLAIN[0]) == stamp
+
+
+@pytest.mark.parametrize("release", ["0.4", "0.6", "0.7"])
+def test_a_server_that_restarted_just_before_keeps_only_what_was_stored_since(
+    cluster, restored, release
+):
+    old = Running(store := restored(release), release)
+    old.write(PLAIN[0])
+    old.server.ask("SAVE")
+    restart(old.server)
+    old.connect()
+    stamp = old.write(PLAIN[1])
+    cluster.replica(ranks=1, store=store.url)
+    assert [served(old.server, key) for key in PLAIN[:2]] == [0, stamp]
+
+
+def test_each_slot_keeps_its_own_label_after_a_reshard(restored):
+    server, other = store = restored("0.2", 2)
+    old = Running(store, "0.2")
+    stamps = [old.write(key) for key in PLAIN]
+    stale = server.ask("HGET", PLAIN[1][:-1], "state")
+    server.ask("MIGRATE", other.host, other.port, PLAIN[0] + b"none", 0, 5000)
+    stamps[:2] = [old.write(key) for key in PLAIN[:2]]  # which relabels their slots
+    server.ask("HSET", PLAIN[1][:-1], "state", stale)  # its label still counts in other slots
+    server.connect()
+    assert [served(server, key) for key in PLAIN] == [stamps[0], 0, *stamps[2:]]
+
+
+@pytest.mark.parametrize("servers", [1, 2])
+@pytest.mark.parametrize("oldest_is", ["unused", "in use", "emptied"])
+def test_of_two_libraries_in_use_each_is_asked_which_blocks_count(restored, servers, oldest_is):
+    """Only those of 0.2 and 0.3 can stand side by side."""
+    (code,) = restored("0.3")[0].ask("FUNCTION", "LIST", "WITHCODE", "LIBRARYNAME", _LIBRARIES[3])
+    oldest = Running(store := restored("0.2", servers), "0.2")
+    for server in store:
+        server.ask("FUNCTION", "LOAD", code[-1])
+    old = Running(store, "0.3")
+    stamp = (old if oldest_is == "unused" else oldest).write(PLAIN[0])
+    if oldest_is != "unused":
+        oldest.call("put", PLAIN[0] + b"c", "1" * 16, 0, "upgrade")
+        old.call("inherit", PLAIN[0] + b"c", "1" * 16)
+    assert old.hits(PLAIN[0])
+    if oldest_is == "emptied":
+        oldest.end_era()
+    old.server.connect()
+    assert served(old.server, PLAIN[0]) == (0 if oldest_is == "emptied" else stamp)
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6", "0.7"])
+@pytest.mark.parametrize("move", ["atomic", "from a removed server", "abandoned"])
+def test_slots_that_have_moved_before_the_upgrade_keep_their_chains(restored, release, move):
+    source, target = store = restored(release, 2)
+    stamp, slots = Running(store, release).write(PLACED), Move(store, source, PLACED)
+    if move == "abandoned":
+        slots.begin()
+        source.connect()
+        slots.abandon()
+    else:
+        slots.atomic()
+    if move == "from a removed server":
+        target.ask("CLUSTER", "FORGET", name(source))
+        source.kill()
+    (owner := source if move == "abandoned" else target).connect()
+    assert served(owner, PLACED) == stamp
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6", "0.7"])
 @pytest.mark.parametrize("upgraded", ["in the middle", "before any old replica has looked"])
-def test_an_upgrade_during_a_reshard_keeps_the_moving_blocks(restored, upgraded):
-    source, target = store = restored("0.7", 2)
-    old, keys = Running(store, "0.7"), [key_in_slot(0, b"%032x" % n) for n in range(2)]
+def test_an_upgrade_during_a_reshard_keeps_the_moving_blocks(restored, upgraded, release):
+    source, target = store = restored(release, 2)
+    old, keys = Running(store, release), [key_in_slot(0, b"%032x" % n) for n in range(2)]
     stamps = [old.write(key) for key in keys]
     target.ask("CLUSTER", "SETSLOT", 0, "IMPORTING", name(source))
     source.ask("CLUSTER", "SETSLOT", 0, "MIGRATING", name(target))

@@ -5,15 +5,18 @@ been replaced by ending its *label*, and only their library's variables say whic
 So a server is *sifted* once, before any of its blocks is read: each that the earlier library hides
 is deleted. The rest need no label from then on, and outlast what today's blocks outlast.
 
-That library may know nothing, as when it has not run since the server started from a file. A block
-then counts as hidden if a later write beside it has another label.
+That library may not know, as when the server has since started from a file, or a hash slot has just
+come. A plain key may then have been replaced, so it is deleted too. A placed key was written only
+once. It stays, unless a later write beside it has another label.
 """
 
+import re
 import time
 from binascii import unhexlify
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, partial
+from hashlib import sha1
 from importlib.resources import files
 from typing import Any, NamedTuple, Protocol
 
@@ -37,7 +40,6 @@ _LIBRARIES = {
 }
 _RETIRED, _SIFTED = b"kvpact_retired_", b"kvpact_sifted"  # libraries that are marks
 _LABEL = 16  # characters
-_TERM_MS, _NEWCOMER_MS = 10_800, 12_140  # of 0.6 and 0.7
 _WAIT_S, _POLL_S = 0.5, 0.02  # for another executor that sifts
 DENIED = "serves no block of kvpact 0.7 or earlier until the user has +scan and +pexpiretime"
 
@@ -61,9 +63,17 @@ class _Block(NamedTuple):
     generation: bytes  # in hex
     expiry_ms: bytes  # a fixed time after it was stored
 
+    @property
+    def label(self) -> bytes:
+        return self.state[:_LABEL]
+
+    @property
+    def is_plain(self) -> bool:
+        return self.key.endswith(b"}")
+
 
 class _Survey(NamedTuple):
-    ended: set[tuple[bytes, bool]]  # the labels that a later write shows to have ended
+    ended: set[bytes]  # the labels that a later write shows to have ended
     generations: set[bytes]
 
 
@@ -79,7 +89,7 @@ def unmarked_retirements(server: Server, seeds: Sequence[str]) -> list[bytes]:
     with suppress(OSError, MsgspecError):
         note = cache_path("retired-on-valkey", *seeds).read_bytes()
         generations += json.decode(note, type=list[bytes])
-    if (release := _latest_release(server)) >= 5:
+    if (release := max(_releases(server), default=0)) >= 5:
         generations += _ask(server, release, "retired", -1)[1]
     return [retirement(generation) for generation in generations]
 
@@ -109,59 +119,54 @@ def open_blocks(server: Server, clustered: bool) -> str:
 
 def _sift(server: Server, clustered: bool) -> None:
     survey = cache(partial(_survey, server, clustered))  # a second scan, so only if it is needed
-    if not _has_run(server, release := _latest_release(server), survey):
-        release = 0
-    # Behind a name or a proxy, the next call would end the plain keys' label merely because no
-    # replica of that release has called for a while. A dial that is dated 0 renews nothing.
-    has_terms = release >= 6 and not clustered
-    try:
-        if has_terms:
-            _ask(server, release, "dialled", 0, "own", 1 << 50, _NEWCOMER_MS)
-        elif release:
-            _ask(server, release, "check")
-    except ConnectionError as error:
-        if "REFUSED" not in str(error):  # as it does once the server has a replica
-            raise
-        release, has_terms = 0, False
-    # It answers as for a slot on its way, too, if it has been emptied and has taken none since.
-    is_emptied = release >= 5 and clustered and not _ask(server, release, "wanted")[0]
-    for blocks in _pages(server) if release or survey().ended else ():
+    # Only the libraries of 0.2 and 0.3 can stand side by side, and each may know of an end.
+    releases = [each for each in _releases(server) if _can_tell(server, each, survey)]
+    # In a cluster, one that has been emptied answers as if all its hash slots were on their way.
+    is_emptied = clustered and any(n >= 5 and not _ask(server, n, "wanted")[0] for n in releases)
+    label_of_0_1 = _label_of_0_1(server, clustered)
+
+    def counts(block: _Block, *answers: int) -> bool:
+        if is_emptied or codes.ABSENT in answers:
+            return False
+        if set(answers) == {codes.HIT} or (not answers and block.label == label_of_0_1):
+            return True
+        return not block.is_plain and block.label not in survey().ended
+
+    for blocks in _pages(server):
         keys = b" ".join(block.key for block in blocks)
-        answers = _ask(server, release, "get", keys, "") if release else bytes(len(blocks))
-        hidden = [
-            b"%b %b" % (block.key, block.state)
-            for block, code in zip(blocks, answers, strict=False)
-            if code != codes.HIT
-            and (code == codes.ABSENT or is_emptied or _label(block, clustered) in survey().ended)
-        ]
+        answers = [_ask(server, release, "get", keys, "") for release in releases]
+        hidden = [each[0] for each in zip(blocks, *answers, strict=False) if not counts(*each)]
         if hidden:
-            server.call("delete_earlier", b" ".join(hidden))
-    if has_terms:
-        _ask(server, release, "dialled", 0, "own", _TERM_MS, _NEWCOMER_MS)
+            server.call("delete_earlier", b" ".join(b"%b %b" % block[:2] for block in hidden))
 
 
 def _survey(server: Server, clustered: bool) -> _Survey:
-    """One label counts at a time in each hash slot. A lone server has one for its plain keys, and
-    one for the placed."""
-    latest_ms: dict[int, dict[tuple[bytes, bool], int]] = {}
+    """One label counts at a time for the placed keys of a hash slot, or of a lone server."""
+    latest_ms: dict[int, dict[bytes, int]] = {}
     generations = set()
     for blocks in _pages(server):
-        for block in blocks:
-            label = _label(block, clustered)
-            beside = latest_ms.setdefault(key_slot(block.key) if clustered else label[1], {})
-            beside[label] = max(beside.get(label, 0), int(block.expiry_ms))
-            generations.add(block.generation)
-    ended = {
-        label
-        for beside in latest_ms.values()
-        for label in sorted(beside, key=beside.__getitem__)[:-1]
-    }
+        generations |= {block.generation for block in blocks}
+        for block in (each for each in blocks if not each.is_plain):
+            beside = latest_ms.setdefault(key_slot(block.key) if clustered else 0, {})
+            beside[block.label] = max(beside.get(block.label, 0), int(block.expiry_ms))
+    in_order = (sorted(beside, key=beside.__getitem__) for beside in latest_ms.values())
+    ended = {label for labels in in_order for label in labels[:-1]}
     return _Survey(ended, set(map(unhexlify, generations)))
 
 
-def _label(block: _Block, clustered: bool) -> tuple[bytes, bool]:
-    """With whether it is that of a lone server's plain keys."""
-    return block.state[:_LABEL], not clustered and block.key.endswith(b"}")
+def _label_of_0_1(server: Server, clustered: bool) -> bytes:
+    """Its script worked that out at each call."""
+    facts = server.ask("INFO", "replication", "commandstats")
+    name = _first(rb"master_replid:(\w+)", facts)
+    if clustered:
+        epoch = _first(rb"cluster_my_epoch:(\d+)", server.ask("CLUSTER", "INFO"))
+        added = (_first(rb"\|addslots%b:calls=(\d+)" % end, facts) for end in (b"", b"range"))
+        name += b" ".join([epoch, *added])
+    return sha1(name, usedforsecurity=False).hexdigest().encode()[:_LABEL]
+
+
+def _first(pattern: bytes, text: bytes) -> bytes:
+    return found[1] if (found := re.search(pattern, text)) else b""
 
 
 def _pages(server: Server) -> Iterator[list[_Block]]:
@@ -174,19 +179,25 @@ def _pages(server: Server) -> Iterator[list[_Block]]:
             return
 
 
-def _has_run(server: Server, release: int, survey: Callable[[], _Survey]) -> bool:
-    """Whether a replica has used that library since it was loaded. Asking leaves no such sign."""
-    if release >= 5 and _ask(server, release, "retired", -1)[0] >= 0:
-        return True
-    generations = survey().generations if release else ()
-    return any(_ask(server, release, "idle", each) >= 0 for each in generations)
+def _can_tell(server: Server, release: int, survey: Callable[[], _Survey]) -> bool:
+    """Whether a replica has used its library since that was loaded, and it still serves."""
+    has_run = release >= 5 and _ask(server, release, "retired", -1)[0] >= 0
+    if not (has_run or any(_ask(server, release, "idle", g) >= 0 for g in survey().generations)):
+        return False
+    try:
+        _ask(server, release, "check")
+    except ConnectionError as error:
+        if "REFUSED" not in str(error):  # as it does once the server has a replica
+            raise
+        return False
+    return True
 
 
-def _latest_release(server: Server) -> int:
-    """Of the libraries on the server, or 0. One that was swapped out may have left an empty one."""
+def _releases(server: Server) -> list[int]:
+    """Whose libraries the server has. One that was swapped out may have left an empty one."""
     libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", b"kvpact_" + b"?" * 12)
     names = {fields[1] for fields in libraries if any(fields[1] in each for each in fields[5])}
-    return next((release for release, name in _LIBRARIES.items() if name in names), 0)
+    return [release for release, name in _LIBRARIES.items() if name in names]
 
 
 def _ask(server: Server, release: int, *arguments: bytes | str | int) -> Any:

@@ -52,12 +52,3 @@ local function excuse(failure)
   end
   error(failure)
 end
-
--- Raises unless the server serves keys. Valkey runs a function without keys even then.
-function requests.check()
-  if find(call('INFO', 'cluster'), 'cluster_enabled:1', 1, true)
-    and not find(call('CLUSTER', 'INFO'), 'cluster_state:ok', 1, true) then
-    error({err = 'ERR the cluster is starting, or is down as this server sees it'})
-  end
-  return 0
-end

@@ -111,6 +111,7 @@ function steps.put(block, ticket, arguments, number)
     call('EXPIRE', write, STAGING_LIFE_S)
     return STAGED
   end
+  if may_have_left(block) then return MOVED end
   local _, present = find_any(block)
   if present then
     call('DEL', write)
@@ -142,6 +143,7 @@ end
 
 function steps.publish(block, ticket)
   if fates.get(ticket) == SETTLED then return end -- every rank brings the verdict
+  if may_have_left(block) then return MOVED end
   local write = block .. ticket
   local stamp = write_at(write)
   local present = stamp and write_at(block)
@@ -191,6 +193,7 @@ local function for_each_block(arguments)
   local step, keys, tickets = steps[arguments[1]], arguments[2], arguments[3]
   local codes, stamps, elsewhere, i = {}, {}, {}, 0
   read_clock()
+  is_followed = false
   for block in string.gmatch(keys, '%S+') do
     i = i + 1
     local ticket = sub(tickets, (i - 1) * STAMP + 1, i * STAMP)
