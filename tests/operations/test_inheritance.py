@@ -217,3 +217,20 @@ def test_a_nodes_files_are_for_its_own_user_whatever_the_umask(cluster, tmp_path
     start_node(cluster, "--data-dir", top / "data", prepare=lambda: os.umask(umask))
     modes = {(path.is_dir(), stat.S_IMODE(path.stat().st_mode)) for path in Path(top).rglob("*")}
     assert modes | {(True, stat.S_IMODE(top.stat().st_mode))} == {(True, 0o700), (False, 0o600)}
+
+
+def test_a_closed_executor_leaves_no_finalizer_that_could_swallow_the_hosts_exit(run_rank):
+    """vLLM stops a worker by a signal whose handler raises. Finalizers ignore what is raised."""
+    run_rank("""
+        import gc
+        pool, executor = open_rank()
+        executor.close()
+        gc.collect()
+        held, ran = [executor], []
+        del executor
+        sys.setprofile(lambda frame, event, _: event == "call" and ran.append(frame.f_code))
+        held.clear()
+        gc.collect()
+        sys.setprofile(None)
+        assert not [code.co_qualname for code in ran if code.co_name == "__del__"], ran
+    """)

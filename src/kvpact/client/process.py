@@ -234,6 +234,9 @@ class _Keeper:
             self._closed = True
             self._process.wait()
             self._close()
+            # Left to the collector, its finalizer would run just after the slow unmapping of the
+            # channel, and swallow what a signal handler raises. Engines stop their workers so.
+            del self._process
 
     def last_words(self) -> tuple[int, bytes]:
         """Once it is gone: its exit status, and what it printed."""
