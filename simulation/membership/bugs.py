@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from kvpact.cluster.map import editor, shares
+from kvpact.cluster.map import editor, shares, silences
 from kvpact.cluster.node import handover, member, rounds
 from kvpact.cluster.operator import confirmations
 from kvpact.cluster.rank import follower
@@ -37,6 +37,23 @@ BUGS = {
     "node that has only lost etcd is evicted": (
         stories.nuisance, "steady map", editor, "_running", "answered | ", "",
     ),
+    "outage of etcd counts as silence": (
+        stories.straggler, "steady map", silences.Silences, "note",
+        "now - self._now > ALIVE_TTL_S", "False",
+    ),
+    "planned restart counts as a crash": (
+        stories.nuisance, "steady map", editor.MapEditor, "propose",
+        "n not in snapshot.restarting", "True",
+    ),
+    "refused connections are ignored": (
+        stories.breaks, "recovery", silences.Finding, "rules_out", "self.refused or ", "",
+    ),
+    "silent node is not awaited": (
+        stories.breaks, "steady map", silences.Silences, "overdue", "RECOVERY_S", "CRASH_S",
+    ),
+    "leaver goes once it owns nothing": (
+        stories.crossing, "lost", shares.Draft, "has_blocks", " or self._holdings.get(name)", "",
+    ),
     "moved node keeps its old address": (
         stories.rollout, "recovery", shares.Draft, "admit",
         "self.members[name] = volume", "self.members.setdefault(name, volume)",
@@ -69,7 +86,7 @@ BUGS = {
     ),
     "rank never asks etcd again": (
         stories.replaced, "recovery", follower.Follower, "tick",
-        "now > self._confirmed_s + UNCONFIRMED_S", "not self.version",
+        "now > self._look_s", "not self.version",
     ),
 }
 # fmt: on

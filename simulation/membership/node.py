@@ -47,6 +47,16 @@ class Directory:
         return other
 
 
+class _BehindFirewall(Endpoint):
+    def __init__(self, world, process):
+        super().__init__(world.network, process)
+        self._world = world
+
+    def dial(self, address, *rest):
+        is_rejected = self._world.clock.now < self._world.rejects_until_s
+        return super().dial(address_of("nowhere") if is_rejected else address, *rest)
+
+
 class Node:
     """It is also the `Host` of its rounds and their gateway, which run in a greenlet."""
 
@@ -61,7 +71,7 @@ class Node:
         self._frozen_s = 0.0
         self.process = Process(world.clock, host)
         self._listener = Listener(world.network, host)
-        network = Endpoint(world.network, self.process)
+        network = _BehindFirewall(world, self.process)
         self.index, region, volume = self._open(directory, network.rng)
         self.name = volume.id.hex() if directory else self.address
         self.record = Record(
@@ -176,6 +186,8 @@ class Node:
         if clock.now < self.slow_until_s:
             there_s, back_s = 4 * rng.random() ** 8, rng.random() ** 4
         there_s += max(0, max(self.cut_until_s, world.etcd.down_until_s) - clock.now)
+        if clock.now < world.races_until_s and "compare" in request and clock.chance(0.3):
+            there_s += rng.uniform(0, 3)  # so an eviction may arrive after its victim is back
         stale = self.stale if clock.now < self.stale_until_s else None
 
         def arrive():

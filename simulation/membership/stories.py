@@ -5,12 +5,14 @@ destroyed. `traffic.py` has the checks on the way.
 """
 
 from functools import partial
+from math import inf
 
 from kvpact.cluster.timing import RESTART_S
 from simulation.checks import Violation
 from simulation.membership.etcd import Server
 from simulation.membership.replica import SLOTS
 from simulation.membership.world import World
+from simulation.network import Listener
 
 STORM_S = 45.0
 FAILOVER_S = 10.0  # for a process that is gone
@@ -21,6 +23,7 @@ LOST_S = 22.0  # from a backup to its restore
 FAULTS = (
     *("pause", "freeze", "cut", "cut", "isolate", "slow", "stale", "restart", "restart", "move"),
     *("planned", "drain", "join", "take over", "outage", "leases", "restore", "rank"),
+    *("late cut", "verdicts", "retire"),
 )
 
 
@@ -64,16 +67,21 @@ def storm(world):
     """Anything at any time; then all heals, and then one node dies."""
     form(world)
     retire_some(world, "old")
+    world.visit("older", partial(world.traffic.write, kind="plain", blocks=SLOTS))
     backup, end_s = world.etcd.backup(), world.clock.now + STORM_S
     world.disturb()
     world.load(STORM_S)
+    world.races_until_s = end_s
+    if world.clock.chance(0.5):  # every probe is wrong, so evictions come as early as they ever do
+        world.rejects_until_s = end_s
     while world.clock.now < end_s:
         strike(world, backup)
         world.wait(world.rng.expovariate(1 / 3))
-    world.wait(17)
+    world.wait(21)
     world.join(), world.join()
     heal(world, RESTART_S)
-    world.visit("old", world.traffic.read_all)
+    for generation in world.retired_s:
+        world.visit(generation, world.traffic.read_all)
     world.disturb()
     world.rng.choice([node for node in world.living() if not world.is_drained(node)]).kill()
     require_writes(world, FAILOVER_S)
@@ -89,6 +97,14 @@ def strike(world, backup, kinds=FAULTS):
         getattr(node, kind)(seconds)
     elif kind == "cut":
         world.cut(node, seconds, from_ranks=clock.chance(0.5))
+    elif kind == "late cut":  # its record ends at once
+        world.etcd.end_leases()
+        world.cut(node, seconds)
+    elif kind == "verdicts":  # they are late, as is all else that ranks send it
+        for host in world.rank_hosts():
+            world.network.cut(host, node.host, seconds * 1.25)
+    elif kind == "retire":
+        world.retire("older")
     elif kind == "slow":
         for slowed in nodes:
             slowed.slow_until_s = clock.now + seconds
@@ -118,6 +134,10 @@ def strike(world, backup, kinds=FAULTS):
 def _start_if_free(world, node, host=None):
     if all(node.name != n.name and (host or node.host) != n.host for n in world.living()):
         world.start(node, host)
+
+
+def _join_if_free(world, host):
+    world.join(host=None if any(node.host == host for node in world.living()) else host)
 
 
 def _staying(world):
@@ -174,9 +194,13 @@ def handovers(world):
         for node in world.living():
             world.network.slow(node.host, 3, rng.choice([0, 0.05]))
         world.wait(rng.uniform(0.3, 2))
-        strike(world, None, ("restart", "restart", "planned", "move", "pause", "cut", "outage"))
+        strike(
+            world,
+            None,
+            ("restart", "restart", "planned", "move", "pause", "cut", "outage", "verdicts"),
+        )
         world.wait(rng.uniform(0, 2))
-    world.wait(17)
+    world.wait(21)
     heal(world, RESTART_S)
     world.require_one_copy_of_each()
 
@@ -228,7 +252,7 @@ def restore(world):
             world.join(host=node.host)
     world.wait(LOST_S)
     world.restore(backup, down_s := rng.choice([0, rng.uniform(0, 8)]))
-    fate = rng.choice(["run", "late", "restart"])
+    fate = rng.choice(["run", "late", "restart", "forget", "dead"])
     clock.note("fault", "restore", f"{down_s:.1f}", "empty" * (backup is empty), fate)
     for node in [node for node in world.living() if node not in leavers]:
         late_s = down_s + rng.uniform(0, rng.choice([5, 2 * BREAK_S]))
@@ -237,6 +261,10 @@ def restore(world):
             clock.after(late_s, _start_if_free, world, node)
         elif fate == "late":
             world.cut(node, late_s)
+        elif fate != "run":
+            world.destroy(node)
+            host = node.host if fate == "forget" else world.new_host()
+            clock.after(late_s, _join_if_free, world, host)
     for node in leavers:
         clock.after(down_s + rng.random(), _start_if_free, world, node)
     world.wait(down_s + 2 * BREAK_S)
@@ -348,6 +376,7 @@ def rack(world):
 def comeback(world):
     """Nodes are evicted, flap, and return. They get their very ranges back, and no more."""
     nodes, rng = form(world, world.rng.choice([2, 3, 6]), durable=True), world.rng
+    usual = world.map.shares()
     before, leavers = _owners(world), rng.sample(nodes, rng.randrange(1, len(nodes)))
     world.disturb()
     for _ in range(rng.choice([1, 1, 3])):
@@ -358,8 +387,13 @@ def comeback(world):
                 world.clock.after(away_s, world.start, node)
             else:
                 node.pause(away_s) if kind == "pause" else world.cut(node, away_s, True)
-        world.wait(away_s + rng.uniform(0.01, 4))
-    heal(world)
+        world.wait(away_s + (up_s := rng.uniform(0.01, 4)))
+    end_s = world.clock.now + RECOVERY_S - up_s
+    while world.clock.now < end_s:
+        if not (current := world.map).absent and world.map.shares() != usual:
+            raise Violation("no storm", f"shares of {current.shares()} against the usual {usual}")
+        world.wait(0.1)
+    heal(world, 0)
     if _owners(world) != before:
         raise Violation("steady map", "the nodes have not got their ranges back")
 
@@ -374,11 +408,17 @@ def nuisance(world):
     while clock.now < end_s:
         node, seconds = rng.choice(world.living()), rng.choice([3, rng.uniform(0, 3)])
         kind = rng.choice(
-            ["pause", "restart", "planned", "all planned", "outage", "isolate", "full"]
+            ["pause", "restart", "both", "planned", "all planned", "outage", "isolate", "full"]
         )
         clock.note("fault", kind, node.address, f"{seconds:.1f}")
+        # A node that has lost etcd is evicted if it cannot be asked either.
+        world.rejects_until_s = 0 if kind in ("isolate", "full") else inf
         if kind == "pause":
             node.pause(seconds)
+        elif kind == "both":  # the new process is paused before it has reached etcd
+            node.kill()
+            world.wait(seconds + 0.5)
+            world.start(node).pause(seconds)
         elif kind == "restart":
             node.kill()
             clock.after(seconds, world.start, node)
@@ -398,9 +438,10 @@ def nuisance(world):
             world.etcd.end_leases()
             node.pause(1)
             world.wait(1)
-            world.restore(world.etcd.backup(), seconds := rng.choice([seconds, 30]))
+            world.restore(world.etcd.backup(), seconds := rng.choice([seconds, 60]))
             node.pause(seconds := seconds + 3)
-        world.wait(seconds + rng.uniform(1.5, 3))
+        world.wait(seconds + rng.uniform(0.5, 2))
+    world.rejects_until_s = 0
     heal(world)
     if world.map != before:
         raise Violation("steady map", "a nuisance changed the map")
@@ -409,9 +450,9 @@ def nuisance(world):
 def breaks(world):
     """Nodes are cut off or paused for under 10 s, some or all. Then one dies."""
     nodes, clock, rng = form(world), world.clock, world.rng
-    before, end_s = world.map, clock.now + STORM_S / 2
+    before, end_s = world.map, clock.now + STORM_S
     world.disturb()
-    world.load(STORM_S / 2, write_chance=0.05)
+    world.load(STORM_S, write_chance=0.05)
 
     def silence(node, seconds):
         node.pause(seconds) if clock.chance(0.3) else world.cut(node, seconds)
@@ -426,8 +467,12 @@ def breaks(world):
     if world.map != before:
         raise Violation("steady map", "a break of under 10 s changed the map")
     world.disturb()
-    rng.choice(nodes).kill(loses_power := clock.chance(0.5))
-    require_writes(world, SILENT_FAILOVER_S if loses_power else FAILOVER_S)
+    victim, kind = rng.choice(nodes), rng.choice(["kill", "power", "silence"])
+    if kind == "silence":
+        world.cut(victim, 2 * SILENT_FAILOVER_S, from_ranks=True)
+    else:
+        victim.kill(loses_power=kind == "power")
+    require_writes(world, FAILOVER_S if kind == "kill" else SILENT_FAILOVER_S)
 
 
 def blackout(world):
@@ -461,16 +506,22 @@ def blackout(world):
 def last_map(world):
     """etcd goes away just after a change of the map, which not every node has read."""
     nodes, version = form(world, world.rng.choice([3, 8]), durable=True), world.map.version
-    world.load(25)
-    world.drain(nodes[0])
-    world.until(lambda: world.map.version > version + 1, 5, "recovery", "the drain has not begun")
+    world.load(12)
+    if evicts := world.clock.chance(0.5):
+        world.disturb()
+        nodes[0].kill()
+    else:
+        world.drain(nodes[0])
+    changed = version + 2 - evicts
+    world.until(lambda: world.map.version >= changed, FAILOVER_S, "recovery", "no map has come")
     world.wait(world.rng.random() / 10)
     world.etcd.down_until_s = world.clock.now + 20
     world.wait(10)
-    if len({node.member.map_version for node in nodes}) > 1:
+    if len({node.member.map_version for node in world.living()}) > 1:
         raise Violation("no etcd", "the nodes have not learned the last map from each other")
+    require_writes(world, 0)
     world.wait(15)
-    world.require_all_blocks()
+    heal(world) if evicts else world.require_all_blocks()
 
 
 def new_login(world):
@@ -480,7 +531,7 @@ def new_login(world):
         node.locked_out = True
     for node in world.rng.sample(nodes, len(nodes)):
         world.load(5)
-        world.wait(world.rng.uniform(5, 20))
+        world.wait(world.rng.choice([world.rng.uniform(5, 10), world.rng.uniform(5, 90)]))
         world.disturb(4)
         node.kill()
         world.wait(world.rng.uniform(0, 4))
@@ -505,6 +556,90 @@ def replaced(world):
     heal(world)
 
 
+def straggler(world):
+    """A node crashes as etcd goes away, and is back a few seconds after etcd."""
+    nodes, rng, before = form(world, durable=True), world.rng, world.map
+    early_s, down_s, late_s = rng.uniform(0, 4), rng.uniform(6, 20), rng.uniform(0, 4.5)
+    world.disturb()
+    (node := rng.choice(nodes)).kill()
+    world.clock.after(early_s + down_s + late_s, world.start, node)
+    world.wait(early_s)
+    world.restore(world.etcd.backup(), down_s)  # nothing is lost, and leases start again
+    world.wait(down_s + late_s)
+    heal(world)
+    if world.map != before:
+        raise Violation("steady map", "a restart during an outage changed the map")
+
+
+def long_load(world):
+    """A node takes minutes to load its directory, or fails at start after start. Offloads go on
+    meanwhile, and it then has all its ranges and blocks."""
+    nodes, rng = form(world, durable=True), world.rng
+    before, node, is_planned = _owners(world), rng.choice(nodes), world.clock.chance(0.5)
+    world.disturb()
+    node.stop() if is_planned else node.kill()
+    loading, end_s = Listener(world.network, node.host), world.clock.now + 100
+    if world.clock.chance(0.5):
+        for at_s in range(2, 98, 2):
+            world.clock.after(at_s, loading.close)
+            world.clock.after(at_s + 0.5, loading.__init__, world.network, node.host)
+    require_writes(world, RESTART_S + 3 if is_planned else SILENT_FAILOVER_S)
+    world.clock.run(end_s)
+    loading.close()
+    heal(world)
+    if _owners(world) != before:
+        raise Violation("steady map", "the node has not got its ranges back")
+
+
+def crossing(world):
+    """A node returns from its eviction while others join and drain over slow links. The leaver ends
+    only once it has handed everything over."""
+    (absent, leaver, *_), rng = form(world, world.rng.randint(3, 5), durable=True), world.rng
+    world.disturb()
+    world.load(20)
+    absent.kill()
+    world.until(lambda: world.map.absent, FAILOVER_S, "recovery", "it is not evicted")
+    changes = rng.choice([["join"], ["drain"], ["join", "drain"], ["drain", "join"]])
+    for change in changes:
+        world.join() if change == "join" else world.drain(leaver)
+        for node in world.living():
+            world.network.slow(node.host, 8, 0.1)
+        world.wait(rng.uniform(0.3, 2))
+    world.start(absent)
+    if "drain" in changes:
+        world.until(lambda: not leaver.alive, 30, "recovery", "the drain has not ended")
+        if leaver.writes():
+            raise Violation("lost", "the leaver has ended with blocks")
+    heal(world, 30)
+    world.require_one_copy_of_each()
+
+
+def stopped_leaver(world):
+    """A drain is not held up for long by a leaver that has stopped, a member that flaps, or a
+    newcomer that reaches no other node."""
+    (leaver, other, *_), clock = form(world, 4, durable=True), world.clock
+    kind = world.rng.choice(["before", "after", "crash", "flapping", "newcomer"])
+    clock.note("fault", kind)
+    world.disturb()
+    world.load(10)
+    if kind == "before":  # to drain it is to end the wait for its restart
+        leaver.stop()
+    elif kind == "flapping":
+        for at_s in range(0, 60, 6):
+            clock.after(at_s, other.pause, 4)
+    elif kind == "newcomer":
+        world.part([world.join().host], [node.host for node in world.nodes], 20)
+    world.drain(leaver)
+    if kind in ("after", "crash"):
+        leaver.stop() if kind == "after" else leaver.kill()
+    limit_s = {"after": RESTART_S + 3, "flapping": 20, "newcomer": 30}.get(kind, FAILOVER_S)
+    world.until(
+        lambda: leaver.name not in world.map.shares(), limit_s, "recovery", "it is a member"
+    )
+    world.wait(60 * (kind == "flapping") + 2)
+    heal(world)
+
+
 def twins(world):
     """A copy of a running node's directory is started, and is refused."""
     first, before = world.rng.choice(form(world, durable=True)), world.map
@@ -520,6 +655,6 @@ STORIES = {
     for story in (
         *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, old_directory),
         *(missed_retirement, rack, comeback, nuisance, breaks, blackout, last_map, new_login),
-        *(replaced, twins),
+        *(replaced, straggler, long_load, crossing, stopped_leaver, twins),
     )
 }

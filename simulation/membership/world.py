@@ -55,6 +55,8 @@ class World(ExitStack):
         self.nodes, self.replicas, self.traffic = [], [], Traffic(self)
         self.cached_maps, self.noted_nodes, self.seeds = {}, [], []  # by host; for ranks; for both
         self.ranks_cut_until_s = 0.0  # from etcd
+        self.rejects_until_s = 0.0  # a firewall refuses nodes' connections to living nodes too
+        self.races_until_s = 0.0  # changes are held up on their way to etcd
         self.excused = set()  # the stamps of writes that a fault has destroyed
         self.retired_s = {}  # when each generation's retirement was confirmed
         self.calm_from_s = inf
@@ -94,6 +96,12 @@ class World(ExitStack):
     def start(self, node, host=None, directory=None):
         """The next process of one that has ended."""
         return self._run(host or node.host, directory or node.directory, node.capacity_bytes)
+
+    def destroy(self, node):
+        """With its directory."""
+        node.kill()
+        self.excuse(node.directory.stamps)
+        node.directory = None
 
     def excuse(self, stamps):
         self.excused |= stamps

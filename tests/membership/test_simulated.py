@@ -12,11 +12,11 @@ from simulation.membership.stories import FAILOVER_S, RECOVERY_S, STORIES, form,
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("story", STORIES)
 def test_the_promises_hold(story, seed):
     counts = simulate(seed, story=STORIES[story])
-    assert counts["stored"] and (counts["hit"] or counts["excused miss"])
+    assert counts["stored"] and counts["hit"]
 
 
 @pytest.mark.timeout(300)

@@ -127,7 +127,7 @@ def test_a_node_that_reads_the_past_misses_no_retirement_and_suspects_no_restore
     assert not old.hits(retired) and proxy.stale_reads
 
     proxy.revision, proxy.stale_reads = empty, 0
-    eventually(lambda: proxy.stale_reads > 20)
+    eventually(lambda: proxy.stale_reads > 50)
     proxy.thaw()
     assert new.is_whole(kept) and not old.hits(retired)
     assert store.map == before

@@ -70,7 +70,7 @@ class Follower:
         self._source: _Source | None = None
         self._overdue: list[_Source] = []  # asked for a wanted map before that one, and still open
         self._ask_s = 0.0
-        self._confirmed_s = -inf  # when etcd, or a node in touch with it, last had such a map
+        self._look_s = -inf  # in etcd, unless a node that is in touch with it answers first
         self._finder = make_finder(location, network.loop, self._found, self._not_found)
 
     def holders(self, place: int) -> Sequence[str]:
@@ -89,7 +89,7 @@ class Follower:
 
     def tick(self) -> None:
         now = self._network.loop.now
-        if now > self._confirmed_s + UNCONFIRMED_S:
+        if now > self._look_s:
             self._finder.look()
         self._pass_over_silent_source()
         if source := self._source:
@@ -125,7 +125,7 @@ class Follower:
         self._read_map(news)
         is_confirmed = news.in_touch and MapId.unpack(news.map_id).origin == self._id.origin
         if is_confirmed:
-            self._confirmed_s = self._network.loop.now
+            self._look_s = self._network.loop.now + UNCONFIRMED_S
         if self._is_wanting:
             self._move_on(0)
         elif is_confirmed and self._source:
@@ -156,13 +156,15 @@ class Follower:
 
     def _found(self, heard: StoreMap) -> None:
         if heard.id > self._id or heard.id.origin != self._id.origin:
-            self._confirmed_s = self._network.loop.now
+            self._look_s = self._network.loop.now + UNCONFIRMED_S
             self._adopt(heard)
         elif heard.id != self._id:
             self._prefer(heard.nodes)
 
     def _not_found(self, obstacle: str, seeds: Sequence[str]) -> None:
-        self._prefer(sorted(set(seeds).difference(self._sources)))
+        if new := sorted(set(seeds).difference(self._sources)):
+            self._prefer(new)
+            self._look_s = self._network.loop.now + UNCONFIRMED_S
         if not self.version:
             self.obstacle = obstacle
             self._changed()
