@@ -583,7 +583,8 @@ def long_load(world):
         for at_s in range(2, 98, 2):
             world.clock.after(at_s, loading.close)
             world.clock.after(at_s + 0.5, loading.__init__, world.network, node.host)
-    require_writes(world, RESTART_S + 3 if is_planned else SILENT_FAILOVER_S)
+    world.wait(RESTART_S * is_planned)
+    require_writes(world, 3 if is_planned else SILENT_FAILOVER_S)
     world.clock.run(end_s)
     loading.close()
     heal(world)

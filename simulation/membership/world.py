@@ -226,6 +226,8 @@ class World(ExitStack):
         """Whether the living nodes that are not drained have fair shares, and only their blocks."""
         if (current := self.map) is None or current.holders():
             return False
+        if any(node.name in names(current.absent) for node in self.living()):
+            return False
         wanted = [node for node in self.living() if node.name not in names(current.drained)]
         ready = all(node.serving and node.member.map_version == current.version for node in wanted)
         done = all(node.member.view().record.report.clean_at for node in wanted)
