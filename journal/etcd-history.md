@@ -1,5 +1,7 @@
 # When a node may believe etcd
 
+This is the design up to release 0.7. [A map of volumes](volumes-in-a-map.md) has replaced its leases, eras and tenures.
+
 ## The problem
 
 Three ways were found to be served a replaced write while every lease rule held.

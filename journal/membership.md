@@ -1,5 +1,7 @@
 # Membership: who may serve a range, and when
 
+This is the design up to release 0.7. [A map of volumes](volumes-in-a-map.md) has replaced its leases, eras and tenures.
+
 ## The problem
 
 On a fixed list a dead node takes its share of every chain with it until it returns. Moving the

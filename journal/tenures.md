@@ -1,5 +1,7 @@
 # Placed keys without etcd
 
+This is the design up to release 0.7. [A map of volumes](volumes-in-a-map.md) has replaced its leases, eras and tenures.
+
 ## The problem
 
 A node served nothing without a lease. With 240 replicas on 48 nodes, a 15 s loss of etcd's quorum

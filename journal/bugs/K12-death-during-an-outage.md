@@ -44,3 +44,6 @@ must have a new home within 10 s. Behind a firewall that drops, a node has the f
 
 **Test.** `tests/membership/test_restores.py` has the story `unbroken`, two planted bugs, and run 1, marked as expected
 to fail. `tests/membership/test_history.py` has a lost quorum, and run 2.
+
+**How it ended.** No node has to prove that etcd was not restored, so an outage costs no block: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
+leases. Its test is now `test_a_node_that_dies_during_an_outage_costs_only_its_own_blocks` in `tests/membership/test_outages.py`.

@@ -42,3 +42,6 @@ takes no more copies. An independent test found [K321](K321-copies-that-nobody-c
 [K324](K324-leaver-restarts.md).
 
 The keys that stay refused have a test in `tests/membership/test_open_bugs.py`, expected to fail.
+
+**How it ended.** Names carry no salt, the giver pushes until the owner confirms, and ranks ask earlier holders first: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
+leases. Its test is now `test_no_offload_fails_and_no_block_misses_while_nodes_join_and_drain` in `tests/membership/test_handover.py`.

@@ -15,3 +15,6 @@ connection is no proof, since a firewall gives one too.
 
 **Test.** `tests/membership/test_succession.py`, marked as expected to fail. The story `storm` now has the operator
 give that word, and only for nodes that have no process.
+
+**How it ended.** Newcomers wait for nobody. An old node that returns only adds its blocks: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
+leases. Its test is now `test_a_rank_that_has_lost_all_its_nodes_finds_the_new_ones` in `tests/membership/test_changes.py`.

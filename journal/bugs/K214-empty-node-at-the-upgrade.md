@@ -13,3 +13,6 @@ can be written into a running etcd, and only a key that those releases did not w
 writes before, so the default stays a miss.
 
 **Test.** `tests/membership/test_restores.py`, marked as expected to fail.
+
+**How it ended.** There is no roll call. The first upgraded node takes the old map over, whoever is missing: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
+leases. Its test is now `test_directories_that_come_one_by_one_take_their_old_ranges` in `tests/membership/test_upgrade.py`.

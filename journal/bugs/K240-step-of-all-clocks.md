@@ -20,3 +20,6 @@ A link that stayed open does not tell a freeze from a snapshot: it may have been
 found the node silent, since its own link may have been cut. And the node's own date is no witness against a new machine, as a snapshot puts that back too.
 
 While such a suspicion lasts, an `if_absent` offload drops the earlier write of its key, even if it then fails.
+
+**How it ended.** Blocks never change, so no node suspects a snapshot, and no date is compared. In a store in etcd,
+`test_a_machine_that_was_frozen_with_its_clock_keeps_its_blocks` in `tests/membership/test_changes.py` has the freeze.

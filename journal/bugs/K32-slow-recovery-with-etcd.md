@@ -19,3 +19,6 @@ return until the other nodes serve plain keys, over four seeds:
 
 **What is left.** The last row. A shorter wait would empty all plain keys for a break of under 10 s. And in every
 row, the silent node's own share has a new home only after 10 to 13 s.
+
+**How it ended.** There is no roll call, so living nodes serve throughout. A silent node's own share still moves after about 12 s: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
+leases. Its test is now `test_all_nodes_restart_during_an_outage` in `tests/membership/test_outages.py`.

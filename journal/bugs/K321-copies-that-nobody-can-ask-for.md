@@ -19,3 +19,6 @@ copies, until it is replaced or starts empty. That test is marked as expected to
 **A later attempt.** A block's checksum holds the start of its id, so a giver can work out which copy a caller could
 ask for. Built that way, real tests passed with one slice, three and long ones. It did not cover slices of unequal
 sizes, a first form hung on long blocks, and it had no wider test, so it was left out.
+
+**How it ended.** A block's name is its id, so a giver offers exactly the blocks that have moved: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
+leases. Its test is now `test_a_join_and_a_drain_leave_one_copy_of_each_block` in `tests/membership/test_handover.py`.

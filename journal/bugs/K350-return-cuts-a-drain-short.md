@@ -19,3 +19,6 @@ marked as expected to fail.
 
 An independent test of the fix lost about 200 of 600 blocks when a node returned during a join and a drain together,
 and the drain exited 0. Release 0.6 lost 331. An urgent step does not wait for the copies.
+
+**How it ended.** A holder stays listed until it is clean, however often its ranges move on: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
+leases. Its test is now `test_the_promises_hold[crossing]` in `tests/membership/test_simulated.py`.
