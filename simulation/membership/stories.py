@@ -189,6 +189,7 @@ def handovers(world):
     rng, end_s = world.rng, world.clock.now + STORM_S / 2
     world.disturb()
     world.load(STORM_S / 2)
+    world.network.spy = partial(_aim_at_pieces, world, end_s)
     while world.clock.now < end_s:
         _join_or_drain(world)
         for node in world.living():
@@ -203,6 +204,15 @@ def handovers(world):
     world.wait(21)
     heal(world, RESTART_S)
     world.require_one_copy_of_each()
+
+
+def _aim_at_pieces(world, until_s, link, frame):
+    """Now and then the giver or the taker dies while a piece is on its way."""
+    clock, ends = world.clock, (link.process, link.other.process)
+    nodes = [node for node in world.living() if node.process in ends]
+    if len(nodes) == 2 and len(frame.message) > 500 and clock.now < until_s and clock.chance(0.05):
+        clock.after(0, (node := world.rng.choice(nodes)).kill)
+        clock.after(world.rng.random(), _start_if_free, world, node)
 
 
 def rollout(world):

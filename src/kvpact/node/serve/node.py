@@ -166,7 +166,8 @@ class Node:
             return Refusal(OF_ANOTHER_STORE, final=False)
         if executor and member and member.obstacle:
             return Refusal(STARTING + member.obstacle, final=False)
-        if executor and member and not member.admits(executor.origin):
+        # A member that is restarted without its `--join` has merged no log.
+        if executor and not (member.admits(executor.origin) if member else not executor.origin):
             return Refusal(OF_ANOTHER_STORE, final=False)
         if not self.context.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
