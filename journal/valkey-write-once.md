@@ -85,6 +85,12 @@ Its source acknowledges writes until gossip tells it of the new owner, and Valke
 loses. But 0.7 kept those writes as a rule. Now a source completes and publishes nothing in an export's slots for 2 to 3 s after that has ended without success. 0.7 asked the target in order to go on sooner, and
 lost the writes if that was silent. To wait is simpler and covers that case too. It costs one `INFO commandstats` in each call that completes or publishes in a cluster.
 
+## Chains after a reshard
+
+A run's second home was its first candidate on another server than its first home. A reshard changed that, so a fault run found 28 matches that missed stored chains whose exact keys still hit.
+Valkey keeps no history of its slots, so the rule for nodes (K118) cannot narrow down where a run may be. To ask all candidates would cost every miss a second round trip. So in a cluster a run now
+lies only at its first two candidates, and a walk always asks both. With N servers, one run in N then has no second home, and walks ask one more place for those, where earlier releases would have put them.
+
 ## Speed
 
 `python -m benchmarks.compare run kvpact-valkey --ranks 2 --replicas 1 --stores 1 --seconds 4`, with two cores for the ranks and one for Valkey 9.1.0, on a

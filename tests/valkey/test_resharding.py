@@ -23,6 +23,7 @@ from tests.valkey.steps import (
     name,
     new_keys,
     only_block,
+    primaries,
     replicated,
     restart,
     write,
@@ -279,6 +280,27 @@ def test_a_slot_with_very_many_keys_keeps_its_blocks(cluster, start):
     source.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 0, 8190, "NODE", name(target))
     Move(store, source, key).wait()
     assert found(replica, KEYS, "kept") == {"kept"}
+
+
+@pytest.mark.parametrize("left", [2, 1])
+def test_chains_at_their_second_home_are_matched_after_a_reshard(cluster, start, left):
+    """They are stored while one server is away, so some cannot go to their first home."""
+    away, *others = store = start(3, "--cluster-allow-replica-migration", "no")
+    replica = cluster.replica(ranks=1, store=store.url)
+    away.pause()
+    eventually(lambda: replica.run("lookup", KEYS) and 0 in replica.ranks[0].stats().nodes.values())
+    stored = []
+    for hashes in (new_keys(n, 2) for n in range(150)):
+        if all(replica.run("offload", replica.run("match", hashes).keys, [0, 1]).ok):
+            stored.append(hashes)
+    assert len(stored) > 120
+    away.resume()
+    for source, slots in [(others[0], (5461, 10921)), (others[1], (10922, 16383))][: 3 - left]:
+        source.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", *slots, "NODE", name(away))
+        Move(store, source, b"any").wait()
+    eventually(lambda: len({str(primaries(server)) for server in store}) == 1)
+    reader = cluster.replica(ranks=1, store=store.url)
+    assert {reader.run("match", hashes).leading_hits for hashes in stored} == {2}
 
 
 def test_a_placed_chain_follows_its_slot(cluster, start):

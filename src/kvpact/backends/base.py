@@ -331,6 +331,10 @@ class Backend(Protocol):
         """None if `owners` never changes, or the servers refuse what is not their own."""
 
     @property
+    def can_reshard(self) -> bool:
+        """Whether blocks may move to other nodes although there are no `maps`."""
+
+    @property
     def obstacle(self) -> str:
         """Why `nodes` is empty, while it is."""
 

@@ -13,7 +13,7 @@ from kvpact.sizes import MIN_RANGES
 
 class NativeBackend:
     grants_turns = True
-    settles_by_id = False
+    settles_by_id = can_reshard = False
 
     def __init__(self, placement: Placement, context: Context) -> None:
         self._placement = placement

@@ -39,6 +39,10 @@ class ValkeyBackend:
         )
         self._forwarder = Forwarder(location, loop, lambda slot: self.owners[slot], self.redirected)
 
+    @property
+    def can_reshard(self) -> bool:
+        return self._topology is not None and self._topology.clustered
+
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:
             return [0] * len(task.blocks)

@@ -61,3 +61,23 @@ class PastHomes:
         Without such a limit, walks would have to ask more homes with each change of the map."""
         nodes = max(bisect(self._owning_from, version), 2)
         return min(ceil(log(RUNS_A_LONE_HOME, nodes)), MAX_DEPTH)
+
+
+class FixedHomes(PastHomes):
+    """For a store that moves places between its nodes and keeps no history: a Valkey cluster.
+
+    A run lies only at its first two candidates, so that no move changes where a walk must ask. If
+    those share a node, it has no second home. Earlier releases then went on to further candidates,
+    so a walk also asks the one that they would choose now.
+    """
+
+    def __init__(self, owners: Sequence[str]) -> None:
+        self.owners = owners
+
+    def homes(self, head: bytes) -> tuple[list[int], list[int]]:
+        first, second, *_ = candidates(head)
+        chosen = homes(head, self.owners)
+        return (chosen, []) if second in chosen else ([first], [second, *chosen[1:]])
+
+    def deep_homes(self, head: bytes) -> list[int]:
+        return []

@@ -18,6 +18,8 @@ from kvpact.notes import cache_path, write_note
 from kvpact.protocol.revocations import ENTRY
 from kvpact.store_option.locator import FixedStore, ValkeyStore, parse_store
 
+DRAIN_S = 0.5
+
 _Entry = Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
 
 log = logging.getLogger(__name__)
@@ -26,7 +28,7 @@ log = logging.getLogger(__name__)
 class LogFile:
     def __init__(self, store: str | Sequence[str]) -> None:
         self.path = _path_for(store)
-        self._unwritten = SimpleQueue[Sequence[bytes]]()
+        self._unwritten = SimpleQueue[Sequence[bytes] | None]()  # None ends the writer
         self._writer: threading.Thread | None = None
 
     def load(self) -> list[bytes]:
@@ -61,12 +63,20 @@ class LogFile:
             else:
                 self._writer = writer
 
+    def drain(self) -> None:
+        """Before the process ends. A disk that hangs holds that up for only a moment."""
+        if self._writer:
+            self._unwritten.put(None)
+            self._writer.join(DRAIN_S)
+
     def _write(self) -> None:
-        while True:
-            entries = list(self._unwritten.get())
+        batches: list[Sequence[bytes] | None] = []
+        while None not in batches:
+            batches = [self._unwritten.get()]
             while not self._unwritten.empty():
-                entries += self._unwritten.get()
-            self.add(entries)
+                batches.append(self._unwritten.get())
+            if entries := [entry for batch in batches for entry in batch or ()]:
+                self.add(entries)
 
 
 def _path_for(store: str | Sequence[str]) -> Path:

@@ -8,7 +8,7 @@ from math import inf
 from msgspec import Struct, field
 
 from kvpact.backends.base import WALK, Batch, Task
-from kvpact.executor.matching.past_homes import PastHomes
+from kvpact.executor.matching.past_homes import FixedHomes, PastHomes
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
 from kvpact.keys.chains import Groups, owner
@@ -63,8 +63,12 @@ class Walks:
     @property
     def past_homes(self) -> PastHomes | None:
         maps, known = self._backend.maps, self._past_homes
-        if maps and not (known and known.owners is self.owners):
+        if known and known.owners is self.owners:
+            return known
+        if maps:
             self._past_homes = PastHomes(self.owners, maps.since, self.groups)
+        elif self._backend.can_reshard:
+            self._past_homes = FixedHomes(self.owners)
         return self._past_homes
 
     @property
