@@ -7,6 +7,7 @@ import inspect
 import sys
 import textwrap
 import time
+from array import array
 from contextlib import contextmanager
 from itertools import count
 from unittest.mock import patch
@@ -39,6 +40,7 @@ from kvpact.keys.forms import is_placed
 from kvpact.node.eviction import policy as eviction
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import Published
+from kvpact.node.link.gauges import Path
 from kvpact.node.link.turns import Turns
 from kvpact.node.serve.clients import Clients
 from kvpact.node.serve.logs import Logs
@@ -325,6 +327,32 @@ def served_before_publish():
 
 def expiry_drops_complete_writes():
     return patch.object(Index, "_orphan", Index.abandon)
+
+
+def _drop_published(index, staging):
+    blocks = [block for writes in staging.distinct_writes() for block in writes.ids]
+    index.published.drop(blocks, array("Q", [0]) * len(blocks))
+
+
+def failed_write_drops_the_stored_one():
+    def careless(settle, index, tag, verdict):
+        if tag in index._by_tag and codes.STORED not in verdict:
+            _drop_published(index, index._by_tag[tag])
+        settle(index, tag, verdict)
+
+    return _wrap(Index, "settle", careless)
+
+
+def expiry_drops_the_stored_write():
+    def careless(orphan, index, staging):
+        _drop_published(index, staging)
+        orphan(index, staging)
+
+    return _wrap(Index, "_orphan", careless)
+
+
+def uneven_path_is_taken_for_slow():
+    return _edit(Path, "arrived", "if flying_bytes > size_bytes and took_s > 0:", "if False:")
 
 
 def restart_forgets_writes_in_doubt():

@@ -5,6 +5,7 @@ from statistics import mean
 import pytest
 
 from kvpact import Kind
+from simulation import bugs
 from simulation.clock import Clock
 from simulation.world import Setup, running
 
@@ -29,5 +30,8 @@ def later_offloads_s(seed):
         return mean(offload.ended_s - offload.began_s for offload in offloads[10:])
 
 
+@pytest.mark.slow
 def test_the_window_opens_on_an_uneven_path_although_the_link_is_never_full_for_long():
     assert mean(map(later_offloads_s, range(8))) < 0.1
+    with bugs.uneven_path_is_taken_for_slow():
+        assert mean(map(later_offloads_s, range(8))) > 0.1

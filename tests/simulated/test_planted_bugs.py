@@ -99,6 +99,11 @@ CASES = {
         under("restart_node", durable=True, keys=8, replicas=2),
     ),
     bugs.served_before_publish: ("one write", CALM | {"mischief": 0.3, "replicas": 2}),
+    bugs.failed_write_drops_the_stored_one: (
+        "saved means readable",
+        CALM | {"replicas": 3, "mischief": 0.3, "keys": 3},
+    ),
+    bugs.expiry_drops_the_stored_write: ("saved means readable", {"scenario": two_writes}),
     bugs.expiry_drops_complete_writes: ("saved means readable", {"scenario": two_writes}),
     bugs.exact_keys_take_any_write: (
         "one write",
