@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import struct
 import subprocess
 import sys
 import tarfile
@@ -13,7 +14,9 @@ import zlib
 import pytest
 from cluster import eventually
 from durable import flip, opened
+from indexes import held
 from msgspec import msgpack
+from raw import GENERATION, block_id
 from released_nodes import (
     CAPACITY,
     CHAINS,
@@ -27,8 +30,12 @@ from released_nodes import (
     archive_of,
     flags_of,
 )
+from xxhash import xxh3_64_intdigest
 
 from kvpact import Reason
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.operator.admin import Admin
+from kvpact.keys.identity import digest
 from kvpact.migrations.node import upgrade
 from kvpact.node.volume.directory import FILES
 
@@ -67,6 +74,9 @@ class OldStore:
             self.cluster.add_node(CAPACITY, *flags, address=address).start()
         for node in self.cluster.nodes:
             eventually(lambda node=node: not node.stats().obstacle, 30)
+
+    def admin(self):
+        return Admin(parse_location(STORES["etcd"]))
 
     def replica(self, sizes, generation="kept"):
         addresses = [self.cluster.address() for _ in sizes]
@@ -138,6 +148,62 @@ def test_it_opens_whole_in_new_containers_under_new_addresses(unpack, cluster, r
     old.outside.clear()
     old.start([NODES[1], NODES[0], cluster.address()])
     old.assert_holds()
+
+
+@pytest.mark.slow
+@pytest.mark.etcd
+@pytest.mark.parametrize("third", ["is empty", "is dead"])
+@pytest.mark.parametrize("release", ["d101ca9", "3996df4", "a72ce54"])
+def test_a_node_that_misses_the_upgrade_costs_only_its_own_blocks_until_it_is_back(
+    unpack, cluster, release, third
+):
+    """K214."""
+    old = unpack(release, "etcd")
+    old.directories[2].rename(kept := old.folder / "kept")
+    old.start(NODES if third == "is empty" else NODES[:2])
+    with old.replica(LAYOUTS[0]) as replica:
+        eventually(lambda: set(replica.run("lookup", PLAIN).reasons) == {None, Reason.ABSENT}, 30)
+        assert sum(replica.reloaded(PLAIN, PLAIN)) > len(PLAIN) / 3
+    cluster.add_node(CAPACITY, "--data-dir", kept, *flags_of("etcd", 2)).start()
+    old.admin().wait_even(len(cluster.nodes), 30)
+    old.assert_holds()
+
+
+@pytest.mark.slow
+@pytest.mark.etcd
+@pytest.mark.parametrize("release", RELEASES)
+def test_an_upgraded_node_hands_over_each_of_its_blocks_once(unpack, cluster, release):
+    """K321."""
+    old = unpack(release, "etcd")
+    old.start()
+    (admin := old.admin()).wait_even(len(NODES), 30)
+    blocks = sum(node.stats().blocks for node in cluster.nodes)
+    admin.start_drain(NODES[0])
+    admin.wait_drained(NODES[0], 30)
+    assert sum(node.stats().blocks for node in cluster.nodes[1:]) == blocks
+    old.assert_holds()
+
+
+def test_a_full_ledger_of_format_1_opens_whole(tmp_path):
+    """K241. Each cell has one block, and today's record of one block takes more room."""
+    cells, size, capacity_bytes = 1 << 14, 512, 64 << 20
+    blocks, records = [block_id(n) for n in range(cells)], []
+    for at, block in enumerate(blocks):
+        stamp = (1 << 62) + at
+        checksum = xxh3_64_intdigest(bytes(size)) ^ stamp ^ int.from_bytes(block[:8], "little")
+        numbers = (stamp, size, at, 0, 1, 1, 1, checksum, at * size, size)
+        record = block + GENERATION + struct.pack("<QQQHHHIQQQ", *numbers)
+        records.append(b"\xff" * 4 + record.ljust(124, b"\0"))
+    header = {"kvpact_data_version": 1, "capacity_bytes": capacity_bytes, "nonce": "nonce"}
+    (tmp_path / "kvpact.json").write_text(json.dumps(header | {"address": "192.0.2.1:1"}))
+    (tmp_path / "kvpact.ledger").write_bytes(b"\1" * cells + b"".join(records))
+    (tmp_path / "kvpact.retired").write_bytes(bytes(1 << 20))
+    (tmp_path / "kvpact.blocks").touch()
+    os.truncate(tmp_path / "kvpact.blocks", capacity_bytes)
+    upgrade(tmp_path, "192.0.2.1:1", None)
+    with opened(tmp_path, capacity_bytes) as index:
+        for at in [*range(0, cells, 256)] * 2:  # the first round has it read them all
+            assert all(held(index, blocks[at : at + 256]))
 
 
 def end_the_terms(old):
@@ -234,12 +300,17 @@ upgrade(pathlib.Path(sys.argv[2]), sys.argv[3], None)
 """
 
 
+def blocks_and_ledger(directory):
+    return [digest((directory / f"kvpact.{name}").read_bytes()) for name in ("blocks", "ledger")]
+
+
 @pytest.mark.slow
 @pytest.mark.timeout(300)
 def test_a_kill_at_any_step_of_the_upgrade_loses_no_block(unpack):
     old = unpack("a72ce54", "names")
     shutil.copytree(directory := old.directories[0], whole := old.folder / "whole")
-    assert (blocks := old.upgraded_blocks())
+    assert old.upgraded_blocks()
+    upgraded = blocks_and_ledger(directory)
     for steps in range(100):
         shutil.rmtree(directory)
         shutil.copytree(whole, directory)
@@ -247,7 +318,7 @@ def test_a_kill_at_any_step_of_the_upgrade_loses_no_block(unpack):
         command = [sys.executable, "-c", DYING, str(steps), directory, NODES[0]]
         if (code := subprocess.run(command).returncode) != 9:
             break
-        assert old.upgraded_blocks() == blocks, steps
+        assert old.upgraded_blocks() and blocks_and_ledger(directory) == upgraded, steps
     assert code == 0 and steps > 10
 
 

@@ -133,7 +133,7 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
                 roster = form_epoch(link, fake, real)
                 eventually(lambda: executor.stats().epoch == epoch_id(roster))  # noqa: B023
                 op_id = next(replica.ids)
-                executor.offload(op_id, [b"a", b"b"], [0, 0], if_absent=True)
+                executor.offload(op_id, [b"a", b"new %d" % op_id], [0, 0], if_absent=True)
                 executor.lookup(None, [b"a"], label=op_id)
                 batch = [messages.message() for _ in range(30)]
                 rng.shuffle(batch)

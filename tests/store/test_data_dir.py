@@ -87,7 +87,16 @@ def test_only_its_exact_key_gets_a_write_in_doubt_across_a_restart(node):
 
 @pytest.mark.slow
 def test_a_kill_at_any_moment_loses_no_complete_write(cluster, data):
-    node, rng, written = durable_node(cluster, data, "256MiB"), random.Random(0), []
+    """Nor a verdict that the node has confirmed, which any key but an exact one needs."""
+    node, rng = durable_node(cluster, data, "256MiB"), random.Random(0)
+    written, confirmed = [], set()
+
+    def assert_kept(writes):
+        for block, stamp, content in writes:
+            with RawClient(node.address) as client:
+                assert client.get(block, 20_000, stamp) == content
+                assert block not in confirmed or client.get(block, 20_000) == content
+
     for _ in range(40):
         with RawClient(node.address) as client:
             threading.Timer(rng.uniform(0.005, 0.05), node.process.kill).start()
@@ -97,14 +106,11 @@ def test_a_kill_at_any_moment_loses_no_complete_write(cluster, data):
                     tag = client.put(block, content)
                     written.append((block, first_stamp(tag), content))
                     client.settle(tag)
+                    confirmed.add(block)
         restart(node)
-        for block, stamp, content in written[-5:]:
-            with RawClient(node.address) as client:
-                assert client.get(block, 20_000, stamp) == content
-    assert len(written) >= 15
-    for block, stamp, content in written:
-        with RawClient(node.address) as client:
-            assert client.get(block, 20_000, stamp) == content
+        assert_kept(written[-5:])
+    assert len(confirmed) >= 15
+    assert_kept(written)
 
 
 def test_a_clean_stop_keeps_blocks_too(node):

@@ -15,6 +15,7 @@ from raw import GENERATION, RawClient, block_id, is_retired, retire, revoke
 from kvpact.keys.identity import generation_id
 from kvpact.node.index.index import Index
 from kvpact.node.serve.logs import Logs
+from kvpact.node.volume.saved_logs import RECORD_BYTES
 from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol.messages import (
     AskLog,
@@ -127,6 +128,25 @@ def test_a_listed_nodes_log_outlasts_a_restart_and_the_loss_of_its_memory(
         shutil.rmtree(folder, ignore_errors=True)
     node.start()
     assert not is_retired(node.address, OLD)
+
+
+@pytest.mark.parametrize("spare", ["kept", "lost"])
+def test_noise_in_the_log_takes_no_room_from_true_entries(cluster, tmp_path, spare):
+    data, cache, later = tmp_path / "data", tmp_path / "cache", generation_id("later")
+    node = cluster.node("1MiB", "--data-dir", data, env={"XDG_CACHE_HOME": str(cache)})
+    for generation in (OLDER, OLD):
+        retire(node.address, generation)
+    node.kill()
+    saved = (data / "kvpact.log").read_bytes()
+    noise = random.Random(0).randbytes(len(saved) - RECORD_BYTES)
+    (data / "kvpact.log").write_bytes(saved[:RECORD_BYTES] + noise)
+    if spare == "lost":
+        shutil.rmtree(cache)
+    node.start()
+    retire(node.address, later)
+    restart(node)
+    assert is_retired(node.address, OLDER) and is_retired(node.address, later)
+    assert is_retired(node.address, OLD) == (spare == "kept")
 
 
 def test_a_cache_folder_that_cannot_be_written_stops_no_retirement(cluster, capfd):
