@@ -67,7 +67,14 @@ A lone rank has nobody to differ from, so it keeps `None`.
 Offloads of one plain key were held in the order of their submits, so that the later one won. Now none replaces another, and the node's line of
 claims decides, as it always did for placed keys. The 150 lines and the three fields in each pairing are gone.
 
-One thing got worse. After a [repeated name](bugs/K1-reused-name.md), a retry used to replace the doubtful write. Now it hits it, and the withdrawal
-then takes the block. Withdrawing as soon as the retry is submitted was written and taken out again: it also withdraws when all ranks have repeated
-and one is merely a little slower, which the manual rules out. Holding the retry back for the full second makes its peers time out.
-The manual says to reload first, which waits for the outcome.
+One thing got worse at first. After a [repeated name](bugs/K1-reused-name.md), a retry used to replace the doubtful write. Now it hit that, and the
+withdrawal then took the block. This was first written down as a limit, and a review of the changed tests showed it to be a new loss.
+
+| Option | |
+|---|---|
+| Withdraw as soon as the retry is submitted | Written, and taken out. It also withdraws when all ranks have repeated and one is a little slower |
+| Hold back only the rank that repeated | Its peers claim at once, and their `hit` becomes the verdict |
+| Hold back its offer of the name | Its peers time out after just that second |
+| **Its offer asks for a roll call, which it answers once the nodes have the withdrawal** | Built. It costs a flag in offers and pairings |
+
+A retry with an id has no offer, so its peers have begun. It waits too, and fails if the blocks are withdrawn.

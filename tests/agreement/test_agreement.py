@@ -369,6 +369,7 @@ def test_a_block_is_positive_exactly_when_all_say_yes_to_one_complete_write(rank
         said = {c for c, _ in block}
         writes = {write for c, write in block if c == codes.HIT or codes.HIT not in said}
         agreed = codes.ABSENT not in said and len(writes) == 1 and said != {codes.STAGED}
+        assert not agreed or (code == codes.HIT) == (codes.HIT in said)
         assert not agreed or stamps[8 * at : 8 * at + 8] == writes.pop() * 8
         assert (code <= codes.HIT) == agreed
 

@@ -8,7 +8,7 @@ import time
 import pytest
 from cluster import agreed, eventually
 
-from kvpact import Pressure, Reason
+from kvpact import Pressure, Reason, Verdict
 from kvpact.client import calls
 
 
@@ -41,11 +41,9 @@ def restart(replica, rank):
 def test_calls_with_labels_work_at_once_after_a_rank_restarts(cluster):
     replica = cluster.replica(2)
     for label in range(2):
-        assert all(
-            agreed(
-                [e.offload(None, [b"key"], [0], label=label, if_absent=True) for e in replica.ranks]
-            ).ok
-        )
+        keys = [b"key %d" % label]
+        offloads = [e.offload(None, keys, [0], label=label, if_absent=True) for e in replica.ranks]
+        assert agreed(offloads).verdicts == (Verdict.STORED,)
         restart(replica, 1)
 
 

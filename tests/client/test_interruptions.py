@@ -66,7 +66,8 @@ def test_an_exception_at_any_point_of_a_call_does_no_lasting_damage(cluster):
         with suppress(KeyboardInterrupt), interrupted(step, raise_it) as reached:
             work(executor)
         eventually(lambda: drained(executor), 5)
-        assert all(executor.offload(None, [b"key"], [0], if_absent=True).result(10).ok), step
+        offload = executor.offload(None, [b"key", b"%d" % step], [0, 0], if_absent=True)
+        assert all(offload.result(10).ok) and offload.result().verdicts[1] == "stored", step
         if not reached and step > 400:
             break
 

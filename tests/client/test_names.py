@@ -34,8 +34,6 @@ def test_a_name_is_used_up_however_its_call_ends(cluster, end):
     agreed(first)
     with pytest.raises(ValueError, match="new label"):
         replica.ranks[0].offload(None, [b"key"], [1], label="a", if_absent=True)
-    # The repeat has the first attempt withdrawn, and a retry could still hit that.
-    assert not any(replica.run("reload", [b"key"], [2]).ok)
     retries = [e.offload(None, [b"key"], [0], label="b", if_absent=True) for e in replica.ranks]
     assert all(agreed(retries).ok)
     # Another kind makes another name, and the misuse has left its slot free.

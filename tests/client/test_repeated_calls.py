@@ -100,7 +100,6 @@ def test_a_successor_withdraws_what_its_predecessor_stored(cluster, placed):
 def test_the_withdrawal_leaves_a_later_write_of_the_key(cluster):
     replica = cluster.replica(2)
     store_two_attempts(replica, None, "request")()
-    assert not any_hit(replica)
     retries = [e.offload(None, [b"key"], [1], label="retry", if_absent=True) for e in replica.ranks]
     assert agreed(retries).verdicts == (Verdict.STORED,)
     assert any_hit(replica) and replica.holds(2, "second")
@@ -155,10 +154,21 @@ def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
     eventually(lambda: not cluster.nodes[0].stats().blocks)
 
 
-@pytest.mark.xfail(reason="K1", strict=False, raises=AssertionError)
-def test_a_retry_that_follows_a_repeat_at_once_stores_its_block(cluster):
-    """It hits the first attempt, which is withdrawn a moment later."""
+def test_a_retry_with_an_id_never_hits_what_is_being_withdrawn(cluster):
+    """Its peers begin at once, so it cannot be stored either."""
     replica = cluster.replica(2)
-    store_two_attempts(replica, None, "request")()
-    retries = [e.offload(None, [b"key"], [1], label="retry", if_absent=True) for e in replica.ranks]
-    assert all(agreed(retries).ok) and any_hit(replica)
+    store_two_attempts(replica, 7, None)()
+    retry = agreed([e.offload(8, [b"key"], [1], if_absent=True) for e in replica.ranks])
+    assert retry.verdicts == (Verdict.FAILED,)
+    eventually(lambda: not cluster.nodes[0].stats().blocks)
+
+
+@pytest.mark.parametrize(("op_id", "label"), [(8, None), (None, "retry")])
+def test_a_retry_hits_a_first_attempt_that_every_rank_has_repeated(cluster, op_id, label):
+    replica = cluster.replica(2)
+    store_two_attempts(replica, 7, None)()
+    time.sleep(0.1)  # its peer is a little slower
+    first = replica.ranks[0].offload(op_id, [b"key"], [1], label=label, if_absent=True)
+    repeat(replica.ranks[1], 7, None)
+    second = replica.ranks[1].offload(op_id, [b"key"], [1], label=label, if_absent=True)
+    assert agreed([first, second]).verdicts == (Verdict.HIT,) and any_hit(replica)

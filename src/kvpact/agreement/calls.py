@@ -86,7 +86,7 @@ class Calls:
         elif pairing.operation:
             due = self._unpaired.pop(handle)
             del self._names[handle]
-            self._start(Started(handle, pairing.operation))
+            self._start(Started(handle, pairing.operation, pairing.roll_call))
             if due:
                 self.hasten(handle)
         else:

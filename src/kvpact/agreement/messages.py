@@ -74,6 +74,7 @@ class Offer(Plain):
     kind: Annotated[int, Meta(ge=0, lt=KINDS)]
     name: bytes  # a digest of its keys and its label
     handle: int | None = None  # None if the rank refused the call
+    roll_call: bool = False  # no rank is to begin before this one has said that it is ready
 
 
 class Pairing(Plain):
@@ -82,6 +83,7 @@ class Pairing(Plain):
     operation: Operation | None  # the calls' id, or None if they have failed
     handles: list[int | None]
     code: int = 0  # why they failed
+    roll_call: bool = False  # some offer asked for one
 
 
 class Tail(Plain):
@@ -203,6 +205,7 @@ class Started(Plain):
 
     handle: int
     operation: Operation
+    roll_call: bool = False  # as in `Pairing`
 
 
 class Due(Plain):

@@ -21,6 +21,7 @@ class _Attempt:
     first_s: float  # when the first rank made the call
     handles: dict[int, int | None] = field(default_factory=dict)  # by rank; None if it refused
     code: int = 0  # why it has failed
+    roll_call: bool = False
 
 
 class Pairer:
@@ -46,6 +47,7 @@ class Pairer:
             elif attempt.handles and self._overdue(attempt, now):
                 self._fail(name, codes.PEER_LATE)
         attempt.handles[rank] = offer.handle
+        attempt.roll_call |= offer.roll_call
         attempt.first_s = min(attempt.first_s, called_s)
         if attempt.code:
             self._tell_failure({rank: offer.handle}, attempt.code)
@@ -55,7 +57,8 @@ class Pairer:
             del self.waiting[name]
             self._last_id += 1
             operation = (PAIRED_SERIES + offer.kind, self._last_id)
-            self.pairings.append(Pairing(operation, self._by_rank(attempt.handles)))
+            by_rank = self._by_rank(attempt.handles)
+            self.pairings.append(Pairing(operation, by_rank, roll_call=attempt.roll_call))
 
     def expire(self, now: float) -> None:
         for name in [name for name, each in self.waiting.items() if self._overdue(each, now)]:

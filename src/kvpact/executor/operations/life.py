@@ -2,7 +2,8 @@
 
 | Stage   | It waits for                                  | Then                              |
 |---------|-----------------------------------------------|-----------------------------------|
-| WAITING | an offload only: its id, and the roll call    | its I/O begins                    |
+| WAITING | a repeat of its keys to be settled; for an    | its I/O begins                    |
+|         | offload also its id, and any roll call        |                                   |
 | WORKING | the nodes, and the checksums of shared slices | the rank has its vote             |
 | VOTED   | its id, to send the vote; then the verdict;   | the result goes to the scheduler  |
 |         | for `stored`, the nodes' word that they have  |                                   |
@@ -98,6 +99,7 @@ class _Operation(Struct, gc=False):
     deadline_s: float = inf  # the caller's
     stage: Stage = WAITING
     id: Operation = _NO_ID  # a call with a name gets its id from the leader
+    roll_call: bool = False  # some rank has asked for one
     task: Task | None = None
     step: Step | None = None  # with which its task begins, if this rank is to move anything
     sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
@@ -158,7 +160,9 @@ class Operations:
         self.welcome.arrived()
         if submit.op_id is not None:
             return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
-        self._member.open(handle, Offer(submit.kind, submit.name), self._loop.now)
+        doubtful = submit.kind == OFFLOAD and self.repeats.doubts(submit)
+        offer = Offer(submit.kind, submit.name, roll_call=doubtful)
+        self._member.open(handle, offer, self._loop.now)
         # A read harms nothing, so it need not wait for its id.
         if submit.kind != OFFLOAD and self._member.phase is RUNNING:
             self._read(operation)
@@ -167,6 +171,7 @@ class Operations:
         """The operation has its id, and no rank is known to have voted no."""
         operation = self.open[started.handle]
         call, operation.id = operation.call, started.operation
+        operation.roll_call = started.roll_call
         crashpoints.reach("taken")
         if isinstance(call, Submit) and call.op_id is None:
             operation.moved_s = self._loop.now
@@ -210,9 +215,15 @@ class Operations:
             member.cancel(operation.handle, codes.NODE_UNHEALTHY)
 
     def _prepare_offload(self, operation: _Operation) -> None:
+        call, layout = operation.call, self._tasks.layout
+        roll_call = operation.roll_call or layout.shared
+        if isinstance(call, Submit) and self.repeats.holds_up(operation.handle, call):
+            if not roll_call and self.repeats.withdraws(call):  # its peers have begun
+                self._member.cancel(operation.handle, codes.RIVAL_WRITE)
+            return
         task, operation.step = self._build(operation, operation.id)
-        task.operation, layout = (operation.epoch, *operation.id), self._tasks.layout
-        if isinstance(call := operation.call, Submit) and task.offload and self._member.size > 1:
+        task.operation = (operation.epoch, *operation.id)
+        if isinstance(call, Submit) and task.offload and self._member.size > 1:
             self.repeats.begun(operation.handle, call, task.offload.tag)
         if layout.shared:
             if layout.sender(layout.part.rank, operation.digest[0]) != layout.rank:
@@ -222,6 +233,7 @@ class Operations:
                 operation.sums = array("Q")
                 steps = checksums(task.pool or self._pool, task.slots, operation.sums)
                 self._summing[operation.handle] = steps
+        if roll_call:
             self._roll_call.answer(operation.id, partial(self._all_present, operation))
         else:
             self._offload_if_ready(operation)
@@ -256,7 +268,7 @@ class Operations:
     def _resume(self, handle: int) -> None:
         if (operation := self.open.get(handle)) and operation.stage is WAITING:
             operation.moved_s = self._loop.now
-            self._read(operation)
+            (self._prepare_offload if operation.call.kind == OFFLOAD else self._read)(operation)
 
     # From the I/O to the vote.
 

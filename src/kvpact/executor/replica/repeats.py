@@ -3,13 +3,15 @@
 A rank that skipped the first attempt pairs its second with the first of its peers, and nothing
 shows that until one of them repeats the call. That rank then asks its peers whether they have
 repeated it as often. If all have, none skipped it, and the blocks stay. Otherwise they may mix two
-attempts, and are withdrawn. Until that is settled this rank reloads none of them.
+attempts, and are withdrawn. Until that is settled this rank neither reloads nor offloads any of
+them. An offload would end as a hit of blocks that are about to go, so it also waits for the nodes
+to have dropped them. Its peers wait with it if there is a roll call, and otherwise it fails.
 
 Any rank may withdraw them by itself, so this needs no agreement. It thus works between two epochs,
 and while a rank closes. The withdrawal is prepared first, so it takes place if this executor dies.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import accumulate, pairwise
 from math import inf
 
@@ -17,11 +19,11 @@ from msgspec import Struct, msgpack
 from xxhash import xxh3_128_digest
 
 from kvpact.executor.transfer.verdicts import Verdicts
-from kvpact.ipc.records import RELOAD, Submit
+from kvpact.ipc.records import OFFLOAD, RELOAD, Submit
 from kvpact.ipc.writes import Writes
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Id
-from kvpact.timing import OVERDUE_S, PEER_TIMEOUT_S
+from kvpact.timing import NODE_SILENCE_S, OVERDUE_S, PEER_TIMEOUT_S
 
 MAX_OPEN = 256  # beyond that, blocks are withdrawn without asking
 
@@ -55,14 +57,15 @@ class Repeats:
         verdicts: Verdicts,
         resume: Callable[[int], None],
     ) -> None:
-        """`resume` is given a reload's handle."""
+        """`resume` is given the handle of a call that was held up."""
         self.open: dict[int, _Repeat] = {}  # by handle, the oldest first
         self._peers, self._send = peers, send
         self._writes = writes
         self._verdicts = verdicts
         self._resume = resume
         self._unended: dict[int, int] = {}  # the numbers of open offloads' writes, by handle
-        self._held: dict[int, None] = {}  # reloads
+        self._held: dict[int, None] = {}
+        self._going: list[tuple[set[bytes], float]] = []  # withdrawn keys, with their `asked_s`
         self._answered_s = -inf
 
     def begun(self, handle: int, offload: Submit, tag: bytes) -> None:
@@ -112,13 +115,28 @@ class Repeats:
         """Whether a rank that closes should stay. Its last answer could go down with the link."""
         return bool(self.open) or now < self._answered_s + OVERDUE_S
 
-    def holds_up(self, handle: int, read: Submit) -> bool:
-        if self.open and read.kind == RELOAD and _keys(read) & self._doubtful_keys():
+    def doubts(self, call: Submit) -> bool:
+        """Whether the call could meet a write that may be withdrawn, or is being."""
+        if call.kind == OFFLOAD and self.withdraws(call):
+            return True
+        asked = (repeat.keys for repeat in self.open.values())
+        return call.kind in (OFFLOAD, RELOAD) and _overlaps(call, asked)
+
+    def withdraws(self, call: Submit) -> bool:
+        return _overlaps(call, (keys for keys, _ in self._going))
+
+    def holds_up(self, handle: int, call: Submit) -> bool:
+        if (self.open or self._going) and self.doubts(call):
             self._held[handle] = None
         return handle in self._held
 
     def tick(self, now: float) -> None:
         """Other replicas may reload the blocks meanwhile, so `peer_timeout_s` adds no time."""
+        if self._going:
+            # A node that is away learns of the withdrawal before this rank's next request.
+            since_s = now - PEER_TIMEOUT_S - NODE_SILENCE_S if self._verdicts.owed else inf
+            self._going = [each for each in self._going if each[1] > since_s]
+            self._resume_all()
         self.stop_asking(now - PEER_TIMEOUT_S)
 
     def stop_asking(self, asked_before_s: float) -> None:
@@ -126,9 +144,6 @@ class Repeats:
             if repeat.asked_s <= asked_before_s:
                 repeat.given_up = True
                 self._settle(handle)
-
-    def _doubtful_keys(self) -> set[bytes]:
-        return set().union(*(repeat.keys for repeat in self.open.values()))
 
     def _settle(self, handle: int) -> None:
         repeat = self.open.get(handle)
@@ -140,12 +155,17 @@ class Repeats:
         tag = repeat.question.tag
         if repeat.awaited:
             self._verdicts.withdraw(tag)
+            self._going.append((repeat.keys, repeat.asked_s))
             self._writes.forget(repeat.number)
         elif all(other.question.tag != tag for other in self.open.values()):
             self._verdicts.spare(tag)
+        self._resume_all()
+
+    def _resume_all(self) -> None:
+        """Those that are still in doubt are held up again."""
         held, self._held = self._held, {}
-        for reload in held:
-            self._resume(reload)
+        for handle in held:
+            self._resume(handle)
 
 
 def _attempt(call: Submit) -> bytes:
@@ -153,6 +173,11 @@ def _attempt(call: Submit) -> bytes:
     of generation may lie between them."""
     keys = call.name or (call.lengths, call.keys, call.pieces)
     return xxh3_128_digest(_encode(("repeat", call.op_id, keys)))
+
+
+def _overlaps(call: Submit, key_sets: Iterable[set[bytes]]) -> bool:
+    keys = set[bytes]().union(*key_sets)
+    return bool(keys) and not keys.isdisjoint(_keys(call))
 
 
 def _keys(call: Submit) -> set[bytes]:

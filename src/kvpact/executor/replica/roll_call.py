@@ -1,8 +1,10 @@
 """Where ranks share a shard, an offload begins only once every rank has taken it.
 
 One rank sends a shard's slices, so a write could be complete on its node while the other ranks
-knew nothing of it. If that rank then died, nobody could abort the write, and it would hide the
-stored one until it expired and took that with it.
+knew nothing of it. If that rank then died, nobody could abort the write, and it would keep
+other writers out until it expired.
+
+A rank also asks for a roll call if it must keep its peers from beginning (see `repeats.py`).
 """
 
 from collections import OrderedDict
