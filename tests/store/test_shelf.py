@@ -116,6 +116,16 @@ def test_both_writes_outlast_a_handover_while_the_taker_writes_and_either_is_kil
     assert len(writes) > len(blocks)
 
 
+def test_blocks_of_many_ranges_stay_with_their_offload():
+    """A segment for each would use up the taker's memory, and so evict them."""
+    (giver, taker), rng = pair(), Random(0)
+    for _ in range(8):
+        giver.store([rng.randbytes(16) for _ in range(200)], 1)
+    giver.give(taker)
+    assert taker.index.snapshot().blocks == 1600
+    assert taker.index.published.policy.held_segments <= 16
+
+
 def test_a_confirmation_that_comes_after_the_range_has_been_back_deletes_nothing():
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
     giver.store(blocks, 10)

@@ -81,7 +81,10 @@ class Ranges:
 class Giver:
     def __init__(self, name: str, ranges: Ranges, shelf: Shelf, clock: Callable[[], float]) -> None:
         self._name, self._ranges, self._shelf, self._clock = name, ranges, shelf, clock
-        self._strays: dict[int, bytearray] = {}  # by range, the writes that it has yet to give
+        # The writes that it has yet to give, by their owners' addresses. They are in the order of
+        # the scan, so that the blocks of one offload stay together.
+        self._strays: dict[str, bytearray] = {}
+        self._stray_ranges: set[int] = set()
         self._scanned: object = None  # the state that the last scan began in, unless it found some
         self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
         self._clean_since = -1  # `Ranges.closed`, when it had nothing left to give
@@ -97,7 +100,7 @@ class Giver:
             return Report()
         if self.is_idle:
             return Report(clean_at=current.version)
-        unlisted = ranges.leaving.union(self._strays if self._is_listed(current) else ())
+        unlisted = ranges.leaving.union(self._stray_ranges if self._is_listed(current) else ())
         unlisted -= ranges.owned | current.held_by(self._name)
         return Report(0, tuple(sorted(unlisted)), len(current.owners)) if unlisted else Report()
 
@@ -108,8 +111,8 @@ class Giver:
             if current and self._ranges.is_member:
                 yield from self._close_ranges(current)
                 yield from self._look_for_strays(current)
-                for address, ranges in _by_owner(current, list(self._strays)).items():
-                    gave |= yield from self._give(current, address, ranges)
+                for address in list(self._strays):
+                    gave |= yield from self._give(current, address)
             is_stuck = self._strays and not gave and current is self._ranges.map
             gap_s = min(max(2 * gap_s, HURRIED_ROUND_S), LONGEST_ROUND_S) if is_stuck else 0.0
             yield None
@@ -131,40 +134,53 @@ class Giver:
         state = closed, _ = ranges.closed, ranges.elsewhere(list(shelf.unsettled(orphans=True)))
         is_settled = not ranges.elsewhere(list(shelf.unsettled(orphans=False)))
         if state != self._scanned or not self._is_listed(current):
-            strays: dict[int, bytearray] = {}
-            mask = len(current.owners) - 1
+            strays: dict[str, bytearray] = {}
+            found, nodes, mask = set[int](), current.nodes, len(current.owners) - 1
             for writes in shelf.scan(ranges.elsewhere):
                 for block, stamp in writes:
-                    index = int.from_bytes(block[:4], "little") & mask
-                    strays.setdefault(index, bytearray()).extend(_WRITE.pack(block, stamp))
+                    found.add(index := int.from_bytes(block[:4], "little") & mask)
+                    owner = nodes[current.owners[index]]
+                    strays.setdefault(owner, bytearray()).extend(_WRITE.pack(block, stamp))
                 yield 0.0
-            self._strays, self._listed_in = strays, (closed, mask + 1)
+            self._strays, self._stray_ranges, self._listed_in = strays, found, (closed, mask + 1)
             self._scanned = None if strays else state
         self._clean_since = closed if is_settled and not self._strays else -1
 
-    def _give(self, current: StoreMap, address: str, ranges: list[int]) -> Errand[bool]:
-        """Whether it got rid of any. What the taker has no room for is found by the next scan."""
-        if current is not self._ranges.map:
-            return False
-        for index in filter(self._ranges.takes, ranges):  # they have come back
-            del self._strays[index]
-        gave, offset = False, 0
-        ranges = [index for index in ranges if index in self._strays]
-        answer = (yield from self._hand(current, address, [])) if ranges else None
-        while answer and ranges and (offset or not answer.wait):
-            dealt, pieces = self._shelf.read(self._next_writes(ranges), offset)
+    def _give(self, current: StoreMap, address: str) -> Errand[bool]:
+        """Whether it got rid of any. The next scan finds those that the taker has no room for, and
+        those that have another owner by now."""
+        left, gave, offset = self._strays[address], False, 0
+        answer: Handed | None = None
+        while left and current is self._ranges.map and not (answer and answer.wait and not offset):
+            batch = list(_WRITE.iter_unpack(left[: MAX_BATCH_BLOCKS * _WRITE.size]))
+            due = [at for at, (block, _) in enumerate(batch) if self._owner_of(block) == address]
+            if not due:
+                del left[: len(batch) * _WRITE.size]
+                yield 0.0
+                continue
+            # The first message only asks for the turn.
+            dealt, pieces = (
+                self._shelf.read([batch[at] for at in due], offset) if answer else (0, [])
+            )
             asked_s = self._clock()
             if not (answer := (yield from self._hand(current, address, pieces))):
                 break
-            if not (offset := answer.offset):
+            if dealt and not (offset := answer.offset):
                 sent = [write for piece in pieces for write in writes_of(piece)]
                 self._shelf.drop(list(compress(sent, answer.kept)))
-                self._strike(ranges, dealt)
+                del left[: (due[dealt - 1] + 1) * _WRITE.size]
                 gave |= any(answer.kept)
             yield self._rest_s(self._clock() - asked_s)
-            if current is not self._ranges.map:
-                break
+        if not left:
+            del self._strays[address]
         return gave
+
+    def _owner_of(self, block: bytes) -> str:
+        """Its address, unless this node takes the block itself."""
+        current, index = self._ranges.map, self._ranges.of(block)
+        if current is None or self._ranges.takes(index):
+            return ""
+        return current.members[current.owners[index]].address
 
     def _hand(self, current: StoreMap, address: str, pieces: list[Piece]) -> Errand[Handed | None]:
         """None unless both nodes have that map throughout."""
@@ -172,19 +188,6 @@ class Giver:
         answer = yield Question(address, Hand(packed_id, pieces), PIECE_S)
         agrees = isinstance(answer, Handed) and answer.map_id == packed_id
         return answer if agrees and current is self._ranges.map else None
-
-    def _next_writes(self, ranges: list[int]) -> list[Write]:
-        packed, most = bytearray(), MAX_BATCH_BLOCKS * _WRITE.size
-        for index in ranges[:MAX_BATCH_BLOCKS]:
-            packed += self._strays[index][: most - len(packed)]
-        return list(_WRITE.iter_unpack(packed))
-
-    def _strike(self, ranges: list[int], count: int) -> None:
-        size = count * _WRITE.size
-        while ranges and size >= len(self._strays[ranges[0]]):
-            size -= len(self._strays.pop(ranges.pop(0)))
-        if ranges:
-            del self._strays[ranges[0]][:size]
 
     def _rest_s(self, took_s: float) -> float:
         self._owed_s += took_s

@@ -111,6 +111,10 @@ class Member:
         return self.obstacle or (WITHOUT_ETCD + self.etcd_trouble if is_cut_off else "")
 
     @property
+    def is_handing_over(self) -> bool:
+        return self._ranges.is_member and self._is_caught_up and not self._giver.is_idle
+
+    @property
     def has_left(self) -> bool:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
         return self._was_in and self._loop.now > self._out_s + PARTING_S

@@ -153,8 +153,7 @@ class Admin:
     def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> None:
         deadline_s = time.monotonic() + timeout_s
         while not done(snapshot := self.snapshot()):
-            holdings = snapshot.map.holdings if snapshot.map else ()
-            if timeout_s and any(each.name in snapshot.records for each in holdings):
+            if timeout_s and snapshot.records and snapshot.map and snapshot.map.holders():
                 deadline_s = time.monotonic() + timeout_s  # it takes as long as the blocks need
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"after {timeout_s:g} s, {failure}")
