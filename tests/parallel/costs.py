@@ -26,6 +26,7 @@ WIDE = {
     "tests/engines/test_vllm_generation.py::*pipeline*": 4,
     "tests/engines/test_vllm_generation.py::TestWeightUpdates*": 4,
     "tests/engines/test_vllm_generation.py::*": 2,
+    "tests/known_bugs/test_under_load.py::*": 2,  # these may fail, and would disturb those below
 }
 # The cores of tests that judge load or time. `@pytest.mark.cores(N)` adds a single test. They run
 # together, ahead of all others: a host holds up every core of a virtual machine that is fully busy.
@@ -38,7 +39,6 @@ JUDGING = {
     "tests/test_main_job.py::*": 4,
     "tests/benchmarks/*": 2,
     "tests/client/test_submit_time.py::*": 2,
-    "tests/known_bugs/test_under_load.py::*": 4,
 }
 
 

@@ -83,6 +83,7 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
             watching = _watch(loop, service, words, loop.now + sleep_s)
         else:
             loop.run_once(sleep_s)
+    log_file.drain()
 
 
 def serve_as_courier(channel_fd: int) -> None:
@@ -93,11 +94,12 @@ def serve_as_courier(channel_fd: int) -> None:
     config, loop = msgpack.decode(channel.config.get() or b"", type=Config), Loop()
     network = TcpNetwork(loop, Pump(loop, 1), config.secret)
     spare = Region.create("kvpact-spare", mmap.PAGESIZE)
-    courier = Courier(network, channel, config, spare, LogFile(config.store))
+    courier = Courier(network, channel, config, spare, log_file := LogFile(config.store))
     # A program that runs a store of its own names itself, since its nodes will never return.
     owner = os.environ.get(STORE_OWNER, str(os.getpid()))
     while (sleep_s := courier.turn()) is not None and os.path.exists(f"/proc/{owner}"):
         loop.run_once(sleep_s)
+    log_file.drain()
     os._exit(0)
 
 
