@@ -7,6 +7,6 @@
 **How it shows.** The node waits for a core, and reads its input about every 0.3 to 0.5 s. One rank is opening a new link to it, and takes it for sick,
 although it answers.
 
-**Test.** `tests/simulated/test_starved.py`, expected to fail.
+**Test.** None. The seed tells another story since the simulation's workloads changed, and no run of `starved` has failed since.
 
 Seed 404639 at a01c66e and seed 99306 at 560dc57 fail the same check in `starved`. They were not traced.

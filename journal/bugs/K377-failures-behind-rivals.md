@@ -9,4 +9,7 @@
 and gives up once that has stood still for 1.3 s. The rival seems to wait, for another of its keys, on a write whose
 rank has died. The check excuses such chains only where it sees the middle write as complete. It was not widened.
 
+Those seeds tell other stories since the simulation's workloads changed. With three replicas whose ranks are often late, and a node of three blocks,
+5 of 500 seeds fail an offload as `rival_write`.
+
 **Test.** `tests/known_bugs/test_by_design.py`, expected to fail.

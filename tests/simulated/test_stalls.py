@@ -69,12 +69,8 @@ def test_a_late_rank_that_repeats_its_call_alone_does_not_hold_its_peer_past_2_s
         assert call.ended_s - call.submitted_s < 2
 
 
-# Promise 3 counts its 2 s from the last peer that is in time, and that bound holds here too.
-ADDS_UP = pytest.mark.xfail(
-    reason="a late peer's wait adds to that behind its own unpaired offload",
-    strict=True,
-    raises=AssertionError,
-)
+# The late peer's wait adds to that behind its own unpaired offload, and to six slow messages.
+ADDS_UP = pytest.mark.xfail(reason="K393", strict=True, raises=AssertionError)
 LATE_CALLS = [
     pytest.param(*case, marks=[ADDS_UP] * (case == (0.99, 1, 0.1)))
     for case in product([0.99, 1.001, 1.01, 1.02, 1.04], [0, 1], [0, 0.1])

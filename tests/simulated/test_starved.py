@@ -3,7 +3,6 @@
 import pytest
 
 from kvpact import Kind, Reason
-from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.scenarios import simulate
 from simulation.starved import SHARES, starve, starved
@@ -49,8 +48,3 @@ def test_a_node_that_stops_is_found_out_however_short_the_cores_are(share):
         world.start(replica, Kind.RELOAD, [b"key"])
         clock.run(clock.now + 3)
         assert all(rank.api.stats().nodes[node.address] == 0 for rank in world.ranks)
-
-
-@pytest.mark.xfail(reason="K270", strict=False, raises=Violation)
-def test_a_starved_node_is_not_taken_for_sick_while_a_rank_dials_it():
-    simulate(801114)
