@@ -46,22 +46,27 @@ comes from, as it does when it replaces a node with no directory.
   Peers that start with no directory do not count either, until they have read etcd's log.
 - **Plain reads of etcd seemed enough,** since each change compares revisions. But a node whose member answers from the past
   believes that it is in touch, and never learns another map. Each round again asks the Raft log for the revision.
+- **A directory that was started in a namesake store** handed its blocks over there, and spread its retirements. At first that was written off as
+  a limit, since a store that was founded anew looks the same. A review showed the loss: 173 of 256 blocks were left. The node now saves
+  etcd's addresses with its map, and refuses another origin at other addresses.
+- **Strays were listed by range.** Blocks of plain keys then arrived one to a segment, which was slow and used up the taker's memory.
+  They now keep the order of the scan.
 - **A node with a slow link to etcd** (0.6 s a call) learned of an eviction too late for promise 6. It now asks other nodes as soon as etcd is 1 s overdue.
 
 ## Numbers
 
 One of two nodes is drained while a rank matches stored chains of 64 blocks, on four cores of a machine that was overloaded by other work.
 So the counts hold, but the times (9 to 32 s, against 12 to 16 s) compare nothing. One more run of the new code, with
-the small blocks, had not ended after 100 s, at a load average of 65; its cause was not established.
+the small blocks, had not ended after 100 s, at a load average of 65. Its cause was not established; a later one took 6 s.
 
 | Blocks | Matches that stopped short, 0.7 | Now |
 |---|---|---|
 | 16,384 of 64 KiB | 581 of 947, and 470 of 810 | 0 of 742, and 0 of 1,298 |
-| 256,000 of 1 KiB | 428 of 682, and 398 of 670 | 0 of 508 |
+| 256,000 of 1 KiB | 428 of 682, and 398 of 670 | 0 of 508, and 0 of 437 |
 
 ## What is left
 
-- The log belongs to a store's name. A directory that is started in a namesake store brings its revocations along. It cannot tell
-  that from an etcd that was emptied and founded anew, where it must.
+- An etcd with no store of that name cannot be told from an emptied one, nor a drill's copy from a restored one. A node brings its
+  revocations to both.
 - A write whose verdict is over 15 s late holds up no drain, and is then lost. Waiting would let one dead replica block a drain for ever.
 - A rank on a new machine cannot know a node's address while etcd is down, unless its URL names one.

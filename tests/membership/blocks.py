@@ -1,5 +1,6 @@
 """Enough blocks that every node holds some, written and read as one operation."""
 
+import subprocess
 from itertools import count
 
 import pytest
@@ -22,6 +23,14 @@ def stop(*nodes):
         node.process.terminate()
     for node in nodes:
         assert node.process.wait(20) == 0
+
+
+def refusal(node):
+    """Runs its command once more, which must fail. Returns what it says."""
+    command = [word for word in node.command if word != "--exit-with-parent"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert done.returncode == 2, done.stderr
+    return done.stderr
 
 
 def new_keys(blocks=COUNT):

@@ -8,7 +8,17 @@ import time
 import pytest
 from cluster import StoreNode, eventually
 from losing_time import losing_time
-from membership.blocks import COUNT, Chain, all_stored, new_keys, offload, real, stop, store_all
+from membership.blocks import (
+    COUNT,
+    Chain,
+    all_stored,
+    new_keys,
+    offload,
+    real,
+    refusal,
+    stop,
+    store_all,
+)
 from proxy import DOWN, UP, Proxy
 
 from kvpact.cluster.etcd.location import parse_location
@@ -257,12 +267,15 @@ def test_a_node_that_was_started_in_the_wrong_store_costs_no_block(
     if wrong == "another store":
         other = store.node(url=url)
         admin.wait_even(1, 30)
-        other.pause()  # or it would be given blocks
     stop(mover)
     mover.set_flag("--join", url)
-    mover.start()
-    eventually(lambda: (current := admin.snapshot().map) and mover.address in current.nodes)
-    stop(mover)
+    if wrong == "another store":
+        assert "same name in another etcd" in refusal(mover) and not other.stats().blocks
+    else:
+        mover.start()
+        eventually(lambda: (current := admin.snapshot().map) and mover.address in current.nodes)
+        time.sleep(3)
+        stop(mover)
     mover.set_flag("--join", store.url)
     mover.start()
     store.admin.wait_even(3, 30)

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from cluster import eventually
-from membership.blocks import COUNT, offload, real, stop, store_all
+from membership.blocks import COUNT, offload, real, refusal, stop, store_all
 from proxy import DOWN, UP, Proxy
 from raw import is_retired, retire
 
@@ -142,6 +142,25 @@ def test_a_node_takes_no_retirement_along_to_a_store_of_another_name(store, tmp_
     replica = store.replica(ready=False)
     eventually(lambda: any(offload(replica)[0].ok) or replica.ranks[0].stats().generation_retired)
     assert replica.ranks[0].stats().generation_retired
+
+
+@real
+def test_a_node_takes_no_retirement_along_to_a_namesake_in_another_etcd(
+    store, store_alone, tmp_path
+):
+    (node,) = store.durable(1, tmp_path)
+    assert store.run("retire", "g1", "--force") == 0
+    store.node(url=(other := f"etcd://{store_alone.members[0].address}/{store.name}"))
+    blocks = store_all(replica := store.replica(store=other))
+    stop(node)
+    node.set_flag("--join", other)
+    for _ in range(2):
+        assert "same name in another etcd" in refusal(node)
+    assert blocks.hits(replica) == COUNT and not Admin(parse_location(other)).snapshot().log_head
+    node.set_flag("--join", store.url)
+    node.start()
+    store_all(store.replica(generation="g2"))
+    assert not any(offload(store.replica(ready=False))[0].ok)
 
 
 @real

@@ -4,7 +4,19 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
-from indexes import Disk, complete, drop, held, retire, revoke, run_of, served, store, walk
+from indexes import (
+    Disk,
+    complete,
+    drop,
+    held,
+    retire,
+    revoke,
+    run_of,
+    served,
+    stamps_of,
+    store,
+    walk,
+)
 from msgspec import structs
 
 from kvpact.cluster.errands import Question
@@ -94,26 +106,42 @@ def test_blocks_keep_their_bytes_stamps_and_fork_points_through_a_restart(size):
     assert walk(again, chain).forks == [2]
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_both_writes_outlast_a_handover_while_the_taker_writes_and_either_is_killed(seed):
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(30))
+def test_every_write_outlasts_a_handover_while_the_taker_writes_and_either_is_killed(seed):
     (giver, taker), rng = pair(), Random(seed)
     writes, blocks = [], [block for _ in range(12) for block in run_of(rng, 2)]
     for at in range(0, len(blocks), 2):
         some = blocks[at : at + 2]
         writes += zip(some, giver.store(some, rng.choice([100, 100, PIECE_BYTES + 1])), strict=True)
+    old, stamps, in_doubt = giver.contents(blocks), [stamp for _, stamp in writes], []
+    writes.append((blocks[0], *taker.store(blocks[:1], 1)))
 
     def check():
         indexes = [side.disk.copy().open(CAPACITY_BYTES) for side in (giver, taker)]
-        for block, stamp in writes:
-            assert any(held(index, [block], [stamp])[0] for index in indexes)
+        found = [held(index, *map(list, zip(*writes, strict=True))) for index in indexes]
+        assert all(map(any, zip(*found, strict=True)))
 
     giver.disk.watch = taker.disk.watch = check
     while not giver.giver.is_idle:
         giver.step(taker)
-        if not held(taker.index, [block := rng.choice(blocks)])[0]:
-            writes.append((block, *taker.store([block], 1)))
+        block, fate = rng.choice(blocks), rng.choice(["stored", "failed", "in doubt"])
+        tag, verdict = complete(taker.index, [block])
+        if verdict[0] == codes.STORED and fate == "stored":
+            taker.index.settle(tag, verdict)
+            writes.append((block, *stamps_of(tag, 1)))
+        elif fate != "in doubt" or verdict[0] != codes.STORED:
+            in_doubt.append(tag)
+        if in_doubt and rng.random() < 0.5:
+            taker.index.settle(in_doubt.pop(0), codes.whole(codes.CANCELLED))
     assert all(held(taker.index, [block], [stamp])[0] for block, stamp in writes)
-    assert len(writes) > len(blocks)
+    assert taker.contents(blocks, stamps) == old
+
+    giver.disk.watch = taker.disk.watch = lambda: None
+    taker.index.expire(2 * EXPIRY_S)
+    retire(taker.index, b"g" * 16)
+    for stats in (giver.index.snapshot(), taker.index.snapshot()):
+        assert stats.used_bytes == stats.staged_writes == 0
 
 
 def test_blocks_of_many_ranges_stay_with_their_offload():

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from random import SystemRandom
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from msgspec import DecodeError, json
 
@@ -35,6 +35,11 @@ MAX_STORES = 4  # whose maps a directory remembers, so that a mistyped name cost
 T = TypeVar("T")
 
 log = logging.getLogger(__name__)
+
+
+class _Saved(NamedTuple):
+    endpoints: tuple[str, ...]  # of the etcd that the map is from
+    packed_map: bytes
 
 
 class Directory(Protocol):
@@ -74,12 +79,15 @@ class Agent:
         volume = Volume(name, address, node.index.arena.capacity_bytes, bool(directory))
         formerly = directory.earlier_address if directory else ""
         self._record = Record(volume, os.urandom(12).hex(), formerly)
-        known = self._maps.get(location.name, b""), read_seeds(location)
+        last = self._maps.get(location.name, _Saved(location.endpoints, b""))
+        known = last.packed_map, read_seeds(location)
         store, shelf = store_id(location.scope), Shelf(node)
         self.member = Member(network, store, self._record, node.logs, shelf, *known)
         node.join(self.member)
         self._client = Client(location)
-        self._rounds = Rounds(Etcd(self._client, location.name), self.member, self, SystemRandom())
+        etcd = Etcd(self._client, location.name)
+        is_own_etcd = not set(last.endpoints).isdisjoint(location.endpoints)
+        self._rounds = Rounds(etcd, self.member, self, SystemRandom(), is_own_etcd)
         start_beside(node.loop, self._run)
 
     def leave(self) -> None:
@@ -112,10 +120,12 @@ class Agent:
         return results[0]
 
     def save_map(self, packed_map: bytes) -> bool:
-        if self._maps.get(name := self._location.name) == packed_map and not self._is_failing:
+        name, endpoints = self._location.name, self._location.endpoints
+        new = _Saved(endpoints if self._rounds.is_own_etcd else self._maps[name][0], packed_map)
+        if self._maps.get(name) == new and not self._is_failing:
             return True
-        others = [(other, packed) for other, packed in self._maps.items() if other != name]
-        self._maps = dict([*others, (name, packed_map)][-MAX_STORES:])
+        others = [(other, saved) for other, saved in self._maps.items() if other != name]
+        self._maps = dict([*others, (name, new)][-MAX_STORES:])
         try:
             if self._directory:
                 self._directory.write_note(NOTE, json.encode(self._maps))
@@ -133,10 +143,10 @@ class Agent:
             self._is_failing = True
         return not self._is_failing
 
-    def _read_maps(self) -> dict[str, bytes]:
+    def _read_maps(self) -> dict[str, _Saved]:
         with suppress(OSError, DecodeError, ValueError):
             note = self._directory.read_note(NOTE) if self._directory else self._cached.read_bytes()
-            return json.decode(note, type=dict[str, bytes])
+            return json.decode(note, type=dict[str, _Saved])
         return {}
 
     def _run(self) -> None:

@@ -51,6 +51,10 @@ class TwinError(ValueError):
     """Another live process has the node's directory, or its address."""
 
 
+class ForeignStoreError(ValueError):
+    """The node's directory belongs to a store of the same name in another etcd."""
+
+
 class Host(Protocol):
     def now(self) -> float:
         """On a clock that counts pauses."""
@@ -66,7 +70,11 @@ class Host(Protocol):
 
 
 class Rounds:
-    def __init__(self, etcd: Etcd, member: Member, host: Host, rng: Random) -> None:
+    def __init__(
+        self, etcd: Etcd, member: Member, host: Host, rng: Random, is_own_etcd: bool = True
+    ) -> None:
+        """Without `is_own_etcd`, the node's last map was saved under other addresses of etcd."""
+        self.is_own_etcd = is_own_etcd
         self.trouble = ""  # why the node is not registered
         self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
         self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
@@ -79,7 +87,7 @@ class Rounds:
         self._retry_gap_s = HURRIED_ROUND_S  # doubles with each failure in a row
 
     def run_one(self) -> float:
-        """Returns how long to wait until the next. Raises TwinError."""
+        """Returns how long to wait until the next. Raises TwinError or ForeignStoreError."""
         host, member, began_s = self._host, self._member, self._host.now()
         try:
             gap_s = self._round(self._view(member.view))
@@ -108,6 +116,7 @@ class Rounds:
         if asked_s > self._asked_s + ALIVE_TTL_S:
             self._etcd.forget()
         snapshot, self._asked_s = self._etcd.snapshot(volume), asked_s
+        self._check_origin(snapshot, before)
         self._crowd_gap_s = min(snapshot.live_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
         own = snapshot.records.get(volume.name)
         is_registered = own is not None and own.process == before.record.process
@@ -133,6 +142,18 @@ class Rounds:
             return 0.0  # its effect is the next thing to act on
         is_busy = change or self.trouble or (self._edits and self._editor.busy)
         return HURRIED_ROUND_S if is_busy or asked_s < self._alert_until_s else ROUND_S
+
+    def _check_origin(self, snapshot: Snapshot, view: View) -> None:
+        """In the node's own etcd, a map of another origin shows that the store was founded anew.
+        In any other it is a stranger's, which must get neither its blocks nor its revocations."""
+        if snapshot.map and not self.is_own_etcd:
+            if view.map and view.map.id.origin != snapshot.map.id.origin:
+                raise ForeignStoreError(
+                    "this directory belongs to a store of the same name in another etcd. Correct "
+                    "--join, or empty the directory. If it is the same store, founded anew, delete "
+                    "the directory's kvpact.note-members"
+                )
+            self.is_own_etcd = True
 
     def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
         self._member.hear_etcd(snapshot.map, snapshot.packed_map, entries)
