@@ -64,7 +64,8 @@ local function may_have_left(block)
 end
 
 -- Raises unless the server serves keys. Valkey runs a function without keys even then.
-function requests.check()
+function requests.check(arguments)
+  if arguments[2] == 'first' then orders_seen = nil end -- which tells a user who may not read them
   read_clock()
   follow_exports()
   if clustered and not find(call('CLUSTER', 'INFO'), 'cluster_state:ok', 1, true) then

@@ -27,7 +27,7 @@ def prepare(server: Server) -> Setup:
     if topology.myself in topology.idle:  # a replica is good only for finding the primaries
         return Setup(topology, about["run_id"])
     server.load_library()
-    server.call("check")
+    server.call("check", "first")
     log.bring(server, earlier.unmarked_retirements(server, server.location.seeds))
     log.catch_up(server)
     advice = [earlier.open_blocks(server, topology.clustered), _eviction_advice(server)]
