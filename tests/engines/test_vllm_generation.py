@@ -419,7 +419,7 @@ def test_a_wrong_secret_ends_the_server_with_its_cause(cluster, tmp_path, monkey
 @pytest.mark.parametrize("ranks", ["1", "2"])
 def test_another_protocol_version_ends_the_server_with_its_cause(cluster, tmp_path, ranks):
     (tmp_path / "sitecustomize.py").write_text(
-        "from kvpact.net import proofs\nPROTOCOL_VERSION += 1\n"
+        "from kvpact.protocol import version\nversion.PROTOCOL_VERSION += 1\n"
     )
     newer = cluster.node(env={"PYTHONPATH": str(tmp_path)})
     settings = {"store": newer.address, "generation": "first", "pool_size": "64MiB"}

@@ -34,11 +34,12 @@ def metrics_address(
 def await_store(executor: Executor, logger: logging.Logger) -> None:
     """A store that is down must not keep a server from starting. One that refuses it must.
 
-    The executor is closed before such an error is raised. If the garbage collector closed it later,
-    Python would ignore what is raised meanwhile, and engines stop their workers by a signal whose
-    handler raises.
+    The executor and its pool are closed before such an error is raised. If the garbage collector
+    closed them later, Python would ignore what is raised meanwhile, and engines stop their workers
+    by a signal whose handler raises.
     """
     with ExitStack() as on_error:
+        on_error.callback(executor.pool.close)
         on_error.callback(executor.close)
         try:
             executor.wait_ready(READY_WAIT_S)
