@@ -207,6 +207,16 @@ def test_a_write_that_awaits_its_verdict_follows_once_it_has_one(is_late):
     assert all(held(taker.index, blocks)) and giver.giver.report().clean_at
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K401")
+def test_a_write_whose_verdict_never_comes_stays_readable_for_its_exact_key():
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    tag, _ = complete(giver.index, blocks)
+    giver.index.expire(2 * EXPIRY_S)
+    giver.give(taker)
+    is_still_asked = not giver.giver.report().clean_at
+    assert is_still_asked or all(held(taker.index, blocks, stamps_of(tag, 2)))
+
+
 def test_a_node_names_the_ranges_that_no_map_has_listed_it_for():
     (giver, taker), blocks = pair(), run_of(Random(0), 2, place=(7).to_bytes(4, "little"))
     giver.store(blocks, 10)
