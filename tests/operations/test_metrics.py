@@ -124,6 +124,7 @@ def test_a_node_without_etcd_serves_and_says_so(cluster, tmp_path):
         return [value(address, f"kvpact_node_{name}") for name in ("serving", "isolated")]
 
     eventually(lambda: gauges() == [1, 0] and value(address, "kvpact_node_map_version"), 30)
+    eventually(lambda: value(address, "kvpact_node_handing_over") == 0)
     member.kill()
     eventually(lambda: gauges() == [1, 1], 30)
     member.start()

@@ -29,7 +29,7 @@ WIDE = {
     "tests/known_bugs/test_under_load.py::*": 2,  # these may fail, and would disturb those below
 }
 # The cores of tests that judge load or time. `@pytest.mark.cores(N)` adds a single test. They run
-# together, ahead of all others: a host holds up every core of a virtual machine that is fully busy.
+# together, ahead of all others, since a virtual machine that is fully busy loses time to its host.
 JUDGING = {
     "tests/harness/test_commands.py::*": 4,
     "tests/harness/test_drills.py::*": 4,

@@ -55,10 +55,12 @@ class NodeMetrics(Collector):
         about = "Time in which the node could not have answered."
         yield CounterMetricFamily("kvpact_node_stalled_seconds", about, self._stalled_s)
         member, revoked = node.context.member, node.index.published.revoked
+        handing_over = bool(member and member.is_handing_over)
         for name, about, value in (
             ("serving", "1 while it answers ranks.", node.serving and stuck_s < NODE_SILENCE_S),
             ("isolated", "1 while it serves without etcd.", node.serving and bool(stats.obstacle)),
             ("map_version", "Of its map; 0 without etcd.", member.map_version if member else 0),
+            ("handing_over", "1 while it gives blocks to their new owners.", handing_over),
             ("revocations", "Entries in force of the log of revocations.", len(revoked.entries)),
         ):
             yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
