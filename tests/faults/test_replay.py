@@ -25,11 +25,11 @@ FAULTS = """
 """
 
 
-def write_chats(path, seconds):
+def write_chats(path, times_ms):
     """Each request goes on with any earlier chat, or opens one, so old blocks stay wanted."""
     rng, chats, blocks = random.Random(1), [], iter(range(4, 1 << 30))
     with path.open("w") as file:
-        for at_ms in range(0, 1000 * seconds, 50):
+        for at_ms in times_ms:
             if not chats or rng.random() < 0.3:
                 chats.append([0, 1, 2, 3] * rng.randrange(2))
             chat = rng.choice(chats)
@@ -37,9 +37,9 @@ def write_chats(path, seconds):
             print(json.dumps({"timestamp": at_ms, "hash_ids": chat}), file=file)
 
 
-def replay(tmp_path, seconds, faults, *options, env=None):
-    """Each rule's tally, and the examples of those that were broken."""
-    write_chats(tmp_path / "trace", seconds)
+def replay(tmp_path, times_ms, faults, *options, env=None):
+    """The report, and examples of each rule that was broken."""
+    write_chats(tmp_path / "trace", times_ms)
     (tmp_path / "faults").write_text(faults)
     shape = "--json --etcd --replicas 2 --ranks 3 --slice-bytes 1KiB --capacity 64MiB"
     command = [sys.executable, "-m", "kvpact", "bench", *shape.split(), *options]
@@ -55,7 +55,7 @@ def replay(tmp_path, seconds, faults, *options, env=None):
 @pytest.mark.timeout(240)
 @pytest.mark.parametrize("keys", ["--ids=matches", "--plain-keys"])
 def test_a_replay_keeps_every_promise(tmp_path, keys):
-    report, broken = replay(tmp_path, 60, FAULTS, keys)
+    report, broken = replay(tmp_path, range(0, 60_000, 50), FAULTS, keys)
     assert broken == {} and report["faults"] == 14
     assert min(report["checks"][rule]["checked"] for rule in ("other_write", "unreadable")) > 1000
 
@@ -64,12 +64,12 @@ def test_a_replay_keeps_every_promise(tmp_path, keys):
 PLANTED = {
     "a giver hands nothing over": (
         "from kvpact.node.copy.shelf import Shelf; Shelf.scan = lambda *_: iter([[]])",
-        "3 join node:3",
+        "5 join node:3",
         "unmatched",
     ),
     "a node starts empty on its directory": (
         "import shutil; shutil.rmtree(sys.orig_argv[sys.orig_argv.index('--data-dir') + 1], True)",
-        "3 restart node:0",
+        "5 restart node:0",
         "unmatched",
     ),
 }
@@ -77,6 +77,11 @@ PLANTED = {
 
 @pytest.mark.parametrize("bug", PLANTED)
 def test_a_planted_loss_is_found(tmp_path, bug):
+    """No request comes during the fault, or it would store the lost blocks again unjudged."""
     code, faults, rule = PLANTED[bug]
+    times_ms = [*range(0, 4000, 50), *range(16_000, 19_000, 50)]
     (tmp_path / "sitecustomize.py").write_text(f"import sys\nif 'store' in sys.orig_argv: {code}\n")
-    assert rule in replay(tmp_path, 12, faults, env=os.environ | {"PYTHONPATH": str(tmp_path)})[1]
+    assert (
+        rule
+        in replay(tmp_path, times_ms, faults, env=os.environ | {"PYTHONPATH": str(tmp_path)})[1]
+    )
