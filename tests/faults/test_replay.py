@@ -8,7 +8,8 @@ import sys
 
 import pytest
 
-pytestmark = [pytest.mark.slow, pytest.mark.etcd, pytest.mark.cores(4)]
+# It kept 4 cores 80% busy, and the time limits of promises 3 and 4 need CPU to spare.
+pytestmark = [pytest.mark.slow, pytest.mark.etcd, pytest.mark.cores(6)]
 FAULTS = """
      3 backup    node:0
      5 join      node:3
