@@ -6,6 +6,7 @@ from itertools import count, permutations
 import pytest
 
 from kvpact import Kind, Verdict, crashpoints
+from kvpact.keys.forms import stamp_of
 from kvpact.protocol.messages import PURPOSE, Echo
 from kvpact.timing import COURIER_S
 from simulation import bugs
@@ -330,3 +331,21 @@ def test_an_exact_key_outlasts_the_courier_however_long_the_node_is_away():
         again = world.store_plain(world.replicas[1], KEYS)
         assert served(world) is again
         assert served(world, offload.first.completion.exact_keys) is offload
+
+
+def test_a_match_keeps_its_exact_hits_if_its_link_breaks_while_it_waits_for_a_verdict():
+    with about_to_write(ranks=1) as (world, writer):
+        reader, chain = world.replicas[1], world.fresh_keys(3)
+        stored = world.store_chain(writer, chain[:2])
+        keys = world.match(writer, chain).first.completion.keys[2:]
+        at_first_verdict(world, lambda: cut_from_node(world, writer, 1))
+        assert world.finish(world.start(writer, Kind.OFFLOAD, keys, deadline_s=0.02)).ok
+        match = world.start(reader, Kind.MATCH, chain)
+        world.clock.run(world.clock.now + 0.02)
+        assert not match.first
+        for link in list(reader.ranks[0].executor.links):
+            link.reset()
+        exact_keys = world.finish(match).first.completion.exact_keys
+        assert list(map(stamp_of, exact_keys[:2])) == list(
+            map(stamp_of, stored.first.completion.exact_keys)
+        )

@@ -67,6 +67,7 @@ class Question(Struct, eq=False, gc=False):
     answered: bool = False
     reach: Reach | None = None  # None if the node cannot say
     holdings: bytes = b""  # `Reach.held` by position in the chain; empty if it has nothing
+    held_stamps: bytes = b""  # they stay with `holdings`, though a later answer may be None
 
     @property
     def is_first_lane(self) -> bool:
@@ -79,9 +80,8 @@ class Question(Struct, eq=False, gc=False):
 
     def stamps(self, start: int, stop: int) -> bytes:
         """Of blocks that it holds, by position in the chain."""
-        assert self.reach
         first = self.holdings.count(HELD, 0, start)
-        return self.reach.stamps[8 * first : 8 * (first + stop - start)]
+        return self.held_stamps[8 * first : 8 * (first + stop - start)]
 
     def covers(self, position: int) -> bool:
         return any(start <= position < stop for start, stop in self.spans)
@@ -174,7 +174,8 @@ class Answers:
             at += stop - start
         if not question.holdings:
             self._not_empty.append(question)
-        question.holdings, self.reviewed = bytes(holdings), False
+        question.holdings, question.held_stamps = bytes(holdings), reach.stamps
+        self.reviewed = False
 
     def guess_head(self, head: int) -> None:
         """Trust answers about a run that starts here, though no fork point leads to it. That is
