@@ -76,7 +76,8 @@ class Detours:
         task, trip, maps = batch.task, batch.trip, self._backend.maps
         if not (trip and maps):
             return
-        if batch.step in (CLAIM, OFFER) and trip.map_version < batch.map_version:
+        # Not an offer: its slices are staged, and the node would refuse them a second time.
+        if batch.step == CLAIM and trip.map_version < batch.map_version:
             self._review_claim(batch, trip)
         found = bytes(pick(task.codes, batch.positions))
         same_maps = trip.map_version == maps.version >= batch.map_version
