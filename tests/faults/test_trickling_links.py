@@ -61,8 +61,10 @@ def test_slow_connections_that_share_a_faster_link_are_waited_for(cluster, ranks
     keys = {}  # one on each node
     for key in (b"%d" % n for n in itertools.count()):
         before = [sum(proxy.sent_up.values()) for proxy in proxies]
-        assert not replica.run("lookup", [key]).ok[0]
-        keys[max(range(nodes), key=lambda n: sum(proxies[n].sent_up.values()) - before[n])] = key
+        assert not any(replica.run("lookup", [key] * 500).ok)  # far more bytes than any heartbeat
+        sent = [sum(proxies[n].sent_up.values()) - before[n] for n in range(nodes)]
+        assert max(sent) > 8000
+        keys[sent.index(max(sent))] = key
         if len(keys) == nodes:
             break
     while not all(node.stats().slices_in for node in cluster.nodes):  # so that each link is in use
