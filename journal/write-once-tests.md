@@ -5,6 +5,7 @@ load of hits, and such a test passes without testing anything. Others tested a g
 
 **The check.** A model that had converted none of the tests read their differences from a72ce54, and those of the simulations, both
 checkers and the models. So this review is model-made. It is mostly reading: three bugs were planted to settle doubts, and each was caught.
+The tests in the last table were run once: 151 of 152 cases passed, and the other showed that K382 had come back.
 
 a72ce54 had 1,692 test functions. About 960 are unchanged, 290 changed, and 440 renamed or removed; about 370 have new names.
 Most that went were of leases, eras, terms, witnesses, labels, library swaps, the order of offloads and private names of several ranks.
@@ -35,6 +36,8 @@ Four converted tests hid a loss that 0.7 did not have. In each, a line had been 
 | One case of a slow node was dropped after it failed | Accepted. Of 12 seeds, 10 fail at a72ce54 and 11 now, and K29's test has them all |
 | One case of a late call passed at a72ce54, and takes over 2 s now | **Open**, as the test of K393 |
 | New scenarios made the pinned seeds of K270, K377 and K393 run other stories | K377 and K393 have new tests. **K270 has none** |
+| Run beside other tests, the test of joins and drains failed 10 times of 18, with `incomplete_write` (K382). Slices that went with their claim were sent twice | Fixed: 18 of 18 pass |
+| The flapping node's ranks now send slices with their claims from the start | Accepted. Otherwise its usual load would be measured while they still send both, which would hide a storm |
 | pytest's timeout went from 120 s to 300 s | Accepted. It guards against hangs, and stands for no promise |
 
 Still without a successor: a map that is saved on a disk that stays full, a snapshot of a running member of an etcd store, and the
@@ -60,7 +63,7 @@ Paths are under `tests/`, and names lack their `test_`. "Left" is what the fault
 | K59 | migrations/released_nodes: `it_opens_whole_and_stays_so_after_a_restart` | |
 | K84 | valkey/departures: `a_server_that_is_removed_before_any_replica_has_looked_costs_no_block`, `a_server_that_takes_anothers_last_slots_stays_in_use` | |
 | K124 | store/containers: `one_keeps_its_blocks_if_a_stranger_is_called_at_its_address` | |
-| K181 | simulated/verdict_delivery: `an_exact_key_outlasts_the_courier_however_long_the_node_is_away` | Keys that are not exact: a limit |
+| K181 | simulated/verdict_delivery: `an_exact_key_outlasts_the_courier_however_long_the_node_is_away` | Keys that are not exact: a limit. A drain loses a write whose verdict is very late (K401) |
 | K187 | membership/handover: `no_offload_fails_and_no_block_misses_while_nodes_join_and_drain`, `a_handover_goes_on_after_a_kill_half_way` | |
 | K212 | store/logs: `a_node_takes_no_retirement_to_another_list` | |
 | K214 | migrations/released_nodes: `a_node_that_misses_the_upgrade_costs_only_its_own_blocks_until_it_is_back` | |
