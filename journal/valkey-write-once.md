@@ -106,6 +106,10 @@ lies only at its first two candidates, and a walk always asks both. With N serve
 | 4 KiB | Plain, against replacing offloads | 8,310, 8,537, 7,025 | 7,313, 6,795, 6,754 |
 | 64 KiB | Plain, against replacing offloads | 4,595*, 5,313, 5,075 | 4,611, 4,094*, 4,928 |
 | 2 MiB | Plain, against replacing offloads | 630, 567, 585 | 608, 635, 583 |
+| 4 KiB | Placed, with `--stores 3` | 4,507, 5,700, 6,035 | 6,556, 6,815, 7,300 |
+| 64 KiB | Placed, with `--stores 3` | 4,868, 3,652, 3,532 | 5,165, 3,501, 4,098 |
+
+An earlier set of the last two rows is left out: other processes took 1.2 of the three cores in 11 of its 12 runs.
 
 At 4 KiB the server takes about a quarter less CPU for a placed block. A replacing offload made no claim, so it saved a round trip that every offload now
 makes. Sending small slices with the claim, as ranks do to nodes, could win that back. It was not built.
