@@ -135,12 +135,18 @@ def test_a_rank_whose_executor_dies_gets_the_exact_keys_of_its_peers(
     replica = cluster.replica(3)
     keys = keys_of(replica, placed=True)
     first = write(replica, keys[:2], "first").exact_keys
+    chains = [[*HASHES[:2], b"third %d" % number] for number in range(40)]
+    calls = [(hashes, [*keys[:2], run(replica, "match", hashes).keys[2]]) for hashes in chains]
     victim = replica.ranks[1]
     (tmp_path / str(pid := victim.stats().executor_pid)).write_text(point)
     os.kill(pid, signal.SIGUSR1)
-    done = run(replica, "match", HASHES) if kind == "match" else run(replica, kind, keys, range(3))
-    eventually(lambda: victim.stats().executor_restarts)
-    assert done.exact_keys[:2] == first and done.ok[2] == (kind == "offload")
+    # A follower skips "accepted" whenever the other two ranks make the majority first.
+    for hashes, keys in calls:
+        done = run(replica, kind, *([hashes] if kind == "match" else [keys, range(3)]))
+        assert done.exact_keys[:2] == first and done.ok[2] == (kind == "offload")
+        if victim.stats().executor_restarts:
+            return
+    pytest.fail("its executor never died")
 
 
 def test_coroutines_get_exact_keys(cluster):

@@ -10,7 +10,7 @@ from racing import Race
 
 from kvpact import Kind, Pressure, Verdict
 from kvpact.keys.chains import LANE_BLOCKS, WIDTH
-from kvpact.keys.forms import hash_of, inexact
+from kvpact.keys.forms import hash_of, inexact, place_of
 
 RUN_BLOCKS = WIDTH * LANE_BLOCKS
 
@@ -193,7 +193,7 @@ def test_a_shared_prompt_survives_any_one_node_and_is_read_from_both_homes(clust
     def request():
         return serve(replica, prompt + chain(str(next(chats)), 2))
 
-    eventually(lambda: len({request().keys[:24] for _ in range(16)}) == 2)
+    eventually(lambda: len({tuple(map(place_of, request().keys[:24])) for _ in range(16)}) == 2)
     for node in cluster.nodes:
         node.pause()
         deadline_s = time.monotonic() + 15
