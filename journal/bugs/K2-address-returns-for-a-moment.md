@@ -31,3 +31,5 @@ A lease from a majority of the list would close this for longer lists. But a nod
 
 Checked again for a design that makes the two runs differ. Pinning the node's id in the list would, but then a replaced node changes the list,
 which empties the store; a map in etcd is the form of that which works. `tests/known_bugs/test_store_node.py` has the two pairs.
+
+**How it ended.** [Blocks never change](../write-once.md). An exact key gives its own write at any node, and other keys may give any `stored` one.

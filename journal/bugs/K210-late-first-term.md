@@ -29,3 +29,5 @@ that returns is no better off than B, since another may have had the address mea
 A node does not wait where the runs differ: at its own IP address, or if it or its predecessor at the socket is back within the term.
 
 **Test.** `tests/known_bugs/test_store_node.py`, for a new node and for one that is back.
+
+**How it ended.** [Blocks never change](../write-once.md). There are no terms, so plain keys work at once.

@@ -65,3 +65,5 @@ In each row the node and its callers see the same bytes and times in both runs, 
 More state on the node cannot help, since the snapshot puts that back too. A count of writes that the writer remembers helps only if the
 writer, or somebody that it told, calls before the reader does. In each row the writer may have ended, and a list may have one node.
 Missing for every date that is behind would close only the last row, and one new machine with a wrong date could then empty a healthy store.
+
+**How it ended.** [Blocks never change](../write-once.md). A node that is put back has right blocks, only fewer, and gets back the log.

@@ -14,3 +14,5 @@ No new state or message can help, since both runs are over before this release s
 `--fixed-address` is the operator's word that there was no stand-in, and keeps the keys.
 
 **Test.** `tests/known_bugs/test_store_node.py`.
+
+**How it ended.** [Blocks never change](../write-once.md). Directories of 0.2 are [imported](../volume.md) with their plain keys.

@@ -2,22 +2,22 @@
 
 One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
 the fix cost. *Open* means that some or all of it is among the [known issues](../../docs/known-issues.md).
-The ids have gaps.
+The ids have gaps. K394 to K400 have no file: [the review of the tests](../write-once-tests.md) names each one's test.
 
 | Id | State | Bug |
 |---|---|---|
 | [K1](K1-reused-name.md) | Open | A label or id that is used again stores slices of two attempts |
-| [K2](K2-address-returns-for-a-moment.md) | Open | Two nodes served one listed address |
-| [K3](K3-valkey-serves-a-replaced-write.md) | Open | Valkey serves a replaced write, in seven ways |
+| [K2](K2-address-returns-for-a-moment.md) | Fixed | Two nodes served one listed address |
+| [K3](K3-valkey-serves-a-replaced-write.md) | Fixed | Valkey serves a replaced write, in seven ways |
 | [K4](K4-restore-unnoticed.md) | Fixed | A restored etcd went unnoticed, and replaced writes were served |
-| [K5](K5-clock-lost-time.md) | Open | A machine that was frozen with its clock, or put back from a snapshot, served replaced writes |
+| [K5](K5-clock-lost-time.md) | Fixed | A machine that was frozen with its clock, or put back from a snapshot, served replaced writes |
 | [K6](K6-retirements-missed-or-forgotten.md) | Open | A retirement missed a node, or a listed node forgot it |
-| [K7](K7-stored-twice.md) | Open | Two `if_absent` offloads of one key are both `stored` |
-| [K8](K8-private-switch-put-off.md) | Open | Ranks with different weights share a private name |
+| [K7](K7-stored-twice.md) | Fixed | Two `if_absent` offloads of one key are both `stored` |
+| [K8](K8-private-switch-put-off.md) | Fixed | Ranks with different weights share a private name |
 | [K9](K9-killed-node-loses-stored-writes.md) | Fixed | A killed node lost writes that were reported stored |
 | [K10](K10-read-after-stored.md) | Fixed | A reload right after `stored` misses |
 | [K11](K11-late-news.md) | Fixed | Late news of an address made a restarted node drop good blocks |
-| [K12](K12-death-during-an-outage.md) | Open | A node that dies while etcd is away costs all nodes their plain keys |
+| [K12](K12-death-during-an-outage.md) | Fixed | A node that dies while etcd is away costs all nodes their plain keys |
 | [K13](K13-pause-behind-a-name.md) | Fixed | A node behind a name or a proxy forgot its plain keys after 3 s away |
 | [K14](K14-spoiled-witness.md) | Fixed | A node restarted empty though nothing had happened to its blocks |
 | [K15](K15-valkey-loses-its-blocks.md) | Open | Valkey loses its blocks at a reshard, a reset, or an order that moves nothing |
@@ -37,7 +37,7 @@ The ids have gaps.
 | [K29](K29-slow-nodes-queue.md) | Open | Completions take over 2 s behind a node's queue |
 | [K30](K30-deadline-overrun.md) | Open | `deadline_s` has been overrun by up to 67 ms |
 | [K31](K31-slow-submits.md) | Open | A submit can take over 1 ms |
-| [K32](K32-slow-recovery-with-etcd.md) | Open | Recovery took over 10 s when etcd and a node failed together |
+| [K32](K32-slow-recovery-with-etcd.md) | Fixed | Recovery took over 10 s when etcd and a node failed together |
 | [K33](K33-heir-missed-the-last-map.md) | Fixed | Placed keys failed while etcd was away, if it went just after an eviction |
 | [K34](K34-long-line.md) | Fixed | Healthy `if_absent` offloads failed as `rival_write` after 1.6 s in line |
 | [K35](K35-flood-outlasts-its-load.md) | Open | A flood outlasts its load |
@@ -64,7 +64,7 @@ The ids have gaps.
 | [K56](K56-lone-executor-killed.md) | Fixed | With one rank, a killed executor's `failed` offload destroys the stored write |
 | [K57](K57-pages-before-their-prefix.md) | Fixed | Pages stored before their prefix were never found |
 | [K58](K58-fillers.md) | Fixed | A filler took a block's key for good |
-| [K59](K59-plain-keys-of-0.2.md) | Open | Behind a name or a proxy, plain keys start empty at the upgrade from 0.2 |
+| [K59](K59-plain-keys-of-0.2.md) | Fixed | Behind a name or a proxy, plain keys start empty at the upgrade from 0.2 |
 | [K60](K60-one-empty-node-at-a-joint-restart.md) | Fixed | One empty node at a joint restart cost all nodes their plain keys |
 | [K61](K61-frozen-member-with-login.md) | Fixed | One frozen member of etcd turned restarts into evictions |
 | [K62](K62-keys-of-two-maps.md) | Fixed | One placed key from before a join makes newer blocks of the same call miss |
@@ -89,7 +89,7 @@ The ids have gaps.
 | [K81](K81-dies-while-loading.md) | Fixed | A node that died at every start was never evicted |
 | [K82](K82-cut-off-member.md) | Fixed | A rank that picked a cut-off member of etcd never became ready |
 | [K83](K83-user-added-with-jwt.md) | Fixed | Adding a user to etcd 3.4.16 took every lease away |
-| [K84](K84-valkey-cluster-shrinks.md) | Open | A Valkey cluster that loses a server |
+| [K84](K84-valkey-cluster-shrinks.md) | Fixed | A Valkey cluster that loses a server |
 | [K85](K6-valkey-forgets-retirements.md) | Fixed | Retirements on Valkey were forgotten, slow, or refused |
 | [K86](K86-waiting-reads-close-links.md) | Fixed | A node reset healthy links when 8,192 reads waited for a verdict |
 | [K87](K87-two-sigterms.md) | Fixed | Two SIGTERMs close together hung a node |
@@ -101,7 +101,7 @@ The ids have gaps.
 | [K93](K93-metrics-port-with-dp.md) | Fixed | Data-parallel replicas asked for one metrics port |
 | [K94](K94-up-after-a-drain.md) | Fixed | `kvpact up` hung after a drain |
 | [K95](K95-if-absent-orders.md) | Fixed | Labelled `if_absent` offloads stall if ranks order them differently |
-| [K96](K96-rollback-refuses-the-fleets-keys.md) | Open | After a rollback, a replica refuses placed keys from the rest of the fleet |
+| [K96](K96-rollback-refuses-the-fleets-keys.md) | Fixed | After a rollback, a replica refuses placed keys from the rest of the fleet |
 | [K97](K97-version-not-followed.md) | Fixed | A new weight version was not followed |
 | [K98](K98-deadlines-added-up.md) | Fixed | Reload deadlines added up |
 | [K99](K99-matches-refused-below-the-limit.md) | Open | A healthy rank refused matches far below its limit |
@@ -129,7 +129,7 @@ The ids have gaps.
 | [K121](K121-one-lost-dns-query.md) | Fixed | One lost DNS query made a node forget its plain keys |
 | [K122](K122-full-disk-lost-terms.md) | Fixed | A full file system made a short restart lose the plain keys behind a name |
 | [K123](K123-failed-start-emptied-the-directory.md) | Fixed | A start that failed had already emptied the directory |
-| [K124](K124-containers-share-files.md) | Open | Containers that shared /dev/shm and an inner address emptied each other |
+| [K124](K124-containers-share-files.md) | Fixed | Containers that shared /dev/shm and an inner address emptied each other |
 | [K125](K125-return-from-another-etcd.md) | Fixed | A node that had served under another etcd emptied the whole store |
 | [K126](K126-turning-authentication-on.md) | Fixed | etcd's authentication could not be turned on without a loss |
 | [K127](K127-new-host-name.md) | Fixed | A new host name emptied a node that had resumed |
@@ -167,7 +167,7 @@ The ids have gaps.
 | [K159](K159-switch-without-timeout.md) | Fixed | `timeout_s=None` raised after the switch had been made |
 | [K160](K160-long-namespace.md) | Fixed | Ranks with a long namespace never linked |
 | [K161](K161-drain-after-a-pause.md) | Fixed | `kvpact drain` failed with a false cause after etcd had paused |
-| [K162](K162-outlives-its-parent.md) | Open | A node outlived a parent that ended while it started |
+| [K162](K162-outlives-its-parent.md) | Fixed | A node outlived a parent that ended while it started |
 | [K163](K163-slow-scrapers.md) | Fixed | Four slow callers kept every scrape from a node |
 | [K164](K164-cluster-of-two.md) | Open | In a Valkey cluster of two, one dead server stops the other |
 | [K165](K165-stand-in-during-the-upgrade.md) | Fixed | A node that was away across the upgrade from 0.2 served replaced writes |
@@ -192,7 +192,7 @@ The ids have gaps.
 | [K184](K184-step-waits-for-a-match.md) | Fixed | A step of vLLM waited for the store |
 | [K185](K185-retirements-of-0.1.md) | Fixed | Generations that release 0.1 had retired were not read |
 | [K186](K186-roll-call-and-a-long-load.md) | Fixed | A joint restart did not wait for a node that was still loading |
-| [K187](K187-ranges-move-empty.md) | Open | A planned join or drain loses the blocks of the ranges that move |
+| [K187](K187-ranges-move-empty.md) | Fixed | A planned join or drain loses the blocks of the ranges that move |
 | [K188](K188-dead-replicas-bytes.md) | Fixed | A killed replica's late bytes hid a write that was stored after its death |
 | [K189](K189-passed-offload-gives-up.md) | Fixed | An `if_absent` offload that a plain one passes fails after 0.25 s |
 | [K190](K190-undecided-hides-a-block.md) | Fixed | An `undecided` rewrite hides the stored write for good |
@@ -211,15 +211,15 @@ The ids have gaps.
 | [K203](K203-pause-taken-for-an-outage.md) | Fixed | A node's own pause was taken for an outage of etcd |
 | [K204](K204-up-announces-too-soon.md) | Fixed | `kvpact up --etcd` could announce a store whose nodes had no leases |
 | [K205](K205-scale-in-empties-the-taker.md) | Fixed | A scale-in could empty the Valkey server that took the slots |
-| [K206](K206-call-inside-an-update.md) | Open | A call in the middle of an update leaves a private replica refusing for good |
+| [K206](K206-call-inside-an-update.md) | Fixed | A call in the middle of an update leaves a private replica refusing for good |
 | [K207](K207-shared-links-pass-for-trickles.md) | Fixed | Connections that share a link passed for trickles |
 | [K208](K208-default-bench-on-valkey.md) | Open | On Valkey and few cores, the default bench broke promises 3 and 7 |
 | [K209](K209-empty-after-an-upgrade.md) | Fixed | A node started empty at an upgrade |
-| [K210](K210-late-first-term.md) | Open | Plain keys behind a name or a proxy begin after 12 s |
-| [K211](K211-successors-wait.md) | Open | Plain keys wait for the operator after all nodes were replaced at once |
-| [K212](K212-retirements-of-another-store.md) | Open | A spare spread another store's retirements through a fixed list |
+| [K210](K210-late-first-term.md) | Fixed | Plain keys behind a name or a proxy begin after 12 s |
+| [K211](K211-successors-wait.md) | Fixed | Plain keys wait for the operator after all nodes were replaced at once |
+| [K212](K212-retirements-of-another-store.md) | Fixed | A spare spread another store's retirements through a fixed list |
 | [K213](K213-full-ext4.md) | Fixed | A full ext4 disk killed the node, and again after each restart |
-| [K214](K214-empty-node-at-the-upgrade.md) | Open | One node that is empty or dead at the upgrade from 0.4 costs all nodes their plain keys |
+| [K214](K214-empty-node-at-the-upgrade.md) | Fixed | One node that is empty or dead at the upgrade from 0.4 costs all nodes their plain keys |
 | [K215](K215-copy-of-etcd.md) | Fixed | A copy of a store's etcd could empty the store |
 | [K216](K216-full-disk-loses-the-memory.md) | Fixed | On a disk that stayed full, a planned restart emptied a node |
 | [K217](K217-locked-out-across-a-restart-of-etcd.md) | Fixed | Locked-out nodes lost all plain keys if etcd restarted before they did |
@@ -245,13 +245,13 @@ The ids have gaps.
 | [K237](K237-label-waits-for-an-old-id.md) | Fixed | After a restart, a labelled offload waited for an id from before it |
 | [K238](K238-cancelled-switch-counted-twice.md) | Fixed | A cancelled private switch that is made again lets two sets of weights share a name |
 | [K239](K239-joint-close.md) | Fixed | Ranks that close together can wait 3 s, and report `undecided` |
-| [K240](K240-step-of-all-clocks.md) | Open | Plain keys missed after every caller's date had stepped forward by 5 s |
+| [K240](K240-step-of-all-clocks.md) | Fixed | Plain keys missed after every caller's date had stepped forward by 5 s |
 | [K241](K241-full-ledger-of-0.1.md) | Fixed | A full ledger of 0.1 opened with a fifth of its blocks gone |
-| [K260](K260-late-first-term-on-valkey.md) | Open | Plain keys on a lone Valkey server behind a name or a proxy begin after 12 s |
+| [K260](K260-late-first-term-on-valkey.md) | Fixed | Plain keys on a lone Valkey server behind a name or a proxy begin after 12 s |
 | [K261](K261-swap-of-0-5.md) | Fixed | A swap of 0.5's library would have lost blocks and retirements |
 | [K270](K270-starved-node-taken-for-sick.md) | Open | A starved node is taken for sick in one simulated seed |
 | [K280](K280-repeat-then-close.md) | Fixed | Blocks were withdrawn although every rank repeated, if the ranks then closed |
-| [K281](K281-word-without-a-barrier.md) | Open | `same_weights=True` on every rank leaves work refused if one rank lags |
+| [K281](K281-word-without-a-barrier.md) | Fixed | `same_weights=True` on every rank leaves work refused if one rank lags |
 | [K282](K282-repeat-counts-die.md) | Fixed | After an executor's restart, a repeat on every rank withdraws a sound block |
 | [K300](K300-another-connector-answers-first.md) | Fixed | In a MultiConnector, a request could still defeat the clearing |
 | [K301](K301-plugin-files-not-counted.md) | Fixed | A plugin's kernels and linked folders were not in the fingerprint |
@@ -264,7 +264,7 @@ The ids have gaps.
 | [K317](K317-cut-rank-on-a-slow-link.md) | Fixed | On a slow link, a rank that was cut off from a node held completions up for 5 s |
 | [K319](K319-trickling-ranks-hold-a-rival.md) | Fixed | Ranks that each trickled kept a healthy rival waiting |
 | [K320](K320-overflowing-slow-links.md) | Open | On a shared link of 4 or 10 Mbit/s, healthy nodes fail |
-| [K321](K321-copies-that-nobody-can-ask-for.md) | Open | Handovers bred useless copies, which evicted stored blocks |
+| [K321](K321-copies-that-nobody-can-ask-for.md) | Fixed | Handovers bred useless copies, which evicted stored blocks |
 | [K322](K322-drain-waits-for-hopeless-copies.md) | Fixed | A drain waited minutes for copies that could never come |
 | [K323](K323-deep-homes-after-growth.md) | Fixed | After a small store had grown, matches missed some chains |
 | [K324](K324-leaver-restarts.md) | Fixed | A draining node that restarted slowly lost the rest of its blocks |
@@ -272,22 +272,22 @@ The ids have gaps.
 | [K331](K331-old-acl-gets-terms.md) | Fixed | Under 0.5's ACL rules, a server at its own IP address got terms |
 | [K332](K332-upgrade-loses-moved-slots.md) | Fixed | An upgrade from 0.5 lost the slots that were moving, or had moved while no replica ran |
 | [K333](K333-lone-restore-asking.md) | Fixed | A lone Valkey server served replaced writes that came back by `RESTORE-ASKING` |
-| [K334](K334-upgraded-on-its-return.md) | Open | A lone Valkey server that is upgraded only when its address returns served replaced writes |
+| [K334](K334-upgraded-on-its-return.md) | Fixed | A lone Valkey server that is upgraded only when its address returns served replaced writes |
 | [K336](K336-removed-server-is-silent.md) | Fixed | A removed Valkey server that was silent for a moment lost its moved blocks |
 | [K337](K337-limit-left-raised.md) | Fixed | The swap of a full Valkey server left `maxmemory` raised, and trial keys behind |
 | [K338](K338-move-during-a-suspicion.md) | Fixed | A join or drain just after all dates had stepped forward lost moved blocks |
-| [K339](K339-a-move-excuses-misses-for-good.md) | Open | `kvpact check` lets a join or drain excuse every later miss |
+| [K339](K339-a-move-excuses-misses-for-good.md) | Fixed | `kvpact check` lets a join or drain excuse every later miss |
 | [K340](K340-purge-drops-sound-copies.md) | Fixed | One withdrawal dropped the last instance of a sound prompt |
-| [K341](K341-copy-lost-with-its-slot.md) | Open | On Valkey, a copy of a shared prompt does not follow its hash slot |
+| [K341](K341-copy-lost-with-its-slot.md) | Fixed | On Valkey, a copy of a shared prompt does not follow its hash slot |
 | [K345](K345-word-meets-an-outdated-pledge.md) | Fixed | The word makes a base with a pledge that an update has outdated |
-| [K350](K350-return-cuts-a-drain-short.md) | Open | A node that was back from an eviction cut another node's drain short |
+| [K350](K350-return-cuts-a-drain-short.md) | Fixed | A node that was back from an eviction cut another node's drain short |
 | [K351](K351-outage-during-a-handover.md) | Fixed | An outage of etcd just after a drain's map lost the moved blocks |
 | [K352](K352-retire-ends-a-handover.md) | Fixed | A retirement during a drain ended the handover |
 | [K355](K355-standby-skips-its-wait.md) | Fixed | A lone Valkey server in use at its own address served or caused replaced writes behind a proxy |
-| [K356](K356-passed-over-member-takes-labels.md) | Open | A Valkey member that had been passed over lost the blocks of a later reshard |
+| [K356](K356-passed-over-member-takes-labels.md) | Fixed | A Valkey member that had been passed over lost the blocks of a later reshard |
 | [K357](K357-nofailover-hides-a-member.md) | Fixed | With `cluster-replica-no-failover yes`, a scale-in lost the moved blocks |
 | [K358](K358-upgrade-in-a-reshard.md) | Open | An upgrade during a reshard lost most blocks of the source server |
-| [K359](K359-failed-member-at-an-upgrade.md) | Open | A Valkey member that is marked as failed during an upgrade is emptied on its return |
+| [K359](K359-failed-member-at-an-upgrade.md) | Fixed | A Valkey member that is marked as failed during an upgrade is emptied on its return |
 | [K360](K360-late-requests-pass-for-a-snapshot.md) | Fixed | Two pauses of ranks passed for a snapshot, and stored plain keys were dropped |
 | [K365](K365-cancel-comes-too-late.md) | Open | A Valkey migration that was cancelled too late lost stored blocks |
 | [K370](K370-buffered-backups-hold-the-flush.md) | Fixed | In SGLang's buffer mode, open backups still kept an update from flushing |
@@ -300,17 +300,17 @@ The ids have gaps.
 | [K377](K377-failures-behind-rivals.md) | Open | In rare seeds, an offload that no fault touches fails behind its rivals |
 | [K378](K378-update-gives-up-on-a-frozen-executor.md) | Fixed | With a long `peer_timeout_s`, an update of SGLang gave up on a frozen executor |
 | [K379](K379-another-label-reverses-two-writes.md) | Fixed | An offload of another key could reverse two offloads of one key |
-| [K380](K380-lowest-id.md) | Open | The lowest signed 64-bit id is refused |
-| [K381](K381-second-upgrade.md) | Open | After going back to 0.5, the next upgrade empties nodes again |
-| [K382](K382-offloads-fail-at-a-join.md) | Open | Some offloads fail at each step of a join |
-| [K383](K383-new-ranks-need-etcd.md) | Open | New ranks and rebooted nodes need etcd for placed keys |
-| [K384](K384-plain-keys-fail-without-etcd.md) | Open | While etcd is down, plain keys fail and are not refused |
+| [K380](K380-lowest-id.md) | Fixed | The lowest signed 64-bit id is refused |
+| [K381](K381-second-upgrade.md) | Fixed | After going back to 0.5, the next upgrade empties nodes again |
+| [K382](K382-offloads-fail-at-a-join.md) | Fixed | Some offloads fail at each step of a join |
+| [K383](K383-new-ranks-need-etcd.md) | Fixed | New ranks and rebooted nodes need etcd for placed keys |
+| [K384](K384-plain-keys-fail-without-etcd.md) | Fixed | While etcd is down, plain keys fail and are not refused |
 | [K385](K385-pipeline-pause-spoils-blocks.md) | Fixed | Blocks that a pipeline spoils at a pause reach other replicas |
 | [K386](K386-silent-node-hides-new-map.md) | Fixed | A silent node hides a new map, and stored blocks are called `absent` |
 | [K387](K387-odd-arguments.md) | Fixed | Some odd arguments get an obscure error, or none |
 | [K388](K388-update-missed-by-a-match.md) | Fixed | A request hits vLLM's own blocks of the old weights, just after an update in the workers |
 | [K389](K389-secret-and-other-servers.md) | Open | The secret does not cover Valkey or etcd |
-| [K390](K390-old-replicas-wait-for-a-term.md) | Open | On a lone Valkey server, a new replica can stop the plain offloads of 0.6 for 12 s |
+| [K390](K390-old-replicas-wait-for-a-term.md) | Fixed | On a lone Valkey server, a new replica can stop the plain offloads of 0.6 for 12 s |
 | [K391](K391-cluster-without-config.md) | Fixed | An ACL user could not open a Valkey cluster that has no `CONFIG` |
-| [K392](K392-restart-just-before-an-upgrade.md) | Open | A Valkey server that restarted just after a link opened is emptied at the upgrade |
+| [K392](K392-restart-just-before-an-upgrade.md) | Fixed | A Valkey server that restarted just after a link opened is emptied at the upgrade |
 | [K393](K393-late-completion-in-one-seed.md) | Open | In rare simulated seeds, a completion takes over 2 s |
