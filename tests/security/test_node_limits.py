@@ -110,6 +110,8 @@ def test_requests_that_mean_nothing(cluster, seed):
                 data = bytes(rng.choice([600, 50_000]))
                 client.settle(client.put(bytes([n]) * 16, data, generation=generations[0]))
                 client.send_last(b"".join(nonsense_frame(requests) for _ in range(12)))
+        with RawClient(node.address, greeting=store) as client:  # few of those reach a block
+            client.send_last(encode_frame(requests.value(inspect.type_info(Get))))
         with RawClient(node.address, greeting=store) as client:
             for tag in tags + [bytes([n]) * 16 for n in range(6)]:
                 client.settle(tag, codes.CANCELLED)
