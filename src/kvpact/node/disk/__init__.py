@@ -1,0 +1,1 @@
+"""Blocks on drives, under a node's memory. No node uses them yet: see journal/disk-format.md."""

@@ -1,0 +1,93 @@
+"""The one file that a node has on a drive. Any call may raise OSError, or hang."""
+
+import errno
+import fcntl
+import os
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from kvpact.linux import write_in_place
+from kvpact.node.volume.saved_logs import sync_folder
+
+NAME = "kvpact.disk"
+MOST_BUFFERS = 1024  # that Linux takes in one call
+
+
+class DriveFile(ExitStack):
+    """It is made if need be, and locked until `close`.
+
+    Aligned calls bypass the page cache, which would only hold a second copy of the node's memory.
+    The kernel refuses the others, and they go through the cache.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.name = str(folder / NAME)
+        folder.mkdir(0o700, parents=True, exist_ok=True)
+        with ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            self._cached = self._direct = self._open(os.O_CREAT)
+            try:
+                fcntl.flock(self._cached, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ValueError(f"{self.name} is in use; give each drive its own folder") from None
+            with suppress(OSError):  # not every file system has it
+                self._direct = self._open(os.O_DIRECT)
+            os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_RANDOM)
+            write_in_place(self._cached)
+            sync_folder(folder)
+            on_failure.pop_all()
+
+    def size(self) -> int:
+        return os.fstat(self._cached).st_size
+
+    def resize(self, size: int) -> None:
+        """Takes all of the space at once, so that others cannot. If that fails, nothing changes."""
+        before = self.size()
+        try:
+            os.posix_fallocate(self._cached, 0, size)
+        except OSError:
+            os.ftruncate(self._cached, before)
+            raise
+        os.ftruncate(self._cached, size)
+
+    def read(self, at: int, buffers: Sequence[memoryview]) -> None:
+        self._move(os.preadv, at, buffers)
+        os.posix_fadvise(self._cached, at, sum(map(len, buffers)), os.POSIX_FADV_DONTNEED)
+
+    def write(self, at: int, buffers: Sequence[memoryview]) -> None:
+        self._move(os.pwritev, at, buffers)
+
+    def sync(self) -> None:
+        try:
+            os.fdatasync(self._cached)
+        finally:  # after a failure, the cache has pages that the drive lacks
+            os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def _open(self, flags: int) -> int:
+        fd = os.open(self.name, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
+        self.callback(os.close, fd)
+        return fd
+
+    def _move(
+        self,
+        call: Callable[[int, list[memoryview], int], int],
+        at: int,
+        buffers: Sequence[memoryview],
+    ) -> None:
+        left = [buffer for buffer in buffers if buffer]
+        while left:
+            try:
+                moved = call(self._direct, left[:MOST_BUFFERS], at)
+            except OSError as error:
+                if error.errno != errno.EINVAL:
+                    raise
+                moved = call(self._cached, left[:MOST_BUFFERS], at)
+            if not moved:
+                raise OSError(errno.EIO, f"{self.name} ends too soon")
+            at += moved
+            while left and moved >= len(left[0]):
+                moved -= len(left.pop(0))
+            if moved:
+                left[0] = left[0][moved:]

@@ -1,0 +1,64 @@
+"""The index finds what a plain list would, in little memory."""
+
+import random
+import tracemalloc
+
+import pytest
+from disk.devices import GENERATION, IDENTITY
+
+from kvpact.keys.identity import digest
+from kvpact.node.disk.index import DriveIndex
+from kvpact.node.disk.layout import ENTRY, Change, Entry, Region
+from kvpact.protocol.revocations import Log, withdrawal
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_it_agrees_with_a_list_when_blocks_have_several_writes(seed):
+    rng, log, held, number = random.Random(seed), Log(), [], 0
+    index = DriveIndex(log)
+    ids = [GENERATION, bytes(16), *map(digest, range(40))]  # two also occur inside entries
+    for step in range(300):
+        choice = rng.random()
+        if choice < 0.6:
+            number += rng.random() < 0.1
+            region = Region(number, number, number + 1)
+            new = [
+                Entry(rng.choice(ids), rng.randint(1, 20), GENERATION, IDENTITY, step, 1, sector=n)
+                for n in range(rng.randrange(30))
+            ]
+            index.apply(Change(region, b"".join(ENTRY.pack(*entry) for entry in reversed(new))))
+            held += [(region, entry) for entry in new]
+        elif choice < 0.67 and held:
+            gone = rng.choice(held)[0]
+            index.apply(Change(gone, None))
+            held = [each for each in held if each[0] != gone]
+        elif choice < 0.69:
+            log.merge([withdrawal(rng.randint(1, 20), 1)])
+        elif held:
+            found = held.pop(rng.randrange(len(held)))
+            index.discard(*found)
+            index.discard(*found)
+        assert index.blocks == len(held)
+        for block, stamp in [(rng.choice(ids), 0), (rng.choice(ids), rng.randint(1, 20))]:
+            same = [each for each in held if each[1].id == block and stamp in (0, each[1].stamp)]
+            allowed = [each for each in same if not log.is_withdrawn(each[1].stamp)]
+            assert index.find(block, stamp) == (allowed[-1] if allowed else None)
+
+
+def test_a_terabyte_of_16_mb_blocks_takes_under_10_mb():
+    """At worst: each is committed alone, and has the most ranks and a tenant of its own."""
+    ids = list(map(digest, range(10**12 // 16_000_000)))
+    entries = [
+        ENTRY.pack(*Entry(each, 1, GENERATION, IDENTITY, 16_000_000, 64, each)) for each in ids
+    ]
+    tracemalloc.start()
+    try:
+        index = DriveIndex(Log())
+        for number, entry in enumerate(entries):
+            cell = number // 67
+            index.apply(Change(Region(cell, cell, cell + 1), entry))
+        used_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert index.blocks == len(ids)
+    assert used_bytes < 10_000_000
