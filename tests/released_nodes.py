@@ -3,6 +3,9 @@
 To make one again, install that commit and run `python released_nodes.py COMMIT` with it. That needs
 etcd, and a /dev/shm and a cache folder of its own. An archive has, for each kind of store, the
 nodes' directories, their files in /dev/shm, and etcd's keys.
+
+The archive of ROLLED_BACK has only a store in etcd, which release 0.6 (d3b568e) founded. Give the
+path of that release's Python as a second argument.
 """
 
 import contextlib
@@ -19,6 +22,8 @@ from pathlib import Path
 from kvpact import Executor, HostPool, Namespace
 
 RELEASES = {"aed237f": 1, "d101ca9": 2, "10c6a28": 3, "3996df4": 4, "a72ce54": 5}  # and formats
+ROLLED_BACK = "80f26a1"  # release 0.5
+FORMATS = RELEASES | {ROLLED_BACK: 5}
 HOST, CAPACITY = "127.77.3.1", "1MiB"
 NODES = [f"{HOST}:{port}" for port in (17411, 17412, 17413)]  # a list is part of each identity
 # Nodes take an address that is not their socket's for a name or a proxy, and salt its plain keys.
@@ -98,27 +103,35 @@ def _store_blocks(store, sizes, generation):
 def _write(kind, folder):
     store, kvpact, running = STORES[kind], [sys.executable, "-m", "kvpact"], []
 
-    def start_node(n):
+    def start_node(n, python=sys.executable):
         flags = ["--listen", NODES[n], "--capacity", CAPACITY, "--data-dir", folder / f"node-{n}"]
-        flags += flags_of(kind, n) if kind != "names" or RELEASES[sys.argv[1]] > 1 else []
-        running.append(subprocess.Popen([*kvpact, "store", *flags]))
+        flags += flags_of(kind, n) if kind != "names" or FORMATS[sys.argv[1]] > 1 else []
+        running.append(subprocess.Popen([python, *kvpact[1:], "store", *flags]))
+
+    def stop_nodes():
+        for node in running:
+            node.terminate()
+            node.wait()
 
     with tempfile.TemporaryDirectory() as etcd_folder:
         urls = [f"--{end}-client-urls=http://{ETCD}" for end in ("listen", "advertise")]
         flags = [*urls, f"--listen-peer-urls=http://{ETCD_PEER}", f"--data-dir={etcd_folder}"]
         etcd = subprocess.Popen(["etcd", *flags], stderr=subprocess.DEVNULL)
         try:
-            for n in range(len(NODES)):  # one by one, so that ranges have different salts
-                start_node(n)
-                time.sleep(10 if kind == "etcd" else 1)
+            for python in [*sys.argv[2:], sys.executable]:
+                if running:  # as the changelog says, to go back
+                    stop_nodes()
+                    opened = "/kvpact/old/opened"
+                    subprocess.run(["etcdctl", f"--endpoints={ETCD}", "del", opened], check=True)
+                for n in range(len(NODES)):  # one by one, so that ranges have different salts
+                    start_node(n, python)
+                    time.sleep(10 if kind == "etcd" else 1)
             for sizes in LAYOUTS:
                 _store_blocks(store, sizes, "kept")
             _store_blocks(store, LAYOUTS[0], "retired")
-            force = [] if RELEASES[sys.argv[1]] == 1 else ["--force"]
+            force = [] if FORMATS[sys.argv[1]] == 1 else ["--force"]
             subprocess.run([*kvpact, "retire", "retired", "--store", store, *force], check=True)
-            for node in running:
-                node.terminate()
-                node.wait()
+            stop_nodes()
             with open(folder / "etcd.json", "wb") as keys:
                 get = ["etcdctl", f"--endpoints={ETCD}", "get", "--prefix", "/", "-w", "json"]
                 subprocess.run(get, stdout=keys, check=True)
@@ -138,7 +151,7 @@ def _anonymous(member):
 if __name__ == "__main__":
     archive = archive_of(sys.argv[1])
     with tempfile.TemporaryDirectory() as name, tarfile.open(archive, "w:xz") as tar:
-        for kind in STORES:
+        for kind in ["etcd"] if sys.argv[1] == ROLLED_BACK else STORES:
             Path(name, kind).mkdir()
             _write(kind, Path(name, kind))
             tar.add(Path(name, kind), kind, filter=_anonymous)

@@ -1,12 +1,14 @@
-# K381: After going back to 0.5, the next upgrade empties nodes again
+# K381: After going back to 0.5, the next upgrade emptied nodes again
 
-**Open.** Found by an independent test of the operator's tools. No fix has been tried.
+**Found by.** An independent test of the operator's tools.
 
-**How it shows.** A store began under 0.6 and went back to 0.5, which stored 1,000 blocks. After the next upgrade
+**How it showed.** A store began under 0.6 and went back to 0.5, which stored 1,000 blocks. After the next upgrade
 none was found, in 3 of 3 runs.
 
-**Cause.** Release 0.5 has other names for such a node's blocks, so its writes replace none of the earlier ones. The
-node starts empty, since it could otherwise serve a replaced write. Keeping only 0.5's blocks would need the node to
-tell the two kinds apart.
+**Cause.** Release 0.5 has other names for such a node's blocks, so its writes replace none of the earlier ones. Release 0.6 started
+empty, since it could otherwise serve a replaced write. That check went when blocks stopped changing, and the bug was thought to have gone with it.
+But the import of old directories looked only for 0.6's names. A store that the real releases had written showed that.
 
-**Test.** `tests/membership/test_open_bugs.py`, expected to fail.
+**Fix.** The node's old record in etcd shows which release served last, and the import takes the blocks under that release's names.
+
+**Test.** `test_a_store_that_went_back_from_release_0_6_to_0_5_opens_whole` in `tests/migrations/test_released_nodes.py`.

@@ -21,10 +21,12 @@ from released_nodes import (
     CAPACITY,
     CHAINS,
     ETCD,
+    FORMATS,
     LAYOUTS,
     NODES,
     PLAIN,
     RELEASES,
+    ROLLED_BACK,
     STORES,
     Replica,
     archive_of,
@@ -48,7 +50,7 @@ class OldStore:
         with tarfile.open(archive_of(release)) as archive:
             archive.extractall(folder, filter="data")
         self.cluster, self.share, self.kind, self.folder = cluster, share, kind, folder / kind
-        self.has_chains = RELEASES[release] > 1
+        self.has_chains = FORMATS[release] > 1
         self.directories = [self.folder / f"node-{n}" for n in range(len(NODES))]
         self.outside = {path.name: path.read_bytes() for path in (self.folder / "shm").iterdir()}
         pairs = json.loads((self.folder / "etcd.json").read_text()).get("kvs", [])
@@ -181,6 +183,17 @@ def test_an_upgraded_node_hands_over_each_of_its_blocks_once(unpack, cluster, re
     admin.start_drain(NODES[0])
     admin.wait_drained(NODES[0], 30)
     assert sum(node.stats().blocks for node in cluster.nodes[1:]) == blocks
+    old.assert_holds()
+
+
+@pytest.mark.slow
+@pytest.mark.etcd
+def test_a_store_that_went_back_from_release_0_6_to_0_5_opens_whole(unpack):
+    """K381."""
+    old = unpack(ROLLED_BACK, "etcd")
+    records = [value for key, value in old.keys.items() if key.startswith(PREFIX + b"nodes/")]
+    assert [json.loads(record)["lineage"][:2] for record in records] == ["r-"] * len(NODES)
+    old.start()
     old.assert_holds()
 
 

@@ -61,9 +61,10 @@ class _Map(Struct):
     kept_era: _Era | None = None
 
 
-class _Record(Struct):
+class _Record(Struct, frozen=True):
     lineage: str
     arena_id: str = ""  # from release 0.4
+    copied: int | None = None  # from release 0.6. An earlier one that serves again drops it
 
 
 class MapSalts:
@@ -81,7 +82,7 @@ class MapSalts:
             }
         except (KeyError, zlib.error, DecodeError):
             raise ValueError("etcd lacks the map by which its blocks were named") from None
-        self._known: dict[tuple[str, int], list[Salt]] = {}
+        self._known: dict[tuple[_Record, int], list[Salt]] = {}
 
     def address_of(self, nonce: str) -> str:
         """Of the node whose record names the directory with this nonce, if any does."""
@@ -94,7 +95,7 @@ class MapSalts:
         old = self._map
         if (record := self._records.get(self.owner(place))) is None:
             return []
-        key = record.lineage, old.since[place % len(old.since)]
+        key = record, old.since[place % len(old.since)]
         if key not in self._known:
             self._known[key] = [Salt(_salt(*key, _Era(old.era, old.named_before_eras)))]
             if old.kept_era:
@@ -102,9 +103,11 @@ class MapSalts:
         return self._known[key]
 
 
-def _salt(lineage: str, since: int, era: _Era) -> bytes:
-    era_name = () if era.named_before_eras else (era.name,)
-    if lineage.startswith("r-"):  # from release 0.6
+def _salt(record: _Record, since: int, era: _Era) -> bytes:
+    lineage, era_name = record.lineage, () if era.named_before_eras else (era.name,)
+    if (
+        lineage.startswith("r-") and record.copied is not None
+    ):  # begun and last served by 0.6 or 0.7
         own, of_era = digest("tenure", lineage, since), digest("era", *era_name)
         number = (int.from_bytes(own) ^ int.from_bytes(of_era)) | 1
         return bytes(4) + number.to_bytes(ID_BYTES)[4:]
