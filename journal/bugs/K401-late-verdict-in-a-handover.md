@@ -1,14 +1,32 @@
-# K401: A write whose verdict is over 15 s late does not follow its range
+# K401: A write whose verdict was over 15 s late did not follow its range
 
-**Open.** Found while the handover was designed.
+**Found by.** The design of the handover. An independent test then lost stored blocks to it, together with [K402](K402-verdict-for-another-node.md).
 
-**How it shows.** A rank reports `stored`, but a fault keeps that verdict from the node for over 15 s, and the range moves meanwhile.
-The node is then no longer listed as a holder, so the write's exact key misses. If the verdict comes later, the block is handed over then.
-A drained node has exited by then, and the block is lost.
+**How it showed.** A rank reported `stored`, but a fault kept that verdict from the node for over 15 s, and the range moved meanwhile.
+The node was then no longer listed as a holder, so the write's exact key missed. A drained node exited, and the block was lost.
 
-**Cause.** Only writes with a verdict are handed over, and a node stops waiting for one whose writer has been silent for 15 s.
+**Cause.** Only writes with a verdict were handed over.
 
-**Considered.** Waiting without bound would let one dead replica keep a drain from ever ending. Handing the write over as in doubt would
-fix it. That needs the index to read and adopt such writes with their offload's tag, and the verdict to follow them. It has not been tried.
+**Fix.** Two rules:
 
-**Test.** `test_a_write_whose_verdict_never_comes_stays_readable_for_its_exact_key` in `tests/store/test_shelf.py`, expected to fail.
+- Once its writer has been silent for 15 s, a complete write is *copied* to the owner, with its offload's tag and its position. It is in doubt
+  there too. The giver keeps its own, so a verdict at either node publishes the write.
+- If an offload's node leaves the map, the verdict is owed to all nodes.
+
+**Considered.**
+
+| Option | Why not |
+|---|---|
+| Wait for the verdict without bound | One dead replica would keep a drain from ever ending |
+| Move the write, and delete it at the giver | A late verdict goes to the giver, which would have to remember where to pass it on |
+| Keep the copy under the offload's own tag | The offload may still be writing at the taker. A record that a copy has made would confirm a hold on writes that the taker has dropped |
+| Tell only the nodes that have lately joined, as before | A drain gives ranges to old members too |
+
+**Cost.** The giver's copy takes room until its verdict comes, or a full node evicts it, which it does first. A rank that owes a verdict to a node
+that leaves opens a link to every node.
+
+**What is left.** The exact key always reads such a write, but others may never. A drained node can acknowledge a verdict in the moment between its last
+report and its exit.
+
+**Test.** `test_a_write_whose_verdict_never_comes_stays_readable_for_its_exact_key_alone` and those after it in `tests/store/test_shelf.py`.
+The story `late_verdict` has a planted bug for it.

@@ -1,5 +1,6 @@
 """Blocks that pass from one real index to another, by the shipped giver and taker."""
 
+from array import array
 from random import Random
 from types import SimpleNamespace
 
@@ -26,8 +27,9 @@ from kvpact.cluster.node.handover import Giver, Ranges, Taker
 from kvpact.net._pump import gather, scatter
 from kvpact.net.links import ProtocolError
 from kvpact.node.copy.shelf import Shelf
+from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.protocol import codes
-from kvpact.protocol.messages import PIECE_BYTES
+from kvpact.protocol.messages import PIECE_BYTES, Offload
 from kvpact.protocol.revocations import withdrawal
 from kvpact.timing import EXPIRY_S
 
@@ -57,9 +59,13 @@ class Side:
 
     def store(self, blocks, size):
         stamps = store(self.index, blocks, size)
-        for stamp, extents, _ in served(self.index, blocks).values():
-            scatter(self.region.view, extents, memoryview(Random(stamp).randbytes(size)))
+        self.fill(blocks, stamps)
         return stamps
+
+    def fill(self, blocks, stamps):
+        for stamp, extents, _ in served(self.index, blocks, stamps).values():
+            data = Random(stamp).randbytes(sum(size for _, size in extents))
+            scatter(self.region.view, extents, memoryview(data))
 
     def contents(self, blocks, stamps=()):
         return {
@@ -207,14 +213,94 @@ def test_a_write_that_awaits_its_verdict_follows_once_it_has_one(is_late):
     assert all(held(taker.index, blocks)) and giver.giver.report().clean_at
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K401")
-def test_a_write_whose_verdict_never_comes_stays_readable_for_its_exact_key():
+def orphaned(side, blocks, size=1):
+    """A complete write whose writer has long been silent. Returns its tag and its stamps."""
+    tag, _ = complete(side.index, blocks, size)
+    side.index.expire(2 * EXPIRY_S)
+    side.fill(blocks, stamps := stamps_of(tag, len(blocks)))
+    return tag, stamps
+
+
+@pytest.mark.parametrize("size", [1, 5000, 2 * PIECE_BYTES + 7])
+def test_a_write_whose_verdict_never_comes_stays_readable_for_its_exact_key_alone(size):
+    (giver, taker), blocks = pair(), run_of(Random(0), min(300, CAPACITY_BYTES // size // 2))
+    _, stamps = orphaned(giver, blocks, size)
+    giver.give(taker)
+    assert giver.giver.report().clean_at
+    assert taker.contents(blocks, stamps) == giver.contents(blocks, stamps)
+    for index in (taker.index, taker.disk.copy().open(CAPACITY_BYTES)):
+        assert all(held(index, blocks, stamps)) and not any(held(index, blocks))
+    assert not any(giver.step(taker) for _ in range(50))
+
+
+@pytest.mark.parametrize("told", ["giver", "taker", "restarted taker", "both"])
+def test_a_late_verdict_counts_at_either_node(told):
+    (giver, taker), blocks = pair(), run_of(Random(0), 300)
+    tag, stamps = orphaned(giver, blocks)
+    giver.give(taker)
+    if told == "restarted taker":
+        taker = Side("b", taker.disk)
+    for side in {"giver": [giver], "both": [giver, taker]}.get(told, [taker]):
+        side.index.settle(tag, bytes([codes.STORED, codes.CANCELLED] * 150))
+    giver.give(taker)
+    assert held(taker.index, blocks) == [True, False] * 150
+    assert all(held(taker.index, blocks[::2], stamps[::2]))
+    taker.index.settle(tag, bytes([codes.STORED, codes.CANCELLED] * 150))
+    assert taker.index.snapshot().used_bytes == 150 * GRAIN_BYTES
+
+
+def test_a_verdict_that_comes_while_its_write_is_on_the_way_in_doubt_is_not_lost():
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
-    tag, _ = complete(giver.index, blocks)
+    tag, _ = orphaned(giver, blocks)
+    while not giver.step(taker):
+        pass
+    giver.index.settle(tag, bytes([codes.STORED] * 2))
+    giver.give(taker)
+    assert all(held(taker.index, blocks))
+
+
+def test_a_write_in_doubt_follows_each_move_of_its_range():
+    (one, other), blocks = pair(), run_of(Random(0), 2)
+    _, stamps = orphaned(one, blocks)
+    one.give(other)
+    for version, giver, taker in [(5, other, Side("a")), (6, one, Side("b"))]:
+        for side in (one, other, taker):
+            side.ranges.follow(giving_all_to("a" if giver is other else "b", after=version))
+        giver.give(taker)
+        assert all(held(taker.index, blocks, stamps)) and giver.giver.is_idle
+
+
+def test_writes_in_doubt_leave_alone_what_their_offload_has_at_the_taker():
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    offload = Offload(b"t" * 16, b"g" * 16, 2, 1, 1)
+    for at, index in enumerate((giver.index, taker.index)):
+        arrival = index.stage(index.begin(offload, 0), [at], [blocks[at]], 0, 0)
+        index.staged(arrival, array("Q", [0]))
     giver.index.expire(2 * EXPIRY_S)
     giver.give(taker)
-    is_still_asked = not giver.giver.report().clean_at
-    assert is_still_asked or all(held(taker.index, blocks, stamps_of(tag, 2)))
+    assert taker.index.unsettled() == {blocks[1]}
+    taker.index.settle(offload.tag, bytes([codes.STORED] * 2))
+    assert all(held(taker.index, blocks))
+
+
+def test_a_write_in_doubt_that_was_handed_over_holds_up_no_writer_and_can_be_revoked():
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    _, stamps = orphaned(giver, blocks)
+    giver.give(taker)
+    taker.store(blocks[:1], 1)
+    assert all(held(taker.index, blocks, stamps))
+    revoke(taker.index, withdrawal(stamps[0], 2))
+    assert not any(held(taker.index, blocks, stamps))
+    assert taker.index.snapshot().used_bytes == GRAIN_BYTES
+
+
+@pytest.mark.parametrize("positions", [[0], [0, 0], [0, 2]])
+def test_writes_in_doubt_need_a_position_each(positions):
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    _, (piece,) = giver.shelf.read(list(zip(blocks, orphaned(giver, blocks)[1], strict=True)), 0)
+    piece.unsettled.positions = array("H", positions).tobytes()
+    with pytest.raises(ProtocolError):
+        taker.shelf.write(giver, piece)
 
 
 def test_a_node_names_the_ranges_that_no_map_has_listed_it_for():

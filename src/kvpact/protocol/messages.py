@@ -388,6 +388,14 @@ class MapNews(Tagged, tag=41):
     record: bytes  # what the node says of itself in etcd
 
 
+class Unsettled(Plain):
+    """What a verdict needs, to find writes in doubt."""
+
+    tag: Id
+    count: Annotated[int, Meta(ge=1, le=MAX_KEYS)]  # as in `Offload`
+    positions: Positions
+
+
 class Piece(Plain):
     """Some whole blocks of one offload, or a part of one."""
 
@@ -403,6 +411,7 @@ class Piece(Plain):
     forks: bytes  # for each block, whether it is a fork point
     offset: Annotated[int, Meta(ge=0)]
     data: bytes
+    unsettled: Unsettled | None = None  # unless they are known to be `stored`
 
 
 class Hand(Tagged, tag=42):
@@ -414,7 +423,7 @@ class Hand(Tagged, tag=42):
 
 class Handed(Tagged, tag=43):
     map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
-    kept: bytes = b""  # for each block, whether the giver may delete it
+    kept: bytes = b""  # for each block, whether the giver is done with it
     offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
     wait: bool = False  # another giver has the turn
 

@@ -9,13 +9,17 @@ No block is lost, because a *taker* confirms only blocks that it owns, by the ve
 giver. No write fails, because a giver goes on taking writes of a range until its new owner has
 that map.
 
+A write follows once it has its verdict. If its writer has long been silent it follows in doubt,
+since it may have been reported `stored`. The giver keeps that one too, so that it can still act on
+the verdict.
+
 A giver sends one message at a time and rests as long as it took, and a taker lets one giver go on
 at a time. So a handover uses about half of a link, and builds no long queue on it.
 """
 
 import struct
 from collections.abc import Callable
-from itertools import compress
+from itertools import chain, compress
 from math import inf
 
 from kvpact.cluster.errands import Errand, Question
@@ -85,6 +89,7 @@ class Giver:
         # the scan, so that the blocks of one offload stay together.
         self._strays: dict[str, bytearray] = {}
         self._stray_ranges: set[int] = set()
+        self._copied: set[Write] = set()  # in doubt, and confirmed since it last closed a range
         self._scanned: object = None  # the state that the last scan began in, unless it found some
         self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
         self._clean_since = -1  # `Ranges.closed`, when it had nothing left to give
@@ -127,16 +132,21 @@ class Giver:
                 self._ranges.close(set(ranges))
 
     def _look_for_strays(self, current: StoreMap) -> Errand[None]:
-        """A stray appears only when a range is closed, or when a write there gets its verdict."""
-        ranges, shelf = self._ranges, self._shelf
-        if self._is_listed(current) and (self._strays or self._scanned == (ranges.closed, set())):
+        """A stray appears only when a range is closed, or when a write there gets its verdict or
+        becomes an orphan's."""
+        ranges, shelf, closed = self._ranges, self._shelf, self._ranges.closed
+        if self._is_listed(current) and (self._strays or self._scanned == (closed, set(), [])):
             return
-        state = closed, _ = ranges.closed, ranges.elsewhere(list(shelf.unsettled(orphans=True)))
-        is_settled = not ranges.elsewhere(list(shelf.unsettled(orphans=False)))
-        if state != self._scanned or not self._is_listed(current):
+        unsettled = ranges.elsewhere(list(shelf.unsettled()))
+        orphaned = shelf.orphaned(ranges.elsewhere)
+        if (state := (closed, unsettled, orphaned)) != self._scanned or not self._is_listed(
+            current
+        ):
+            self._copied.intersection_update(orphaned if self._is_listed(current) else ())
+            uncopied = [write for write in orphaned if write not in self._copied]
             strays: dict[str, bytearray] = {}
             found, nodes, mask = set[int](), current.nodes, len(current.owners) - 1
-            for writes in shelf.scan(ranges.elsewhere):
+            for writes in chain([uncopied], shelf.scan(ranges.elsewhere)):
                 for block, stamp in writes:
                     found.add(index := int.from_bytes(block[:4], "little") & mask)
                     owner = nodes[current.owners[index]]
@@ -144,7 +154,7 @@ class Giver:
                 yield 0.0
             self._strays, self._stray_ranges, self._listed_in = strays, found, (closed, mask + 1)
             self._scanned = None if strays else state
-        self._clean_since = closed if is_settled and not self._strays else -1
+        self._clean_since = -1 if unsettled or self._strays else closed
 
     def _give(self, current: StoreMap, address: str) -> Errand[bool]:
         """Whether it got rid of any. The next scan finds those that the taker has no room for, and
@@ -166,8 +176,10 @@ class Giver:
             if not (answer := (yield from self._hand(current, address, pieces))):
                 break
             if dealt and not (offset := answer.offset):
-                sent = [write for piece in pieces for write in writes_of(piece)]
-                self._shelf.drop(list(compress(sent, answer.kept)))
+                sent = [(write, piece.unsettled) for piece in pieces for write in writes_of(piece)]
+                kept = list(compress(sent, answer.kept))
+                self._shelf.drop([write for write, in_doubt in kept if not in_doubt])
+                self._copied.update(write for write, in_doubt in kept if in_doubt)
                 del left[: (due[dealt - 1] + 1) * _WRITE.size]
                 gave |= any(answer.kept)
             yield self._rest_s(self._clock() - asked_s)

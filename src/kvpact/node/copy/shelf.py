@@ -11,6 +11,7 @@ from typing import NamedTuple
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.net._pump import gather, scatter
 from kvpact.net.links import ProtocolError
+from kvpact.node.index.published import Stretch
 from kvpact.node.index.staging import Staging, Writes
 from kvpact.node.memory.arena import footprint
 from kvpact.node.memory.segment import Origin, Segment
@@ -58,16 +59,24 @@ class Shelf:
                 yield chosen()
         yield chosen()
 
-    def unsettled(self, orphans: bool) -> set[bytes]:
-        """The blocks with a write that has no verdict. An orphan's writer has long been silent."""
-        return self._index.unsettled(orphans)
+    def unsettled(self) -> set[bytes]:
+        """The blocks with a write whose verdict is still expected."""
+        return self._index.unsettled()
+
+    def orphaned(self, choose: Callable[[list[bytes]], Collection[bytes]]) -> list[Write]:
+        """The chosen among the complete writes whose writers have long been silent."""
+        found: list[Write] = []
+        for blocks, stamps in self._index.orphaned():
+            if wanted := choose(blocks):
+                found += [w for w in zip(blocks, stamps, strict=True) if w[0] in wanted]
+        return found
 
     def read(self, writes: list[Write], offset: int) -> tuple[int, list[Piece]]:
         """How many of the writes it has dealt with, and one message's worth of those that it holds.
         A block that is too long for that comes alone, from `offset` on."""
         pieces: list[Piece] = []
-        left_bytes = PIECE_BYTES
-        for at, segment, start, stop in self._published.exactly(*_apart(writes)):
+        left_bytes, index, (blocks, stamps) = PIECE_BYTES, self._index, _apart(writes)
+        for at, segment, start, stop in _joined(index.find(blocks, index.order, stamps)[1]):
             each_bytes = segment.origin.size + SUM_BYTES * segment.origin.ranks
             count = min(stop - start, max(left_bytes // each_bytes, not pieces))
             if count > 0:
@@ -78,8 +87,8 @@ class Shelf:
         return len(writes), pieces
 
     def write(self, giver: object, piece: Piece) -> list[bool] | int:
-        """Whether the giver may delete each block, or else the offset that it should go on from.
-        It may delete one that is here now, that is revoked, or that could never fit."""
+        """Whether the giver is done with each block, or else the offset that it should go on from.
+        It is done with one that is here now, that is revoked, or that could never fit."""
         index, size = self._index, _checked_size(piece)
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
         if footprint(piece.block_bytes) > index.arena.capacity_bytes:
@@ -91,12 +100,13 @@ class Shelf:
             if (offset := piece.offset + size) < piece.block_bytes:
                 self._arriving[giver] = _Arriving(staging, writes, _mark(piece, offset))
                 return offset
-            index.adopt(staging, piece.depth)
+            if piece.unsettled:
+                index.adopt_in_doubt(staging, piece.unsettled, self._node.loop.now)
+            else:
+                index.adopt(staging, piece.depth)
         self._published.mark_forks(list(compress(blocks, piece.forks)))
-        return [
-            is_held or self._published.is_revoked(piece.generation, stamps[at : at + 1])
-            for at, is_held in enumerate(self._published.has(blocks, stamps))
-        ]
+        lacked = index.lacks(piece.generation, blocks, stamps, in_doubt=bool(piece.unsettled))
+        return [not is_lacked for is_lacked in lacked]
 
     def forget(self, giver: object) -> None:
         """Drop what is half-way in."""
@@ -121,6 +131,7 @@ class Shelf:
             bytes(count - 1) + bytes([is_fork]),
             offset,
             gather(self._node.region.view, extents, size * count),
+            self._index.doubt_about(segment, start, stop),
         )
 
     def _room_for(self, giver: object, piece: Piece) -> tuple[Staging, Writes] | None:
@@ -134,7 +145,8 @@ class Shelf:
             return None
         written_s = index.clock_s - piece.age_s
         origin = Origin(piece.generation, piece.identity, piece.block_bytes, piece.ranks, written_s)
-        return index.reserve(origin, split_ids(piece.ids), array("Q", piece.stamps), now)
+        blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
+        return index.reserve(origin, blocks, stamps, now, in_doubt=bool(piece.unsettled))
 
     def _fill(self, writes: Writes, piece: Piece, size: int) -> None:
         ranks, sums, data = piece.ranks, array("Q", piece.sums), memoryview(piece.data)
@@ -148,6 +160,18 @@ def _apart(writes: list[Write]) -> tuple[list[bytes], "array[int]"]:
     return [block for block, _ in writes], array("Q", [stamp for _, stamp in writes])
 
 
+def _joined(stretches: list[Stretch]) -> list[Stretch]:
+    """Writes in doubt are found one by one, and a piece for each would cost the taker's memory."""
+    joined: list[Stretch] = []
+    for at, segment, start, stop in stretches:
+        if joined:
+            last_at, last, last_start, last_stop = joined[-1]
+            if last is segment and last_stop == start and at - last_at == start - last_start:
+                at, _, start, _ = joined.pop()
+        joined.append((at, segment, start, stop))
+    return joined
+
+
 def _mark(piece: Piece, offset: int) -> tuple[bytes, bytes, int, int, int]:
     return piece.ids, piece.stamps, piece.block_bytes, piece.ranks, offset
 
@@ -158,6 +182,9 @@ def _checked_size(piece: Piece) -> int:
     size = min(piece.block_bytes - piece.offset, PIECE_BYTES)
     lengths = len(piece.stamps), len(piece.sums), len(piece.forks), len(piece.data)
     fits = lengths == (8 * count, SUM_BYTES * count * piece.ranks, count, size * count)
+    if fits and (doubt := piece.unsettled):
+        positions = set(array("H", doubt.positions)) if len(doubt.positions) == 2 * count else set()
+        fits = len(positions) == count and all(at < doubt.count for at in positions)
     if odd or size <= 0 or not fits or not all(array("Q", piece.stamps)):
         raise ProtocolError("a piece that does not add up")
     return size

@@ -8,6 +8,9 @@ A write in doubt may have been agreed `stored`, so it is saved before any rank h
 complete, and no timer drops it. It goes only when its room is needed, as `room.py` allows. An exact
 key exists only for a `stored` write, so its holder is served one in doubt. Nobody else is.
 
+An orphan that another node hands over is in doubt here too. It is kept under a tag of its own, so
+that it is no part of what its offload may still be writing here. One verdict settles both.
+
 No revoked write is in doubt: a new entry of the log ends those that are, and no other becomes
 complete.
 
@@ -17,8 +20,8 @@ it decides once for all of them.
 
 from array import array
 from collections import ChainMap, OrderedDict
-from collections.abc import Callable, Collection, Container
-from itertools import groupby
+from collections.abc import Callable, Collection, Container, Iterator
+from itertools import compress, groupby
 from math import inf
 from operator import itemgetter
 
@@ -34,7 +37,7 @@ from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Staging, W
 from kvpact.node.memory.arena import Arena, Numbers, footprint
 from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved, Segment
 from kvpact.protocol import codes
-from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload
+from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, Unsettled
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
@@ -111,10 +114,9 @@ class Index:
             if (staging := self._stagings.get(tag)) is None:
                 offload = Offload(tag, origin.generation, keys, origin.ranks, origin.size)
                 staging = self._stagings[tag] = Staging(offload, origin, stamp, 0, -inf)
-            self._count_in(staging, writes := staging.restore(segment, order))
-            self._grant(staging, writes.positions)
-            self.published.policy.taken_bytes += len(writes.ids) * footprint(origin.size)
-            self._begin_doubt(staging, writes)
+            positions = [each - stamp for each in segment.stamps]
+            self.published.policy.taken_bytes += segment.count * footprint(origin.size)
+            self._take_up(staging, staging.whole_writes(segment, positions, order))
         self.published.restore(saved)
 
     def obey_map(self, elsewhere: Callable[[list[bytes]], Collection[bytes]]) -> None:
@@ -350,8 +352,11 @@ class Index:
         """Publish the writes that were agreed `stored`, and abort the others."""
         if max(verdict) > codes.HIT:
             self._bury(tag, max(verdict))
-        if (staging := self._revive(tag)) is None:
-            return
+        for each in (tag, _handed(tag)):
+            if staging := self._revive(each):
+                self._settle(staging, verdict)
+
+    def _settle(self, staging: Staging, verdict: bytes) -> None:
         verdict = verdict.ljust(staging.offload.count, _ABSENT)
         all_stored = not verdict.strip(_STORED)
         stored, any_rival = [], False
@@ -390,20 +395,37 @@ class Index:
             if staging := self._by_tag.get(tag):
                 staging.abstained = abstained
 
+    def lacks(
+        self, generation: bytes, blocks: list[bytes], stamps: Numbers, in_doubt: bool
+    ) -> list[bool]:
+        """For each write of another node's: whether it is neither here nor revoked. One that is in
+        doubt here counts as here only if it is `in_doubt` there too."""
+        published = self.published
+        if in_doubt:
+            held = [code == codes.HIT for code in self.find(blocks, self.order, stamps)[0]]
+        else:
+            held = published.has(blocks, stamps)
+        return [
+            not (is_held or published.is_revoked(generation, stamps[at : at + 1]))
+            for at, is_held in enumerate(held)
+        ]
+
     def reserve(
-        self, origin: Origin, blocks: list[bytes], stamps: Numbers, now: float
+        self,
+        origin: Origin,
+        blocks: list[bytes],
+        stamps: Numbers,
+        now: float,
+        in_doubt: bool = False,
     ) -> tuple[Staging, Writes] | None:
-        """Room for `stored` writes from another node, as far as they fit, and are neither here
-        nor revoked. Of two writes of a block it takes one. `Writes.positions` says which.
+        """Room for writes from another node, as far as they fit and it `lacks` them. Of two writes
+        of a block it takes one. `Writes.positions` says which.
 
         The caller fills in their bytes and sums, for as long as `hold` says STAGED, and then calls
-        `adopt` or `abandon`."""
-        published, self._reservations = self.published, self._reservations + 1
-        wanted = {
-            blocks[at]: at
-            for at, held in enumerate(published.has(blocks, stamps))
-            if not (held or published.is_revoked(origin.generation, stamps[at : at + 1]))
-        }
+        `adopt`, `adopt_in_doubt` or `abandon`."""
+        self._reservations += 1
+        lacked = self.lacks(origin.generation, blocks, stamps, in_doubt)
+        wanted = {blocks[at]: at for at in compress(range(len(blocks)), lacked)}
         tag = digest("reservation", self._reservations)
         offload = Offload(tag, origin.generation, len(blocks), origin.ranks, origin.size)
         if not wanted or isinstance(staging := self.begin(offload, now), int):
@@ -432,6 +454,27 @@ class Index:
             else:
                 self._room.free(staging, writes)
 
+    def adopt_in_doubt(self, reserved: Staging, unsettled: Unsettled, now: float) -> None:
+        """As `adopt`, but they become an orphan's."""
+        if reserved.closed:
+            return
+        (room,), origin, tag = reserved.distinct_writes(), reserved.origin, _handed(unsettled.tag)
+        offload = Offload(tag, origin.generation, unsettled.count, origin.ranks, origin.size)
+        new = Staging(offload, origin, first_stamp(tag), now - EXPIRY_S, -inf)
+        positions = list(map(array("H", unsettled.positions).__getitem__, room.positions))
+        segment = reserved.segment(room)
+        new.originals = dict(zip(positions, segment.stamps, strict=True))
+        writes, known = new.whole_writes(segment, positions, self.order + 1), self._by_tag.get(tag)
+        fits = not known or (known.offload == offload and known.writes.keys().isdisjoint(positions))
+        is_saved = fits and self._room.save(new, writes, writes.order, self.clock_s)
+        self._close(reserved)
+        if not is_saved:
+            return self._room.free(reserved, room)
+        staging = self._orphans.take(tag) or self._stagings.pop(tag, new)  # saving may have evicted
+        staging.originals |= new.originals
+        self._take_up(staging, writes)
+        self._orphans.add(staging)
+
     def abandon(self, staging: Staging) -> None:
         """Drop all its writes, with no verdict."""
         if staging.closed:
@@ -448,11 +491,24 @@ class Index:
         for staging in [each for each in self._by_tag.values() if self._is_revoked(each)]:
             self.abandon(staging)
 
-    def unsettled(self, orphans: bool = True) -> set[bytes]:
-        """The blocks with a write that has been granted or has begun, and has no verdict."""
-        stagings = (self._by_tag if orphans else self._stagings).values()
+    def unsettled(self) -> set[bytes]:
+        """The blocks with a write that has been granted or has begun, and is no orphan's."""
+        stagings = self._stagings.values()
         begun = {block for each in stagings for w in each.distinct_writes() for block in w.ids}
         return begun.union(self._claims.lined_up)
+
+    def orphaned(self) -> Iterator[tuple[list[bytes], Numbers]]:
+        """The ids and stamps of all orphans' writes."""
+        for orphan in self._orphans.by_tag.values():
+            yield from ((w.ids, orphan.stamps_at(w.positions)) for w in orphan.distinct_writes())
+
+    def doubt_about(self, segment: Segment, start: int, stop: int) -> Unsettled | None:
+        """For blocks that `find` has just given. None if they are published."""
+        for writes in self._in_doubt.get(segment.first_id, ()):
+            if writes.starts[0] == segment.starts[0]:
+                positions = array("H", writes.positions[start:stop]).tobytes()
+                return Unsettled(writes.tag, self._by_tag[writes.tag].offload.count, positions)
+        return None
 
     def expire(self, now: float) -> None:
         """Drop the incomplete writes of offloads that have long been silent."""
@@ -569,6 +625,12 @@ class Index:
         self._open_positions += len({*positions} - staging.answers.keys())
         staging.answer(positions, codes.STAGED)
 
+    def _take_up(self, staging: Staging, writes: Writes) -> None:
+        """Complete writes that are saved already."""
+        self._count_in(staging, writes)
+        self._grant(staging, writes.positions)
+        self._begin_doubt(staging, writes)
+
     def _count_in(self, staging: Staging, writes: Writes) -> None:
         count = len(writes.ids)
         staging.writes.update(dict.fromkeys(writes.positions, writes))
@@ -679,3 +741,8 @@ class Index:
         self._tombstones[tag] = code
         if len(self._tombstones) > MAX_TOMBSTONES:
             self._tombstones.popitem(last=False)
+
+
+def _handed(tag: bytes) -> bytes:
+    """For an offload's writes that have come from other nodes. It has the same `first_stamp`."""
+    return tag[:8] + b"handover"

@@ -150,12 +150,11 @@ class Staging(Struct, eq=False, gc=False):
                 segments.append(segment)
         return segments
 
-    def restore(self, saved: Segment, order: int) -> Writes:
-        """Take up complete writes from before a restart."""
-        positions = [stamp - self.stamp for stamp in saved.stamps]
+    def whole_writes(self, saved: Segment, positions: list[int], order: int) -> Writes:
+        """For writes that became complete before a restart, or on another node."""
         writes = Writes(self.offload.tag, positions, saved.ids, saved.starts, saved.sums, 0)
         writes.begun, writes.order = (1 << self.origin.ranks) - 1, order
-        writes.entries, self.any_complete = saved.entries, True
+        writes.entries = saved.entries
         return writes
 
     @property
