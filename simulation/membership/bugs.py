@@ -6,6 +6,7 @@ from kvpact.cluster.map import editor, shares, silences
 from kvpact.cluster.node import handover, member, rounds
 from kvpact.cluster.operator import confirmations
 from kvpact.cluster.rank import follower
+from kvpact.executor.transfer import verdicts
 from simulation.bugs import _edit as edit
 from simulation.membership import stories
 
@@ -18,7 +19,14 @@ BUGS = {
     ),
     "giver keeps what it has given": (
         stories.old_directory, "recovery", handover.Giver, "_give",
-        "self._shelf.drop(list(compress(sent, answer.kept)))", "pass",
+        "if not in_doubt]", "if False]",
+    ),
+    "giver leaves a write in doubt behind": (
+        stories.late_verdict, "lost", handover.Giver, "_look_for_strays", "[uncopied]", "[]",
+    ),
+    "verdict stays with its address": (
+        stories.swap, "hidden", verdicts.Verdicts, "replaced",
+        "not self._nodes.backend.maps", "True",
     ),
     "map lists no holder": (
         stories.planned, "hidden", shares.Draft, "finish",

@@ -8,6 +8,8 @@ from functools import partial
 from math import inf
 
 from kvpact.cluster.timing import RESTART_S
+from kvpact.protocol.messages import PURPOSE, Settle
+from kvpact.timing import EXPIRY_S
 from simulation.checks import Violation
 from simulation.membership.etcd import Server
 from simulation.membership.replica import SLOTS
@@ -232,6 +234,58 @@ def rollout(world):
     kept = sum(old == new for old, new in zip(before, _owners(world), strict=False))
     if kept < len(before) * (1 if apart_s < 2 else 0.5):
         raise Violation("steady map", f"only {kept} of {len(before)} ranges have their owners")
+
+
+def late_verdict(world):
+    """A node never gets a verdict, and is drained. Others may join or leave meanwhile."""
+    nodes, rng = form(world, durable=True), world.rng
+    victims = []
+
+    def cut_off(node):
+        victims.append(node)
+        for host in world.rank_hosts():
+            world.network.cut(host, node.host, 4 * EXPIRY_S)
+
+    _write_with_an_ambush(world, cut_off)
+    world.wait(rng.uniform(0, 2 * EXPIRY_S))
+    for _ in range(rng.randint(0, 2)):
+        world.join()
+    for node in dict.fromkeys([*victims, rng.choice(nodes)]) if len(nodes) > 2 else victims:
+        world.drain(node)
+    world.until(lambda: not victims[0].alive, 2 * EXPIRY_S, "recovery", "the drain has not ended")
+    world.settle()
+    world.require_all_blocks()
+
+
+def swap(world):
+    """All nodes die between an offload's slices and its verdict, and return at each other's
+    addresses."""
+    nodes, clock = form(world, durable=True), world.clock
+
+    def kill_all(_):
+        for node, other in zip(nodes, nodes[1:] + nodes[:1], strict=True):
+            clock.after(0, node.kill)
+            clock.after(world.rng.uniform(1, 4), world.start, node, other.host)
+
+    _write_with_an_ambush(world, kill_all)
+    world.wait(4)
+    heal(world)
+
+
+def _write_with_an_ambush(world, strike_at):
+    """`strike_at` is given the first node that is sent the verdict, before that arrives."""
+
+    def spy(link, frame):
+        if link.purpose == PURPOSE and frame.tag == Settle.__struct_config__.tag:
+            world.network.spy = None
+            strike_at(next(n for n in world.living() if n.process is link.other.process))
+
+    world.disturb()
+    world.network.spy, replica = spy, world.replicas[0]
+    if not world.finish(
+        replica, world.traffic.write(replica, "chain", world.rng.choice([8, SLOTS]))
+    ):
+        raise Violation("work", "an offload failed after its verdict")
 
 
 def _owners(world):
@@ -666,6 +720,6 @@ STORIES = {
     for story in (
         *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, old_directory),
         *(missed_retirement, rack, comeback, nuisance, breaks, blackout, last_map, new_login),
-        *(replaced, straggler, long_load, crossing, stopped_leaver, twins),
+        *(replaced, straggler, long_load, crossing, stopped_leaver, twins, late_verdict, swap),
     )
 }

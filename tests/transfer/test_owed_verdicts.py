@@ -67,6 +67,19 @@ def test_a_verdict_follows_a_node_to_its_new_address(how):
     assert TAG in store.nodes["c"].verdicts and not rank.verdicts.owed
 
 
+def test_a_verdict_for_a_node_that_has_left_goes_to_the_one_that_took_its_writes():
+    store = Store("abab")
+    store.maps.append(Map(tuple("abac"), since=(1, 1, 1, 2)))
+    rank = Rank(store)
+    store.tell_all()
+    store.run(EXPIRY_S + 1)
+    task = rank.finish(rank.start(CLAIM, [block_id(1, 1)], tag=TAG))
+    store.nodes["b"].is_silent = True
+    rank.transfers.settle(task, bytes(task.codes))
+    change(store, "acac")
+    assert TAG in store.nodes["c"].verdicts and not rank.verdicts.owed
+
+
 @pytest.mark.parametrize("dies", ["never", "before", "after"])
 def test_a_withdrawal_is_owed_until_every_node_has_it(dies):
     store = Store("abcd")

@@ -1,6 +1,7 @@
 """While ranges move, no block is hidden and no offload fails, whichever maps the ranks have."""
 
 from array import array
+from collections import deque
 
 import pytest
 from transfer.moving_store import RANGES, Map, Rank, Store, block_id
@@ -10,7 +11,7 @@ from kvpact.executor.matching.answers import PartialReach
 from kvpact.executor.transfer import transfers
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD
-from kvpact.timing import STILL_S
+from kvpact.timing import NODE_SILENCE_S, RECOVERY_S, STILL_S
 
 STORED = {block_id(place, name): 100 * name + place for place in range(8) for name in range(1, 4)}
 BLOCKS, STAMPS = list(STORED), list(STORED.values())
@@ -264,6 +265,55 @@ def test_work_for_a_giver_that_leaves_the_map_goes_to_the_taker():
     store.tell_all()
     store.run(0.3)
     assert read.codes == write.codes == bytes([codes.HIT]) and answers[0].held == HELD
+
+
+@pytest.mark.parametrize("step", [OFFER, PUT])
+@pytest.mark.parametrize("knew_of_the_move", [False, True])
+def test_slices_on_their_way_to_a_node_that_leaves_the_map_go_to_the_owner(
+    step, knew_of_the_move, monkeypatch
+):
+    monkeypatch.setattr(transfers, "WINS_BEFORE_OFFERS", 0)
+    store, block = Store("aaaa"), block_id(0, 1)
+    store.takes_offers, rank = step is OFFER, Rank(store)
+    store.move(0, "b")
+    rank.backend.learn(2 if knew_of_the_move else 1)
+    store.run(0.1)
+    write = rank.start(CLAIM, [block])
+    while not any(batch.step is step for batch in write.batches):
+        store.step()
+    store.maps.append(Map(tuple("bbbb"), since=(2, 3, 3, 3)))
+    store.tell_all()
+    assert rank.finish(write).codes == bytes([codes.STORED])
+    assert block in store.nodes["b"].staged[write.offload.tag]
+
+
+def test_a_walk_at_a_holder_that_leaves_the_map_gets_a_whole_answer():
+    store, blocks = Store("aaaa"), [block_id(0, 1), block_id(0, 2)]
+    store.move(0, "b")
+    store.put(blocks[0], 7)
+    rank = Rank(store)
+    store.run(0.1)
+    answers = rank.walk(blocks)
+    store.maps.append(Map(tuple("bbbb"), since=(2, 3, 3, 3)))
+    store.tell_all()
+    store.run(0.3)
+    assert answers[0].held == b"\1\0" and not isinstance(answers[0], PartialReach)
+
+
+@pytest.mark.parametrize("step", [GET, CLAIM])
+@pytest.mark.parametrize("dead", ["link", "node"])
+def test_a_link_that_has_died_unnoticed_while_idle_is_replaced_in_time(step, dead):
+    store, block = Store("aaaa"), block_id(0, 1)
+    store.put(block, 7)
+    rank = Rank(store)
+    store.run(0.2)
+    rank.backend.clients["a"].inbox = deque(maxlen=0)
+    store.nodes["a"].is_silent = dead == "node"
+    store.run(RECOVERY_S + 0.1)
+    began_s = store.loop.now
+    task = rank.finish(rank.start(step, [block]))
+    assert task.codes[0] == (codes.HIT if dead == "link" else codes.NODE_UNHEALTHY)
+    assert store.loop.now - began_s < NODE_SILENCE_S + 0.1
 
 
 def test_a_task_that_is_stopped_while_it_waits_for_a_map_ends_at_once():

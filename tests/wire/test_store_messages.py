@@ -119,7 +119,8 @@ def open_client():
     """Its link is a stand-in. Requests 1 to 4 are a lookup, a claim, a walk and one for the log."""
     network = SimpleNamespace(loop=SimpleNamespace(now=0.0), dial=Mock())
     listener, pages = Mock(), []
-    client = NativeClient("n", b"", Context(network, Slots(None, [(0, 1, 1)]), listener, None))
+    context = Context(network, Slots(None, [(0, 1, 1)]), listener, None)
+    client = NativeClient("n", b"", context, {})
     client.probe()
     network.dial.call_args.args[3](Mock(), msgpack.encode(NodeGreeting(ID, ID)))
     for step in (LOOKUP, CLAIM, WALK):

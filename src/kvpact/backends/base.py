@@ -235,6 +235,9 @@ class Listener(Protocol):
     def revoked(self, node: str, entries: Sequence[bytes]) -> None:
         """The node has announced new entries of the store's log."""
 
+    def replaced(self, node: str) -> None:
+        """Another node than before has answered at that address. `answered` follows."""
+
     def nodes_changed(self) -> None: ...
 
 

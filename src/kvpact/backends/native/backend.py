@@ -21,6 +21,7 @@ class NativeBackend:
         entries = len(placement.nodes) if isinstance(placement, FixedList) else MIN_RANGES
         self.groups = Groups(entries, min(WIDTH, entries))
         self._store_id = store_id(placement.scope)
+        self._volumes: dict[str, bytes] = {}
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -48,7 +49,7 @@ class NativeBackend:
     def client(self, node: str) -> NativeClient:
         origin = self.maps.origin if self.maps else 0
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin)
-        return NativeClient(node, greeting.encode(), self._context)
+        return NativeClient(node, greeting.encode(), self._context, self._volumes)
 
     def tick(self) -> None:
         if self.maps:

@@ -85,14 +85,17 @@ _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
 class NativeClient:
-    def __init__(self, node: str, introduction: bytes, context: Context) -> None:
-        """`introduction` is what it greets the node with."""
+    def __init__(
+        self, node: str, introduction: bytes, context: Context, volumes: dict[str, bytes]
+    ) -> None:
+        """`introduction` is what it greets the node with. `volumes` outlasts it, and has the id of
+        the node that last answered at each address."""
         self.node = node
         self.busy_s = -inf
         self.log_sum = b""
         self._network = context.network
         self._listener = context.listener
-        self._introduction = introduction
+        self._introduction, self._volumes = introduction, volumes
         self._probing = False  # a probe has no answer yet
         self._pool, size = context.slots, context.slots.slice_bytes
         frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
@@ -376,7 +379,7 @@ class NativeClient:
 
     def _opened(self, index: int, link: Link, greeting: bytes) -> None:
         try:
-            self.log_sum = _decode_greeting(greeting).log_sum
+            said = _decode_greeting(greeting)
         except DecodeError:
             return self._failed(Refusal("protocol error: a greeting that is no node's", False))
         link.handler, link.max_message = self, MAX_MESSAGE_BYTES
@@ -384,6 +387,10 @@ class NativeClient:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
+        self.log_sum, earlier = said.log_sum, self._volumes.get(self.node, said.volume)
+        self._volumes[self.node] = said.volume
+        if said.volume != earlier:
+            self._listener.replaced(self.node)
         self._pinged()
 
     def _pinged(self) -> None:

@@ -35,7 +35,8 @@ def _flags(*some: int) -> bytes:
     return bytes(code in some for code in range(256))
 
 
-# The codes with which a block goes on. Slices that were lost may have arrived, so those do not.
+# The codes with which a block goes on. Slices that were lost may have arrived, so those do not,
+# unless their node has left the store: no rank's write stays there.
 _GO_ON = {
     CLAIM: _flags(codes.MOVED, codes.NODE_UNHEALTHY),
     OFFER: _flags(codes.MOVED),
@@ -83,7 +84,9 @@ class Detours:
         same_maps = trip.map_version == maps.version >= batch.map_version
         if same_maps and not (maps.is_moving or codes.MOVED in found):
             return
-        if not (left := list(compress(batch.positions, found.translate(_GO_ON[batch.step])))):
+        is_member = batch.node in self._backend.nodes
+        go_on = _GO_ON[CLAIM if task.offload and not is_member else batch.step]
+        if not (left := list(compress(batch.positions, found.translate(go_on)))):
             return
         task.fail(left, task.stopped or codes.NODE_UNHEALTHY)
         if task.stopped:
@@ -100,7 +103,7 @@ class Detours:
             trip.repeated_s,
             max(trip.latest_version, batch.map_version),
             trip.met_earlier_map or lags,
-            trip.is_blind or (is_lost and batch.node in self._backend.nodes),
+            trip.is_blind or (is_lost and is_member),
         )
         self._go_on(batch, left, batch.hop + 1, trip)
 

@@ -35,6 +35,7 @@ from kvpact.timing import (
     OPENING_S,
     OVERDUE_S,
     QUIET_S,
+    RECOVERY_S,
     STILL_S,
     SWEEP_S,
     TICK_S,
@@ -72,6 +73,9 @@ class Owner(Protocol):
 
     def settled(self, node: str, task: Task) -> None:
         """The node has acknowledged the task's verdict, or has left the store."""
+
+    def replaced(self, node: str) -> None:
+        """Another node than before has answered at that address."""
 
 
 class Nodes:
@@ -189,7 +193,9 @@ class Nodes:
 
     def takes_offer(self, batch: Batch) -> bool:
         node = self.in_use.get(batch.node)
-        return node is not None and node.client.takes_offer(len(batch.positions))
+        if node is None or self._loop.now - node.heard_s > RECOVERY_S:  # see `_may_be_dead`
+            return False
+        return node.client.takes_offer(len(batch.positions))
 
     def is_crowded_out(self, batch: Batch) -> bool:
         """Whether it has long had no answer because other slices fill its link."""
@@ -312,6 +318,9 @@ class Nodes:
         for address in self._view.nodes:
             if address in self.members:
                 self._use(address)
+
+    def replaced(self, address: str) -> None:
+        self._owner.replaced(address)
 
     def written_to(self, address: str) -> None:
         node = self._watched[address] = self.in_use[address]
@@ -486,6 +495,11 @@ class Nodes:
         node.unwatched_s = quiet_s - node.silent_s
         if node.silent_s > NODE_SILENCE_S:
             return self.failed(node.address, f"no answer for {NODE_SILENCE_S:g} s", final=False)
+        if self._may_be_dead(node):
+            awaited_s = node.awaited_s
+            self._dial_again(node)
+            node.awaited_s = awaited_s  # so a silent node is found out no later
+            return
         if self._trickles(node, node.reloads) or self._trickles(node, node.offloads):
             return self.failed(node.address, TRICKLE, final=False)
         if node.keeps_slots_too_long(now) or self._is_clogged(node, now):
@@ -496,6 +510,12 @@ class Nodes:
                 self._probe(node)
             self._probe_next_claims(node)
         self._feed(node)
+
+    def _may_be_dead(self, node: NodeState) -> bool:
+        """Whether its link is silent after a long rest. The node may have lost power and be back,
+        or a firewall may have forgotten the link. Such a link takes no offer, so all may repeat."""
+        has_rested = node.awaited_s - node.heard_s > RECOVERY_S
+        return node.linked and has_rested and node.silent_s > NODE_SILENCE_S / 2
 
     def _trickles(self, node: NodeState, line: Line) -> bool:
         if (count := node.client.arrived_bytes(line is node.offloads)) is None:

@@ -202,6 +202,9 @@ class Transfers:
     def settled(self, node: str, task: Task) -> None:
         self.verdicts.acknowledged(node, task)
 
+    def replaced(self, node: str) -> None:
+        self.verdicts.replaced(node)
+
     # What becomes of batches. One that is not among its task's has been given up already.
 
     def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int) -> None:

@@ -7,6 +7,10 @@ An offload is entered in a table in shared memory before its first slice is sent
 before anybody hears of that from this rank. A successor finds there what it has yet to report to
 the scheduler, and to tell the nodes. After the last executor, a courier does the telling.
 
+In a store with a map, a node may leave its address before it has the verdict. It may have handed
+its writes over, or be at another address. So the verdict is then owed to all nodes. It names only
+its offload, so it harms no other.
+
 A withdrawal is owed in the same way, but to all nodes, since nothing notes where copies are.
 """
 
@@ -26,7 +30,7 @@ from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import EventLoop
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Offload, Part
-from kvpact.timing import CLOSING_S, COURIER_S, EXPIRY_S
+from kvpact.timing import CLOSING_S, COURIER_S
 
 _SOME_NODE = ""  # stands for those of a map that only a predecessor has seen
 MAX_UNDELIVERED = 1024  # verdicts of nodes that have left, and may return
@@ -87,7 +91,7 @@ class Verdicts:
         self._awaiting_map: set[bytes] = set()
         self._knows_nodes = False
         self._members = nodes.members
-        self._joined_s = dict.fromkeys(nodes.members, loop.now)
+        self._displaced: set[bytes] = set()  # another node has the address of one of theirs
         self._undelivered = deque[tuple[float, Task, bytes]](maxlen=MAX_UNDELIVERED)
         self.abstainer = (0, 1)  # this rank, and how many there are
         self._abstentions: dict[bytes, Task] = {}  # of those in `undecided` that have been sent
@@ -198,6 +202,19 @@ class Verdicts:
             else:
                 self._remove(tag)
 
+    def replaced(self, node: str) -> None:
+        """Another node has that address now, and its word does not count for the earlier one."""
+        if not self._nodes.backend.maps:
+            return
+        self._welcome(node)
+        for tag, entry in self._entries.items():
+            debt = self._debts.get(tag)
+            is_sent = debt is not None and debt.task is not None
+            if node in (debt.nodes if debt and is_sent else entry.nodes):
+                self._displaced.add(tag)
+                if is_sent:
+                    self._send_again(tag)
+
     def end_undecided(self, tag: bytes, verdict: bytes | None) -> None:
         """With what its nodes are to be told, if anything."""
         del self.undecided[tag]
@@ -294,15 +311,16 @@ class Verdicts:
         return True
 
     def _note_members(self) -> None:
-        """A node that has left may return under any address. A verdict harms no other node."""
-        if (members := self._nodes.members) is self._members:
-            return
-        now, self._members = self._loop.now, members
-        for node in sorted(members - self._joined_s.keys()):
-            for since_s, task, verdict in self._undelivered:
-                if now - since_s < COURIER_S:
-                    self._nodes.settle(node, task, verdict)
-        self._joined_s = {node: self._joined_s.get(node, now) for node in sorted(members)}
+        if (members := self._nodes.members) is not self._members:
+            known, self._members = self._members, members
+            for node in sorted(members - known):
+                self._welcome(node)
+
+    def _welcome(self, node: str) -> None:
+        """A node that has left may return under any address."""
+        for since_s, task, verdict in self._undelivered:
+            if self._loop.now - since_s < COURIER_S:
+                self._nodes.settle(node, task, verdict)
 
     def _routed(self, entry: _Entry) -> Task:
         """Its nodes are those that are to be told now. Others stand in for any that has left."""
@@ -310,7 +328,8 @@ class Verdicts:
         task.abstainer = self.abstainer
         if entry.verdict[0] == codes.WITHDRAWN:
             task.nodes = dict.fromkeys(sorted(members), ())
-        if not (gone := [node for node in task.nodes if node not in members]):
+        gone = [node for node in task.nodes if node not in members]
+        if not (gone or entry.offload.tag in self._displaced):
             return task
         homeless = [position for node in gone for position in task.nodes.pop(node)]
         if entry.ids and backend.owners:
@@ -322,8 +341,7 @@ class Verdicts:
             task.nodes = {node: sorted(positions) for node, positions in nodes.items()}
         elif backend.maps and codes.STORED in entry.verdict:
             self._note_members()
-            lately_s = self._loop.now - EXPIRY_S
-            task.nodes |= {node: () for node, at_s in self._joined_s.items() if at_s > lately_s}
+            task.nodes = dict.fromkeys(sorted(members), ())
             self._undelivered.append((self._loop.now, entry.task(), entry.verdict))
         return task
 
@@ -365,6 +383,7 @@ class Verdicts:
 
     def _remove(self, tag: bytes) -> None:
         del self._entries[tag]
+        self._displaced.discard(tag)
         self._table.remove(tag)
 
 

@@ -142,6 +142,9 @@ class Walks:
             same_maps = not maps or (reach and reach.map_version == question.map_version)
             if same_maps and len(question.route) == 1:  # the usual case, at less cost
                 return self._questions.pop(question.answered).answered(reach)
+        if reach is None and batch.node not in self._nodes.members:  # it has left the store
+            self._awaiting_map.pop(question, None)
+            return self._begin(question)
         reaches, hop = question.reaches, batch.hop
         is_due = hop == len(reaches) or len(reaches) == len(question.route)
         if reach and hop == len(reaches) < len(question.route) - 1:

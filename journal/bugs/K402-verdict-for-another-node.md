@@ -1,0 +1,16 @@
+# K402: After a swap of addresses, the wrong node acknowledged a verdict
+
+**Found by.** An independent test, in which 16 stored blocks were lost.
+
+**How it showed.** Two nodes were killed between an offload's slices and its verdict, and returned 3 s later at each other's address.
+The write stayed in doubt, so only its exact key read it. A later handover lost it ([K401](K401-late-verdict-in-a-handover.md)).
+
+**Cause.** A verdict was owed to an address, and any node acknowledges any verdict.
+
+**Fix.** A node's greeting names its volume. If another one answers at an address, every verdict that is or will be owed there for an open
+offload is owed to all nodes, and to those that come later. The map could not tell the rank in time: a node serves at its new address before the map names it.
+
+**What is left.** An executor's successor, or a courier, does not know which node had an address before. If all ranks' executors are replaced during
+such a swap, only the exact key reads the write.
+
+**Test.** The story `swap`, with its planted bug.
