@@ -4,7 +4,7 @@
 
 `.ci/run` took 49 minutes. Six stages ran in turn, each with 8 workers on 32 cores.
 
-All figures here are from a virtual machine with 32 cores that was shared with other work throughout. When it was full, it lost 14-37% of its time to its host.
+Unless it says otherwise, a figure is from a virtual machine with 32 cores that was shared with other work. When it was full, it lost 14-37% of its time to its host.
 
 ## What was tried
 
@@ -24,6 +24,8 @@ shorter one pass, or it would never get them.
 | One core a test | The quick tests hold 1,522 core-seconds, measured on four cores |
 
 A table of durations only sets the order, and gives long, busy tests a second core. Tests that it does not know still run.
+
+On the quiet machine, from a fresh clone with all installs, the whole run took 735 s. `scripts/test` took 86 s on 32 cores, and 793 s on two.
 
 ## What went wrong
 

@@ -68,5 +68,4 @@ the small blocks, had not ended after 100 s, at a load average of 65. Its cause 
 
 - An etcd with no store of that name cannot be told from an emptied one, nor a drill's copy from a restored one. A node brings its
   revocations to both.
-- A write whose verdict is over 15 s late holds up no drain, and is then lost. Waiting would let one dead replica block a drain for ever.
 - A rank on a new machine cannot know a node's address while etcd is down, unless its URL names one.

@@ -63,7 +63,7 @@ Paths are under `tests/`, and names lack their `test_`. "Left" is what the fault
 | K59 | migrations/released_nodes: `it_opens_whole_and_stays_so_after_a_restart` | |
 | K84 | valkey/departures: `a_server_that_is_removed_before_any_replica_has_looked_costs_no_block`, `a_server_that_takes_anothers_last_slots_stays_in_use` | |
 | K124 | store/containers: `one_keeps_its_blocks_if_a_stranger_is_called_at_its_address` | |
-| K181 | simulated/verdict_delivery: `an_exact_key_outlasts_the_courier_however_long_the_node_is_away` | Keys that are not exact: a limit. A drain loses a write whose verdict is very late (K401) |
+| K181 | simulated/verdict_delivery: `an_exact_key_outlasts_the_courier_however_long_the_node_is_away` | Keys that are not exact: a limit |
 | K187 | membership/handover: `no_offload_fails_and_no_block_misses_while_nodes_join_and_drain`, `a_handover_goes_on_after_a_kill_half_way` | |
 | K212 | store/logs: `a_node_takes_no_retirement_to_another_list` | |
 | K214 | migrations/released_nodes: `a_node_that_misses_the_upgrade_costs_only_its_own_blocks_until_it_is_back` | |
@@ -75,7 +75,7 @@ Paths are under `tests/`, and names lack their `test_`. "Left" is what the fault
 | K358 | valkey/upgrade: `an_upgrade_during_a_reshard_keeps_the_moving_blocks` | Plain keys whose slot moved unseen by the old release |
 | K359 | valkey/upgrade: `a_member_that_is_marked_as_failed_during_the_upgrade_keeps_its_blocks` | |
 | K365 | valkey/migration_model: `a_cancel_that_comes_too_late_loses_no_stored_write` | A source that hears no gossip for seconds |
-| K381 | **None.** It needs a directory that 0.6 and then 0.5 wrote. The check that emptied such a node is gone | Not known |
+| K381 | migrations/released_nodes: `a_store_that_went_back_from_release_0_6_to_0_5_opens_whole`. It was still a loss when that test was written | |
 | K392 | valkey/upgrade: `a_server_that_restarted_just_before_keeps_only_what_was_stored_since` | |
 | K394 | faults/address_moves: `the_keys_of_a_second_write_never_give_the_first` | |
 | K395 | operations/inheritance: `a_rank_that_starts_with_a_standard_stream_closed` | |

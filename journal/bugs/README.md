@@ -314,3 +314,7 @@ The ids have gaps. K394 to K400 have no file: [the review of the tests](../write
 | [K391](K391-cluster-without-config.md) | Fixed | An ACL user could not open a Valkey cluster that has no `CONFIG` |
 | [K392](K392-restart-just-before-an-upgrade.md) | Fixed | A Valkey server that restarted just after a link opened is emptied at the upgrade |
 | [K393](K393-late-completion-in-one-seed.md) | Open | In rare simulated seeds, a completion takes over 2 s |
+| [K401](K401-late-verdict-in-a-handover.md) | Fixed | A drain lost a write whose verdict was over 15 s late |
+| [K402](K402-verdict-for-another-node.md) | Fixed | After a swap of addresses, another node acknowledged a verdict |
+| [K403](K403-idle-link-dies-unnoticed.md) | Fixed | A link that had died while it was idle failed its next operation |
+| [K404](K404-rivals-in-a-drain.md) | Open | Replicas that race during a drain can each fail a block |
