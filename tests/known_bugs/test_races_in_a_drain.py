@@ -1,0 +1,44 @@
+"""Two replicas that offload the same blocks while the map changes."""
+
+import pytest
+
+from kvpact import Reason
+from simulation.membership import World
+from simulation.membership.stories import form
+
+BLOCKS, SEEDS = 3, (78, 93, 110)  # about one seed in fifty shows it
+
+
+def failures(seed, drains):
+    """The reasons for which blocks of the racing offloads have failed."""
+    reasons = set()
+
+    def race(replica, keys):
+        yield replica.world.rng.uniform(0, 0.06)
+        done = yield "offload", keys, range(BLOCKS)
+        reasons.update(filter(None, done.reasons))
+
+    with World(seed) as world:
+        nodes = form(world, 3, durable=True)
+        for node in nodes:  # so that the claims of a race overlap a change of the map
+            world.network.slow(node.host, 10, 0.01)
+        if drains:
+            world.drain(world.rng.choice(nodes))
+        end_s = world.clock.now + 2.5
+        while world.clock.now < end_s:
+            keys = [world.rng.randbytes(8) for _ in range(BLOCKS)]
+            for replica in world.replicas:
+                replica.start(race(replica, keys))
+            while not all(replica.is_idle for replica in world.replicas):
+                world.wait(0.001)
+    return reasons
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K404")
+def test_replicas_that_race_during_a_drain_do_not_wait_for_each_other():
+    assert not any(Reason.RIVAL_WRITE in failures(seed, drains=True) for seed in SEEDS)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_same_races_fail_no_block_without_the_drain(seed):
+    assert not failures(seed, drains=False)
