@@ -7,3 +7,5 @@
 
 **Likely cause,** not traced. Claims go to their nodes in one order, so that no two offloads wait for each other. That order depends on a
 node's place in a route, which differs between two maps.
+
+**Test.** `tests/known_bugs/test_races_in_a_drain.py`. It showed in 20 of 900 simulated seeds with a drain, and in none of 100 without.
