@@ -116,7 +116,9 @@ def test_a_reload_is_on_time_only_if_all_of_it_came_within_its_budget(story, lat
     LATE[late](story, writes)
     history = story.history()
     findings, outcomes = check_history(history)
-    assert summarize(history, outcomes, findings).on_time_ratio == 0.5
+    report = summarize(history, outcomes, findings)
+    assert report.on_time_ratio == 0.5
+    assert report.hit_on_time_ratio == 2 / (3 + 1 + 2)
 
 
 def test_prefix_hits_end_at_a_requests_first_miss_in_any_part(story):

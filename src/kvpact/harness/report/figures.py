@@ -16,7 +16,7 @@ from kvpact.harness.report.health import broken_epochs, times_sick
 from kvpact.harness.report.prefixes import count_prefixes, ideal_hits
 from kvpact.harness.report.series import Series, make_series
 from kvpact.harness.report.usage import Busiest, busiest_nodes, cpu_s, extra_copy_ratio, link_use
-from kvpact.harness.report.waits import on_time_ratio, percentile, waits_ms
+from kvpact.harness.report.waits import on_time_shares, percentile, waits_ms
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -28,6 +28,7 @@ class Report(msgspec.Struct, kw_only=True):
     stored_ratio: float
     stored_whole_ratio: float  # of offloads
     hit_ratio: float
+    hit_on_time_ratio: float
     ideal_hit_ratio: float | None  # None where the history or the capacity is not all known
     gb_per_s: float
     reload_p50_ms: float
@@ -70,7 +71,7 @@ class Report(msgspec.Struct, kw_only=True):
             f"blocks/s   {self.offered_per_s:,.0f} offered, {self.stored_per_s:,.0f} stored, "
             f"{self.hit_per_s:,.0f} hit ({self.gb_per_s:.2f} GB/s) over {self.seconds:.4g} s",
             f"ratios     {self.stored_ratio:.1%} stored, {self.hit_ratio:.1%} prefix hits "
-            f"(an ideal LRU: {ideal})",
+            f"({self.hit_on_time_ratio:.1%} on time; an ideal LRU: {ideal})",
             f"match      p50 {self.match_p50_ms:.1f} ms, p99 {self.match_p99_ms:.1f} ms",
             f"reload     p50 {self.reload_p50_ms:.1f} ms, p99 {self.reload_p99_ms:.1f} ms, "
             f"{self.on_time_ratio:.1%} on time",
@@ -112,6 +113,7 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         blocks["cause"][moving | matches[blocks["operation"]] & ~_absent(history, outcomes)],
         minlength=1,
     )
+    on_time = on_time_shares(history, outcomes)
     return Report(
         seconds=seconds,
         offered_per_s=float(sizes[reloads | offloads].sum() / seconds),
@@ -129,7 +131,8 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         link_use=link_use(history),
         times_sick=times_sick(history),
         broken_epochs=broken_epochs(history),
-        on_time_ratio=on_time_ratio(history, outcomes),
+        on_time_ratio=on_time.requests,
+        hit_on_time_ratio=on_time.blocks,
         gb_per_s=gigabytes / seconds,
         reload_p50_ms=percentile(waits[reloads], 50) or 0.0,
         reload_p99_ms=percentile(waits[reloads], 99) or 0.0,

@@ -1,5 +1,7 @@
 """How long operations took."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from kvpact.harness.history import History
@@ -34,8 +36,13 @@ def waits_ms(history: History, outcomes: Outcomes) -> Array:
     return np.where(waited, (operations["last_report_us"] - operations["due_us"]) / 1000, np.nan)
 
 
-def on_time_ratio(history: History, outcomes: Outcomes) -> float:
-    """Of the requests that had something to reload, those that had all of it within the budget.
+class OnTime(NamedTuple):
+    requests: float  # of those that had something to reload
+    blocks: float  # of all that requests wanted, whether the store had them or not
+
+
+def on_time_shares(history: History, outcomes: Outcomes) -> OnTime:
+    """A request is on time if it had all of its reload within the budget.
 
     A match that failed before the request's own new blocks cost the request its reload, or cut
     it short. So that is late too, although the reload is then never made, or is quick.
@@ -55,6 +62,10 @@ def on_time_ratio(history: History, outcomes: Outcomes) -> float:
     ended_us = np.zeros_like(prefixes.due_us)
     np.maximum.at(ended_us, requests[reloads], operations["last_report_us"][reloads])
     budget_s = BUDGET_S + reload_bytes / plan.recompute_bytes_per_s
-    counted = (cut | (reload_bytes > 0)) & (prefixes.due_us >= plan.warmup_s * 1e6)
-    on_time = ~cut & (ended_us - prefixes.due_us <= budget_s * 1e6)
-    return float(on_time[counted].mean()) if counted.any() else 0.0
+    measured = prefixes.due_us >= plan.warmup_s * 1e6
+    counted = measured & (cut | (reload_bytes > 0))
+    on_time = counted & ~cut & (ended_us - prefixes.due_us <= budget_s * 1e6)
+    return OnTime(
+        float(on_time.sum() / max(1, counted.sum())),
+        float(prefixes.hits[on_time].sum() / max(1, prefixes.wanted[measured].sum())),
+    )
