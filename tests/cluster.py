@@ -1,16 +1,23 @@
-"""Real store processes and replicas for tests. A replica's ranks share the test's process, and
-each has its own executor process."""
+"""Real store processes and replicas for tests. A replica's ranks share the test's process.
+
+Loopback addresses stand for machines. Ranks are *apart*, each with an address and so an executor of
+its own, unless the test has one of the marks below or gives `machines=`.
+"""
 
 import contextlib
 import itertools
 import random
 import time
 
+import pytest
+
 from kvpact import Executor, HostPool, Namespace, Verdict
-from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port
+from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port, reserve_rank_ports
 from kvpact.keys.forms import is_placed
 
 NAMESPACE = Namespace(model="test-model", dtype="bfloat16")
+together = pytest.mark.parametrize("rank_layout", ["together"])  # all of a replica on one machine
+together_and_apart = pytest.mark.parametrize("rank_layout", ["together", "apart"])
 
 
 @contextlib.contextmanager
@@ -103,6 +110,8 @@ def agreed(submissions, timeout_s=20):
 
 
 class Cluster(LocalStore):
+    together = False
+
     @property
     def store(self):
         return self.url
@@ -113,10 +122,13 @@ class Cluster(LocalStore):
         node.start()
         return node
 
-    def replica(self, ranks=3, slots=16, slice_bytes=4096, ready=True, **options):
+    def rank_addresses(self, ranks, machines=None):
+        return reserve_rank_ports(self, ranks, machines or (1 if self.together else ranks))
+
+    def replica(self, ranks=3, slots=16, slice_bytes=4096, ready=True, machines=None, **options):
         if "store" not in options and not self.nodes:
             self.node()
         options.setdefault("store", self.store)
-        replica = Replica([self.address() for _ in range(ranks)], slots, slice_bytes, **options)
+        replica = Replica(self.rank_addresses(ranks, machines), slots, slice_bytes, **options)
         self.callback(replica.close)
         return replica.wait_ready() if ready else replica

@@ -46,9 +46,16 @@ def couriers():
         courier.kill()
 
 
+@pytest.fixture(autouse=True)
+def rank_layout():
+    """Of tests without a mark from cluster.py. The variable tries them all the other way."""
+    return os.environ.get("KVPACT_TEST_LAYOUT", "apart")
+
+
 @pytest.fixture
-def cluster():
+def cluster(rank_layout):
     with Cluster() as cluster:
+        cluster.together = rank_layout == "together"
         yield cluster
 
 

@@ -6,7 +6,15 @@ with local_store(nodes=4, capacity="1GiB") as store:
 """
 
 from kvpact.harness.cluster.node import Node
-from kvpact.harness.cluster.process import Context, Process, reserve_port
+from kvpact.harness.cluster.process import Context, Process, reserve_port, reserve_rank_ports
 from kvpact.harness.cluster.store import LocalStore, local_store
 
-__all__ = ["Context", "LocalStore", "Node", "Process", "local_store", "reserve_port"]
+__all__ = [
+    "Context",
+    "LocalStore",
+    "Node",
+    "Process",
+    "local_store",
+    "reserve_port",
+    "reserve_rank_ports",
+]

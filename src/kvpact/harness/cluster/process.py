@@ -45,6 +45,18 @@ def reserve_port(stack: contextlib.ExitStack, host: str = "127.0.0.1") -> str:
     return f"{host}:{holder.getsockname()[1]}"
 
 
+def machine_of(rank: int, ranks: int, machines: int) -> int:
+    """Each machine has a stretch of the ranks."""
+    return rank * machines // ranks
+
+
+def reserve_rank_ports(stack: contextlib.ExitStack, ranks: int, machines: int) -> list[str]:
+    """A replica's addresses. Ranks share an executor only if their hosts are equal, so each
+    loopback address stands for a machine."""
+    hosts = (f"127.0.0.{1 + machine_of(rank, ranks, machines)}" for rank in range(ranks))
+    return [reserve_port(stack, host) for host in hosts]
+
+
 def is_running(process: psutil.Process) -> bool:
     try:
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
