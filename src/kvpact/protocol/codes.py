@@ -29,6 +29,7 @@ REFUSED: Final = 19
 OVERLOADED: Final = 20  # a node shed the operation before its bytes moved
 DEADLINE: Final = 21  # the caller's deadline came first, so no node or peer is to blame
 WITHDRAWN: Final = 22  # within an executor only: a write that was `stored` is to be revoked
+REPEATED: Final = 23  # among executors only: all are to begin the offload again (`repeats.py`)
 MOVED: Final = 24  # from a node to an executor only: by the node's map, the block belongs elsewhere
 
 
