@@ -64,6 +64,8 @@ RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
 IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
+ADDRESS_CHECK_S: Final = 8.0
+"""An executor checks this often that an address of a fixed list still leads where its link does."""
 LOG_POLL_S: Final = 2.0
 """A rank asks for new revocations this often, in a store that does not announce them."""
 
@@ -101,6 +103,7 @@ assert SUSPECT_S + 64 * PROPOSER_STAGGER_S + OVERDUE_S < VERDICT_S, "any rank ca
 assert 10 * HEARTBEAT_S < VERDICT_S, "a named offload's ten hops fit, over links that barely lag"
 assert PEER_TIMEOUT_S + 3 * OVERDUE_S < VERDICT_S, "so do the three that tell of a late rank"
 assert 4 * HEARTBEAT_S < NODE_SILENCE_S < STILL_S, "a silent node is named before operations end"
+assert ADDRESS_CHECK_S + 2 * NODE_SILENCE_S < RECOVERY_S, "a link follows its address in time"
 assert MAP_LAG_S + OVERDUE_S < STILL_S, "an offload goes on past a node that lags"
 assert STILL_S + 2 * OVERDUE_S < VERDICT_S, "there is time left for the slots and the verdict"
 assert NODE_SILENCE_S + PEERS_WORD_S + OVERDUE_S < VERDICT_S, "also on a slow link that is cut"

@@ -87,6 +87,8 @@ def test_an_address_that_leads_to_two_servers_at_once(cluster, neighbour_misses)
         neighbour.start()
     new = writes.store(writer.wait_ready(), "new")
     assert writes.read(writer, new) == all_of("new") and writes.read(writer, old) == MISSES
+    proxy.target = a.address  # as the reader sees it
+    eventually(lambda: None in writes.read(reader, new), RECOVERY_S)
     on_a = [label is None for label in writes.read(reader, new)]
     assert any(on_a) and [label == "old" for label in writes.read(reader, old)] == on_a
 
@@ -167,8 +169,26 @@ def test_a_link_that_outlives_a_move_gives_no_other_write(cluster):
     assert visitor.read(reader, old) == all_of("old")
     proxy.target = b.address
     new = visitor.writes("new")
-    assert visitor.read(reader, new) == MISSES and visitor.read(reader, old) == all_of("old")
+    assert visitor.read(reader, new) in (MISSES, all_of("new"))
+    assert visitor.read(reader, old) in (MISSES, all_of("old"))
     proxy.cut()
+    assert visitor.read(reader, new) == all_of("new") and visitor.read(reader, old) == MISSES
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("link", ["idle", "busy"])
+def test_an_open_link_follows_its_address(cluster, link):
+    a, b = cluster.node(), cluster.node()
+    proxy = cluster.enter_context(Proxy(a.address))
+    reader, visitor = new_replica(cluster, proxy.address), Visitor(cluster, proxy.address)
+    old = visitor.writes("old")
+    assert visitor.read(reader, old) == all_of("old")
+    proxy.target, until_s = b.address, time.monotonic() + RECOVERY_S
+    new = visitor.writes("new")
+    while time.monotonic() < until_s:
+        if link == "busy":
+            assert Reason.NODE_UNHEALTHY not in reader.run("lookup", HASHES).reasons
+        time.sleep(0.05)
     assert visitor.read(reader, new) == all_of("new") and visitor.read(reader, old) == MISSES
 
 

@@ -10,6 +10,7 @@ from msgspec import DecodeError, msgpack
 from raw import RawClient
 
 from kvpact.backends.base import CLAIM, LOOKUP, WALK, Batch, Context, Slots, Task
+from kvpact.backends.native.addresses import Occupants
 from kvpact.backends.native.client import NativeClient
 from kvpact.net.links import ProtocolError
 from kvpact.protocol import codes
@@ -120,7 +121,7 @@ def open_client():
     network = SimpleNamespace(loop=SimpleNamespace(now=0.0), dial=Mock())
     listener, pages = Mock(), []
     context = Context(network, Slots(None, [(0, 1, 1)]), listener, None)
-    client = NativeClient("n", b"", context, {})
+    client = NativeClient("n", b"", context, Occupants())
     client.probe()
     network.dial.call_args.args[3](Mock(), msgpack.encode(NodeGreeting(ID, ID)))
     for step in (LOOKUP, CLAIM, WALK):

@@ -238,6 +238,13 @@ class Listener(Protocol):
     def replaced(self, node: str) -> None:
         """Another node than before has answered at that address. `answered` follows."""
 
+    def moved(self, node: str) -> None:
+        """The address leads to another node than the open link does."""
+
+    def passed_on(self, node: str, task: Task, map_version: int) -> None:
+        """The node has the task's verdict, but others of that map may have copies of its writes
+        that still await one. The `done` of `settle` follows."""
+
     def nodes_changed(self) -> None: ...
 
 

@@ -198,7 +198,8 @@ class Get(Tagged, tag=2):
 
 
 class Settle(Tagged, tag=3):
-    """An offload's agreed verdict: one code a position, or one negative code for all."""
+    """An offload's agreed verdict: one code a position, or one negative code for all. MOVED in the
+    answer says that other nodes may have copies of its writes, which are still in doubt."""
 
     tag: Id
     codes: Annotated[bytes, Meta(min_length=1, max_length=MAX_KEYS)]

@@ -21,6 +21,7 @@ from kvpact.backends.base import (
     pick,
     salts,
 )
+from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.answers import answer_fits, reach_fits
 from kvpact.keys.chains import PLACES
 from kvpact.keys.identity import ID_BYTES
@@ -86,16 +87,21 @@ _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 class NativeClient:
     def __init__(
-        self, node: str, introduction: bytes, context: Context, volumes: dict[str, bytes]
+        self,
+        node: str,
+        introduction: bytes,
+        context: Context,
+        occupants: Occupants,
+        checks: dict[str, AddressCheck] | None = None,
     ) -> None:
-        """`introduction` is what it greets the node with. `volumes` outlasts it, and has the id of
-        the node that last answered at each address."""
+        """`introduction` is what it greets the node with. While its link is open, it has an entry
+        in `checks`."""
         self.node = node
         self.busy_s = -inf
         self.log_sum = b""
         self._network = context.network
         self._listener = context.listener
-        self._introduction, self._volumes = introduction, volumes
+        self._introduction, self._occupants, self._checks = introduction, occupants, checks
         self._probing = False  # a probe has no answer yet
         self._pool, size = context.slots, context.slots.slice_bytes
         frame_bytes = COPIED_FRAME_BYTES if size < ZERO_COPY_BYTES else FRAME_BYTES
@@ -177,6 +183,8 @@ class NativeClient:
     def close(self) -> None:
         attempts, self._attempts, self._link = self._attempts, [], None
         self._batches.clear()
+        if self._checks and (check := self._checks.pop(self.node, None)):
+            check.close()
         for attempt in attempts:
             attempt.abandon()
 
@@ -229,7 +237,15 @@ class NativeClient:
 
     def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
         assert task.offload
-        request_id = self._expect(lambda answer: None if answer.codes else done())
+
+        def answered(answer: Answer) -> None:
+            if codes.MOVED in answer.codes:
+                self._listener.passed_on(self.node, task, answer.map_version)
+            elif answer.codes:
+                return
+            done()
+
+        request_id = self._expect(answered)
         if verdict[0] == codes.UNDECIDED:
             self.tell(Abstain(request_id, task.offload.tag, *task.abstainer))
         else:
@@ -387,9 +403,11 @@ class NativeClient:
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
-        self.log_sum, earlier = said.log_sum, self._volumes.get(self.node, said.volume)
-        self._volumes[self.node] = said.volume
-        if said.volume != earlier:
+        self.log_sum = said.log_sum
+        if self._checks is not None:
+            moved = partial(self._listener.moved, self.node)
+            self._checks[self.node] = AddressCheck(self._network, self.node, said.process, moved)
+        if self._occupants.is_surprise(self.node, said.volume):
             self._listener.replaced(self.node)
         self._pinged()
 

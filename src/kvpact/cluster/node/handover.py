@@ -11,13 +11,15 @@ that map.
 
 A write follows once it has its verdict. If its writer has long been silent it follows in doubt,
 since it may have been reported `stored`. The giver keeps that one too, so that it can still act on
-the verdict.
+the verdict. But it may be about to leave the store by then, so it also has the verdict's sender
+tell all other nodes.
 
 A giver sends one message at a time and rests as long as it took, and a taker lets one giver go on
 at a time. So a handover uses about half of a link, and builds no long queue on it.
 """
 
 import struct
+from collections import OrderedDict
 from collections.abc import Callable
 from itertools import chain, compress
 from math import inf
@@ -35,7 +37,9 @@ from kvpact.cluster.timing import (
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.node.copy.shelf import Shelf, Write
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Hand, Handed, Piece
+from kvpact.protocol.stamps import first_stamp
 
+MAX_PASSED_ON = 1 << 19  # offloads; a node holds no more orphans than this
 _WRITE = struct.Struct(f"<{ID_BYTES}sQ")
 
 
@@ -94,6 +98,11 @@ class Giver:
         self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
         self._clean_since = -1  # `Ranges.closed`, when it had nothing left to give
         self._owed_s = 0.0  # of rest
+        # By `first_stamp`, which a copy's tag shares. An earlier process may have passed on any.
+        self._passed_on = OrderedDict.fromkeys(map(first_stamp, shelf.awaited()))
+
+    def has_passed_on(self, tag: bytes) -> bool:
+        return first_stamp(tag) in self._passed_on
 
     @property
     def is_idle(self) -> bool:
@@ -197,6 +206,10 @@ class Giver:
     def _hand(self, current: StoreMap, address: str, pieces: list[Piece]) -> Errand[Handed | None]:
         """None unless both nodes have that map throughout."""
         packed_id = current.id.pack()
+        for doubt in filter(None, (piece.unsettled for piece in pieces)):
+            self._passed_on[first_stamp(doubt.tag)] = None
+            if len(self._passed_on) > MAX_PASSED_ON:
+                self._passed_on.popitem(last=False)
         answer = yield Question(address, Hand(packed_id, pieces), PIECE_S)
         agrees = isinstance(answer, Handed) and answer.map_id == packed_id
         return answer if agrees and current is self._ranges.map else None

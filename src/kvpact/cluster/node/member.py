@@ -126,6 +126,9 @@ class Member:
     def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
         return self._ranges.elsewhere(blocks)
 
+    def has_passed_on(self, tag: bytes) -> bool:
+        return self._giver.has_passed_on(tag)
+
     def answer(self, asker: Asker, request: Struct) -> None:
         if isinstance(request, AskMap):
             if (known := MapId.unpack(request.known_map_id)).follows(self._latest):

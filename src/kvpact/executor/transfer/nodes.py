@@ -77,6 +77,8 @@ class Owner(Protocol):
     def replaced(self, node: str) -> None:
         """Another node than before has answered at that address."""
 
+    def passed_on(self, node: str, task: Task, map_version: int) -> None: ...
+
 
 class Nodes:
     def __init__(
@@ -321,6 +323,13 @@ class Nodes:
 
     def replaced(self, address: str) -> None:
         self._owner.replaced(address)
+
+    def moved(self, address: str) -> None:
+        log.info("%s leads to another store node now", address)
+        self._dial_again(self.in_use[address])
+
+    def passed_on(self, address: str, task: Task, map_version: int) -> None:
+        self._owner.passed_on(address, task, map_version)
 
     def written_to(self, address: str) -> None:
         node = self._watched[address] = self.in_use[address]

@@ -205,6 +205,9 @@ class Transfers:
     def replaced(self, node: str) -> None:
         self.verdicts.replaced(node)
 
+    def passed_on(self, node: str, task: Task, map_version: int) -> None:
+        self.verdicts.passed_on(node, task, map_version)
+
     # What becomes of batches. One that is not among its task's has been given up already.
 
     def finished(self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int) -> None:

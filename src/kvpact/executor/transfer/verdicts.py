@@ -7,9 +7,10 @@ An offload is entered in a table in shared memory before its first slice is sent
 before anybody hears of that from this rank. A successor finds there what it has yet to report to
 the scheduler, and to tell the nodes. After the last executor, a courier does the telling.
 
-In a store with a map, a node may leave its address before it has the verdict. It may have handed
-its writes over, or be at another address. So the verdict is then owed to all nodes. It names only
-its offload, so it harms no other.
+In a store with a map, the writes may no longer be at the addresses that they were sent to. Whenever
+that cannot be ruled out, `stored` is owed to all nodes. It names only its offload, so it harms no
+other. That is so if a node has left or changed its address, if it says that it has passed the writes
+on, and if the offload is a predecessor's, who alone knew which nodes had those addresses.
 
 A withdrawal is owed in the same way, but to all nodes, since nothing notes where copies are.
 """
@@ -67,6 +68,7 @@ class _Debt(Struct, gc=False):
     task: Task | None = None  # once it has been sent
     nodes: set[str] = field(default_factory=set)
     members: frozenset[str] = frozenset()  # of the store, then
+    givers: tuple[tuple[int, str], ...] = ()  # that have passed its writes on, and by which map
 
 
 _encode = msgpack.Encoder().encode
@@ -91,7 +93,7 @@ class Verdicts:
         self._awaiting_map: set[bytes] = set()
         self._knows_nodes = False
         self._members = nodes.members
-        self._displaced: set[bytes] = set()  # another node has the address of one of theirs
+        self._displaced = set(self._entries)  # whose writes may be at any node
         self._undelivered = deque[tuple[float, Task, bytes]](maxlen=MAX_UNDELIVERED)
         self.abstainer = (0, 1)  # this rank, and how many there are
         self._abstentions: dict[bytes, Task] = {}  # of those in `undecided` that have been sent
@@ -134,7 +136,7 @@ class Verdicts:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
         self._note_members()
         for tag in sorted(self._awaiting_map):
-            if self._entries[tag].map_version <= self._map_version:
+            if self._has_map_for(tag):
                 self._send_again(tag)
         if self._unsent and self._knows_nodes:
             unsent, self._unsent = self._unsent, []
@@ -214,6 +216,15 @@ class Verdicts:
                 self._displaced.add(tag)
                 if is_sent:
                     self._send_again(tag)
+
+    def passed_on(self, node: str, task: Task, map_version: int) -> None:
+        """Nodes that were told before may have got their copies since, so all are told again."""
+        assert task.offload
+        debt = self._debts.get(tag := task.offload.tag)
+        if debt and debt.task is task and (map_version, node) not in debt.givers:
+            debt.givers += ((map_version, node),)
+            self._displaced.add(tag)
+            self._send_again(tag)
 
     def end_undecided(self, tag: bytes, verdict: bytes | None) -> None:
         """With what its nodes are to be told, if anything."""
@@ -322,6 +333,11 @@ class Verdicts:
             if self._loop.now - since_s < COURIER_S:
                 self._nodes.settle(node, task, verdict)
 
+    def _has_map_for(self, tag: bytes) -> bool:
+        """Whether its map is late enough to name every node that may have the writes."""
+        givers_version, _ = max(self._debts[tag].givers, default=(0, ""))
+        return self._map_version >= max(self._entries[tag].map_version, givers_version)
+
     def _routed(self, entry: _Entry) -> Task:
         """Its nodes are those that are to be told now. Others stand in for any that has left."""
         task, backend, members = entry.task(), self._nodes.backend, self._nodes.members
@@ -350,7 +366,7 @@ class Verdicts:
         task = self._routed(entry)
         nodes = [node for node in task.nodes if not self._nodes.is_sick(node, unless_sick_s)]
         debt.task, debt.nodes, debt.members = task, set(nodes), self._nodes.members
-        if entry.map_version > self._map_version:
+        if not self._has_map_for(tag):
             debt.nodes.add(_SOME_NODE)
             self._awaiting_map.add(tag)
         for node in nodes:

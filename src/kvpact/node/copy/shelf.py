@@ -63,6 +63,11 @@ class Shelf:
         """The blocks with a write whose verdict is still expected."""
         return self._index.unsettled()
 
+    def awaited(self) -> list[bytes]:
+        """The tags of the offloads whose verdicts would add blocks, apart from orphans."""
+        stagings = self._index.awaited(list(self.unsettled()), self._index.order)
+        return [staging.offload.tag for staging in stagings]
+
     def orphaned(self, choose: Callable[[list[bytes]], Collection[bytes]]) -> list[Write]:
         """The chosen among the complete writes whose writers have long been silent."""
         found: list[Write] = []

@@ -36,6 +36,9 @@ class Member(Protocol):
     def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
         """Those of these blocks that the map gives to other nodes."""
 
+    def has_passed_on(self, tag: bytes) -> bool:
+        """Whether it may have given other nodes writes of that offload that were in doubt."""
+
     def answer(self, asker: Asker, request: Struct) -> None:
         """A request about the map, or of a handover. It may be answered later."""
 

@@ -99,7 +99,8 @@ class Session(Channel):
                 node.settled = True
                 crashpoints.reach("published")
                 if request.id:
-                    self.answer(Answer(request.id))
+                    is_moved = node.member and node.member.has_passed_on(request.tag)
+                    self.answer(Answer(request.id, codes.whole(codes.MOVED) if is_moved else b""))
             case Abstain():
                 node.settled |= index.abstain(request.tag, request.rank, request.ranks)
                 node.abstained = True
