@@ -11,6 +11,7 @@ from client.test_placing import Nodes
 from kvpact.cluster.map import shares
 from kvpact.cluster.map.storemap import Volume
 from kvpact.executor.matching.past_homes import MAX_DEPTH, PastHomes
+from kvpact.executor.matching.prompts import Prompts
 from kvpact.keys.chains import WIDTH, Groups, homes, owner
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
@@ -179,7 +180,9 @@ def forked_apart():
             yield nodes, chain, keepers
 
 
-def hits_after_losing(nodes, lost, chain, part):
+def hits_after_losing(nodes, lost, chain, part, restart=True):
+    if restart:  # of the replicas, so that only the nodes can tell of the fork point
+        nodes.prompts = [Prompts(), Prompts()]
     for node in lost:
         nodes.indexes[node] = Index(1 << 26)
     store(nodes, chain[:part])
@@ -199,7 +202,16 @@ def test_a_fork_point_outlasts_the_loss_of_both_its_homes_one_after_the_other():
         assert hits_after_losing(nodes, [node], chain, 10) == len(chain)
 
 
-@pytest.mark.xfail(strict=True, reason="K16: nothing that is left names the head of the run")
 def test_a_chain_is_found_after_both_homes_of_its_fork_point_were_lost_at_once():
+    for nodes, chain, keepers in islice(forked_apart(), 5):
+        nodes.prompts = [Prompts()]
+        nodes.match(chain[:8] + nodes.names(3))  # another chat behind the prompt
+        assert hits_after_losing(nodes, keepers, chain, 10, restart=False) == len(chain)
+        nodes.prompts = [Prompts()]  # a replica that has never met the prompt
+        assert nodes.hits_in_parts(chain) == len(chain)
+
+
+@pytest.mark.xfail(strict=True, reason="K16: nothing that is left names the head of the run")
+def test_a_chain_is_found_after_both_homes_and_all_replicas_were_lost_at_once():
     nodes, chain, keepers = next(forked_apart())
     assert hits_after_losing(nodes, keepers, chain, 10) == len(chain)

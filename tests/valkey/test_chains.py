@@ -65,6 +65,21 @@ def test_a_run_stays_on_one_server_and_chats_behind_a_prompt_scatter(cluster, st
     assert min(server.ask("DBSIZE") for server in store) >= 40
 
 
+def test_chats_are_found_after_their_prompt_was_evicted_and_stored_again(cluster, start):
+    store = start(3)
+    old, new = (cluster.replica(1, store=store.url, slots=64, slice_bytes=64) for _ in "ab")
+    store_chain(old, chain(("prompt", 4)))
+    assert reloaded(old, chain(("prompt", 4))) == 4
+    prompt_keys = store.held()
+    chats = [chain(("prompt", 4), (f"chat {n}", 20)) for n in range(4)]
+    for chat in chats:
+        store_chain(old, chat)
+    for server, key in prompt_keys:
+        assert server.ask("DEL", key) == 1
+    store_chain(new, chats[-1][:10])
+    assert reloaded(new, chats[-1]) == 24
+
+
 def test_racing_writers_leave_every_chain_whole(cluster, start):
     store = start(3)
     rivals = [cluster.replica(ranks=2, store=store.url, slots=32, slice_bytes=64) for _ in "abc"]

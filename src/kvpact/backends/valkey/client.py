@@ -14,6 +14,7 @@ from kvpact.backends.valkey.jobs import (
     MOVED,
     BatchJob,
     Check,
+    MarkFork,
     Open,
     ReadLog,
     Revoke,
@@ -117,7 +118,7 @@ class ValkeyClient:
             done()
 
     def mark_fork(self, block: bytes) -> None:
-        """Never needed: a fork point is noted in its write's own key."""
+        self._links[0].add(MarkFork(block))
 
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         staged = [

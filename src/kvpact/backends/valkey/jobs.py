@@ -56,6 +56,14 @@ class Check(LinkJob):
         return True
 
 
+class MarkFork(Check):
+    def __init__(self, block: bytes) -> None:
+        self._command = _call(b"mark", *block_keys([block], placed=True))
+
+    def send(self, stream: Stream) -> None:
+        stream.send([self._command])
+
+
 class Open(LinkJob):
     """From now on the server obeys none of the rank's earlier links."""
 
@@ -330,9 +338,11 @@ class WalkJob(_Read):
         elif length:
             found = unhexlify(stream.string())
             stamps = array("Q", struct.unpack(f">{len(found) // 8}Q", found))
-            shared, viral, copy, *forks = (stream.number(b":") for _ in range(length - 1))
+            shared, viral, copy, *numbers = (stream.number(b":") for _ in range(length - 1))
+            forks, marks = [n for n in numbers if n > 0], [-n for n in numbers if n < 0]
             held = (HELD * len(stamps)).ljust(len(self.batch.positions), b"\0")
             self.reach = Reach(0, held, forks, shared, viral, bool(copy), stamps=stamps.tobytes())
+            self.reach.marks = marks
         return length > 0
 
 

@@ -3,7 +3,8 @@
 -- One is left out: no first copy is put off.
 --
 -- Whether a block is a fork point is kept in its write's own key, so it lasts exactly as long as
--- the block. How busy a fork point is matters only for speed, and is kept in a bounded table.
+-- the block. How busy a fork point is matters only for speed, and is kept in a bounded table. So
+-- are marks, which Valkey's eviction therefore leaves alone.
 
 local ENDS_TO_FORK = 3
 local SHARED_CHAINS, SHARED_WINDOW_MS = 8, 20000
@@ -20,6 +21,13 @@ end
 
 local all_walks = {total = 0, at_ms = 0}
 local traffic = bounded_table(4096) -- by fork point
+local marks, any_marks = bounded_table(16384), false
+
+function requests.mark(arguments)
+  marks.set(arguments[2], true)
+  any_marks = true
+  return 0
+end
 
 -- A walk found `block` under `key`, and not `next_key`, which is nil if its chain ends there. Until
 -- the block is a fork point, `ways` is the count of such ends, followed by the one next key that has
@@ -81,13 +89,20 @@ local function walk(blocks, waits)
   if longest_shared and math.abs(now_ms - longest_shared.copied_ms) >= COPY_GAP_MS then
     copy, longest_shared.copied_ms = 1, now_ms
   end
-  return {table.concat(stamps), shared, viral, copy, unpack(forks)}
+  local answer = {table.concat(stamps), shared, viral, copy, unpack(forks)}
+  for count, block in ipairs(any_marks and blocks or {}) do
+    if marks.get(block) then
+      marks.set(block, true)
+      answer[#answer + 1] = -count
+    end
+  end
+  return answer
 end
 
 -- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
 -- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is the held
--- blocks' stamps, shared, viral and copy, and the fork points, as `Reach` describes them. It is a
--- lone 0 if the walk comes to a block whose slot is elsewhere.
+-- blocks' stamps, shared, viral and copy, the fork points, and the marks, negated, as `Reach`
+-- describes them. It is a lone 0 if the walk comes to a block whose slot is elsewhere.
 function requests.walk(arguments)
   read_clock()
   local blocks = {}

@@ -7,6 +7,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from kvpact.executor.matching.past_homes import PastHomes
+from kvpact.executor.matching.prompts import Marked
 from kvpact.keys.chains import Groups, Tail, homes
 from kvpact.protocol.messages import HELD, PENDING, Reach
 
@@ -115,7 +116,7 @@ class Answers:
         self.unbroken = 0  # the same, counting the earlier match's blocks too
         self.shared = self.viral = 0  # as in `Reach`, but positions in the chain
         self.forks: set[int] = set()  # the positions that follow a fork point
-        self.marks: set[int] = set()  # those that follow a block with a `Mark`
+        self.marks: set[int] = set()  # those that follow a mark, on a node or in `Prompts`
         self.holders: list[Question] = []  # whose answers count, and have some block
         self.drawn_homes: set[int] = set()  # where this chain is to read a viral prefix
         self.arriving: set[bytes] = set()
@@ -206,19 +207,26 @@ class Answers:
         flags = held.to_bytes(len(self.hashes) + 1, "little")
         self.hits, self.unbroken = flags.index(0, self.start), flags.index(0)
 
-    def unmarked(self) -> list[tuple[int, int]]:
-        """The place and position of each block that is known as a fork point only at the other home
-        of its run."""
-        known: dict[tuple[int, int], set[int]] = {}  # numbers, by head and lane
-        for q in self.questions if self.forks or self.marks else ():
-            if q.reach and (q.reach.forks or q.reach.marks) and not q.spare:
-                known.setdefault((q.head, q.lane), set()).update(q.reach.forks, q.reach.marks)
+    def marked(self) -> set[Marked]:
+        """The fork points that either home of their run knows."""
+        return {
+            (q.head, q.lane, q.end_of(number))
+            for q in (self.questions if self.forks or self.marks else ())
+            if q.reach and not q.spare
+            for number in q.reach.forks + q.reach.marks
+            if number
+        }
+
+    def unmarked(self, marked: set[Marked]) -> list[tuple[int, int]]:
+        """The place and position of each of these, wherever a home has no mark. The one that holds
+        the block needs one too, since it may evict that."""
         return [
-            (q.place, q.end_of(number) - 1)
-            for q in (self.questions if known else ())
-            if q.reach and (numbers := known.get((q.head, q.lane))) and not q.spare
-            for number in sorted(numbers.difference(q.reach.forks, q.reach.marks))
-            if 0 < number <= len(q.reach.held) and not self.is_former(q)
+            (q.place, position - 1)
+            for head, lane, position in sorted(marked)
+            for q in self.questions
+            if q.head == head and q.lane == lane and q.reach and not q.spare
+            if position not in map(q.end_of, q.reach.marks)
+            if q.covers(position - 1) and not self.is_former(q)
         ]
 
     def holders_of(self, position: int) -> list[Question]:

@@ -4,8 +4,9 @@ Why it finds the whole prefix, however writers raced: a writer starts a run only
 after a block that its node calls a fork point, and a block stays one while it is stored. The walk
 begins at a boundary, and at every such position asks both homes. It leaves out only lanes that
 begin after the first missing block. A block that was lost and stored again, or copied, is not known
-as a fork point. So walks have each fork point *marked* at its run's other home, and look for a run
-after each mark too. They also look for one that begins at the first missing block.
+as a fork point. So walks have each fork point *marked* at both homes of its run and in their own
+executor, and look for a run after each mark too. Each of the three brings the others back. Walks
+also look for a run that begins at the first missing block.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 """
@@ -53,6 +54,8 @@ class Walk:
         self._answers = Answers(store, hashes, after)
         self._width = self._answers.groups.width
         self._expected_forks, self._expected_viral = prompts.expect(names)
+        self._recalled = prompts.recall(names)
+        self._answers.marks.update([position for _, _, position in self._recalled])
         self._lanes_asked: dict[int, int] = {}  # by head
         self._spares_asked: set[int] = set()  # heads
         self._deep_asked: set[tuple[int, int]] = set()  # heads and lanes
@@ -91,8 +94,10 @@ class Walk:
         if answers.shared or self._expected_forks:
             found = [fork for fork in answers.forks if fork <= answers.shared]
             self._prompts.learn(self._names, self._expected_forks, found, answers.viral)
-        for place, at in () if self._store.stops_at_gaps else answers.unmarked():
-            self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
+        if marked := answers.marked() | self._recalled:
+            self._prompts.remember(self._names, marked)
+            for place, at in answers.unmarked(marked):
+                self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
         self._done(conclude(answers, code if code and self._awaited() else 0))
 
     def abandon(self) -> None:

@@ -420,7 +420,7 @@ class Operations:
         if isinstance(call, Submit) and codes.any_yes(verdict.codes):
             crashpoints.reach("committed")
         if result and isinstance(call, Submit):
-            self._tasks.lineages.note(result.plan, call.after)
+            self._tasks.lineages.note(result.plan, call.after, call.lengths, call.keys)
         if task and task.offload:
             if verdict.stamps and isinstance(call, Submit):
                 self._deliver(Stamps(verdict.handle, verdict.stamps))

@@ -91,6 +91,11 @@ class Tasks:
             task.stamps = own_stamps(task, range(count))
             if pieces and pool is None:
                 task.earlier = self.lineages.leading_to(pieces[-1][0])
+        if not pieces and isinstance(call, Submit):
+            if offload:
+                task.earlier = self.lineages.leading_to_key(call.keys[: call.lengths[0]])
+            elif step is LOOKUP:
+                self.lineages.note_lookup(call.lengths, call.keys)
         return task, step
 
     def scope(self, generation: bytes) -> bytes:

@@ -31,7 +31,7 @@ from kvpact.keys.identity import digest
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.claims import Claims
 from kvpact.node.index.orphans import Orphans
-from kvpact.node.index.published import Published, Stretch
+from kvpact.node.index.published import PLACE_BYTES, Published, Stretch
 from kvpact.node.index.room import Room
 from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Staging, Writes
 from kvpact.node.memory.arena import Arena, Numbers, footprint
@@ -169,9 +169,11 @@ class Index:
             self._stagings[offload.tag] = staging
         return staging
 
-    def follows(self, staging: Staging, earlier: bytes) -> None:
-        """As `Put.earlier` says. Call it before the offload takes any room."""
+    def follows(self, staging: Staging, earlier: bytes, block: bytes) -> None:
+        """As `Put.earlier` says of a batch with this block. Call it before that takes any room."""
         if staging.earlier is None:
+            if block[:PLACE_BYTES] not in earlier:
+                staging.place = earlier[-PLACE_BYTES:]
             staging.earlier = earlier if self.published.keep_heads(earlier) else b""
 
     def hold(self, tag: bytes, now: float) -> int:

@@ -366,11 +366,13 @@ class Published:
 
     def _chain_at(self, places: bytes) -> list[Segment]:
         """The segments of these runs, in order. Branches that a run's last walk left aside were
-        used before it, and are no part of the chain."""
+        used before it, and are no part of the chain. A landmark's segments have no branches."""
         chain = []
         starts = range(0, len(places), PLACE_BYTES)
         for place in dict.fromkeys([_place(places[at : at + PLACE_BYTES]) for at in starts]):
-            if run := self._runs.get(place):
+            if (run := self._runs.get(place)) and _place(run[0].last_id) != place:
+                chain += run
+            elif run:
                 last_used_at = max([segment.used_at for segment in run])
                 chain += [segment for segment in run if segment.used_at == last_used_at]
         return sorted(chain, key=attrgetter("published_at")) if len(starts) > 1 else chain
@@ -542,7 +544,7 @@ class Published:
     def _list(self, segment: Segment) -> None:
         origin, count = segment.origin, segment.count
         self._name(segment)
-        segment.place = _place(segment.last_id)
+        segment.place = _place(segment.place or segment.last_id)
         if run := self._runs.get(segment.place):
             run.append(segment)
         else:

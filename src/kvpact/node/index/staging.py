@@ -52,6 +52,7 @@ class Staging(Struct, eq=False, gc=False):
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
     originals: dict[int, int] = field(default_factory=dict)  # if it makes copies: their stamps
     earlier: bytes | None = None  # once a rank has named them: the places of its chain, if large
+    place: bytes = b""  # the landmark under which its blocks are listed, if their keys are plain
     waits: bool = False  # its last claim here left it in line behind a rival
     on_link_s: float = 0.0  # for how long it has queued for this node's link, or moved on it
     long_transfer_s: float = -inf  # when it, or a rival that it waits for, last had one under way
@@ -137,7 +138,7 @@ class Staging(Struct, eq=False, gc=False):
     def segment(self, writes: Writes) -> Segment:
         ids, stamps = b"".join(writes.ids), self.stamps_at(writes.positions)
         segment = Segment(self.origin, ids, writes.starts, stamps, writes.sums, writes.entries)
-        segment.depth = depth_at(writes.positions[0])
+        segment.depth, segment.place = depth_at(writes.positions[0]), self.place
         return segment
 
     def segments(self, stored: list[Writes]) -> list[Segment]:

@@ -5,6 +5,7 @@ from math import inf
 
 from kvpact import crashpoints
 from kvpact.health.pace import Pace, SlowFrames
+from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import DISCARD, Extents, Payload
 from kvpact.node.index.index import Arrival
@@ -149,7 +150,7 @@ class Offloads:
             identity = use.key[1]
         staging = self._index.begin(offload, self._node.loop.now, identity)
         if request.earlier and not isinstance(staging, int):
-            self._index.follows(staging, request.earlier)
+            self._index.follows(staging, request.earlier, request.blocks[:ID_BYTES])
         return staging
 
     def _would_be_shed(self, claim: Claim) -> bool:
