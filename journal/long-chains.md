@@ -25,8 +25,23 @@ The first form gave each place a pointer to the place before it. It passed on on
 part of exactly one run was not noted. And a run's lanes interleave, so places have no one order. Now a place leads to all its chain's places, and the node
 orders the segments by when it published them.
 
+## Plain keys
+
+The same prompt under plain keys hit nothing in 14 turns, so the policy does not learn its way out either.
+
+A caller that wants a prefix first asks how much of it is stored, with a lookup, or in SGLang's adapter with a match. That call lists the keys in order. The executor keeps the
+last 2 MiB of such lists, if they have 256 keys or more. Every 64th key is a *landmark*, and stands for a place. An offload names the landmarks up to its own, and the node
+lists its blocks under the last. From there on the node treats both kinds of key alike, and no message changed.
+
+An offload belongs to the landmark *after* its start. With the one before, all chats behind a shared prompt would be listed together, and pass for one huge chain.
+
+**What no fix can reach.** If no call lists the keys together, 24 chunks of one chain are, call for call, the same as 24 chats. For chats it is right to evict the oldest, and the store is
+judged against an LRU on that. Any rule that kept the chain's head would keep the oldest chats. `tests/store/test_long_chains.py` has this case, expected to fail.
+
 ## Limits
 
-- Plain keys form no chain.
+- Lookups cannot say that one goes on from another, so a chain of plain keys ends with its lookup. Matches can, with `after=`.
+- Landmarks are not saved. After a restart a plain chain that overflows the node must be stored once more.
+- Valkey evicts by its own rules.
 - Runs that only `extend` has begun are unknown to the executor until a match has covered them, which costs one turn.
 - The prefix ends when any node is full. On six nodes a chain is spread unevenly, and hit 648 of 1,200 blocks.

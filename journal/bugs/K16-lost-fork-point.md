@@ -31,8 +31,33 @@ that ends in a miss looks for a run after each mark among its hits. A mark does 
 
 **Cost.** One unanswered message for each new fork point, and up to 32,768 ids in a node's memory.
 
-**What is left.** Both homes lose the fork point, with no walk past it between the two losses; or the store is Valkey, which keeps no marks. The rest of the chat is then
-stored again, or is found once two other chats have passed the prompt. `tests/client/test_whole_prefix.py` has the first case, expected to fail.
+## Both homes at once, and Valkey
+
+That left two cases: both homes lose the fork point with no walk between the losses, and Valkey, which kept no marks.
+
+- **Valkey keeps marks,** in a bounded table of its library, where eviction does not reach them.
+- **The home that holds the block is marked too.** We first marked only the other one, and the test on three Valkey servers still failed. There a third of the runs
+  have one home, as all have in a store of one node.
+- **The executor is a third place.** It remembers the last 4,096 fork points that its walks have passed. A walk that finds one of them unmarked looks for a run there,
+  and marks both homes again, so one replica that has met the prompt restores it for all.
+
+**Cost.** A second unanswered message for each new fork point, and one pass over a chain's names for each walk.
+
+## What is left, and why
+
+Both homes lose the fork point at once, a part of a chat is stored again, and no replica that remembers the prompt has walked past it since. The chat's rest is then
+computed and stored again, as it would be had it lain on the lost nodes. Its old blocks still hit by their keys.
+
+No further copy closes this. Take two stores. In one, a new chat of ten blocks has just been stored. In the other the same has happened after the loss, and the chat's old
+rest lies on some other group. Every node outside that group is in the same state in both, whatever marks or signposts there are, if the loss took those too. So a
+walk can tell the two apart only by asking that group, and without the head it may be any group. An exact walk must therefore ask every node, whenever the nodes that
+it has asked may have forgotten something. A cache with bounded memory always may have. That is the first option above: 2,008 questions in place of 10, and every
+match waits for the slowest node, which gives up the promise that a sick node costs only its own blocks.
+
+Asking all only while both homes are younger than the store would cover restarts, though not marks that were pushed out. It was not built: after a third of 192 nodes
+lose power, a ninth of all matches would ask 192 nodes and not 10, which triples the walks of a store that has just lost a third of its loops.
+
+`tests/client/test_whole_prefix.py` has this case, expected to fail.
 
 ## Keys that expired after 256 maps
 
