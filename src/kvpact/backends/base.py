@@ -155,6 +155,7 @@ class Batch(Struct, eq=False, gc=False):
     positions: Sequence[int]  # rising, and a range where they have no gap
     hop: int = 0  # the node's index in the blocks' routes; see `executor.transfer.routes`
     trip: "Trip | None" = None  # in a store with a map
+    beside_rivals: bool = False  # as in `Claim`
     queued_s: float = 0.0
     clock_lead_s: float = 0.0  # of the network's clock over the loop's, then
     moved_s: float = 0.0  # when it was queued, or last had an answer

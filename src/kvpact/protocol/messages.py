@@ -174,6 +174,7 @@ class Claim(Tagged, tag=1):
     patience_s: Age  # it waits for no rival for longer, nor for all this time if that stands still
     ticket: Ticket = TICKETS
     earlier: Places = b""  # as in `Put`
+    beside_rivals: bool = False  # they may be waiting for it, so it writes without waiting for them
 
 
 class Lookup(Tagged, tag=26):

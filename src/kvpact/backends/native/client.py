@@ -216,7 +216,8 @@ class NativeClient:
         else:
             patience_s = max(task.patient_until_s + OVERDUE_S - self._network.loop.now, 0.0)
             where = task.offload, _packed(positions), blocks
-            self.tell(Claim(request_id, *where, patience_s, _ticket(batch), task.earlier))
+            rest = _ticket(batch), task.earlier, batch.beside_rivals
+            self.tell(Claim(request_id, *where, patience_s, *rest))
 
     def abandon(self, batch: Batch) -> bool:
         """The kernel may still read slices that it was lent. That is harmless: this rank will not

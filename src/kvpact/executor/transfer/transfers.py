@@ -276,6 +276,7 @@ class Transfers:
         del task.batches[batch]
         if not task.batches:
             if task.offload:
+                self.claims.forget(task)
                 self._holds.withdraw_doubtful(task, self.nodes.is_busy)
             self._on_done(task)
 
@@ -355,7 +356,7 @@ class Transfers:
         was_last = batch.final or (out_of_time and not self.backend.grants_turns)
         if contested and not (was_last or task.stopped):
             again = _with_code(positions, block_codes, codes.RIVAL_WRITE)
-            self.claims.repeat(Batch(task, node, CLAIM, again, batch.hop, batch.trip))
+            self.claims.repeat(batch, again)
 
     def _claim_next(self, task: Task) -> None:
         """Those of nodes that have gone fail at once."""

@@ -4,7 +4,8 @@ Each position of an offload is decided once, so that all its ranks hear the same
 for a block in the order in which they ask. The first writes it. The others await its verdict.
 
 No two wait for each other: an offload joins all its lines on a node in one step, and goes to the
-next node, in the order of their addresses, only once it waits for nobody here.
+next node, in the order of their addresses, only once it waits for nobody here. One that a change
+of the map has put out of that order stops waiting: it writes *beside* its rivals.
 
 An offload's verdict waits for those of its rivals, so each one in a chain of waiters adds a round
 trip. One that would make such a chain too deep *stands by*: it takes no block on this node, so
@@ -201,7 +202,7 @@ class Claims:
         """What the block's complete writes mean for another. STAGED if they allow it."""
         if present:
             return codes.HIT
-        for writes in self._in_doubt.get(block, ()):
+        for writes in () if staging.beside_rivals else self._in_doubt.get(block, ()):
             rival = self._stagings[writes.tag]
             if rival is not staging and not rival.is_unheard and now - rival.heard_s < ORPHANED_S:
                 return _WAIT if _is_worth_waiting_for(rival, staging, now) else codes.RIVAL_WRITE
@@ -213,7 +214,7 @@ class Claims:
         if block in staging.without_room:
             return codes.STORE_FULL
         for rival in self._lines.get(block, ()):
-            if rival is staging:
+            if rival is staging or staging.beside_rivals:
                 break
             if _has_time_for(rival, staging, now) and _keeps_its_place(rival, now):
                 return _WAIT

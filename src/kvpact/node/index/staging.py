@@ -54,6 +54,7 @@ class Staging(Struct, eq=False, gc=False):
     earlier: bytes | None = None  # once a rank has named them: the places of its chain, if large
     place: bytes = b""  # the landmark under which its blocks are listed, if their keys are plain
     waits: bool = False  # its last claim here left it in line behind a rival
+    beside_rivals: bool = False  # as in `Claim`
     on_link_s: float = 0.0  # for how long it has queued for this node's link, or moved on it
     long_transfer_s: float = -inf  # when it, or a rival that it waits for, last had one under way
     troubled: bool = False  # a rank of it has met a fault, so nobody waits out its transfer

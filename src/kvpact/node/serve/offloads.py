@@ -175,6 +175,7 @@ class Offloads:
             answer.codes, answer.stamps = bytes([staging]) * len(blocks), bytes(8 * len(blocks))
         else:
             staging.patient_until_s = patient_until_s
+            staging.beside_rivals |= claim.beside_rivals
             answer.codes, answer.stamps = self._index.claim(staging, positions, blocks, now)
             if codes.RIVAL_WRITE in answer.codes:
                 pairs = zip(positions, blocks, strict=True)

@@ -34,9 +34,10 @@ def failures(seed, drains):
     return reasons
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K404")
-def test_replicas_that_race_during_a_drain_do_not_wait_for_each_other():
-    assert not any(Reason.RIVAL_WRITE in failures(seed, drains=True) for seed in SEEDS)
+@pytest.mark.parametrize("seed", SEEDS)
+def test_replicas_that_race_during_a_drain_do_not_wait_for_each_other(seed):
+    """K404."""
+    assert Reason.RIVAL_WRITE not in failures(seed, drains=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
