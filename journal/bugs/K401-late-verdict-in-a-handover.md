@@ -25,8 +25,18 @@ The node was then no longer listed as a holder, so the write's exact key missed.
 **Cost.** The giver's copy takes room until its verdict comes, or a full node evicts it, which it does first. A rank that owes a verdict to a node
 that leaves opens a link to every node.
 
-**What is left.** The exact key always reads such a write, but others may never. A drained node can acknowledge a verdict in the moment between its last
-report and its exit.
+**The last gap.** A drained node could still acknowledge a verdict between its last report and its exit. It published its own write and left, and
+the copy stayed in doubt for good. Now a node remembers which offloads it has passed on in doubt, and answers their verdicts with MOVED and its map's version.
+The executor then tells all nodes of that map, or of a later one. It does so again for each such answer, since a node that was told before
+may have got its copy since. A restarted node says MOVED for every offload that it has restored in doubt.
+
+| Option | Why not |
+|---|---|
+| The executor tells all nodes whenever its verdict is 15 s late | A machine that was frozen with its clocks does not know that it is late |
+| A node that owns nothing answers every verdict with MOVED | Each offload asks a range's holders first, so all would call every node for as long as a drain lasts |
+| The leaver stays until it has handed the write on again | It is out of the map by then, and may be stopped at any moment |
+
+`tests/membership/test_late_verdicts.py` has that case.
 
 **Test.** `test_a_write_whose_verdict_never_comes_stays_readable_for_its_exact_key_alone` and those after it in `tests/store/test_shelf.py`.
 The story `late_verdict` has a planted bug for it.

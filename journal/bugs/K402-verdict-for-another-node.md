@@ -10,7 +10,10 @@ The write stayed in doubt, so only its exact key read it. A later handover lost 
 **Fix.** A node's greeting names its volume. If another one answers at an address, every verdict that is or will be owed there for an open
 offload is owed to all nodes, and to those that come later. The map could not tell the rank in time: a node serves at its new address before the map names it.
 
-**What is left.** An executor's successor, or a courier, does not know which node had an address before. If all ranks' executors are replaced during
-such a swap, only the exact key reads the write.
+**The last gap.** An executor's successor, or a courier, does not know which node had an address before. So it gives every `stored` that it has
+inherited to all nodes. Saving the volumes beside each offload would spare those calls, but would cost a write to shared memory for each node of each offload.
 
-**Test.** The story `swap`, with its planted bug.
+A swap *during* that round could still have one node answer for two addresses. So a node that answers at another address than last time
+counts as a replacement too, and the round begins again.
+
+**Test.** The story `swap`, with its planted bug, and `tests/membership/test_late_verdicts.py`.
