@@ -36,6 +36,10 @@ had been replaced, and the node's lease in etcd had lapsed. A search for their k
 | The block's range had moved | Only the range's owner acknowledges it, and the rank routes it again at each new map |
 | It overtook the write's verdict, which a peer gave | The node gives up the write in doubt, as Valkey did already |
 
+**Fourth fix: a retry with an id is stored.** Since 0.8 blocks never change, so a retry's other ranks found the doubtful block and
+voted `hit`, and the repeater had to fail the call. Now it votes that all begin it again, under a name and with a roll call. Having
+the peers hold those keys once they hear of the repeat would not do, since they may begin first.
+
 **What is left cannot be fixed.** Take two runs in which rank 0 offloads under a name, and rank 1 does so a moment
 later. In one, rank 1 is a little late with the same attempt, and the block must be stored. In the other it has
 skipped that attempt and makes the next, and rank 0 has yet to repeat. Every call and message is the same, and slices

@@ -154,12 +154,24 @@ def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
     eventually(lambda: not cluster.nodes[0].stats().blocks)
 
 
-def test_a_retry_with_an_id_never_hits_what_is_being_withdrawn(cluster):
-    """Its peers begin at once, so it cannot be stored either."""
+@pytest.mark.parametrize("early", [0, 1])
+def test_a_retry_with_an_id_stores_anew_what_is_being_withdrawn(cluster, early):
+    """Rank 1 begins at once, and finds the block there."""
     replica = cluster.replica(2)
     store_two_attempts(replica, 7, None)()
-    retry = agreed([e.offload(8, [b"key"], [1], if_absent=True) for e in replica.ranks])
-    assert retry.verdicts == (Verdict.FAILED,)
+    first = replica.ranks[early].offload(8, [b"key"], [1], if_absent=True)
+    time.sleep(0.1)
+    second = replica.ranks[1 - early].offload(8, [b"key"], [1], if_absent=True)
+    assert agreed([first, second]).verdicts == (Verdict.STORED,)
+    assert any_hit(replica) and replica.holds(2, "second")
+
+
+def test_such_a_retry_can_be_cancelled(cluster):
+    replica = cluster.replica(2)
+    store_two_attempts(replica, 7, None)()
+    retries = [e.offload(8, [b"key"], [1], if_absent=True) for e in replica.ranks]
+    retries[1].cancel()
+    assert agreed(retries).verdicts == (Verdict.FAILED,)
     eventually(lambda: not cluster.nodes[0].stats().blocks)
 
 

@@ -463,7 +463,7 @@ class OpenCalls:
             self._recovering = None
             return
         operation = submission._operation
-        if submission.op_id is not None:
+        if operation is None and submission.op_id is not None:
             operation = (0, _KIND_INDEX[submission.kind], agreed_id(submission.op_id))
         if operation and (learned := self._learned.get(operation)):
             self._decide(submission._handle, learned.codes, learned.plan, learned.stamps)

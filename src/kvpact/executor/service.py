@@ -357,8 +357,7 @@ class Service:
                 self._note_debts()
             case Cancel():
                 for call in [*self.operations.open] if request.handle is None else [request.handle]:
-                    self.member.cancel(call)
-                    self.operations.stop_waiting_for_nodes(call)
+                    self.operations.cancel(call)
             case Stop():
                 self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
                 self._peers.send(list(self._peers.links), Leaving())

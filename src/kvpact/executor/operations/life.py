@@ -104,6 +104,7 @@ class _Operation(Struct, gc=False):
     step: Step | None = None  # with which its task begins, if this rank is to move anything
     sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
     delayed: bool = False  # the leader has been told that the vote waits for others
+    cancelled: bool = False
     vote: Vote | None = None  # that waits for the id
     verdict: Decided | None = None
 
@@ -173,7 +174,7 @@ class Operations:
         call, operation.id = operation.call, started.operation
         operation.roll_call = started.roll_call
         crashpoints.reach("taken")
-        if isinstance(call, Submit) and call.op_id is None:
+        if operation.id[0] > COPY_SERIES:
             operation.moved_s = self._loop.now
             self._deliver(Named(operation.handle, (operation.epoch, *operation.id)))
         if operation.vote:
@@ -218,8 +219,8 @@ class Operations:
         call, layout = operation.call, self._tasks.layout
         roll_call = operation.roll_call or layout.shared
         if isinstance(call, Submit) and self.repeats.holds_up(operation.handle, call):
-            if not roll_call and self.repeats.withdraws(call):  # its peers have begun
-                self._member.cancel(operation.handle, codes.RIVAL_WRITE)
+            if not roll_call:  # its peers have begun
+                self._member.cancel(operation.handle, codes.REPEATED)
             return
         task, operation.step = self._build(operation, operation.id)
         task.operation = (operation.epoch, *operation.id)
@@ -269,6 +270,20 @@ class Operations:
         if (operation := self.open.get(handle)) and operation.stage is WAITING:
             operation.moved_s = self._loop.now
             (self._prepare_offload if operation.call.kind == OFFLOAD else self._read)(operation)
+
+    def _begin_again(self, first: _Operation) -> None:
+        """It has failed on every rank, so all make it anew, under a name and with a roll call."""
+        handle = first.handle
+        name = xxh3_128_digest(_encode(("again", first.call.op_id, first.digest)))
+        if first.task:
+            self._verdicts.reported(first.task)
+        del self.open[handle]
+        operation = self._add(handle, first.call, first.digest)
+        if first.deadline_s < inf:
+            self._set_deadline(operation, first.deadline_s)
+        self._member.open(handle, Offer(OFFLOAD, name, roll_call=True), self._loop.now)
+        if first.cancelled:
+            self.cancel(handle)
 
     # From the I/O to the vote.
 
@@ -323,7 +338,13 @@ class Operations:
         else:
             self._member.vote(operation.handle, vote)
 
-    # The deadline.
+    # Cancels and the deadline.
+
+    def cancel(self, handle: int) -> None:
+        if operation := self.open.get(handle):
+            operation.cancelled = True
+            self._member.cancel(handle)
+            self.stop_waiting_for_nodes(handle)
 
     def meet_deadline(self, handle: int) -> None:
         if not self.stop_waiting_for_nodes(handle) and (operation := self.open.get(handle)):
@@ -416,6 +437,8 @@ class Operations:
 
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         call, task = operation.call, operation.task
+        if again := codes.REPEATED in verdict.codes:
+            verdict.codes = codes.whole(codes.RIVAL_WRITE)
         result = _match_result(verdict) if verdict.plan else None
         if isinstance(call, Submit) and codes.any_yes(verdict.codes):
             crashpoints.reach("committed")
@@ -425,6 +448,9 @@ class Operations:
             if verdict.stamps and isinstance(call, Submit):
                 self._deliver(Stamps(verdict.handle, verdict.stamps))
             self._transfers.settle(task, verdict.codes)
+        if again and call.kind == OFFLOAD:
+            self.repeats.ended(verdict.handle, verdict.codes)
+            return self._begin_again(operation)
         if (until_s := self._wait_for_nodes_until_s(operation, verdict)) > self._loop.now:
             self._unacknowledged[verdict.handle] = until_s
         else:

@@ -5,7 +5,8 @@ shows that until one of them repeats the call. That rank then asks its peers whe
 repeated it as often. If all have, none skipped it, and the blocks stay. Otherwise they may mix two
 attempts, and are withdrawn. Until that is settled this rank neither reloads nor offloads any of
 them. An offload would end as a hit of blocks that are about to go, so it also waits for the nodes
-to have dropped them. Its peers wait with it if there is a roll call, and otherwise it fails.
+to have dropped them. Its peers wait with it, by a roll call. If they have begun without one, it
+ends as REPEATED, and all begin it again.
 
 Any rank may withdraw them by itself, so this needs no agreement. It thus works between two epochs,
 and while a rank closes. The withdrawal is prepared first, so it takes place if this executor dies.
@@ -74,6 +75,7 @@ class Repeats:
 
     def ended(self, handle: int, verdict: bytes) -> None:
         """An operation has its verdict, and an offload's nodes have been given it."""
+        self._held.pop(handle, None)
         if (number := self._unended.pop(handle, None)) is None:
             return
         if failed := codes.STORED not in verdict and verdict[0] != codes.UNDECIDED:
@@ -117,13 +119,10 @@ class Repeats:
 
     def doubts(self, call: Submit) -> bool:
         """Whether the call could meet a write that may be withdrawn, or is being."""
-        if call.kind == OFFLOAD and self.withdraws(call):
+        if call.kind == OFFLOAD and _overlaps(call, (keys for keys, _ in self._going)):
             return True
         asked = (repeat.keys for repeat in self.open.values())
         return call.kind in (OFFLOAD, RELOAD) and _overlaps(call, asked)
-
-    def withdraws(self, call: Submit) -> bool:
-        return _overlaps(call, (keys for keys, _ in self._going))
 
     def holds_up(self, handle: int, call: Submit) -> bool:
         if (self.open or self._going) and self.doubts(call):

@@ -21,8 +21,9 @@ from kvpact.protocol import codes
 
 MAX_ROUND = 1 << 48
 
-_VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + bytes((codes.OVERLOADED, codes.DEADLINE))
-_VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + bytes((codes.OVERLOADED, codes.DEADLINE))
+_LATER_CODES = bytes((codes.OVERLOADED, codes.DEADLINE, codes.REPEATED))
+_VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + _LATER_CODES
+_VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + _LATER_CODES
 
 
 def is_valid(message: object, size: int) -> bool:
