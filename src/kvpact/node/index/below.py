@@ -1,0 +1,52 @@
+"""What a node's memory asks of the disks below it. `node/disk/tier.py` answers."""
+
+from collections.abc import Iterator
+from typing import Protocol
+
+from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.segment import Segment
+
+
+class OnDisk(Protocol):
+    """One write of a block."""
+
+    @property
+    def stamp(self) -> int: ...
+
+    @property
+    def is_fork(self) -> bool: ...
+
+
+class Stream(Protocol):
+    """Brings a request's blocks into memory, in order and a little ahead of their use."""
+
+    def ready(self, first: int) -> int:
+        """How many blocks from this one on need no disk: they are in memory, or nowhere.
+        If none, ask again once the tier has woken the node."""
+
+
+class Below(Protocol):
+    """Stamps are as in `Published.exactly`. Revoked blocks and those of sick drives are absent."""
+
+    def holds_any(self, blocks: list[bytes]) -> bool:
+        """Revoked ones may count."""
+
+    def find(
+        self, blocks: list[bytes], stamps: "Numbers | None", among: range
+    ) -> Iterator[tuple[int, OnDisk]]:
+        """Each with its place in `blocks`, in order."""
+
+    def stream(self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool) -> Stream:
+        """A handover is no use of its blocks."""
+
+    def offer(self, segments: list[Segment]) -> None:
+        """A stretch of a chain was published or used, so it may be worth writing."""
+
+    def count_new(self, segments: list[Segment]) -> None:
+        """They were published."""
+
+    def keep(self, blocks: list[bytes]) -> None:
+        """An offload found these, and counts on them. Some may not be in memory."""
+
+    def discard(self, blocks: list[bytes], stamps: Numbers) -> None:
+        """These very writes."""
