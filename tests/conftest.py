@@ -8,6 +8,7 @@ import pytest
 from cluster import Cluster
 
 from kvpact.client import process
+from kvpact.harness.cluster.drive import why_no_drives
 from kvpact.lifetime import STORE_OWNER
 
 _numbers = itertools.count()
@@ -64,6 +65,12 @@ def own_network():
     probe = "unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 9k limit 9k"
     if subprocess.run(probe, shell=True, capture_output=True).returncode:
         pytest.skip("a private network namespace with tc is not available")
+
+
+@pytest.fixture
+def own_drives():
+    if reason := why_no_drives():
+        pytest.skip(f"a drive cannot be staged here: {reason}")
 
 
 def pytest_collection_modifyitems(items):

@@ -5,6 +5,7 @@ import dataclasses
 import os
 from dataclasses import dataclass
 
+from kvpact.harness.load.contents import DTYPES
 from kvpact.sizes import parse_size
 
 SYSTEMS = ("kvpact", "kvpact-valkey", "bare", "valkey", "valkey-gloo", "mooncake")
@@ -24,8 +25,10 @@ class Config:
     seconds: float
     settle_seconds: float
     slice_bytes: int
+    contents: str
     spans: int
     ranks: int
+    replica_machines: int
     replicas: int
     stores: int
     threads: int | None
@@ -113,6 +116,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--cores", type=core_list, help="such as 0-15 (default: the first 16 allowed)")
     add("--store-cores", type=core_list, help="pin the store here (default: the same cores)")
     add("--ranks", type=count, default=8, help="ranks a replica (default 8)")
+    add("--replica-machines", type=count, default=1, help="kvpact's executors a replica")
     add("--replicas", type=count, default=2, help="default 2")
     add("--stores", type=count, default=4, help="store processes (default 4)")
     add("--threads", type=count, help="a kvpact node's threads, or Valkey's io-threads")
@@ -120,6 +124,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
     add = parser.add_argument_group("work").add_argument
     add("--slice-bytes", type=size, default=2 << 20, help="default 2MiB")
+    add("--contents", choices=DTYPES, default="random", help="that slices compress like")
     add("--spans", type=count, default=1, help="spans a slice (default 1)")
     add("--blocks", type=count, default=16, help="blocks an operation (default 16)")
     add("--reload-blocks", type=count, help="blocks a reload, a multiple of --blocks")
@@ -169,6 +174,8 @@ def from_arguments(arguments: argparse.Namespace) -> Config:
         reload_blocks=reload_blocks,
         capacity=given.capacity or max(usual_bytes, least_bytes),
     )
+    if config.replica_machines > config.ranks:
+        raise ValueError("--replica-machines is at most the number of ranks")
     if not cores:
         raise ValueError("--store-cores leaves no core for the ranks")
     if config.capacity < least_bytes:

@@ -1,11 +1,13 @@
 """What is written into a rank's slots, and the check of what comes back.
 
-Each offload slot holds random bytes of its own. A write adds a stamp at both ends that names its
+Each offload slot holds contents of its own. A write adds a stamp at both ends that names its
 replica, rank and block. Every reloaded slice has its stamps checked, and a sample is compared in
 full with the slot that it was sent from.
 """
 
 import numpy as np
+
+from kvpact.harness.load.contents import draw_contents
 
 from .config import Config
 from .schedule import OFFLOAD
@@ -28,9 +30,9 @@ class Slices:
         self._until_sample = 0
         self.compared = 0
         self._spans[:] = 0
-        random = np.random.default_rng(writer)
         for slot in range(config.lanes[OFFLOAD] * config.blocks):
-            content = np.frombuffer(random.bytes(config.slice_bytes), "u1")
+            drawn = draw_contents(config.contents, config.slice_bytes, self._base + slot)
+            content = np.frombuffer(drawn, "u1")
             self._spans[:, slot] = content.reshape(config.spans, span_bytes)
 
     def stamp(self, blocks: range, slots: range) -> None:

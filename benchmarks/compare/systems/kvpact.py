@@ -9,6 +9,8 @@ from pathlib import Path
 
 from kvpact import Executor, HostPool, Namespace, Span
 from kvpact.harness.cluster import LocalStore, local_store
+from kvpact.harness.cluster.process import staged_host
+from kvpact.harness.load.contents import DTYPES
 
 from ..config import Config
 from ..memory import shared_file
@@ -40,7 +42,8 @@ class Kvpact:
             store=self._store.url,
             rank=rank,
             exchange=exchange,
-            namespace=Namespace(model="compare", dtype="uint8"),
+            listen=f"{staged_host(rank, self.config.ranks, self.config.replica_machines)}:0",
+            namespace=Namespace(model="compare", dtype=DTYPES[self.config.contents]),
             generation="compare",
         )
         executor.wait_ready(START_TIMEOUT_S)

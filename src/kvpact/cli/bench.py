@@ -35,6 +35,13 @@ def _add_cluster(group: argparse._ArgumentGroup) -> None:
     add = group.add_argument
     add("--replicas", type=count(1, 4096), default=1, metavar="N", help="default 1")
     add("--ranks", type=count(1, 64), default=8, metavar="N", help="in a replica; default 8")
+    add(
+        "--replica-machines",
+        type=count(1, 64),
+        default=1,
+        metavar="N",
+        help="deal each replica's ranks to this many staged machines; default 1",
+    )
     add("--store-nodes", type=count(1, 1024), default=4, metavar="N", help="default 4")
     add("--capacity", type=size, metavar="SIZE", help="of a node; default 1GiB")
     add("--slice-bytes", type=slice_size, default=2 << 20, metavar="SIZE", help="default 2MiB")
@@ -46,6 +53,14 @@ def _add_cluster(group: argparse._ArgumentGroup) -> None:
     add("--etcd", action="store_true", help="start an etcd of 3 members, for the nodes' map")
     add("--store-options", default="", metavar="TEXT", help="for each node; {node} is its number")
     add("--data-dir", type=named, metavar="DIR", help="where the nodes keep blocks across restarts")
+    add("--disk-capacity", type=size, metavar="SIZE", help="give each node a disk of this size")
+    add(
+        "--disk-write-share",
+        type=number(1e-4, 1),
+        metavar="SHARE",
+        help="of a node's new bytes, that its disk may write; default 1",
+    )
+    add("--disk-dir", type=named, metavar="DIR", help="for the disks; default: the temporary one")
     add("--valkey", type=named, metavar="PROGRAM", help="start this valkey-server as the nodes")
     add("--slots", type=count(1, 1 << 20), metavar="N", help="a rank's, for each direction")
     add("--max-queued-blocks", type=count(1, 1 << 20), metavar="N", help="as for Executor")
@@ -70,6 +85,12 @@ def _add_load(group: argparse._ArgumentGroup) -> None:
     add("--warmup", type=number(0, 10_000), default=0.0, help="seconds first, left out of figures")
     add("--rate", type=number(0.1, 1e8), help="blocks a second in all; default 354 a replica")
     add("--workload", choices=WORKLOADS, help="; ".join(map(": ".join, WORKLOADS.items())))
+    add(
+        "--contents",
+        choices=("random", "bfloat16", "float16", "fp8"),
+        default="random",
+        help="slices compress as real ones of this type do; default random, which do not",
+    )
     add("--prompt-blocks", type=count(1, 900), metavar="N", help="the length of a shared prompt")
     add("--prompt-cache", action="store_true", help="replicas hold the shared prompts themselves")
     add(

@@ -15,12 +15,13 @@ from kvpact.harness.cluster.network import (
     cap_device,
     cap_loopback,
 )
-from kvpact.harness.cluster.process import reserve_port, start_all, stop_all
+from kvpact.harness.cluster.process import reserve_rank_ports, start_all, stop_all
 from kvpact.harness.cluster.relay import Relay
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.load.process import Rank
 from kvpact.harness.load.rank import RankConfig
 from kvpact.harness.plan import RELAYED_ACTIONS, Fault, Plan, Spread
+from kvpact.harness.storage import Storage
 from kvpact.store_option.locator import FixedStore
 
 NODE_PORT = 7400  # on a host of its own
@@ -73,7 +74,13 @@ class Layout:
             for index in self._node_hosts:
                 if ("node", index) not in self._relayed:
                     (node_addresses[index],) = self._on_host(index, 1)
-            rank_addresses = [reserve_port(store) for _ in range(plan.replicas * plan.ranks)]
+            rank_addresses = [
+                address
+                for _ in range(plan.replicas)
+                for address in reserve_rank_ports(
+                    store, plan.ranks, plan.replica_machines or plan.ranks
+                )
+            ]
         if plan.valkey:
             store.add_valkey(plan.valkey, node_addresses)
         self.nodes: dict[int, Node] = {}
@@ -87,6 +94,7 @@ class Layout:
         self.etcd = self._add_etcd() if plan.etcd_members else None
         store.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
         self.system_cores = self._set_cores_aside(plan.system_cores)
+        self.storage: dict[int, Storage] = {}
         self._add_nodes(node_addresses)
         if plan.cap_device and plan.node_link and self.nodes:
             rate = plan.node_link.bytes_per_s * len(self.nodes)
@@ -162,6 +170,8 @@ class Layout:
                 pairs = zip(known, self._behind_relay("node", index, known), strict=True)
                 (_, listen), *self._later_addresses[index] = pairs
                 flags = [word.replace("{node}", str(index)) for word in self.plan.store_options]
+                storage = self._store.enter_context(Storage(self.plan, index, flags, self._context))
+                flags += storage.flags
                 if self.etcd:
                     flags += ["--join", self._store_for("node", index)]
                 if not self.plan.valkey and (self.etcd or listen != address):
@@ -171,7 +181,8 @@ class Layout:
                 node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)
                 node.name, node.cores = f"node {index}", self.system_cores
                 node.inside = self._node_hosts[index].entrance if self._node_hosts else ()
-                self.nodes[index] = node
+                node.env |= storage.environment
+                self.nodes[index], self.storage[index] = node, storage
 
     def _addresses_after(self, node: int) -> list[str]:
         count = sum((f.action, f.index) == ("readdress", node) for f in self.plan.faults)

@@ -82,12 +82,35 @@ def plan_from(args: argparse.Namespace) -> Plan:
         replica_link=_link(args, args.replica_mbit),
         cap_device=args.cap_device,
         recompute_bytes_per_s=args.recompute_rate or RECOMPUTE_BYTES_PER_S,
+        replica_machines=args.replica_machines,
+        contents=args.contents,
+        disk_capacity_bytes=args.disk_capacity or 0,
+        disk_write_share=args.disk_write_share or 1.0,
+        disk_dir=args.disk_dir and str(Path(args.disk_dir).expanduser()),
     )
+    validate_machines(plan)
+    _validate_disks(args)
     _validate_links(args, plan)
     if args.faults is not None:
         plan = msgspec.structs.replace(plan, faults=read_schedule(args.faults, plan, args.seed))
     _validate(plan)
     return plan
+
+
+def validate_machines(plan: Plan) -> None:
+    if (plan.replica_machines or 1) > plan.ranks:
+        raise HarnessError(f"--replica-machines is at most the number of ranks, {plan.ranks}")
+    if plan.spread and plan.replica_machines != 1:
+        raise HarnessError("--replica-machines stages machines, and --rank-machines has real ones")
+
+
+def _validate_disks(args: argparse.Namespace) -> None:
+    if (args.disk_write_share or args.disk_dir) and not args.disk_capacity:
+        raise HarnessError("--disk-write-share and --disk-dir need --disk-capacity")
+    if args.disk_capacity and (args.store or args.valkey):
+        raise HarnessError("--disk-capacity is for the kvpact nodes that the run starts")
+    if args.disk_dir and not Path(args.disk_dir).expanduser().is_dir():
+        raise HarnessError(f"--disk-dir {args.disk_dir} is no folder")
 
 
 def _link(args: argparse.Namespace, mbit: float | None) -> Link | None:

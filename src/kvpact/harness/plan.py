@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from kvpact.harness.cluster.network import Link
+from kvpact.harness.cluster.process import machine_of
 from kvpact.harness.workloads import Workload
 from kvpact.harness.workloads.requests import POSITION_BITS
 from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore, parse_store
@@ -110,6 +111,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     loopback_link: Link | None = None  # one that all traffic shares, the ranks' own included
     cap_device: str | None = None  # on each store machine, the device to cap to its nodes' links
     recompute_bytes_per_s: int = RECOMPUTE_BYTES_PER_S  # sets the time that a reload may take
+    # Staged ones, to which each replica's ranks are dealt. None: each rank has its own executor.
+    replica_machines: int | None = None
+    contents: str = "random"  # of the slices
+    disk_capacity_bytes: int = 0  # of one node
+    disk_write_share: float = 1.0  # of a node's new bytes, that its disk may take
+    disk_dir: str | None = None  # in which the run makes a folder for its disks
 
     @property
     def machines(self) -> list[str]:
@@ -142,6 +149,20 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def on_valkey(self) -> bool:
         return bool(self.valkey) or isinstance(self.named_store, ValkeyStore)
+
+    def machine_ranks(self, replica: int, rank: int) -> list[int]:
+        """The ranks that share this one's machine, and so its executor."""
+        if self.replica_machines is None:
+            return [rank]
+        homes: list[object]
+        if self.spread:
+            names, first = self.spread.rank_machines, replica * self.ranks
+            dealing = self.replicas * self.ranks, len(names)
+            homes = [names[machine_of(first + each, *dealing)] for each in range(self.ranks)]
+        else:
+            dealing = self.ranks, self.replica_machines
+            homes = [machine_of(each, *dealing) for each in range(self.ranks)]
+        return [each for each, home in enumerate(homes) if home == homes[rank]]
 
     def without_password(self) -> "Plan":
         store = self.store and re.sub(r"(?s)://.*@", "://", self.store)

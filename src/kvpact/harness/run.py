@@ -218,7 +218,8 @@ class _Run:
             return  # down or paused, which the gap in its samples shows
         counts = stats.staged_bytes, stats.slices_in, stats.slices_out, stats.published
         more = stats.evicted, stats.requests, stats.capacity_bytes
-        self._node_rows.append((clock.now_us(), index, pid, *usage_of(pid), *counts, *more))
+        sizes = stats.bytes_in, stats.bytes_out, 0, 0
+        self._node_rows.append((clock.now_us(), index, pid, *usage_of(pid), *counts, *more, *sizes))
 
     async def _show_progress(self, clock: Clock) -> None:
         ranks, gap_s = self._layout.ranks.values(), max(1, round(self._plan.seconds / 60))

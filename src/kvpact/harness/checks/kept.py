@@ -121,6 +121,16 @@ def _unevicted_on(history: History, node: int, written_us: Array) -> Array:
     return until_us
 
 
+def compression_ratio(history: History) -> float:
+    """The plain bytes of the slices that the nodes took in, over the bytes that came."""
+    nodes = [history.nodes[history.nodes["node"] == n] for n in np.unique(history.nodes["node"])]
+    slices, sent = (
+        sum(int(gains(rows[column]).sum()) for rows in nodes)
+        for column in ("slices_in", "bytes_in")
+    )
+    return slices * history.plan.slice_bytes / sent if sent else 1.0
+
+
 def gains(counter: Array) -> Array:
     """What a counter rose by before each sample. A restart begins again from 0."""
     steps = np.diff(counter, prepend=counter[:1])

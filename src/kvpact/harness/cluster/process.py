@@ -50,11 +50,13 @@ def machine_of(rank: int, ranks: int, machines: int) -> int:
     return rank * machines // ranks
 
 
+def staged_host(rank: int, ranks: int, machines: int) -> str:
+    """Ranks share an executor only if their hosts are equal, so each stands for a machine."""
+    return f"127.0.0.{1 + machine_of(rank, ranks, machines)}"
+
+
 def reserve_rank_ports(stack: contextlib.ExitStack, ranks: int, machines: int) -> list[str]:
-    """A replica's addresses. Ranks share an executor only if their hosts are equal, so each
-    loopback address stands for a machine."""
-    hosts = (f"127.0.0.{1 + machine_of(rank, ranks, machines)}" for rank in range(ranks))
-    return [reserve_port(stack, host) for host in hosts]
+    return [reserve_port(stack, staged_host(rank, ranks, machines)) for rank in range(ranks)]
 
 
 def is_running(process: psutil.Process) -> bool:

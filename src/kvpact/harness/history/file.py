@@ -27,11 +27,12 @@ from kvpact.harness.history.tables import (
 from kvpact.harness.plan import Fault, Plan
 from kvpact.sizes import MAX_KEYS
 
-MAGIC = b"kvpact history 4\n"
-# Formats 1 (kvpact 0.1), 2 (0.2) and 3 (to 0.7) have fewer tables and columns. New ones go last.
-FORMATS = {b"kvpact history %d\n" % number: number for number in range(1, 5)}
+MAGIC = b"kvpact history 5\n"
+# Formats 1 (kvpact 0.1), 2 (0.2), 3 (to 0.7) and 4 (0.8) lack the last tables and columns.
+FORMATS = {b"kvpact history %d\n" % number: number for number in range(1, 6)}
 _RISING_COLUMNS = frozenset(
-    "op first request due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid".split()  # noqa: SIM905
+    "op first request due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid "  # noqa: SIM905
+    "executor_loop_ms bytes_in bytes_out stored_bytes disk_bytes_written".split()
 )
 _LZMA_PRESET = 4
 

@@ -74,10 +74,12 @@ COLUMNS = {
     Table.SICK: "at_us node",  # the rank took the node for sick
     Table.SLOW_CALLS: "at_us call wall_us cpu_us preemptions sleeps",
     Table.SUBMIT_TIMES: "at_us wall_us count",  # a histogram
+    # Ranks that share an executor all sample it. `executor_loop_ms` is of its deciding thread.
     Table.SAMPLES: "at_us submit_max_us driver_cpu_ms api_cpu_ms rank_kib rank_fds "
-    "executor_pid executor_cpu_ms executor_kib executor_fds epoch sick_nodes",
+    "executor_pid executor_cpu_ms executor_kib executor_fds epoch sick_nodes executor_loop_ms",
+    # Bytes are counted as they are sent and stored, so after compression.
     Table.NODES: "at_us node pid cpu_ms kib fds staged_bytes slices_in slices_out published "
-    "evicted requests capacity_bytes",
+    "evicted requests capacity_bytes bytes_in bytes_out stored_bytes disk_bytes_written",
     # In the time `for_us` before `at_us`: the busiest of the run's groups of cores, or its relays.
     Table.CORES: "at_us machine for_us busy_permille",
 }

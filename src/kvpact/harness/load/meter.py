@@ -49,6 +49,16 @@ def usage_of(pid: int | None) -> Usage:
         return Usage()
 
 
+def loop_cpu_ms(pid: int | None) -> int:
+    """Of a process's main thread alone. 0 for one that is gone."""
+    try:
+        with open(f"/proc/{pid}/task/{pid}/stat") as file:
+            user, system = file.read().rpartition(")")[2].split()[11:13]
+    except OSError:
+        return 0
+    return (int(user) + int(system)) * 1000 // os.sysconf("SC_CLK_TCK")
+
+
 class Meter:
     """`start` and `stop` go around a call. A slow one is recorded with what explains it."""
 
@@ -107,6 +117,7 @@ class Meter:
             *(api_cpu_ms, rank.private_kib, rank.fds),
             *((executor_pid or 0) if executor.fds else 0, *executor),
             *(stats.epoch % (1 << 62), sum(share < 1 for share in stats.nodes.values())),
+            loop_cpu_ms(executor_pid),
         )
         self._submit_max_us = 0
         self._samples += 1

@@ -1,6 +1,7 @@
 """A rank's process. Its argument is a descriptor with its config; its status is on stdout."""
 
 import bisect
+import dataclasses
 import gc
 import os
 import sys
@@ -10,6 +11,7 @@ import msgspec
 
 from kvpact import Executor, HostPool, Namespace, ReplicaError, Stats
 from kvpact.harness.history.tables import Recorder
+from kvpact.harness.load.contents import DTYPES
 from kvpact.harness.load.driver import Driver, generation_name
 from kvpact.harness.load.meter import Clock, Meter
 from kvpact.harness.load.slices import Slices
@@ -59,7 +61,7 @@ def _open(config: RankConfig, pool: HostPool) -> Executor:
         ranks=config.ranks,
         rank=config.rank,
         listen=config.listen,
-        namespace=NAMESPACE,
+        namespace=dataclasses.replace(NAMESPACE, dtype=DTYPES[plan.contents]),
         generation=generation_name(plan, bisect.bisect(plan.switch_times(config.replica), now_s)),
         max_queued_blocks=plan.max_queued_blocks,
         cpus=config.executor_cores,
@@ -73,7 +75,7 @@ def main() -> None:
     plan, origin_ns = config.plan, config.origin_ns
     log_to_stderr(f"scheduler {config.replica}.{config.rank}", "INFO")
     pool = HostPool(2 * plan.slots, plan.slice_bytes)
-    slices = Slices(pool.memory, pool.slots, plan.slice_bytes, config.rank)
+    slices = Slices(pool.memory, pool.slots, plan.slice_bytes, config.rank, plan.contents)
     with _open(config, pool) as executor:
         if config.core is not None:
             os.sched_setaffinity(0, {config.core})

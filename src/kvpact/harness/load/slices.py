@@ -1,15 +1,16 @@
 """Slices that say which write they belong to, and the check of every byte that comes back.
 
-A slice is a window on its rank's random tape, with a stamp at the start of each 4 KiB page. The
+A slice is a window on its rank's tape, with a stamp at the start of each 4 KiB page. The
 stamp names the write, the key, the generation and the window, so writing a slice touches only
 its stamps, and verifying one is a single `memcmp` against the tape.
 """
 
-import hashlib
 from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
+
+from kvpact.harness.load.contents import draw_contents
 
 PAGE_BYTES = 4096
 STAMP_WORDS = 3
@@ -22,11 +23,13 @@ Ints = NDArray[np.int64]
 class Slices:
     """One rank's pool, seen as stamped slices."""
 
-    def __init__(self, memory: memoryview, slots: int, slice_bytes: int, rank: int) -> None:
+    def __init__(
+        self, memory: memoryview, slots: int, slice_bytes: int, rank: int, contents: str = "random"
+    ) -> None:
         self._memory, self._slice_bytes = memory, slice_bytes
         self._stamps = _stamps_in(memory, slots, slice_bytes)
         size = slice_bytes + WINDOWS * PAGE_BYTES
-        self._tape = bytearray(hashlib.shake_128(b"rank %d" % rank).digest(size))
+        self._tape = bytearray(draw_contents(contents, size, seed=rank))
         # A last page too short for a stamp keeps the tape's zeros in the stamp's place.
         for start in range(0, size, PAGE_BYTES):
             end = min(start + STAMP_WORDS * 8, size)

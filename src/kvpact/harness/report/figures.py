@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from kvpact.harness.checks.findings import Findings, Tally
+from kvpact.harness.checks.kept import compression_ratio
 from kvpact.harness.checks.liveness import explain_slow_calls
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History
@@ -15,7 +16,14 @@ from kvpact.harness.history.tables import Table
 from kvpact.harness.report.health import broken_epochs, times_sick
 from kvpact.harness.report.prefixes import count_prefixes, ideal_hits
 from kvpact.harness.report.series import Series, make_series
-from kvpact.harness.report.usage import Busiest, busiest_nodes, cpu_s, extra_copy_ratio, link_use
+from kvpact.harness.report.usage import (
+    Busiest,
+    busiest_nodes,
+    cpu_s,
+    disk_write_share,
+    extra_copy_ratio,
+    link_use,
+)
 from kvpact.harness.report.waits import on_time_shares, percentile, waits_ms
 
 
@@ -47,6 +55,8 @@ class Report(msgspec.Struct, kw_only=True):
     driver_cpu_s: float
     busiest_node: dict[str, Busiest]  # in bytes, requests and CPU
     extra_copy_ratio: float | None
+    compression_ratio: float
+    disk_write_share: float | None
     link_use: dict[str, float]  # of the capped links, each way
     times_sick: int
     broken_epochs: int
@@ -67,6 +77,9 @@ class Report(msgspec.Struct, kw_only=True):
         )
         copies = "unknown" if self.extra_copy_ratio is None else f"{self.extra_copy_ratio:.1%}"
         links = ", ".join(f"{name} {use:.1%}" for name, use in self.link_use.items())
+        sizes = [f"slices shrank {self.compression_ratio:.2f} times"] * (self.compression_ratio > 1)
+        if self.disk_write_share:
+            sizes.append(f"disks wrote {self.disk_write_share:.1%} of what was stored")
         return [
             f"blocks/s   {self.offered_per_s:,.0f} offered, {self.stored_per_s:,.0f} stored, "
             f"{self.hit_per_s:,.0f} hit ({self.gb_per_s:.2f} GB/s) over {self.seconds:.4g} s",
@@ -80,6 +93,7 @@ class Report(msgspec.Struct, kw_only=True):
             f"CPU        system {self.system_cpu_s:.1f} s ({self.cpu_s_per_gb:.2f} s/GB), "
             f"driver {self.driver_cpu_s:.1f} s",
             f"nodes      busiest over mean {busiest or 'unknown'}; extra copies {copies}",
+            *([f"bytes      {'; '.join(sizes)}"] if sizes else []),
             *([f"links      {links.replace('_', ' ')}"] if links else []),
             f"health     a node taken for sick {self.times_sick} times, "
             f"{self.broken_epochs} epochs broken",
@@ -128,6 +142,8 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         match_p99_ms=percentile(match_ms, 99) or 0.0,
         busiest_node=busiest_nodes(history),
         extra_copy_ratio=extra_copy_ratio(history, int(stored.sum())),
+        compression_ratio=compression_ratio(history),
+        disk_write_share=disk_write_share(history),
         link_use=link_use(history),
         times_sick=times_sick(history),
         broken_epochs=broken_epochs(history),
