@@ -22,6 +22,8 @@ from pathlib import Path
 from kvpact import Executor, HostPool, Namespace
 
 RELEASES = {"aed237f": 1, "d101ca9": 2, "10c6a28": 3, "3996df4": 4, "a72ce54": 5}  # and formats
+WITH_WITNESSES = list(RELEASES)
+RELEASES |= {"162b8f6": 6}
 ROLLED_BACK = "80f26a1"  # release 0.5
 FORMATS = RELEASES | {ROLLED_BACK: 5}
 HOST, CAPACITY = "127.77.3.1", "1MiB"
@@ -32,7 +34,7 @@ ETCD, ETCD_PEER = f"{HOST}:17414", f"{HOST}:17415"
 STORES = {"list": ",".join(NODES), "names": ",".join(NAMES), "etcd": f"etcd://{ETCD}/old"}
 LAYOUTS = [(700,), (300, 300), (257, 600)]  # each rank's slice size
 PLAIN = [b"plain %d" % n for n in range(24)]
-REPLACED = PLAIN[:8]  # are written twice
+REPLACED = PLAIN[:8]  # are written twice, where a release could replace a block
 CHAINS = [[b"%d of %d" % (n, length) for n in range(length)] for length in (1, 5, 70)]
 SLOTS = 80
 
@@ -92,8 +94,11 @@ def _until(succeeds):
 def _store_blocks(store, sizes, generation):
     addresses = [f"{HOST}:{17420 + rank}" for rank in range(len(sizes))]
     with Replica(store, sizes, generation, addresses) as replica:
-        _until(lambda: all(replica.offload(REPLACED, REPLACED, version=1).ok))
-        _until(lambda: all(replica.offload(PLAIN, PLAIN).ok))
+        if FORMATS[sys.argv[1]] < 6:
+            _until(lambda: all(replica.offload(REPLACED, REPLACED, version=1).ok))
+            _until(lambda: all(replica.offload(PLAIN, PLAIN).ok))
+        else:
+            _until(lambda: all(replica.offload(PLAIN, PLAIN, if_absent=True).ok))
         assert all(replica.reloaded(PLAIN, PLAIN))
         for chain in CHAINS if hasattr(Executor, "match") else ():
             assert all(replica.offload(replica.run("match", chain).keys, chain).ok)

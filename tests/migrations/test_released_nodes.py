@@ -28,6 +28,7 @@ from released_nodes import (
     RELEASES,
     ROLLED_BACK,
     STORES,
+    WITH_WITNESSES,
     Replica,
     archive_of,
     flags_of,
@@ -261,7 +262,7 @@ def test_ranges_that_were_assigned_anew_stay_empty(unpack):
     assert old.upgraded_blocks() == 0
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", WITH_WITNESSES)
 def test_a_ledger_that_its_witness_denies_gives_no_block(unpack, release):
     old = unpack(release, "list")
     old.put_files_outside()

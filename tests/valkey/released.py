@@ -1,7 +1,8 @@
-"""What each earlier release stored on Valkey, as in the snapshots of released.tar.xz.
+"""What each earlier release stored on Valkey, as in the snapshots of released*.tar.xz.
 
 To make those again, run this file in a clone. It installs each release from git's history, or takes
-it from FOLDER/COMMIT/.venv if it is given a folder. A release's own Python runs this file too.
+it from FOLDER/COMMIT/.venv if it is given a folder. With `0.8` after the folder it makes that
+release's own archive. A release's own Python runs this file too.
 """
 
 import random
@@ -14,8 +15,6 @@ import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from valkey import Valkey
-
 from kvpact import Executor, HostPool, Namespace
 
 ARCHIVE = Path(__file__).with_suffix(".tar.xz")
@@ -27,9 +26,14 @@ RELEASES = {
     "0.4": "3996df4",
     "0.7": "a72ce54",
 }
+WRITE_ONCE = {"0.8": "162b8f6"}
 SERVERS = 1, 2
 RANKS, SLICE_BYTES = 2, 40
 CENTURY_MS = 100 * 365 * 86_400_000
+
+
+def archive_of(release):
+    return ARCHIVE.with_name(f"released-{release}.tar.xz") if release in WRITE_ONCE else ARCHIVE
 
 
 def keys(name, count=8):
@@ -81,13 +85,15 @@ class Replica:
 
 def write(part, release, store, *addresses):
     replica = Replica(store, "old" if part == "retired" else "g1", addresses)
+    once = {"if_absent": True} if release in WRITE_ONCE else {}
     if part != "main":
         some = RETIRED if part == "retired" else OUTDATED
-        replica.offload(some, some)
+        replica.offload(some, some, **once)
         return replica.close()
-    replica.offload(KEPT, KEPT)
-    replica.offload(REWRITTEN, ["replaced"] * len(REWRITTEN))
-    replica.offload(REWRITTEN, REWRITTEN)
+    replica.offload(KEPT, KEPT, **once)
+    if not once:
+        replica.offload(REWRITTEN, ["replaced"] * len(REWRITTEN))
+    replica.offload(REWRITTEN, REWRITTEN, **once)
     for hashes in CHAINS if release != "0.1" else ():
         found = replica.run("match", hashes)
         replica.offload(found.keys[found.leading_hits :], hashes[found.leading_hits :])
@@ -103,6 +109,8 @@ def write(part, release, store, *addresses):
 @contextmanager
 def filled(python, release, count, binary):
     """Servers that the release has just used."""
+    from valkey import Valkey
+
     from kvpact.harness.cluster import local_store
 
     with local_store(count, "64MiB", valkey=str(binary)) as store, ExitStack() as stack:
@@ -120,14 +128,16 @@ def filled(python, release, count, binary):
             addresses = [store.address() for _ in range(RANKS)]
             run(__file__, "write", part, release, store.url, *addresses).check_returncode()
 
-        if count == 1:  # in a cluster, only a later write in the same hash slot could tell
+        # In a cluster, only a later write in the same hash slot could tell.
+        if count == 1 and release not in WRITE_ONCE:
             play("outdated")
             clients[0].save()
             store.nodes[0].kill()
             store.nodes[0].start()
         before = {key for client in clients for key in client.scan_iter()}
         play("retired")
-        swept = [(c, key, c.hgetall(key)) for c in clients for key in set(c.scan_iter()) - before]
+        new = [(c, key) for c in clients for key in set(c.scan_iter()) - before]
+        swept = [] if release in WRITE_ONCE else [(c, key, c.hgetall(key)) for c, key in new]
         force = ["--force"] * (release != "0.1")
         run("-m", "kvpact", "retire", "old", "--store", store.url, *force).check_returncode()
         for client, key, fields in swept:  # as if they had been between two servers just then
@@ -147,16 +157,17 @@ def install(commit, folder):
     return home / ".venv/bin/python"
 
 
-def make(folder):
+def make(folder=None, only=None):
     binary = ROOT / "vendor/valkey/bin/valkey-server"
-    with tempfile.TemporaryDirectory() as scratch, tarfile.open(ARCHIVE, "w:xz") as archive:
-        for release, commit in RELEASES.items():
+    with tempfile.TemporaryDirectory() as scratch, tarfile.open(archive_of(only), "w:xz") as archive:
+        for release, commit in ({only: WRITE_ONCE[only]} if only else RELEASES).items():
             python = install(commit, Path(folder or scratch))
             for count in SERVERS:
                 with filled(python, release, count, binary) as (_, clients):
                     for index, client in enumerate(clients):
                         for key in set(client.scan_iter()):  # or the snapshot's blocks would expire
-                            client.pexpireat(key, client.pexpiretime(key) + CENTURY_MS)
+                            if (expiry_ms := client.pexpiretime(key)) > 0:
+                                client.pexpireat(key, expiry_ms + CENTURY_MS)
                         client.save()
                         snapshot = Path(client.config_get("dir")["dir"], "dump.rdb")
                         entry = tarfile.TarInfo(f"{release}/{index}-of-{count}.rdb")
@@ -167,7 +178,7 @@ def make(folder):
 
 def restore(store, release):
     """Restarts a test's servers from the release's snapshots."""
-    with tarfile.open(ARCHIVE) as archive:
+    with tarfile.open(archive_of(release)) as archive:
         for index, server in enumerate(store):
             target = Path(server.ask("CONFIG", "GET", "dir")[1].decode(), "dump.rdb")
             server.kill()
@@ -181,4 +192,4 @@ if __name__ == "__main__":
     if sys.argv[1:2] == ["write"]:
         write(*sys.argv[2:])
     else:
-        make(sys.argv[1] if sys.argv[1:] else None)
+        make(*sys.argv[1:])
