@@ -13,8 +13,9 @@ from math import inf
 from msgspec import Struct, msgpack
 
 from kvpact.agreement.messages import NO_ID
-from kvpact.net._pump import gather, scatter
+from kvpact.net._pump import decode, encode, gather, scatter
 from kvpact.net.links import ProtocolError
+from kvpact.net.transfer import ALL_PLAIN
 from kvpact.protocol import messages as store_messages
 from kvpact.protocol.messages import PURPOSE
 from simulation.checks import Violation
@@ -29,17 +30,42 @@ _NO_SUMS = array("Q")
 
 
 class Frame:
-    __slots__ = ("data", "end", "message", "payload", "sent_s", "slice_bytes", "slices_at", "sums")
+    __slots__ = (
+        "data",
+        "end",
+        "message",
+        "payload",
+        "sent_s",
+        "sizes",
+        "slice_bytes",
+        "slices_at",
+        "sums",
+    )
 
     def __init__(self, start, message, payload, sent_s):
         self.sent_s = sent_s
         self.message = bytes(message)
         self.payload = payload  # until its slices have been copied
         self.sums, self.slice_bytes, self.data = _NO_SUMS, 0, b""
+        self.sizes = ALL_PLAIN
         if payload:
-            self.sums, self.slice_bytes = payload.sums, payload.slice_bytes
+            self.sums, self.slice_bytes, self.sizes = (
+                payload.sums,
+                payload.slice_bytes,
+                payload.sizes,
+            )
+            if number_type := payload.compress and payload.number_type():
+                self._encode(payload, number_type)
         self.slices_at = start + PREFIX_BYTES + len(message) + 8 * len(self.sums)
-        self.end = self.slices_at + self.slice_bytes * len(self.sums)
+        self.slices_at += 4 * len(self.sizes)
+        self.end = self.slices_at + (sum(self.sizes) or self.slice_bytes * len(self.sums))
+
+    def _encode(self, payload, number_type):
+        plain = payload.region.view, payload.extents, self.slice_bytes, self.sums
+        sizes, self.data = encode(*plain, number_type)
+        self.sums, self.payload = self.sums[:], None
+        if len(self.data) < payload.size:
+            self.sizes = array("I", sizes)
 
     @property
     def tag(self):
@@ -68,6 +94,7 @@ class Link:
         self.other = self.handler = None
         self.max_message = sys.maxsize
         self.closed = False
+        self.sizes = ALL_PLAIN
         self.reached = f"{process.host}:7000"
         self._network = network
         self._clock = network.clock
@@ -228,7 +255,7 @@ class Link:
             if payload:
                 self._receiving = None
                 self._fill(payload, frame, end)
-                if payload.checksummed:
+                if payload.checksummed and not frame.sizes:
                     payload.mix_checksums()
                 if payload.arrived:
                     payload.arrived(True)
@@ -245,18 +272,26 @@ class Link:
         self.process.frames_read += 1
         self.process.heard_s[self.other.process.host] = frame.sent_s
         self._network.tap.read(self, frame)
+        self.sizes = frame.sizes[:]
         try:
             payload = self.handler.on_frame(frame.message, frame.sums, frame.slice_bytes)
         except ProtocolError as error:  # no process here lies, so one of the two is wrong
             raise Violation("protocol", f"{self.process.host} is sent {error}") from error
         assert payload or not frame.sums or self.closed, "slices where none belong"
+        if payload and payload.checksummed:
+            payload.sizes = self.sizes
+        assert not payload or payload.sizes == self.sizes, "coded slices where none belong"
         return payload
 
     @staticmethod
     def _fill(payload, frame, end):
         frame.take_slices()
         data = memoryview(frame.data)[: max(end - frame.slices_at, 0)]
-        scatter(payload.region.view, payload.extents, data)
+        where = payload.region.view, payload.extents
+        if payload.checksummed and frame.sizes:
+            decode(*where, frame.slice_bytes, payload.sums, frame.sizes, data)
+        else:
+            scatter(*where, data)
 
 
 def _describe(message, purpose):

@@ -19,6 +19,40 @@ def mix_checksums(
 ) -> None:
     """XOR the XXH3-64 of each slice in the extents into its sum."""
 
+def mix_stored_checksums(
+    memory: memoryview, extents: _Extents, slice_bytes: int, sums: array[int], sizes: array[int], /
+) -> None:
+    """The same for slices as they are stored. A coded one that is damaged leaves its sum alone."""
+
+def number_type(memory: memoryview, extents: _Extents, slice_bytes: int, /) -> int:
+    """What the slices are best coded as, to judge by samples. 0 if they would hardly shrink."""
+
+def encode(
+    memory: memoryview, extents: _Extents, slice_bytes: int, sums: array[int], number_type: int, /
+) -> tuple[bytes, bytes]:
+    """The slices' packed sizes and stored bytes. It also does what `mix_checksums` does."""
+
+def decode(
+    memory: memoryview,
+    extents: _Extents,
+    slice_bytes: int,
+    sums: array[int],
+    sizes: array[int],
+    data: bytes | memoryview,
+    /,
+) -> None:
+    """The reverse, as far as `data` goes. Damage shows only in the sums."""
+
+def use_coder(name: str | None, /) -> str | None:
+    """For tests: "avx512", "avx2", "portable", or None for the fastest. Returns its name, or None
+    if this processor cannot run it."""
+
+def saved_bytes() -> tuple[int, int]:
+    """By how much the slices shrank that this process has encoded, and those it has decoded."""
+
+def trim_scratch() -> bool:
+    """Give the kernel the scratch memory, unless a transfer holds some. Says whether it did."""
+
 class Transfer:
     """Sends `head`, the extents of `memory`, and `sums` if `sums_follow`. With no head it receives
     them instead. Given the `file` that `memory` maps, a sender lends the kernel its pages, and
@@ -29,7 +63,7 @@ class Transfer:
         self,
         socket: int,
         file: int,
-        head: bytes | memoryview | None,
+        head: bytes | bytearray | memoryview | None,
         memory: memoryview,
         extents: _Extents,
         sums: array[int],
@@ -39,10 +73,19 @@ class Transfer:
         /,
     ) -> None: ...
     @property
-    def moved(self) -> int: ...
+    def moved(self) -> int:
+        """Bytes that encoding has saved count as moved."""
+
     @property
     def outcome(self) -> int | None:
         """None while unfinished, and then 0 or an errno."""
+
+    def encode(self, number_type: int, /) -> None:
+        """Have the first step code the slices. `head` is a bytearray that ends with their plain
+        sizes, which that step corrects."""
+
+    def decode(self, sizes: array[int], data: memoryview, /) -> None:
+        """The slices come with these stored sizes, and `data` has been read of them already."""
 
     def step(self) -> int | None:
         """Move what the socket allows, on this thread. Returns `outcome`."""
@@ -88,6 +131,7 @@ class Framer:
     received_hash: blake2b
     max_message: int
     closed: bool
+    sizes: array[int]
     written: int  # bytes given to `send`
     _sent: int
     _received: int
@@ -109,7 +153,14 @@ class Framer:
         """Calls `_flush_behind` if there are `transfers`, or the socket does not take it all."""
 
     def _queue_head(
-        self, message: bytes, sums: array[int], slice_bytes: int, sums_follow: bool, /
+        self,
+        message: bytes,
+        sums: array[int],
+        sizes: array[int] | bytes,
+        slice_bytes: int,
+        size: int,
+        sums_follow: bool,
+        /,
     ) -> None: ...
     def _queue_slices(self, memory: memoryview, extents: _Extents, /) -> None: ...
     def _take_unsent(self) -> bytes: ...

@@ -4,7 +4,8 @@ A frame is three lengths, a message, their MAC if the link has a secret, one 8-b
 slice, and the slices. Small slices are copied through a buffer with their neighbours; large ones go
 straight between the socket and shared memory, on a worker thread if there is enough to move. A
 sender that takes large slices' checksums does so as it sends them, so there the sums follow the
-slices, and a flag says so.
+slices, and a flag says so. Another flag says that slices may be coded: then each one's stored size,
+in 4 bytes, comes just before the first slice.
 
 `native/framer.c` writes and reads the frames' heads. This file moves the slices.
 """
@@ -21,7 +22,7 @@ from select import EPOLLIN
 
 from msgspec import DecodeError
 
-from kvpact.net._pump import Framer, Transfer, gather, scatter
+from kvpact.net._pump import Framer, Transfer, decode, encode, gather, scatter
 from kvpact.net.links import Handler, ProtocolError
 from kvpact.net.loop import READ_BYTES, Loop
 from kvpact.net.pump import Pump
@@ -89,16 +90,23 @@ class Connection(Framer):
         """Slices that are `lent` are read until the other side has them or the connection is
         closed. Others are copied now."""
         sums, slice_bytes, lent = payload.sums, payload.slice_bytes, payload.lent
-        size, sums_follow = len(sums) * slice_bytes, lent and bool(payload.checksummed)
+        size, sums_follow = payload.size, lent and bool(payload.checksummed)
+        number_type = payload.compress and payload.number_type()
+        if number_type and not lent:
+            return self._queue_coded(message, payload, number_type)
         if payload.checksummed and not lent:
             payload.mix_checksums()
-        self._queue_head(message, sums, slice_bytes, sums_follow)
+        sizes = array("I", [slice_bytes]) * len(sums) if number_type else payload.sizes
+        self._queue_head(message, sums, sizes, slice_bytes, size, sums_follow)
         if not lent and size < READ_BYTES:  # it shares a system call with its neighbours
             return self._queue_slices(payload.region.view, payload.extents)
         head = self._take_unsent()
         if not lent:
             return self._send_copy(head, payload, size)
-        transfer, for_worker = payload.lending(self._fd, head), self._pump.takes(payload)
+        transfer = payload.lending(self._fd, bytearray(head) if number_type else head)
+        if number_type:
+            self._pump.encode(transfer, number_type)
+        for_worker = self._pump.takes(payload, bool(number_type))
         if sums_follow and not for_worker:
             # Reading the slices empties the caches, so it waits for the end of the turn.
             self._sending.append((transfer, len(head)))
@@ -106,6 +114,12 @@ class Connection(Framer):
         else:
             self._catch_up()
             self._start_sending(transfer, len(head), for_worker)
+
+    def _queue_coded(self, message: bytes, payload: Payload, number_type: int) -> None:
+        sums, slice_bytes = payload.sums, payload.slice_bytes
+        sizes, data = encode(payload.region.view, payload.extents, slice_bytes, sums, number_type)
+        self._queue_head(message, sums, sizes, slice_bytes, len(data), False)
+        self._queue_slices(memoryview(data), [(0, len(data))])
 
     def _catch_up(self) -> None:
         """Start the transfers that were put off, and forget those that have ended."""
@@ -223,9 +237,15 @@ class Connection(Framer):
 
     def _receive(self, payload: Payload, data: memoryview, whole: bool, sums_follow: bool) -> None:
         """`data` is as much of what follows the frame's head as has been read."""
-        size = len(payload.sums) * payload.slice_bytes
         if sums_follow and payload.checksummed:
             raise ProtocolError("sums that come too late to be checked")
+        if self.sizes and payload.checksummed:
+            return self._receive_coded(payload, data, whole)
+        if payload.sizes != self.sizes:
+            if payload.arrived:
+                payload.arrived(False)
+            raise ProtocolError("coded slices where none belong")
+        size = payload.size
         scatter(payload.region.view, payload.extents, data[:size])
         if len(data) > size:
             memoryview(payload.sums).cast("B")[: len(data) - size] = data[size:]
@@ -235,10 +255,24 @@ class Connection(Framer):
             if payload.arrived:
                 payload.arrived(True)
             return
-        self._received -= len(data)
-        transfer = payload.receiving(self._fd, sums_follow, len(data))
+        self._receive_rest(payload, payload.receiving(self._fd, sums_follow, len(data)), False)
+
+    def _receive_coded(self, payload: Payload, data: memoryview, whole: bool) -> None:
+        payload.sizes = sizes = self.sizes
+        if whole:
+            memory = payload.region.view
+            decode(memory, payload.extents, payload.slice_bytes, payload.sums, sizes, data)
+            if payload.arrived:
+                payload.arrived(True)
+            return
+        transfer = payload.receiving(self._fd, False, 0)
+        transfer.decode(sizes, data)
+        self._receive_rest(payload, transfer, True)
+
+    def _receive_rest(self, payload: Payload, transfer: Transfer, coding: bool) -> None:
+        self._received -= transfer.moved
         self._receiving, self._takes_slices = (transfer, payload), True
-        if not self._pump.takes(payload):
+        if not self._pump.takes(payload, coding):
             self._after_receiving(transfer.step())
             return
         # epoll reports a hang-up whatever the mask, and the loop then closes the connection.

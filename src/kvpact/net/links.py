@@ -43,6 +43,7 @@ class Link(Protocol):
     closed: bool
     reached: str  # on the listener's side: the numeric address that the caller connected to
     written: int  # bytes given to `send`
+    sizes: "array[int]"  # during `on_frame`: each slice's stored size, or none if all are plain
 
     @property
     def busy(self) -> bool:

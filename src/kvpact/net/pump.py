@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 
-from kvpact.net._pump import Transfer, Workers
+from kvpact.net._pump import Transfer, Workers, trim_scratch
 from kvpact.net.loop import Loop
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 
@@ -21,6 +21,8 @@ OFFLOAD_NICENESS = 5  # when cores are short, reloads and verdicts get them firs
 # The least that is worth two wake-ups. An executor's loop serves one rank, and has time to copy.
 # A node's loop has all ranks' slices arrive at once, and would move them one after another.
 EXECUTOR_WORKER_BYTES, NODE_WORKER_BYTES = 2 << 20, 512 << 10
+CODING_WORKER_BYTES = 512 << 10  # coding takes several times as long as moving
+SCRATCH_IDLE_S = 2.0
 
 
 class _Threads:
@@ -57,6 +59,8 @@ class _Threads:
 class Pump:
     def __init__(self, loop: Loop, threads: int, sends_offloads: bool = False) -> None:
         """An executor sends offloads and receives reloads. A node does the opposite."""
+        self._loop = loop
+        self._encoded_s: float | None = None  # when a frame last was, since the last trim
         self._notices_out, self._notices_in = os.pipe()
         self.sending = _Threads(self._notices_in, True, threads, sends_offloads)
         self.receiving = _Threads(self._notices_in, False, threads, not sends_offloads)
@@ -65,10 +69,26 @@ class Pump:
         """By socket: called when one of its transfers may have failed or been received."""
         loop.watch(self._notices_out, select.EPOLLIN, self._on_notices)
 
-    def takes(self, payload: Payload) -> bool:
+    def takes(self, payload: Payload, coding: bool) -> bool:
         """Whether a worker should move it, and not the loop. Batches of small slices are short."""
         size = payload.slice_bytes
+        if coding:
+            return size * len(payload.sums) >= CODING_WORKER_BYTES
         return size >= ZERO_COPY_BYTES and size * len(payload.sums) >= self._least_bytes
+
+    def encode(self, transfer: Transfer, number_type: int) -> None:
+        """As `Transfer.encode`. The scratch memory is given back once it has lain idle."""
+        transfer.encode(number_type)
+        if self._encoded_s is None:
+            self._loop.call_later(SCRATCH_IDLE_S, self._trim_when_idle)
+        self._encoded_s = self._loop.now
+
+    def _trim_when_idle(self) -> None:
+        assert self._encoded_s is not None
+        if self._loop.now - self._encoded_s < SCRATCH_IDLE_S or not trim_scratch():
+            self._loop.call_later(SCRATCH_IDLE_S, self._trim_when_idle)
+        else:
+            self._encoded_s = None
 
     def forget(self, fd: int) -> None:
         """Drop the socket's transfers. Once this returns no thread touches their memory."""

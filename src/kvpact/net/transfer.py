@@ -7,7 +7,7 @@ from itertools import chain
 from msgspec import Struct
 
 from kvpact.memory import Region
-from kvpact.net._pump import Transfer, mix_checksums
+from kvpact.net._pump import Transfer, mix_checksums, mix_stored_checksums, number_type
 from kvpact.sizes import Extent
 
 DISCARD = -1
@@ -16,6 +16,7 @@ ZERO_COPY_BYTES = 32 << 10
 LONG_OFFLOAD_BYTES = 256 << 10
 _NO_MEMORY = memoryview(bytearray())
 _NO_SUMS = array("Q")
+ALL_PLAIN = array("I")
 
 Extents = list[Extent] | tuple[bytes, Sequence[int]]
 """Where bytes lie: listed one by one, or as a pool's `pack_spans` and some of its slots."""
@@ -42,6 +43,9 @@ class Payload(Struct, gc=False):
     If it is `checksummed`, each slice's checksum is XORed into its sum as it is sent or arrives,
     so what the writer put there comes out at the reader if the bytes did. A receiver may read
     `sums` only once the payload has `arrived`.
+
+    Slices may travel coded. The memory of a `checksummed` payload holds them plain, so its link
+    encodes and decodes. That of any other holds them as they travel.
     """
 
     region: Region
@@ -50,6 +54,12 @@ class Payload(Struct, gc=False):
     sums: "array[int]"
     checksummed: int = False
     arrived: Callable[[bool], None] | None = None  # told whether all of it came
+    sizes: "array[int]" = ALL_PLAIN  # as they travel; a link that decodes fills them in
+    compress: bool = False  # for a sender that takes checksums: code them if they shrink
+
+    @property
+    def size(self) -> int:
+        return sum(self.sizes) or self.slice_bytes * len(self.sums)
 
     @property
     def lent(self) -> bool:
@@ -57,13 +67,21 @@ class Payload(Struct, gc=False):
         return is_lent(self.slice_bytes, len(self.sums) if self.checksummed else 0)
 
     def mix_checksums(self) -> None:
-        mix_checksums(self.region.view, self.extents, self.slice_bytes, self.sums)
+        slices = self.region.view, self.extents, self.slice_bytes, self.sums
+        if self.sizes and not self.checksummed:
+            mix_stored_checksums(*slices, self.sizes)
+        else:
+            mix_checksums(*slices)
+
+    def number_type(self) -> int:
+        """What to code the slices as. 0 if they are better sent plain."""
+        return number_type(self.region.view, self.extents, self.slice_bytes)
 
     def discard(self) -> None:
         """For a receiver that no longer wants the slices."""
-        self.extents, self.checksummed = [(DISCARD, self.slice_bytes * len(self.sums))], False
+        self.extents, self.checksummed = [(DISCARD, self.size)], False
 
-    def lending(self, fd: int, head: bytes) -> Transfer:
+    def lending(self, fd: int, head: bytes | bytearray) -> Transfer:
         """The sums follow the slices if they are checksummed, and else belong in `head`."""
         region, follow = self.region, bool(self.checksummed)
         hashed_bytes = self.slice_bytes * follow

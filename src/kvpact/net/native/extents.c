@@ -8,12 +8,6 @@
 #define PREFETCH_BYTES (6 << 10) /* ahead of the hash */
 #define STEP_BYTES 2048          /* hashed between two rounds of prefetching; a short slice is one step */
 #define LONG_EXTENT_BYTES (32 << 10) /* is hashed faster in one step */
-#define UNLOCKED_BYTES (256 << 10) /* from here on, hashing lets other Python threads run */
-
-static int fail(const char *message) {
-    PyErr_SetString(PyExc_ValueError, message);
-    return -1;
-}
 
 static int read_integers(PyObject *tuple, int count, int64_t *to) {
     for (int i = 0; i < count; i++) {
@@ -34,8 +28,9 @@ static int append(Extents *extents, int64_t offset, int64_t length, int may_disc
     if (length < 0 || !inside || __builtin_add_overflow(extents->size, length, &extents->size))
         return fail("an extent lies outside the memory");
     Extent *last = extents->count ? &extents->items[extents->count - 1] : NULL;
-    if (last && last->offset >= 0 && last->offset + last->length == offset) last->length += length;
-    else if (length) extents->items[extents->count++] = (Extent){offset, length};
+    char *data = offset < 0 ? NULL : (char *)extents->memory.buf + offset;
+    if (last && last->data && last->data + last->length == data) last->length += length;
+    else if (length) extents->items[extents->count++] = (Extent){data, length};
     return 0;
 }
 
@@ -131,11 +126,19 @@ static void prefetch(Cursor *ahead, const Extents *extents, const Cursor *next) 
     if (ahead->passed < next->passed) *ahead = *next;
     while (ahead->passed < end && ahead->index < extents->count) {
         Extent extent = extents->items[ahead->index];
-        char *data = (char *)extents->memory.buf + extent.offset + ahead->within;
+        char *data = extent.data + ahead->within;
         int64_t count = Py_MIN(extent.length - ahead->within, end - ahead->passed);
         for (int64_t at = 0; at < count; at += CACHE_LINE_BYTES) __builtin_prefetch(data + at);
         cursor_advance(ahead, extents, count);
     }
+}
+
+void mix_in(Mixer *mixer, Py_ssize_t slice, uint64_t checksum) {
+    uint64_t sum;
+    char *at = (char *)mixer->sums.buf + slice * sizeof sum;
+    memcpy(&sum, at, sizeof sum);
+    sum ^= checksum;
+    memcpy(at, &sum, sizeof sum);
 }
 
 /* No extent may be one that discards. */
@@ -144,8 +147,8 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache) 
     int64_t slice_bytes = mixer->slice_bytes;
     while (cursor->passed < end) {
         Extent extent = extents->items[cursor->index];
-        char *data = (char *)extents->memory.buf + extent.offset + cursor->within;
-        char *sum_at = (char *)mixer->sums.buf + cursor->passed / slice_bytes * 8;
+        char *data = extent.data + cursor->within;
+        Py_ssize_t slice = cursor->passed / slice_bytes;
         int64_t rest_of_slice = slice_bytes - cursor->passed % slice_bytes;
         int64_t count = Py_MIN(extent.length - cursor->within, end - cursor->passed);
         count = Py_MIN(count, rest_of_slice);
@@ -154,71 +157,23 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache) 
         cursor_advance(cursor, extents, count);
         if (!in_cache) prefetch(&mixer->ahead, extents, cursor);
         if (count < slice_bytes) checksum_add(mixer->partial, data, count);
-        if (count == rest_of_slice) {
-            uint64_t sum;
-            memcpy(&sum, sum_at, sizeof sum);
-            sum ^= count < slice_bytes ? checksum_take(mixer->partial) : checksum_of(data, count);
-            memcpy(sum_at, &sum, sizeof sum);
-        }
+        if (count == rest_of_slice)
+            mix_in(mixer, slice, count < slice_bytes ? checksum_take(mixer->partial) : checksum_of(data, count));
+    }
+}
+
+void cursor_copy(Cursor *cursor, const Extents *extents, char *data, int64_t size, int inward) {
+    for (int64_t count; size > 0; data += count, size -= count) {
+        Extent extent = extents->items[cursor->index];
+        count = Py_MIN(extent.length - cursor->within, size);
+        if (!inward) memcpy(data, extent.data + cursor->within, count);
+        else if (extent.data) memcpy(extent.data + cursor->within, data, count);
+        cursor_advance(cursor, extents, count);
     }
 }
 
 int extents_copy(const Extents *extents, char *data, Py_ssize_t size, int inward) {
     if (size > extents->size) return fail("more bytes than the extents hold");
-    for (const Extent *extent = extents->items; size > 0; extent++) {
-        Py_ssize_t count = Py_MIN(extent->length, size);
-        if (!inward) memcpy(data, (char *)extents->memory.buf + extent->offset, count);
-        else if (extent->offset >= 0) memcpy((char *)extents->memory.buf + extent->offset, data, count);
-        data += count;
-        size -= count;
-    }
+    cursor_copy(&(Cursor){0}, extents, data, size, inward);
     return 0;
 }
-
-static PyObject *gather(PyObject *module, PyObject *args) {
-    Extents extents = {0};
-    PyObject *description, *data = NULL;
-    Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "y*On", &extents.memory, &description, &size)) return NULL;
-    if (!extents_open(&extents, description, 0)) data = PyBytes_FromStringAndSize(NULL, size);
-    if (data && extents_copy(&extents, PyBytes_AsString(data), size, 0)) Py_CLEAR(data);
-    extents_close(&extents);
-    return data;
-}
-
-static PyObject *scatter(PyObject *module, PyObject *args) {
-    Extents extents = {0};
-    Py_buffer data;
-    PyObject *description;
-    if (!PyArg_ParseTuple(args, "w*Oy*", &extents.memory, &description, &data)) return NULL;
-    int failed = extents_open(&extents, description, 1) || extents_copy(&extents, data.buf, data.len, 1);
-    extents_close(&extents);
-    PyBuffer_Release(&data);
-    return failed ? NULL : Py_NewRef(Py_None);
-}
-
-static PyObject *mix_checksums(PyObject *module, PyObject *args) {
-    Extents extents = {0};
-    Mixer mixer = {0};
-    PyObject *description;
-    long long slice_bytes;
-    if (!PyArg_ParseTuple(args, "y*OLw*", &extents.memory, &description, &slice_bytes, &mixer.sums))
-        return NULL;
-    mixer.slice_bytes = slice_bytes;
-    int failed = extents_open(&extents, description, 0) || mixer_open(&mixer, &extents);
-    if (!failed) {
-        PyThreadState *thread = extents.size < UNLOCKED_BYTES ? NULL : PyEval_SaveThread();
-        mix_up_to(&mixer, &extents, extents.size, 0);
-        if (thread) PyEval_RestoreThread(thread);
-    }
-    extents_close(&extents);
-    mixer_close(&mixer);
-    return failed ? NULL : Py_NewRef(Py_None);
-}
-
-PyMethodDef extent_functions[] = {
-    {"gather", gather, METH_VARARGS},
-    {"scatter", scatter, METH_VARARGS},
-    {"mix_checksums", mix_checksums, METH_VARARGS},
-    {0},
-};

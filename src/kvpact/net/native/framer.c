@@ -12,7 +12,9 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
-#define SUMS_FOLLOW (1u << 31) /* added to the number of slices */
+#define SUMS_FOLLOW (1u << 31) /* these are added to the number of slices */
+#define HAS_SIZES (1u << 30)
+#define FLAGS (SUMS_FOLLOW | HAS_SIZES)
 #define MAX_SLICES 1024
 #define MAC_BYTES 16
 #define FLUSH_BYTES (256 << 10)
@@ -28,6 +30,7 @@ typedef struct {
     PyObject *transfers; /* a deque of those that have not been seen to end; frames go behind them */
     PyObject *partial;   /* a bytearray with the start of a frame's head */
     PyObject *sent_hash, *received_hash; /* keyed, and fed each frame; NULL while there are no MACs */
+    PyObject *sizes; /* of the frame that is being handed over */
     int socket;
     char closed, takes_slices, flush_due;
     long long max_message, written, sent, received;
@@ -38,7 +41,7 @@ typedef struct {
 } Framer;
 
 static PyObject *on_frame_name, *flush_name, *receive_name, *send_slices_name, *flush_behind_name;
-static PyObject *update_name, *digest_name, *array_type, *no_sums, *protocol_error;
+static PyObject *update_name, *digest_name, *array_type, *no_sums, *no_sizes, *protocol_error;
 
 /* A frame's MAC covers the earlier frames too, so none can be repeated, dropped or moved. */
 static int next_mac(PyObject *hash, const char *head, Py_ssize_t size, char mac[MAC_BYTES]) {
@@ -93,7 +96,7 @@ static int queue_head(Framer *framer, PyObject *message, uint32_t slices, uint32
     Prefix prefix = {htole32(size), htole32(slices), htole32(slice_bytes)};
     memcpy(to, &prefix, sizeof prefix);
     memcpy(to + sizeof prefix, text, size);
-    framer->written += head_bytes + mac_bytes + (slices & ~SUMS_FOLLOW) * (8ll + slice_bytes);
+    framer->written += head_bytes + mac_bytes;
     return mac_bytes ? next_mac(framer->sent_hash, to, head_bytes, to + head_bytes) : 0;
 }
 
@@ -107,14 +110,23 @@ static PyObject *framer_send(Framer *framer, PyObject *const *args, Py_ssize_t c
 
 static PyObject *framer_queue_head(Framer *framer, PyObject *args) {
     PyObject *message;
-    Py_buffer sums;
+    Py_buffer sums, sizes;
     unsigned int slice_bytes;
+    long long size;
     int sums_follow;
-    if (!PyArg_ParseTuple(args, "Sy*Ip", &message, &sums, &slice_bytes, &sums_follow)) return NULL;
+    if (!PyArg_ParseTuple(args, "Sy*y*ILp", &message, &sums, &sizes, &slice_bytes, &size, &sums_follow))
+        return NULL;
     char *to = NULL;
-    if (!queue_head(framer, message, sums.len / 8 + sums_follow * SUMS_FOLLOW, slice_bytes))
-        to = extend(framer, sums_follow ? 0 : sums.len);
-    if (to && !sums_follow) memcpy(to, sums.buf, sums.len);
+    Py_ssize_t sums_bytes = sums_follow ? 0 : sums.len;
+    uint32_t flags = (sums_follow ? SUMS_FOLLOW : 0) | (sizes.len ? HAS_SIZES : 0);
+    if (!queue_head(framer, message, sums.len / 8 + flags, slice_bytes))
+        to = extend(framer, sums_bytes + sizes.len);
+    if (to) {
+        memcpy(to, sums.buf, sums_bytes);
+        memcpy(to + sums_bytes, sizes.buf, sizes.len);
+        framer->written += sums.len + sizes.len + size;
+    }
+    PyBuffer_Release(&sizes);
     PyBuffer_Release(&sums);
     return to ? Py_NewRef(Py_None) : NULL;
 }
@@ -159,6 +171,22 @@ static PyObject *new_sums(const char *data, uint32_t slices) {
     return packed ? PyObject_CallFunction(array_type, "CN", 'Q', packed) : NULL;
 }
 
+/* Sets the framer's `sizes`, and returns the bytes of all slices. `packed` is NULL if there are none. */
+static int64_t take_sizes(Framer *framer, Prefix prefix, const char *packed) {
+    int64_t plain = (int64_t)prefix.slices * prefix.slice_bytes, total = packed ? 0 : plain;
+    for (uint32_t n = 0; packed && n < prefix.slices; n++) {
+        uint32_t size = size_at(packed, n);
+        if (!size || size > prefix.slice_bytes) return broken_protocol("a slice of an impossible size");
+        total += size;
+    }
+    PyObject *sizes = total == plain ? Py_NewRef(no_sizes)
+                      : PyObject_CallFunction(array_type, "Cy#", 'I', packed, (Py_ssize_t)4 * prefix.slices);
+    if (!sizes) return -1;
+    Py_DECREF(framer->sizes);
+    framer->sizes = sizes;
+    return total;
+}
+
 /* The MAC follows the `size` bytes at `head`. The time taken does not tell where it is wrong. */
 static int check_mac(Framer *framer, const char *head, Py_ssize_t size) {
     char mac[MAC_BYTES];
@@ -199,24 +227,26 @@ static int parse(Framer *framer, PyObject *view, const char *data, int64_t end, 
     while (start + (int64_t)sizeof(Prefix) <= end && !framer->closed) {
         Prefix prefix;
         memcpy(&prefix, data + start, sizeof prefix);
-        int sums_follow = le32toh(prefix.slices) >= SUMS_FOLLOW;
-        prefix = (Prefix){le32toh(prefix.message_bytes), le32toh(prefix.slices) & ~SUMS_FOLLOW,
+        int sums_follow = le32toh(prefix.slices) >= SUMS_FOLLOW, has_sizes = le32toh(prefix.slices) & HAS_SIZES;
+        prefix = (Prefix){le32toh(prefix.message_bytes), le32toh(prefix.slices) & ~FLAGS,
                           le32toh(prefix.slice_bytes)};
         if (prefix.message_bytes > framer->max_message || prefix.slices > MAX_SLICES)
             return broken_protocol("oversized frame");
         int64_t text_at = start + sizeof prefix, mac_at = text_at + prefix.message_bytes;
         int64_t sums_at = framer->received_hash ? mac_at + MAC_BYTES : mac_at;
-        int64_t slices_at = sums_follow ? sums_at : sums_at + 8 * prefix.slices;
-        int64_t size = (int64_t)prefix.slices * prefix.slice_bytes;
+        int64_t sizes_at = sums_follow ? sums_at : sums_at + 8 * prefix.slices;
+        int64_t slices_at = has_sizes ? sizes_at + 4 * prefix.slices : sizes_at;
         if (slices_at > end) {
             framer->wanted_bytes = slices_at - start;
             break;
         }
         if (framer->received_hash && check_mac(framer, data + start, mac_at - start)) return -1;
+        int64_t size = take_sizes(framer, prefix, has_sizes ? data + sizes_at : NULL);
+        if (size < 0) return -1;
         if (prefix.slices) framer->read_bytes = size < inbox_bytes ? inbox_bytes : HEAD_READ_BYTES;
         PyObject *payload = hand_over(framer, prefix, data + text_at, sums_follow ? NULL : data + sums_at);
         if (!payload) return -1;
-        start = sums_at + 8 * prefix.slices + size;
+        start = slices_at + size + (sums_follow ? 8 * prefix.slices : 0);
         int failed = 0;
         if (payload != Py_None) {
             PyObject *rest = PySequence_GetSlice(view, slices_at, Py_MIN(start, end));
@@ -286,6 +316,7 @@ static PyObject *framer_on_events(Framer *framer, PyObject *events) {
 static PyObject *framer_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Framer *framer = (Framer *)PyType_GenericAlloc(type, 0);
     if (!framer) return NULL;
+    framer->sizes = Py_NewRef(no_sizes);
     framer->closed = 1; /* until `__init__` */
     if (!(framer->partial = PyByteArray_FromStringAndSize(NULL, 0))) Py_CLEAR(framer);
     return (PyObject *)framer;
@@ -325,6 +356,7 @@ static void framer_free(Framer *framer) {
     Py_XDECREF(framer->inbox);
     Py_XDECREF(framer->transfers);
     Py_XDECREF(framer->partial);
+    Py_XDECREF(framer->sizes);
     Py_XDECREF(framer->sent_hash);
     Py_XDECREF(framer->received_hash);
     free(framer->unsent);
@@ -344,6 +376,7 @@ int framer_prepare(PyObject *module) {
         "kvpact.net._pump.ProtocolError", "The other side broke the protocol.", NULL, NULL);
     int ready = protocol_error && (array_type = imported("array", "array"))
                 && (no_sums = PyObject_CallFunction(array_type, "C", 'Q'))
+                && (no_sizes = PyObject_CallFunction(array_type, "C", 'I'))
                 && (on_frame_name = PyUnicode_InternFromString("on_frame"))
                 && (update_name = PyUnicode_InternFromString("update"))
                 && (digest_name = PyUnicode_InternFromString("digest"))
@@ -366,6 +399,7 @@ static PyMemberDef members[] = {
     {"handler", T_OBJECT_EX, offsetof(Framer, handler)},
     {"sent_hash", T_OBJECT_EX, offsetof(Framer, sent_hash)},
     {"received_hash", T_OBJECT_EX, offsetof(Framer, received_hash)},
+    {"sizes", T_OBJECT_EX, offsetof(Framer, sizes), READONLY},
     {"max_message", T_LONGLONG, offsetof(Framer, max_message)},
     {"closed", T_BOOL, offsetof(Framer, closed)},
     {"written", T_LONGLONG, offsetof(Framer, written)},

@@ -1,12 +1,21 @@
 /* The byte pump: it moves ranges of shared memory to and from non-blocking sockets, and takes their
- * checksums on the way, without the GIL. It also cuts frames, but knows nothing of messages or blocks,
- * and decides nothing. ../_pump.pyi describes the interface. */
+ * checksums and codes them on the way, without the GIL. It also cuts frames, but knows nothing of
+ * messages or blocks. ../_pump.pyi describes the interface. */
 
+#define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
+
+#include "codec/tiles.h"
+
+static inline int fail(const char *message) {
+    PyErr_SetString(PyExc_ValueError, message);
+    return -1;
+}
 
 /* Drops what a call returned. -1 if it raised, and else 0. */
 static inline int call_failed(PyObject *result) {
@@ -24,7 +33,7 @@ uint64_t checksum_take(Checksum *checksum); /* and start again */
 
 /* extents.c: where a payload's bytes lie */
 
-typedef struct { int64_t offset, length; } Extent; /* a negative offset discards */
+typedef struct { char *data; int64_t length; } Extent; /* NULL discards */
 
 typedef struct {
     Py_buffer memory;
@@ -53,10 +62,44 @@ void extents_close(Extents *extents);
 /* Between the extents and `data`, as far as `data` goes. */
 int extents_copy(const Extents *extents, char *data, Py_ssize_t size, int inward);
 void cursor_advance(Cursor *cursor, const Extents *extents, int64_t count);
+void cursor_copy(Cursor *cursor, const Extents *extents, char *data, int64_t size, int inward);
 int mixer_open(Mixer *mixer, const Extents *extents);
 void mixer_close(Mixer *mixer);
 void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache);
-extern PyMethodDef extent_functions[];
+void mix_in(Mixer *mixer, Py_ssize_t slice, uint64_t checksum);
+
+/* slices.c: coded slices. `sizes` has each one's stored size, in 4 bytes. Whether slices are
+ * encoded, decoded or only checked, their mixer is given the checksums of the plain bytes. */
+
+static inline uint32_t size_at(const void *sizes, Py_ssize_t slice) {
+    uint32_t size;
+    memcpy(&size, (const char *)sizes + slice * sizeof size, sizeof size);
+    return size;
+}
+
+extern _Atomic int64_t bytes_saved[2]; /* in what this process has encoded, and decoded */
+const char *choose_coder(const char *name); /* NULL for the fastest; returns NULL if it cannot run */
+int64_t stored_bytes(const Py_buffer *sizes, const Mixer *mixer); /* -1 if they do not fit it */
+NumberType guess_number_type(const Extents *plain, int64_t slice_bytes);
+int64_t encoding_room(int64_t plain_bytes); /* that `to` must have */
+int64_t encode_slices(NumberType type, const Extents *plain, Mixer *mixer, char *sizes, char *to);
+void mix_stored(Mixer *mixer, const Extents *stored, const Py_buffer *sizes);
+
+typedef struct Decoder Decoder; /* takes stored bytes in any pieces, but no more than `sizes` says */
+Decoder *decoder_new(const Extents *plain, Mixer *mixer, const Py_buffer *sizes); /* free() it */
+char *decoder_room(Decoder *decoder, int64_t *size); /* put bytes there, and then say how many */
+void decoder_took(Decoder *decoder, int64_t count);
+void decoder_feed(Decoder *decoder, const char *data, int64_t size);
+
+/* scratch.c: memory for coded frames, for any thread */
+
+char *scratch_take(int64_t size); /* NULL if there is no room */
+void scratch_shrink(char *data, int64_t size, int64_t kept);
+int scratch_trim(void); /* gives it back to the kernel; 0 if some is in use */
+
+/* functions.c */
+
+extern PyMethodDef module_functions[];
 
 /* transfer.c: one payload on its way through one socket */
 
@@ -72,6 +115,11 @@ typedef struct Transfer {
     Mixer mixer;
     Cursor cursor;      /* how much of `body` has moved */
     int64_t tail_bytes; /* of the sums, if they follow the body */
+    int64_t body_bytes; /* on the wire */
+    NumberType encode_as; /* until `body` has been replaced by its coded form */
+    char *scratch;        /* where that lies */
+    Decoder *decoder;     /* between the socket and `body` */
+    _Atomic int64_t saved; /* by encoding */
     int corked, low_water;
     _Atomic int outcome;   /* UNFINISHED, 0 or an errno */
     _Atomic int64_t moved; /* of the head, the body and the tail, in that order */

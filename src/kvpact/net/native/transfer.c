@@ -1,7 +1,10 @@
 /* One payload on its way through one socket: a head, a body in shared memory, and perhaps the sums.
  *
  * Checksums are taken a chunk at a time, just before a chunk is sent or just after it has arrived,
- * so that the copy and the hash read it from the processor's cache once between them. */
+ * so that the copy and the hash read it from the processor's cache once between them.
+ *
+ * A body is decoded as it arrives. But it is encoded whole, since its sizes go in the head. That
+ * waits for its first step, so a socket holds the scratch memory of one frame at most. */
 
 #include "pump.h"
 
@@ -23,7 +26,7 @@ static char sink[SINK_BYTES];
 static int is_sending(const Transfer *t) { return t->head.buf != NULL; }
 
 static int64_t bytes_left(const Transfer *t) {
-    return t->head.len + t->body.size + t->tail_bytes - t->moved;
+    return t->head.len + t->body_bytes + t->tail_bytes - t->moved;
 }
 
 static int lends_pages(const Transfer *t, Py_ssize_t index) {
@@ -32,6 +35,7 @@ static int lends_pages(const Transfer *t, Py_ssize_t index) {
 
 static void advance(Transfer *t, int64_t count) {
     t->moved += count;
+    if (t->decoder) return decoder_took(t->decoder, count);
     int64_t of_body = Py_MIN(Py_MAX(t->moved - t->head.len, 0), t->body.size);
     cursor_advance(&t->cursor, &t->body, of_body - t->cursor.passed);
 }
@@ -45,13 +49,13 @@ static ssize_t move_once(Transfer *t, int64_t end) {
     while (at.passed < end && vector < vectors + MAX_VECTORS) {
         Extent extent = t->body.items[at.index];
         int64_t count = Py_MIN(extent.length - at.within, end - at.passed);
-        off_t offset = extent.offset + at.within;
         if (lends_pages(t, at.index)) {
             if (vector > vectors) break;
+            off_t offset = extent.data + at.within - (char *)t->body.memory.buf;
             return sendfile(t->socket, t->file, &offset, count);
         }
-        if (extent.offset < 0) *vector++ = (struct iovec){sink, count = Py_MIN(count, SINK_BYTES)};
-        else *vector++ = (struct iovec){(char *)t->body.memory.buf + offset, count};
+        if (!extent.data) *vector++ = (struct iovec){sink, count = Py_MIN(count, SINK_BYTES)};
+        else *vector++ = (struct iovec){extent.data + at.within, count};
         cursor_advance(&at, &t->body, count);
         offered += count;
     }
@@ -63,6 +67,33 @@ static ssize_t move_once(Transfer *t, int64_t end) {
     struct msghdr message = {.msg_iov = vectors, .msg_iovlen = vector - vectors};
     if (!is_sending(t)) return recvmsg(t->socket, &message, 0);
     return sendmsg(t->socket, &message, MSG_NOSIGNAL | (offered < bytes_left(t) ? MSG_MORE : 0));
+}
+
+static ssize_t receive_coded(Transfer *t) {
+    int64_t size;
+    char *room = decoder_room(t->decoder, &size);
+    return recv(t->socket, room, Py_MIN(size, bytes_left(t)), 0);
+}
+
+/* Without scratch memory the slices go plain, as the sizes in the head already say. */
+static void encode_body(Transfer *t) {
+    int64_t room = encoding_room(t->body.size);
+    if ((t->scratch = scratch_take(room))) {
+        char *sizes = (char *)t->head.buf + t->head.len - t->mixer.sums.len / 2;
+        t->body_bytes = encode_slices(t->encode_as, &t->body, &t->mixer, sizes, t->scratch);
+        scratch_shrink(t->scratch, room, t->body_bytes);
+        t->saved = t->body.size - t->body_bytes;
+        t->body.items[0] = (Extent){t->scratch, t->body.size = t->body_bytes};
+        t->body.count = 1;
+        t->file = -1;
+        t->mixer.slice_bytes = 0;
+    }
+    t->encode_as = PLAIN;
+}
+
+static void release_scratch(Transfer *t) {
+    if (t->scratch) scratch_shrink(t->scratch, t->body_bytes, 0);
+    t->scratch = NULL;
 }
 
 /* Without this a receiver that keeps up is woken for every packet. */
@@ -80,7 +111,8 @@ static void cork(Transfer *t, int on) {
 }
 
 int transfer_step(Transfer *t) {
-    int mixes = t->mixer.slice_bytes > 0;
+    if (t->encode_as) encode_body(t);
+    int mixes = t->mixer.slice_bytes > 0 && !t->decoder;
     while (1) {
         if (mixes && !is_sending(t)) mix_up_to(&t->mixer, &t->body, t->cursor.passed, 1);
         if (!bytes_left(t)) break;
@@ -89,13 +121,14 @@ int transfer_step(Transfer *t) {
             end = Py_MIN(t->cursor.passed + CHUNK_BYTES, end);
         if (mixes && is_sending(t)) mix_up_to(&t->mixer, &t->body, end, 0);
         if (lends_pages(t, t->cursor.index) && (mixes || t->body.count > 1)) cork(t, 1);
-        ssize_t count = move_once(t, end);
+        ssize_t count = t->decoder ? receive_coded(t) : move_once(t, end);
         if (count > 0) advance(t, count);
         else if (count == 0) return ECONNRESET;
         else if (errno == EAGAIN) break;
         else if (errno != EINTR) return errno;
     }
     if (bytes_left(t)) return wake_at(t, Py_MIN(bytes_left(t), WAKE_BYTES)) ? errno : UNFINISHED;
+    release_scratch(t);
     cork(t, 0);
     return wake_at(t, 1) ? errno : 0;
 }
@@ -113,6 +146,7 @@ static PyObject *transfer_new(PyTypeObject *type, PyObject *args, PyObject *keyw
     t->tail_bytes = sums_follow ? t->mixer.sums.len : 0;
     if (extents_open(&t->body, extents, !is_sending(t) && !slice_bytes)) goto failed;
     if (slice_bytes && mixer_open(&t->mixer, &t->body)) goto failed;
+    t->body_bytes = t->body.size;
     int only_for_senders = t->file >= 0 || (slice_bytes && sums_follow);
     if (skip < 0 || skip > bytes_left(t) || (only_for_senders && !is_sending(t))) {
         PyErr_SetString(PyExc_ValueError, "no such transfer can be made");
@@ -129,6 +163,8 @@ failed:
 
 static void transfer_free(Transfer *t) {
     PyTypeObject *type = Py_TYPE((PyObject *)t);
+    release_scratch(t);
+    free(t->decoder);
     PyBuffer_Release(&t->head);
     extents_close(&t->body);
     mixer_close(&t->mixer);
@@ -141,7 +177,33 @@ static PyObject *get_outcome(Transfer *t, void *unused) {
     return outcome == UNFINISHED ? Py_NewRef(Py_None) : PyLong_FromLong(outcome);
 }
 
-static PyObject *get_moved(Transfer *t, void *unused) { return PyLong_FromLongLong(t->moved); }
+static PyObject *get_moved(Transfer *t, void *unused) { return PyLong_FromLongLong(t->moved + t->saved); }
+
+static PyObject *encode(Transfer *t, PyObject *args) {
+    int type;
+    if (!PyArg_ParseTuple(args, "i", &type)) return NULL;
+    if (!t->mixer.slice_bytes || !t->body.size || t->moved || t->head.readonly
+        || t->head.len < t->mixer.sums.len / 2)
+        return PyErr_Format(PyExc_ValueError, "this transfer cannot encode");
+    t->encode_as = type;
+    Py_RETURN_NONE;
+}
+
+static PyObject *decode(Transfer *t, PyObject *args) {
+    Py_buffer sizes, data;
+    if (!PyArg_ParseTuple(args, "y*y*", &sizes, &data)) return NULL;
+    int64_t size = stored_bytes(&sizes, &t->mixer);
+    if (is_sending(t) || !t->mixer.slice_bytes || t->moved || t->decoder || size < data.len) {
+        fail("this transfer cannot decode");
+    } else if ((t->decoder = decoder_new(&t->body, &t->mixer, &sizes))) {
+        decoder_feed(t->decoder, data.buf, data.len);
+        t->body_bytes = size;
+        t->moved = data.len;
+    }
+    PyBuffer_Release(&sizes);
+    PyBuffer_Release(&data);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
 
 static PyObject *step(Transfer *t, PyObject *unused) {
     Py_BEGIN_ALLOW_THREADS
@@ -150,7 +212,9 @@ static PyObject *step(Transfer *t, PyObject *unused) {
     return get_outcome(t, NULL);
 }
 
-static PyMethodDef methods[] = {{"step", (PyCFunction)step, METH_NOARGS}, {0}};
+static PyMethodDef methods[] = {
+    {"step", (PyCFunction)step, METH_NOARGS}, {"encode", (PyCFunction)encode, METH_VARARGS},
+    {"decode", (PyCFunction)decode, METH_VARARGS}, {0}};
 static PyGetSetDef fields[] = {{"outcome", (getter)get_outcome}, {"moved", (getter)get_moved}, {0}};
 static PyType_Slot slots[] = {
     {Py_tp_new, transfer_new}, {Py_tp_dealloc, transfer_free},

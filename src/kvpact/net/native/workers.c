@@ -131,7 +131,7 @@ static PyType_Slot workers_slots[] = {
     {Py_tp_new, workers_new}, {Py_tp_dealloc, workers_free}, {Py_tp_methods, workers_methods}, {0}};
 static PyType_Spec workers_spec = {"kvpact.net._pump.Workers", sizeof(Workers), 0, 0, workers_slots};
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.net._pump", NULL, -1, extent_functions};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.net._pump", NULL, -1, module_functions};
 
 static PyTypeObject *add_type(PyObject *module, PyType_Spec *spec) {
     PyTypeObject *type = (PyTypeObject *)PyType_FromSpec(spec);
@@ -139,6 +139,7 @@ static PyTypeObject *add_type(PyObject *module, PyType_Spec *spec) {
 }
 
 PyMODINIT_FUNC PyInit__pump(void) {
+    choose_coder(NULL);
     PyObject *module = PyModule_Create(&definition);
     int ready = module && (transfer_type = add_type(module, &transfer_spec))
                 && add_type(module, &workers_spec) && add_type(module, &poller_spec)

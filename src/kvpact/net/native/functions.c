@@ -1,0 +1,145 @@
+/* The module's functions: what a `Transfer` does on the way, for bytes that are at hand. */
+
+#include "pump.h"
+
+#define UNLOCKED_BYTES (256 << 10) /* from here on, hashing lets other Python threads run */
+
+static PyObject *gather(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    PyObject *description, *data = NULL;
+    Py_ssize_t size;
+    if (!PyArg_ParseTuple(args, "y*On", &extents.memory, &description, &size)) return NULL;
+    if (!extents_open(&extents, description, 0)) data = PyBytes_FromStringAndSize(NULL, size);
+    if (data && extents_copy(&extents, PyBytes_AsString(data), size, 0)) Py_CLEAR(data);
+    extents_close(&extents);
+    return data;
+}
+
+static PyObject *scatter(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    Py_buffer data;
+    PyObject *description;
+    if (!PyArg_ParseTuple(args, "w*Oy*", &extents.memory, &description, &data)) return NULL;
+    int failed = extents_open(&extents, description, 1) || extents_copy(&extents, data.buf, data.len, 1);
+    extents_close(&extents);
+    PyBuffer_Release(&data);
+    return failed ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *mix_checksums(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    Mixer mixer = {0};
+    PyObject *description;
+    long long slice_bytes;
+    if (!PyArg_ParseTuple(args, "y*OLw*", &extents.memory, &description, &slice_bytes, &mixer.sums))
+        return NULL;
+    mixer.slice_bytes = slice_bytes;
+    int failed = extents_open(&extents, description, 0) || mixer_open(&mixer, &extents);
+    if (!failed) {
+        PyThreadState *thread = extents.size < UNLOCKED_BYTES ? NULL : PyEval_SaveThread();
+        mix_up_to(&mixer, &extents, extents.size, 0);
+        if (thread) PyEval_RestoreThread(thread);
+    }
+    extents_close(&extents);
+    mixer_close(&mixer);
+    return failed ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *mix_stored_checksums(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    Mixer mixer = {0};
+    Py_buffer sizes;
+    PyObject *description;
+    long long slice_bytes;
+    if (!PyArg_ParseTuple(args, "y*OLw*y*", &extents.memory, &description, &slice_bytes, &mixer.sums, &sizes))
+        return NULL;
+    mixer.slice_bytes = slice_bytes;
+    int failed = extents_open(&extents, description, 0);
+    if (!failed && stored_bytes(&sizes, &mixer) != extents.size) failed = fail("the sizes do not fit the slices");
+    if (!failed && !(mixer.partial = checksum_new())) failed = !PyErr_NoMemory();
+    if (!failed) mix_stored(&mixer, &extents, &sizes);
+    extents_close(&extents);
+    mixer_close(&mixer);
+    PyBuffer_Release(&sizes);
+    return failed ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *number_type(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    PyObject *description;
+    long long slice_bytes;
+    if (!PyArg_ParseTuple(args, "y*OL", &extents.memory, &description, &slice_bytes)) return NULL;
+    int failed = extents_open(&extents, description, 0);
+    if (!failed && (slice_bytes <= 0 || extents.size % slice_bytes)) failed = fail("the extents are not whole slices");
+    NumberType type = failed ? PLAIN : guess_number_type(&extents, slice_bytes);
+    extents_close(&extents);
+    return failed ? NULL : PyLong_FromLong(type);
+}
+
+static PyObject *encode(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    Mixer mixer = {0};
+    PyObject *description, *result = NULL;
+    long long slice_bytes;
+    int type;
+    if (!PyArg_ParseTuple(args, "y*OLw*i", &extents.memory, &description, &slice_bytes, &mixer.sums, &type))
+        return NULL;
+    mixer.slice_bytes = slice_bytes;
+    if (!extents_open(&extents, description, 0) && !mixer_open(&mixer, &extents)) {
+        Py_ssize_t sizes_bytes = mixer.sums.len / 8 * 4;
+        char *sizes = malloc(sizes_bytes + encoding_room(extents.size));
+        Py_ssize_t size = sizes ? encode_slices(type, &extents, &mixer, sizes, sizes + sizes_bytes) : 0;
+        result = sizes ? Py_BuildValue("y#y#", sizes, sizes_bytes, sizes + sizes_bytes, size) : PyErr_NoMemory();
+        free(sizes);
+    }
+    extents_close(&extents);
+    mixer_close(&mixer);
+    return result;
+}
+
+static PyObject *decode(PyObject *module, PyObject *args) {
+    Extents extents = {0};
+    Mixer mixer = {0};
+    Py_buffer sizes, data;
+    PyObject *description;
+    long long slice_bytes;
+    if (!PyArg_ParseTuple(args, "w*OLw*y*y*", &extents.memory, &description, &slice_bytes, &mixer.sums,
+                          &sizes, &data))
+        return NULL;
+    mixer.slice_bytes = slice_bytes;
+    int failed = extents_open(&extents, description, 0) || mixer_open(&mixer, &extents);
+    if (!failed && stored_bytes(&sizes, &mixer) < data.len) failed = fail("the sizes do not fit the slices");
+    Decoder *decoder = failed ? NULL : decoder_new(&extents, &mixer, &sizes);
+    if (!(failed = !decoder)) decoder_feed(decoder, data.buf, data.len);
+    free(decoder);
+    extents_close(&extents);
+    mixer_close(&mixer);
+    PyBuffer_Release(&sizes);
+    PyBuffer_Release(&data);
+    return failed ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *use_coder(PyObject *module, PyObject *args) {
+    const char *name;
+    return PyArg_ParseTuple(args, "z", &name) ? Py_BuildValue("z", choose_coder(name)) : NULL;
+}
+
+static PyObject *saved_bytes(PyObject *module, PyObject *unused) {
+    return Py_BuildValue("LL", (long long)bytes_saved[0], (long long)bytes_saved[1]);
+}
+
+static PyObject *trim_scratch(PyObject *module, PyObject *unused) { return PyBool_FromLong(scratch_trim()); }
+
+PyMethodDef module_functions[] = {
+    {"decode", decode, METH_VARARGS},
+    {"encode", encode, METH_VARARGS},
+    {"mix_stored_checksums", mix_stored_checksums, METH_VARARGS},
+    {"number_type", number_type, METH_VARARGS},
+    {"saved_bytes", saved_bytes, METH_NOARGS},
+    {"trim_scratch", trim_scratch, METH_NOARGS},
+    {"use_coder", use_coder, METH_VARARGS},
+    {"gather", gather, METH_VARARGS},
+    {"scatter", scatter, METH_VARARGS},
+    {"mix_checksums", mix_checksums, METH_VARARGS},
+    {0},
+};
