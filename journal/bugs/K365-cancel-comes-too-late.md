@@ -20,5 +20,11 @@ loss is as before. So it is if the source hears no gossip for 2 s, and no execut
 as with a target that has died, where its slots must work again. It has a test in `tests/known_bugs/test_valkey.py`.
 
 **How it ended.** With [write-once blocks](../valkey-write-once.md) the source waits out gossip, and asks the target nothing. So a
-silent target costs no write either. A source that hears no gossip for 2 s still takes writes that Valkey drops, which is a limit.
+silent target costs no write either. The wait was first a fixed 2 s, so a source that was deaf for longer still lost writes. Now it also
+lasts until some other server has answered a ping that came after the end. A deaf source cannot tell whether the target took over, so one old test, which
+demanded that it write again within 4 s, demanded this very loss. It now demands a refusal.
+
+To wait for the *target's* answer was tried first. A dead target, which is the usual reason for a cancel, then stopped the slots for Valkey's node timeout.
+So two cases stay, and both are Valkey's own loss of what a cut-off server took (K15): the target takes over and falls silent before it has told anybody, or the
+only servers that answer the source are cut off with it.
 See `tests/valkey/test_migration_model.py`.

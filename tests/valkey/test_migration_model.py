@@ -5,6 +5,7 @@ The tests play the executors' part themselves, so they decide what each server g
 
 import os
 import random
+import time
 from collections import defaultdict
 from contextlib import suppress
 from functools import partial
@@ -383,7 +384,11 @@ def test_an_export_is_cancelled_after_its_target_has_taken_over(rig, winner):
         rig.agree(owner, key)
     assert rig.read(owner, key) == (first if owner is a else 0)
     assert rig.read(owner, kept)
-    assert eventually(lambda: rig.write(owner, key), 4) == rig.read(owner, key)
+    if owner is a:  # it is still deaf, so for all it knows Valkey will drop what it takes
+        time.sleep(4)
+        assert not rig.write(a, key) and rig.read(a, kept)
+    else:
+        assert eventually(lambda: rig.write(owner, key), 4) == rig.read(owner, key)
 
 
 @pytest.mark.parametrize("target_is_silent", [False, True])
@@ -403,6 +408,18 @@ def test_a_cancel_that_comes_too_late_loses_no_stored_write(rig, target_is_silen
         step(b, "publish", awaiting, 1)
     assert rig.read(b, earlier) and rig.read(b, awaiting)
     assert rig.read(b, later) == stored
+
+
+def test_a_source_that_hears_no_gossip_for_seconds_after_a_late_cancel_loses_no_write(rig):
+    source, target, _ = rig.servers
+    cancel_too_late(rig, key := rig.blocks(source)[0])
+    for _ in range(50):
+        assert rig.write(source, key) == rig.read(target, key)
+        time.sleep(0.1)
+    assert rig.write(source, *rig.blocks(source))  # its other slots go on
+    source.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -1)
+    rig.agree(target, key)
+    assert rig.write(target, key) == rig.read(target, key) > 0
 
 
 def test_the_log_of_ended_migrations_is_not_read_at_each_call(rig):

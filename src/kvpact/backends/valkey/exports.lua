@@ -1,38 +1,55 @@
 -- An atomic migration that is cancelled, or fails, just as its target takes over leaves a hash slot
 -- with two owners until gossip arrives. Valkey then drops what the source took meanwhile, although
--- it has acknowledged that. So the source completes and publishes nothing there for a moment.
+-- it has acknowledged that. So the source completes and publishes nothing there for a moment, and
+-- until another server has answered one of its pings, which Valkey sends every second.
 
 local GOSSIP_MS = 3000 -- Valkey dates the end of a migration by the second, so this is at least 2 s
+local NEWS_MS = 100 -- a server that knows of a new owner says so right after its answer
 
 local clustered
-local orders_seen, any_running = nil, false
-local unsure, unsure_until_ms = {}, 0 -- until when, by hash slot and for the last of them
+local orders_seen, any_open = nil, false
+local unsure = {} -- by export: its hash slots, when it had ended, and until when it counts
+
+local function last_answer_ms()
+  local latest_ms = 0
+  for pong in string.gmatch('\n' .. call('CLUSTER', 'NODES'), '\n%x+ %S+ %S+ %S+ %d+ (%d+)') do
+    latest_ms = math.max(latest_ms, tonumber(pong))
+  end
+  return latest_ms
+end
 
 local function read_exports()
   local jobs = redis.pcall('CLUSTER', 'GETSLOTMIGRATIONS')
   -- Before Valkey 9 there is neither the command nor such a migration.
   if jobs.err and not find(string.lower(jobs.err), 'unknown', 1, true) then error(jobs) end
-  unsure, any_running = {}, false
+  local answered_ms, earlier = last_answer_ms(), unsure
+  unsure, any_open = {}, false
   for _, job in ipairs(jobs) do
     local fields = {}
     for at = 1, #job, 2 do fields[job[at]] = job[at + 1] end
     local has_failed = fields.state == 'failed' or fields.state == 'cancelled'
-    local until_ms = 1000 * fields.last_update_time + GOSSIP_MS
     if fields.operation == 'EXPORT' and not has_failed then
-      any_running = any_running or fields.state ~= 'success'
-    elseif fields.operation == 'EXPORT' and now_ms < until_ms then
-      unsure_until_ms = math.max(until_ms, unsure_until_ms)
-      for first, last in string.gmatch(fields.slot_ranges, '(%d+)%-?(%d*)') do
-        for slot = tonumber(first), tonumber(last) or tonumber(first) do
-          unsure[slot] = math.max(until_ms, unsure[slot] or 0)
-        end
+      any_open = any_open or fields.state ~= 'success'
+    elseif fields.operation == 'EXPORT' then
+      local second_ms = 1000 * fields.last_update_time
+      local export = earlier[fields.name] or {
+        slots = fields.slot_ranges,
+        ended_ms = math.min(second_ms + 1000, now_ms),
+        until_ms = second_ms + GOSSIP_MS,
+      }
+      if answered_ms <= export.ended_ms then
+        export.until_ms = math.max(export.until_ms, now_ms + NEWS_MS)
+      end
+      local left_ms = export.until_ms - now_ms
+      if 0 < left_ms and left_ms <= GOSSIP_MS then -- the clock may have been set back
+        unsure[fields.name], any_open = export, true
       end
     end
   end
 end
 
 -- Valkey lists 1,000 ended migrations, which take milliseconds to read. So they are read only after
--- an order for a new one, and until that has ended.
+-- an order for a new one, and until its outcome is sure.
 local function follow_exports()
   if clustered == nil then
     clustered = find(call('INFO', 'cluster'), 'cluster_enabled:1', 1, true) ~= nil
@@ -41,7 +58,7 @@ local function follow_exports()
   local used = call('INFO', 'commandstats')
   local _, at = find(used, '|migrateslots:calls=', 1, true)
   local orders = at and string.match(used, '^[^\r]*', at) or ''
-  if any_running or orders ~= orders_seen then read_exports() end
+  if any_open or orders ~= orders_seen then read_exports() end
   orders_seen = orders
 end
 
@@ -59,8 +76,12 @@ local is_followed = false -- in this call
 local function may_have_left(block)
   if not is_followed then follow_exports() end
   is_followed = true
-  local left_ms = now_ms < unsure_until_ms and (unsure[slot_of(block)] or 0) - now_ms or 0
-  return 0 < left_ms and left_ms <= GOSSIP_MS -- the clock may have been set back
+  for _, export in pairs(unsure) do
+    local slot = slot_of(block)
+    for first, last in string.gmatch(export.slots, '(%d+)%-?(%d*)') do
+      if tonumber(first) <= slot and slot <= (tonumber(last) or tonumber(first)) then return true end
+    end
+  end
 end
 
 -- Raises unless the server serves keys. Valkey runs a function without keys even then.
