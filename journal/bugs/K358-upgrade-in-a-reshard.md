@@ -19,6 +19,10 @@ The target likewise lost the slots that it gained just after the swap had read i
 swap voids a ticket that an old replica has drawn, and the source then yields its labels to that ticket. No fix has
 been tried, and it has no test of its own.
 
-**How it ended.** With [write-once blocks](../valkey-write-once.md) there is no swap, and chains are kept. Plain keys are still
-lost in a slot that the old release has not handed over yet, since nothing vouches for them. See `tests/valkey/test_upgrade.py`
+**How it ended.** With [write-once blocks](../valkey-write-once.md) there is no swap, and chains are kept. Plain keys were then still
+lost in every slot that had moved since an old replica last looked. Now the sifter fetches those slots' labels from their last server, as an old replica would.
+
+What stays is a slot that is on its way at that moment, or whose last server does not answer. The old library gives a label only to the ticket of the slot's new owner,
+and there is none yet. Without the label, a current write and a replaced one that an abandoned move left behind are the same bytes, and the old release itself serves
+neither. To put the sifting off would hide all the server's blocks for as long as one slot is stuck, and let unsifted keys move to a sifted server. See `tests/valkey/test_upgrade.py`
 and `tests/known_bugs/test_valkey.py`.

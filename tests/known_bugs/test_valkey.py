@@ -9,7 +9,6 @@ from cluster import eventually
 from kvpact import Reason, ReplicaError
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.test_migration_model import cancel_too_late, rig  # noqa: F401
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
@@ -52,6 +51,15 @@ def test_a_full_server_evicts_no_new_block(cluster, start):
         assert all(replica.run("lookup", earlier).ok)
 
 
+@open_bug("a limit: Valkey chooses what it evicts")
+def test_a_chain_that_is_larger_than_the_server_keeps_its_head(cluster, start):
+    replica = cluster.replica(ranks=1, store=start(capacity=16 << 20).url, slice_bytes=64 << 10)
+    keys = replica.run("match", hashes := [b"%d" % n for n in range(768)]).keys
+    for at in range(0, len(keys), 16):
+        replica.run("offload", keys[at : at + 16], [0] * 16)
+    assert replica.run("match", hashes).leading_hits > 64
+
+
 @open_bug("K208", strict=False)
 def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
     options = "--store-nodes 3 --ranks 2 --slice-bytes 64KiB --node-mbit 40 --rate 300 --seconds 8"
@@ -59,18 +67,13 @@ def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
     assert json.loads(done.stdout)["checks"]["late"]["violations"] == 0
 
 
-@open_bug("a limit: Valkey drops what a server takes while it is cut off from its cluster")
-def test_a_source_that_hears_no_gossip_for_seconds_after_a_late_cancel_loses_no_write(rig):
-    source, target, _ = rig.servers
-    cancel_too_late(rig, key := rig.blocks(source)[0])
-    assert eventually(lambda: rig.write(source, key)) == rig.read(target, key)
-
-
 @open_bug("K358")
-def test_plain_keys_whose_slot_has_moved_unseen_by_the_old_release_outlast_the_upgrade(restored):
+def test_plain_keys_whose_slot_is_on_its_way_outlast_the_upgrade(restored):
     source, target = store = restored("0.7", 2)
-    stamp = Running(store, "0.7").write(PLAIN[0])
-    Move(store, source, PLAIN[0]).atomic()
+    stamp, move = Running(store, "0.7").write(PLAIN[0]), Move(store, source, PLAIN[0])
+    move.begin()
+    source.connect()
+    move.finish()
     target.connect()
     assert served(target, PLAIN[0]) == stamp
 

@@ -441,3 +441,31 @@ def test_an_upgrade_during_a_reshard_keeps_the_moving_blocks(restored, upgraded,
         server.ask("CLUSTER", "SETSLOT", 0, "NODE", name(target))
         server.connect()
     assert [served(target, key) for key in keys] == stamps
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6", "0.7"])
+@pytest.mark.parametrize("move", ["atomic", "by_key"])
+def test_plain_keys_whose_slot_has_moved_unseen_by_the_old_release_stay(restored, release, move):
+    source, target = store = restored(release, 2)
+    stamp = (old := Running(store, release)).write(PLAIN[0])
+    getattr(Move(store, source, PLAIN[0]), move)()
+    target.connect()
+    assert served(target, PLAIN[0]) == stamp
+    old.server = target
+    assert old.hits(PLAIN[0])
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6", "0.7"])
+def test_a_replaced_write_that_an_abandoned_move_left_behind_stays_hidden(restored, release):
+    source, target = store = restored(release, 2)
+    old, move = Running(store, release), Move(store, source, PLAIN[0])
+    old.write(PLAIN[0])
+    move.begin()
+    move.carry()
+    move.abandon()
+    old.write(PLAIN[0])
+    source.ask("DEL", PLAIN[0][:-1])  # as an eviction does
+    move.by_key()
+    assert target.ask("EXISTS", PLAIN[0][:-1])
+    target.connect()
+    assert not served(target, PLAIN[0])

@@ -5,16 +5,16 @@ been replaced by ending its *label*, and only their library's variables say whic
 So a server is *sifted* once, before any of its blocks is read: each that the earlier library hides
 is deleted. The rest need no label from then on, and outlast what today's blocks outlast.
 
-That library may not know, as when the server has since started from a file, or a hash slot has just
-come. A plain key may then have been replaced, so it is deleted too. A placed key was written only
-once. It stays, unless a later write beside it has another label.
+That library may not know, as when the server has since started from a file, or a hash slot is on
+its way. A plain key may then have been replaced, so it is deleted too. A placed key was written
+only once. It stays, unless a later write beside it has another label.
 """
 
 import re
 import time
 from binascii import unhexlify
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import cache, partial
 from hashlib import sha1
 from importlib.resources import files
@@ -41,6 +41,7 @@ _LIBRARIES = {
 _RETIRED, _SIFTED = b"kvpact_retired_", b"kvpact_sifted"  # libraries that are marks
 _LABEL = 16  # characters
 _WAIT_S, _POLL_S = 0.5, 0.02  # for another executor that sifts
+_MEMBER_S = 0.25  # for another server of the cluster to answer
 DENIED = "serves no block of kvpact 0.7 or earlier until the user has +scan and +pexpiretime"
 
 
@@ -55,6 +56,10 @@ class Server(Protocol):
     def has_library(self, name: bytes) -> bool: ...
 
     def load_mark(self, name: bytes) -> None: ...
+
+    def process(self) -> str: ...
+
+    def dial(self, address: str, timeout_s: float) -> AbstractContextManager["Server"]: ...
 
 
 class _Block(NamedTuple):
@@ -94,8 +99,9 @@ def unmarked_retirements(server: Server, seeds: Sequence[str]) -> list[bytes]:
     return [retirement(generation) for generation in generations]
 
 
-def open_blocks(server: Server, clustered: bool) -> str:
-    """Returns once they are served, or else with advice for the operator."""
+def open_blocks(server: Server, clustered: bool, others: Mapping[str, str]) -> str:
+    """Returns once they are served, or else with advice for the operator. `others` has the address
+    of each of the cluster's other primaries, by name."""
     until_s = time.monotonic() + _WAIT_S
     while (turn := server.call("ask_to_sift")) == b"wait":
         if time.monotonic() > until_s:
@@ -108,7 +114,7 @@ def open_blocks(server: Server, clustered: bool) -> str:
         if not server.has_library(_SIFTED):
             if turn == b"denied":
                 return DENIED
-            _sift(server, clustered)
+            _sift(server, clustered, others)
             with suppress(ConnectionError):  # it is full, and is sifted again after a restart
                 server.load_mark(_SIFTED)
         outcome = "done"
@@ -117,10 +123,12 @@ def open_blocks(server: Server, clustered: bool) -> str:
     return ""
 
 
-def _sift(server: Server, clustered: bool) -> None:
+def _sift(server: Server, clustered: bool, others: Mapping[str, str]) -> None:
     survey = cache(partial(_survey, server, clustered))  # a second scan, so only if it is needed
     # Only the libraries of 0.2 and 0.3 can stand side by side, and each may know of an end.
     releases = [each for each in _releases(server) if _can_tell(server, each, survey)]
+    if clustered and (latest := max(_releases(server), default=0)) >= 5:
+        releases = [latest] if _fetch_labels(server, latest, others) else releases
     # In a cluster, one that has been emptied answers as if all its hash slots were on their way.
     is_emptied = clustered and any(n >= 5 and not _ask(server, n, "wanted")[0] for n in releases)
     label_of_0_1 = _label_of_0_1(server, clustered)
@@ -138,6 +146,48 @@ def _sift(server: Server, clustered: bool) -> None:
         hidden = [each[0] for each in zip(blocks, *answers, strict=False) if not counts(*each)]
         if hidden:
             server.call("delete_earlier", b" ".join(b"%b %b" % block[:2] for block in hidden))
+
+
+def _fetch_labels(server: Server, release: int, others: Mapping[str, str]) -> bool:
+    """A hash slot's label stays with its last server until an old replica brings it. Do that, as
+    such a replica would, and return whether any came."""
+    try:
+        wanted = _ask(server, release, "wanted")[2:]
+    except ConnectionError as error:
+        if "REFUSED" not in str(error):
+            raise
+        return False
+    any_came = False
+    with ExitStack() as stack:
+        members = {}
+        for name, address in others.items() if wanted else ():
+            with suppress(ConnectionError):
+                members[name] = stack.enter_context(server.dial(address, _MEMBER_S))
+        for ticket, slots in wanted:
+            lines = _yielded(server, members, release, ticket, slots)
+            any_came = any_came or bool(lines)
+            while lines:
+                del lines[: _ask(server, release, "take", ticket, b"\n".join(lines))]
+    return any_came
+
+
+def _yielded(
+    taker: Server, members: Mapping[str, Server], release: int, ticket: bytes, slots: list[int]
+) -> list[bytes]:
+    """A line for each slot of which exactly one member has a label: of two, either may be stale."""
+    labels: dict[int, list[bytes]] = {}
+    for name, member in members.items():
+        with suppress(ConnectionError):
+            # With the lowest epoch, a member keeps any slot that it believes to be its own.
+            given = _ask(member, release, "yield", -1, ticket, " ".join(map(str, slots)))[1]
+            # If another process has stood in for it, its labels may be those of replaced writes.
+            witnesses = [each for each in (taker, *members.values()) if given and each != member]
+            if all(
+                _ask(each, release, "witness", name, member.process()) < 0 for each in witnesses
+            ):
+                for slot, label in given:
+                    labels.setdefault(slot, []).append(label)
+    return [b"%d %b" % (slot, found[0]) for slot, found in labels.items() if len(found) == 1]
 
 
 def _survey(server: Server, clustered: bool) -> _Survey:

@@ -30,7 +30,9 @@ def prepare(server: Server) -> Setup:
     server.call("check", "first")
     log.bring(server, earlier.unmarked_retirements(server, server.location.seeds))
     log.catch_up(server)
-    advice = [earlier.open_blocks(server, topology.clustered), _eviction_advice(server)]
+    left_out = {topology.myself, *topology.idle}
+    others = {name: address for name, address in topology.addresses.items() if name not in left_out}
+    advice = [earlier.open_blocks(server, topology.clustered, others), _eviction_advice(server)]
     return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)))
 
 

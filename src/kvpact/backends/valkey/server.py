@@ -100,8 +100,9 @@ class Server:
                 raise errors[0]
             return replies
 
-    def redial(self) -> "Server":
-        return Server(self.location, self.address)
+    def dial(self, address: str, timeout_s: float = TIMEOUT_S) -> "Server":
+        """Another connection, to any server of the same store."""
+        return Server(self.location, address, timeout_s)
 
     def load(self, library: bytes) -> None:
         """Unless the server has one of that name."""
@@ -144,7 +145,7 @@ class Server:
         until_s = time.monotonic() + PUT_BACK_S
         while time.monotonic() < until_s:
             time.sleep(0.2)
-            with suppress(ServerError), self.redial() as again:
+            with suppress(ServerError), self.dial(self.address) as again:
                 again.info("memory")  # by when a server that was paused has read the old link
                 if int(again.info("memory")["maxmemory"]) == raised:
                     again.ask("CONFIG", "SET", "maxmemory", limit)
