@@ -128,6 +128,17 @@ def test_what_a_release_stored_opens_whole(restored, join, release, servers):
 
 
 @pytest.mark.parametrize("servers", released.SERVERS)
+def test_a_snapshot_of_release_0_8_opens_whole(start, version, join, servers):
+    if version < 9:
+        pytest.skip("the snapshots are of Valkey 9")
+    released.restore(store := start(servers), "0.8")
+    assert_whole(join(store))
+    straggler = join(store, generation="old")
+    assert not any(straggler.run("lookup", RETIRED).ok)
+    assert set(straggler.run("offload", RETIRED, [0] * 8).reasons) == {Reason.RETIRED}
+
+
+@pytest.mark.parametrize("servers", released.SERVERS)
 @pytest.mark.parametrize("release", released.RELEASES)
 def test_a_snapshot_that_its_release_has_not_run_on_opens_but_for_its_plain_keys(
     restored, join, release, servers
