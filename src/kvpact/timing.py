@@ -97,6 +97,17 @@ ORPHANED_S: Final = 7.0
 EXPIRY_S: Final = 15.0
 """After this long readers stop waiting for it, and its offload's incomplete writes are dropped."""
 
+# A node's disks.
+
+DRIVE_S: Final = 0.7
+"""A request waits this long for a drive. One that ends no read in this time counts as hung."""
+COMMIT_S: Final = 1.0
+"""Blocks that were written to a drive are synced this long after the first of them."""
+DRIVE_REST_S: Final = 3.0
+"""A drive that keeps failing is tried again after this long."""
+
+assert VERDICT_WAIT_S + DRIVE_S + OVERDUE_S < STILL_S, "a hung drive costs only its own blocks"
+assert DRIVE_S < NODE_SILENCE_S, "and never makes its node seem silent"
 assert HEARTBEAT_S < MAX_STEP_S < OVERDUE_S, "a sleep counts in full, and a pause as no lateness"
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"
 assert SUSPECT_S + 64 * PROPOSER_STAGGER_S + OVERDUE_S < VERDICT_S, "any rank can seal in time"

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 RATED = (
     *("requests", "bytes_in", "bytes_out", "hits", "misses", "published", "evicted"),
     *("missed_new", "missed_evicted", "busy_in_s", "busy_out_s", "shed_in", "shed_out"),
+    *("disk_hits", "disk_bytes_read", "disk_bytes_written", "disk_declined", "disk_skipped"),
 )
 SILENT = "silent"  # in etcd. Its answer, or the lack of one, gives a member its health
 SLOW_SHARE = 0.2  # a node that has lately been stalled for this share of the time is slow
@@ -24,7 +25,7 @@ SLOW_SHARE = 0.2  # a node that has lately been stalled for this share of the ti
 
 class NodeStatus(Struct):
     address: str
-    # Or slow, overloaded or down.
+    # Or slow, overloaded, degraded or down.
     # With etcd also joining, draining, restarting, isolated, waiting or evicted.
     health: str = "ok"
     cause: str | None = None
@@ -155,6 +156,7 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
         rates = {name: (getattr(stats, name) - getattr(earlier, name)) / gap_s for name in RATED}
     fill = stats.used_bytes / stats.capacity_bytes
     counters = structs.asdict(stats)
+    disk_trouble = counters.pop("disk_trouble")
     if obstacle := counters.pop("obstacle"):
         health = "isolated" if obstacle.startswith(WITHOUT_ETCD) else "waiting"
         node = structs.replace(node, health=health, cause=obstacle)
@@ -170,4 +172,6 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
         ]
         cause = f"its link is full, so it sheds {' and '.join(shed)}"
         node = structs.replace(node, health="overloaded", cause=cause)
+    elif node.health == "ok" and disk_trouble:
+        node = structs.replace(node, health="degraded", cause=disk_trouble)
     return structs.replace(node, fill=fill, rates=rates, stats=counters)

@@ -326,6 +326,7 @@ class Reach(Tagged, tag=13):
     stamps: Stamps = b""  # of the HELD blocks only, in order
     map_version: int = 0  # the node's
     marks: list[int] = []  # the blocks that a `Mark` has named, held or not
+    on_disk: bool = False  # some of the HELD blocks are not in memory
 
 
 class Working(Tagged, tag=14):
@@ -482,6 +483,28 @@ class NodeStats(Struct, tag=11, array_like=True):
     shed_out: int = 0
     stalled_s: float = 0.0  # in all: the time in which the node could not have answered
     stalled_share: float = 0.0  # the same, as a share of the last ten seconds or so
+    stored_bytes: int = 0  # that published blocks took, in all
+    # The disk tier, summed over its drives.
+    drives: int = 0
+    drives_well: int = 0
+    disk_trouble: str = ""  # with the others
+    disk_capacity_bytes: int = 0
+    disk_used_bytes: int = 0
+    disk_blocks: int = 0
+    disk_hits: int = 0  # those of `hits` that had to be read from a disk
+    disk_bytes_read: int = 0
+    disk_bytes_written: int = 0
+    disk_lifetime_bytes: int = 0  # written by earlier processes too
+    disk_spare_bytes: int | None = None  # that the budget would allow now, if there is one
+    disk_evicted: int = 0  # blocks that were overwritten
+    disk_declined: int = 0  # blocks that were not written, to keep within the budget
+    disk_skipped: int = 0  # or because they had left memory before a drive got to them
+    disk_damaged: int = 0  # blocks
+    disk_errors: int = 0  # calls
+    disk_late: int = 0  # requests that gave up on a drive
+    # Estimates of the blocks that had to be stored again, and would have hit
+    missed_for_space: int = 0  # with disks of twice the size
+    missed_for_budget: int = 0  # with no limit on their writes
 
 
 HIT_RATIOS = {

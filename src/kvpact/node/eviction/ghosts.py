@@ -21,6 +21,7 @@ class Ghost(Struct, gc=False):
     used_at: int
     period: Period | None
     gone_at: int
+    sightings: int
 
     def blocks_in(self, segment: Segment) -> int:
         """For a segment that begins with the same block."""
@@ -44,7 +45,8 @@ class Ghosts:
         if (first_id := segment.first_id) in self.by_first_id:
             return
         last_bytes, by_age = _last_bytes(segment), self._by_age
-        ghost = Ghost(first_id, last_bytes, segment.tier, segment.used_at, segment.period, clock)
+        past = segment.tier, segment.used_at, segment.period
+        ghost = Ghost(first_id, last_bytes, *past, clock, segment.sightings)
         self.by_first_id.put(first_id, ghost)
         by_age.append(ghost)
         self._bytes += GHOST_COST_BYTES + len(last_bytes)

@@ -8,6 +8,9 @@ the node cannot see. So an identity that has had fewer hits than an LRU would ha
 Whatever has been learned, a new block is spared until a tenth of the capacity has been written
 after it: published after it, or staged after it and not aborted.
 
+Blocks that a disk has go first, once a tenth of the capacity has passed through memory since their
+last use.
+
 The clock is the count of bytes published. A turnover is one capacity of it.
 """
 
@@ -17,7 +20,7 @@ from kvpact.node.eviction.ghosts import Ghosts
 from kvpact.node.eviction.lru import Lru, would_hold
 from kvpact.node.eviction.ranking import Ranking
 from kvpact.node.eviction.sizing import Sizing
-from kvpact.node.eviction.worths import STEPS_PER_TURNOVER, Worths, tier_after
+from kvpact.node.eviction.worths import PROMPT_STEPS, STEPS_PER_TURNOVER, Worths, tier_after
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol.messages import NodeStats
 
@@ -39,6 +42,7 @@ class Policy:
     def __init__(self, capacity_bytes: int, ghost_limit_bytes: int, stats: NodeStats) -> None:
         self.is_costly: Callable[[Segment], bool] = lambda _: False  # as `Segment.costly`
         self.taken_bytes = 0  # by staged writes, less those that were never published
+        self.passed_bytes = 0  # published, or read from disks
         self.held_bytes = 0
         self.held_segments = 0
         ghost_limit_bytes = min(ghost_limit_bytes, MAX_GHOSTS_BYTES)
@@ -83,7 +87,7 @@ class Policy:
 
     def sort(self, segment: Segment) -> list[Segment]:
         """Give a new segment its tier, splitting it where its blocks differ in their past."""
-        ghosts, parts, new_blocks = self.ghosts.by_first_id, [segment], segment.count
+        ghosts, parts, blocks, known_blocks = self.ghosts.by_first_id, [segment], segment.count, 0
         while found := ghosts.first(segment.ids):
             at, ghost = found
             if at:
@@ -92,19 +96,22 @@ class Policy:
             count = ghost.blocks_in(segment)
             rest = segment.split(count) if count < segment.count else None
             segment.tier, segment.used_at, segment.period = ghost.tier, ghost.used_at, ghost.period
-            self._count_return(segment, hit=False)
-            new_blocks -= count
-            self._stats.missed_evicted += count
+            segment.sightings = ghost.sightings
+            self._count_return(segment, hit=segment.from_disk)
+            known_blocks += count
             if rest is None:
                 break
             parts.append(segment := rest)
-        self._stats.missed_new += new_blocks
+        if not segment.from_disk:
+            self._stats.missed_evicted += known_blocks
+            self._stats.missed_new += blocks - known_blocks
         return parts
 
     def add(self, segments: list[Segment], earlier: list[Segment]) -> None:
         """An offload was published. `earlier` are held segments that come before it in its run."""
         size = sum([segment.total_bytes for segment in segments])
         self._clock += size
+        self.passed_bytes += size
         self.held_bytes += size
         self._lru.count_write(segments[0].origin.identity, size, self._clock)
         depth = earlier[-1].depth if earlier else 0
@@ -117,6 +124,25 @@ class Policy:
             self._worths.learn(LESSON_STEPS, self.held_segments)
             self.sizing.decay(LESSON_STEPS / STEPS_PER_TURNOVER)
             self._ranking.rank_again()
+
+    def bring_back(self, segments: list[Segment]) -> None:
+        """They were read from a disk and sorted. That counts as a match, which a reload follows."""
+        for segment in segments:
+            segment.published_at, segment.walks = -self._floor_bytes, 1  # they are not new
+            segment.tier, segment.sightings = segment.tier or 1, max(segment.sightings, 2)
+            self.passed_bytes += segment.total_bytes
+            self.held_bytes += segment.total_bytes
+            self.sizing.count_matched(segment.total_bytes)
+        self._hold(segments, [], self._clock)
+
+    def note_on_disk(self, segment: Segment) -> None:
+        self._ranking.dequeue(segment)
+        segment.on_disk = True
+        self._ranking.enqueue(segment)
+
+    def disks_keep(self, for_bytes: float) -> None:
+        """A block stays on a disk until about so many bytes have been published after it."""
+        self._ranking.disk_steps = int(for_bytes // self._step_bytes)
 
     def touch(self, segments: list[Segment]) -> None:
         """A stretch of a chain was matched, reloaded or offered again."""
@@ -149,7 +175,8 @@ class Policy:
         """
         long_ago = self._clock - self._floor_bytes
         taken_long_ago = self.taken_bytes + incoming_bytes - self._floor_bytes
-        if max(long_ago, taken_long_ago) < 0:  # all are new, which saves looking at each
+        passed_long_ago = self.passed_bytes - self._floor_bytes
+        if max(long_ago, taken_long_ago, passed_long_ago) < 0:  # all are new
             return None
 
         def may_go(segment: Segment) -> bool:
@@ -160,7 +187,8 @@ class Policy:
         self._end_shelter()
         # Blocks that were just matched are about to be reloaded, so they go only if they must.
         for oldest in self._ranking.firsts(self._clock):
-            if oldest.used_at <= long_ago or (_unused(oldest) and may_go(oldest)):
+            is_spare = _unused(oldest) or (oldest.on_disk and oldest.passed_at <= passed_long_ago)
+            if oldest.used_at <= long_ago or (is_spare and may_go(oldest)):
                 return oldest
         return next(filter(may_go, self._ranking.segments(self._clock)), None)
 
@@ -205,6 +233,7 @@ class Policy:
     def _enqueue(self, segment: Segment, used_at: int) -> None:
         self._uses += 1
         segment.use_number, segment.used_at = self._uses, used_at
+        segment.passed_at = self.passed_bytes
         segment.sheltered = self._lru.is_owed(segment.origin.identity)
         segment.costly = self.is_costly(segment)
         self._ranking.enqueue(segment)
@@ -220,6 +249,8 @@ class Policy:
         size, clock = segment.total_bytes, self._clock
         age = clock // self._step_bytes - segment.used_at // self._step_bytes
         self._lru.compare(segment.origin.identity, size, segment.period, hit, clock)
-        self.sizing.count_return(segment.tier, clock - segment.used_at, size, hit)
+        in_memory = hit and segment.use_number > 0
+        self.sizing.count_return(segment.tier, clock - segment.used_at, size, in_memory)
         self._worths.count_return(segment.tier, age, size)
         segment.tier = tier_after(segment.tier, age)
+        segment.sightings, segment.came_promptly = segment.sightings + 1, age < PROMPT_STEPS

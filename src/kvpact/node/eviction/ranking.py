@@ -3,6 +3,9 @@
 Of equals, the one unused for longest comes first. A block that lies deep in its chain is worth
 less, since it is of use only while all that comes before it is kept, on other nodes too.
 
+A block that a disk has is worth only the hits that would come after the disk has dropped it, which
+are mostly none. Of equals it comes first.
+
 A chain is evicted from its end, never from its middle, for these reasons:
 
 - A block is wanted whenever its successor is, so its tier is no lower, and nor is its worth.
@@ -24,10 +27,11 @@ SHALLOW_BLOCKS = 64  # into its offload, for depth 0; each further depth reaches
 
 _use_number = attrgetter("use_number")
 
-_Cohort = tuple[int, int, int, bool]
-"""The step of a segment's last use, its tier, its depth, and whether it is costly. Segments with
-the same are worth the same, and stand in one queue."""
-_SHELTERS: list[_Cohort] = [(-1, 0, 0, False), (-1, 0, 0, True)]  # for all sheltered segments
+_Cohort = tuple[int, int, int, bool, bool]
+"""The step of a segment's last use, its tier, its depth, whether it is costly, and whether it is on
+a disk. Segments with the same are worth the same, and stand in one queue."""
+_EITHER = False, True
+_SHELTERS: list[_Cohort] = [(-1, 0, 0, costly, False) for costly in _EITHER]  # for all sheltered
 
 
 def depth_at(position: int) -> int:
@@ -38,6 +42,7 @@ def depth_at(position: int) -> int:
 
 class Ranking:
     def __init__(self, worths: Worths, step_bytes: int) -> None:
+        self.disk_steps = 0  # for which a disk keeps a block
         self._worths = worths
         self._step_bytes = step_bytes
         # Each queue is a linked list, since a large dict would stop the node whenever it grew.
@@ -109,11 +114,14 @@ class Ranking:
         now, firsts = clock // self._step_bytes, self._firsts
         if self._ranked_step != now:
             ranks = defaultdict(list)
-            coming = product([now], range(TIERS), range(len(DEPTH_DISCOUNTS)), (False, True))
+            depths, places = range(len(DEPTH_DISCOUNTS)), _EITHER[: 1 + bool(self.disk_steps)]
+            coming = product([now], range(TIERS), depths, _EITHER, places)
             for cohort in {*firsts, *coming} - {*_SHELTERS}:
-                step, tier, depth, _ = cohort
-                worth = self._worths.by_tier[tier][min(now - step, HORIZON_STEPS)]
-                ranks[worth * DEPTH_DISCOUNTS[depth], step].append(cohort)
+                step, tier, depth, _, on_disk = cohort
+                worths, discount = self._worths.by_tier[tier], DEPTH_DISCOUNTS[depth]
+                worth = worths[min(now - step, HORIZON_STEPS)] * discount
+                at_risk = worths[min(now - step + self.disk_steps * on_disk, HORIZON_STEPS)]
+                ranks[at_risk * discount, not on_disk, worth, step].append(cohort)
             self._ranks = [ranks[rank] for rank in sorted(ranks)] + [_SHELTERS]
             self._ranked, self._ranked_step = set(chain(*self._ranks)), now
         for cohorts in self._ranks:
@@ -123,7 +131,8 @@ class Ranking:
     def _cohort(self, segment: Segment) -> _Cohort:
         if segment.sheltered:
             return _SHELTERS[segment.costly]
-        return segment.used_at // self._step_bytes, segment.tier, segment.depth, segment.costly
+        step = segment.used_at // self._step_bytes
+        return step, segment.tier, segment.depth, segment.costly, segment.on_disk
 
 
 def _queue(segment: Segment | None) -> Iterator[Segment]:

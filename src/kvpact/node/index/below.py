@@ -20,7 +20,7 @@ class OnDisk(Protocol):
 class Stream(Protocol):
     """Brings a request's blocks into memory, in order and a little ahead of their use."""
 
-    def ready(self, first: int) -> int:
+    def ready(self, first: int, most: int) -> int:
         """How many blocks from this one on need no disk: they are in memory, or nowhere.
         If none, ask again once the tier has woken the node."""
 

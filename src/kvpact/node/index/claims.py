@@ -129,6 +129,8 @@ class Claims:
         stamps = [0] * len(blocks)  # no write has stamp 0
         for at, segment, start, stop in self._published.stretches(blocks):
             stamps[at : at + stop - start] = segment.stamps[start:stop]
+        for at, write in self._published.only_on_disk(blocks):
+            stamps[at] = write.stamp
         return stamps
 
     def _decide_each(

@@ -31,7 +31,7 @@ from kvpact.keys.identity import digest
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.claims import Claims
 from kvpact.node.index.orphans import Orphans
-from kvpact.node.index.published import PLACE_BYTES, Published, Stretch
+from kvpact.node.index.published import PLACE_BYTES, Published, Stretch, stamps_in
 from kvpact.node.index.room import Room
 from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Staging, Writes
 from kvpact.node.memory.arena import Arena, Numbers, footprint
@@ -233,7 +233,7 @@ class Index:
         outcome, present = self._claims.decide(staging, positions, blocks, now)
         self._open_positions += len(staging.answers)
         if present:
-            self.published.touch(present, self.clock_s)
+            self.published.claimed(present, self.clock_s)
         return outcome, staging.hit_stamps(positions)
 
     def join(
@@ -555,6 +555,17 @@ class Index:
             found.sort(key=itemgetter(0))
         return bytes(outcome), found
 
+    def look_up(
+        self, blocks: list[bytes], order: int, wanted: "Numbers | None" = None
+    ) -> tuple[bytes, Numbers]:
+        """As `find`, but blocks on disks are hits too, and it gives each one's stamp, or 0."""
+        found, stretches = self.find(blocks, order, wanted)
+        outcome, stamps = bytearray(found), stamps_in(stretches, len(blocks))
+        if found.count(codes.HIT) < len(blocks):
+            for at, write in self.published.only_on_disk(blocks, wanted):
+                outcome[at], stamps[at] = codes.HIT, write.stamp
+        return bytes(outcome), stamps
+
     def may_serve_any(self, blocks: list[bytes]) -> bool:
         """False only if every read of these would miss."""
         return not self._claims.none_written(blocks)
@@ -577,7 +588,7 @@ class Index:
         if self._claims.all_unknown(blocks):  # as in at least one of a run's two homes
             return bytes(len(blocks)), set()
         in_doubt = self._in_doubt
-        held = self.find(blocks, order)[0].translate(_HOLDINGS)
+        held = self.look_up(blocks, order)[0].translate(_HOLDINGS)
         tags = {rival.offload.tag for rival in self._claims.writers(blocks)}
         tags = {tag for tag in tags if tag in self._stagings}
         if PENDING in held and any(tag in arriving for tag in tags):

@@ -9,6 +9,7 @@ No reader can tell, since each search does either job first for the blocks that 
 """
 
 from array import array
+from bisect import insort
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -17,10 +18,11 @@ from operator import attrgetter, itemgetter
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.eviction.policy import Policy
+from kvpact.node.index.below import Below, OnDisk
 from kvpact.node.index.unread import Unread
 from kvpact.node.memory._native import IdTable, locate, untrack
 from kvpact.node.memory.arena import Arena, Numbers, footprint
-from kvpact.node.memory.forks import Branches, Marks, Walks, successor
+from kvpact.node.memory.forks import AbsentBranches, Branches, Marks, Walks, successor
 from kvpact.node.memory.loans import Loans
 from kvpact.node.memory.segment import Persistence, Saved, Segment
 from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
@@ -65,6 +67,14 @@ class Holding:
     stored_bytes: int = 0
 
 
+def stamps_in(stretches: list[Stretch], count: int) -> Numbers:
+    """For each of a request's blocks. It is 0 for those in no stretch."""
+    stamps = array("Q", bytes(8 * count))
+    for at, segment, start, stop in stretches:
+        stamps[at : at + stop - start] = segment.stamps[start:stop]
+    return stamps
+
+
 def _place(block: bytes) -> bytes:
     return block[:PLACE_BYTES].ljust(ID_BYTES)
 
@@ -87,6 +97,7 @@ class Published:
         self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
         self.revoked = Log()  # all that is in force on the node
         self.loans = Loans(arena)
+        self.below: Below | None = None  # on a node with disks
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
@@ -101,6 +112,7 @@ class Published:
         self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
         self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
         self._walks = Walks()
+        self._absent = AbsentBranches()
         self.marks = Marks()
         self._listed_blocks = self._sums = 0
         self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
@@ -131,7 +143,9 @@ class Published:
         return self._trim_listing(clock_s) | self._tidy_for(work)
 
     def holds_any(self, blocks: list[bytes]) -> bool:
-        """Revoked ones may count."""
+        """Those on disks count, and revoked ones may."""
+        if self.below and self.below.holds_any(blocks):
+            return True
         if self._unread:
             self._read_early(self._unread, blocks)
         return self.segments.first(blocks) is not None or self._any_superseded(blocks)
@@ -166,6 +180,26 @@ class Published:
             found += self._superseded_among(blocks, stamps)
             found.sort(key=itemgetter(0))
         return found
+
+    def gaps(self, blocks: list[bytes], stamps: "Numbers | None" = None) -> list[range]:
+        """Where those of these writes are that are not in memory."""
+        gaps, end = [], 0
+        for at, _, start, stop in (
+            self.exactly(blocks, stamps) if stamps else self.stretches(blocks)
+        ):
+            gaps.append(range(end, at))
+            end = at + stop - start
+        return list(filter(None, [*gaps, range(end, len(blocks))]))
+
+    def only_on_disk(
+        self, blocks: list[bytes], stamps: "Numbers | None" = None
+    ) -> list[tuple[int, OnDisk]]:
+        """As `Below.find`."""
+        if not (below := self.below):
+            return []
+        return [
+            each for gap in self.gaps(blocks, stamps) for each in below.find(blocks, stamps, gap)
+        ]
 
     def has(self, blocks: list[bytes], stamps: Numbers) -> list[bool]:
         """For each of these writes."""
@@ -220,7 +254,38 @@ class Published:
         for part in parts:
             self._list(part)
         self.mark_forks(forks)
+        self._stats.stored_bytes += sum([part.total_bytes for part in parts])
+        if self.below:
+            self.below.count_new(parts)
+            self.below.offer(parts)
         self._trim_listing(clock_s)
+
+    def bring_back(self, segment: Segment, forks: list[bytes], is_use: bool) -> None:
+        """List blocks that were read from a disk, unless they have been revoked meanwhile."""
+        if self.is_revoked(segment.origin.generation, segment.stamps):
+            return self._free(segment)
+        blocks, absent = segment.ids, self._absent.by_block
+        parts = [part for new in self._make_way(segment) for part in self.policy.sort(new)]
+        self.policy.bring_back(parts)
+        for part in parts:
+            self._list(part)
+        for block in filter(absent.__contains__, blocks):
+            for alone in self._isolate([block]):
+                alone.branches = absent.pop(block)
+        self.mark_forks(forks)
+        if is_use and self.below:
+            self.below.offer([held for _, held, _, _ in self.stretches(blocks)])
+
+    def note_on_disk(self, blocks: list[bytes], stamps: Numbers) -> None:
+        """A disk has these writes, whose ids differ."""
+        for segment in self._isolate_exactly(blocks, stamps):
+            self.policy.note_on_disk(segment)
+
+    def claimed(self, blocks: list[bytes], clock_s: float) -> None:
+        """An offload has found these blocks, and so will not write them."""
+        self.touch(blocks, clock_s)
+        if self.below:
+            self.below.keep(blocks)
 
     def keep_heads(self, places: bytes) -> bool:
         """An offload is about to need room, and its chain has these places, end to end. If that
@@ -236,29 +301,31 @@ class Published:
         counted this use."""
         used = []
         for _, segment, start, stop in self.stretches(blocks):
+            if segment.unserved:
+                segment.unserved = stop < segment.count
+                self._stats.disk_hits += stop - start
             if segment.walks:
                 segment.walks -= stop == segment.count
                 self.policy.sizing.count_matched((start - stop) * footprint(segment.origin.size))
             else:
                 used.append(self._narrow(segment, start, stop))
         if used:
-            self.policy.touch(used)
-            self._trim_listing(clock_s)
+            self._use(used, clock_s)
 
     def walk(
         self, blocks: list[bytes], held: bytes, successors: bytes, now: float, clock_s: float
     ) -> Reach:
         """A walk has found those of its blocks for which `held` has HELD."""
         used, forks, last = [], [], held.rfind(HELD) + 1
-        stamps = array("Q")
         # Without the gaps between them, a lane's pieces stay one segment.
         numbers = list(compress(range(1, last + 1), held.replace(PENDING, b"\0")))
-        for at, whole, start, stop in self.stretches([blocks[n - 1] for n in numbers]):
+        found, stamps = [blocks[n - 1] for n in numbers], array("Q", bytes(8 * len(numbers)))
+        for at, whole, start, stop in self.stretches(found):
             segment, number = self._narrow(whole, start, stop), numbers[at + stop - start - 1]
             segment.walks = min(segment.walks + 1, MAX_OPEN_WALKS)
             self.policy.sizing.count_matched(segment.total_bytes)
             used.append(segment)
-            stamps += segment.stamps
+            stamps[at : at + stop - start] = segment.stamps
             if number == last:
                 branches = segment.branches = segment.branches or Branches()
                 if not branches.is_fork:
@@ -266,24 +333,36 @@ class Published:
                     self._record_fork(segment)
             if segment.branches and segment.branches.is_fork:
                 forks.append((number, segment.branches))
+        on_disk = self.only_on_disk(found) if 0 in stamps else []
+        for at, write in on_disk:
+            stamps[at], number = write.stamp, numbers[at]
+            if write.is_fork or number == last or found[at] in self._absent.by_block:
+                branches = self._absent.of(found[at])
+                branches.is_fork |= write.is_fork
+                if number == last and not branches.is_fork:
+                    branches.stopped(successor(successors, number), now)
+                if branches.is_fork:
+                    insort(forks, (number, branches), key=itemgetter(0))
         reach = self._walks.reach(held, successors, forks, now)
+        reach.on_disk = reach.restored = bool(on_disk)
         reach.stamps, reach.marks = stamps.tobytes(), self.marks.among(blocks)
         if used:
-            reach.restored = any(map(self.policy.is_restored, used))
+            reach.restored |= any(map(self.policy.is_restored, used))
             reach.hot = self._walks.is_hot(used[0].tier, now)
-            self.policy.touch(used)
-            self._trim_listing(clock_s)
+            self._use(used, clock_s)
         if held_bytes := self.policy.held_bytes:
             reach.capacity_blocks = self._arena.capacity_bytes * len(self.segments) // held_bytes
         reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
         return reach
 
     def drop(self, blocks: list[bytes], stamps: Numbers) -> None:
-        """These very writes."""
+        """These very writes, and their copies on disks if they were read from there."""
         writes = dict.fromkeys(zip(blocks, stamps, strict=True))
-        found = self.exactly([block for block, _ in writes], array("Q", [s for _, s in writes]))
-        for _, segment, start, stop in sorted(found, key=itemgetter(2), reverse=True):
-            self._remove(self._narrow(segment, start, stop))
+        blocks, stamps = [block for block, _ in writes], array("Q", [s for _, s in writes])
+        for segment in self._isolate_exactly(blocks, stamps):
+            if segment.from_disk and self.below:
+                self.below.discard(segment.ids, segment.stamps)
+            self._remove(segment)
 
     def revoke(self, entries: list[bytes]) -> None:
         if self.revoked.merge(entries):
@@ -300,6 +379,15 @@ class Published:
         if victim := victim or self.policy.last_resort():
             self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
         return victim is not None
+
+    def make_room_to_read(self, size_bytes: int, clock_s: float) -> bool:
+        """For blocks from a disk. They do not count as written, so new blocks stay."""
+        while (missing_bytes := size_bytes - self._arena.free_bytes) > 0:
+            if victim := self.policy.victim():
+                self._evict_tail(victim, missing_bytes, clock_s)
+            elif not self.evict(0, clock_s):
+                return False
+        return True
 
     def evict_costly(self, clock_s: float, even_new: bool = False) -> bool:
         """One step towards room in the ledger. False if nothing may go."""
@@ -506,6 +594,18 @@ class Published:
         for _, segment, start, stop in self.stretches(blocks):
             yield self._narrow(segment, start, stop)
 
+    def _isolate_exactly(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Segment]:
+        """The same for these writes, the last first."""
+        found = sorted(self.exactly(blocks, stamps), key=itemgetter(2, 0), reverse=True)
+        for _, segment, start, stop in found:
+            yield self._narrow(segment, start, stop)
+
+    def _use(self, segments: list[Segment], clock_s: float) -> None:
+        self.policy.touch(segments)
+        if self.below:
+            self.below.offer(segments)
+        self._trim_listing(clock_s)
+
     def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
         if stop < segment.count:
             self._split(segment, stop)
@@ -592,6 +692,8 @@ class Published:
         weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
+        if victim.branches and victim.on_disk:
+            self._absent.put(victim.last_id, victim.branches)
         self._remove(victim, evicted=True)
 
     @property
@@ -617,5 +719,5 @@ class Published:
         return False
 
     def _record_fork(self, segment: Segment) -> None:
-        if self._persistence and segment.branches and segment.branches.is_fork:
+        if self._persistence and segment.entries and segment.is_fork:
             self._persistence.mark_fork(segment.entries[-1])

@@ -25,6 +25,7 @@ RECENT_S = 5.0  # a walk's weight falls to 1/e in this time
 COPY_GAP_S = 1.0
 VIRAL_COPY_GAP_S = COPY_GAP_S / 8  # each such copy serves only one group of many
 MAX_MARKS = 1 << 15  # about 5 MB
+MAX_ABSENT = 1 << 13  # about 4 MB
 HOT_TIER = 4  # a block that has twice come back promptly
 
 
@@ -103,6 +104,22 @@ class Marks:
         for number in numbers:
             self._blocks.move_to_end(blocks[number - 1])
         return numbers
+
+
+class AbsentBranches:
+    """Of blocks that are only on a disk. That knows which are fork points, and no more."""
+
+    def __init__(self) -> None:
+        self.by_block = OrderedDict[bytes, Branches]()  # the last to be met is last
+
+    def put(self, block: bytes, branches: Branches) -> Branches:
+        self.by_block[block] = branches
+        if len(self.by_block) > MAX_ABSENT:
+            self.by_block.popitem(last=False)
+        return branches
+
+    def of(self, block: bytes) -> Branches:
+        return self.put(block, self.by_block.pop(block, Branches()))
 
 
 class Walks:

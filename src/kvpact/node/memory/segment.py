@@ -61,9 +61,15 @@ class Segment(Struct, eq=False, gc=False):
     place: bytes = b""  # of the run under which it is listed
     published: bool = True  # False once it has gone
     superseded: bool = False  # the node got later writes of these, so only exact keys find them
+    on_disk: bool = False  # when it was last looked for there. Only a hint
+    from_disk: bool = False  # it was read from there, and so has no `entries`
+    unserved: bool = False  # since it was read
 
     # The eviction policy's own.
     tier: int = 0
+    sightings: int = 1  # how often its blocks were wanted
+    came_promptly: bool = False  # the last time
+    passed_at: int = 0  # the policy's `passed_bytes` at its last use
     depth: int = 0
     use_number: int = 0  # rises with each use of any segment
     used_at: int = 0
@@ -104,6 +110,11 @@ class Segment(Struct, eq=False, gc=False):
     @property
     def total_bytes(self) -> int:
         return len(self.starts) * footprint(self.origin.size)
+
+    @property
+    def is_fork(self) -> bool:
+        """Whether its last block is a fork point."""
+        return self.branches is not None and self.branches.is_fork
 
     def untrack(self) -> None:
         untrack(self.origin, self.starts, self.stamps, self.sums, self.entries)

@@ -42,7 +42,7 @@ class PagedGet:
 
     def can_use(self, start: int, count: int) -> bool:
         """A turn for these of the portion's blocks. If not, the portion must end before them."""
-        if self._gave_up or self._stream.ready(self.first + start) >= count:
+        if self._gave_up or self._stream.ready(self.first + start, count) == count:
             return True
         self._next, self._owed = self.first + start, count
         return False
@@ -51,7 +51,7 @@ class PagedGet:
         now = self._channel.node.loop.now
         may_wait |= now > self._began_s  # longer than the node first allows
         while self._next < self._count and not (self.is_over or self._channel.link.closed):
-            if not (count := self._stream.ready(self._next)):
+            if not (count := self._stream.ready(self._next, self._count - self._next)):
                 if may_wait and now - self._began_s < DRIVE_S:
                     if now - self._told_s >= HEARTBEAT_S:  # or the node would seem silent
                         self._told_s = now

@@ -9,13 +9,14 @@ from operator import not_
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
-from kvpact.node.index.published import Loan, Stretch
+from kvpact.node.index.published import Loan, Stretch, stamps_in
 from kvpact.node.link.turns import Rank, Transfer, Turn
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.extents import slice_extents
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Attempt
+from kvpact.node.serve.paging import PagedGet
 from kvpact.node.serve.verdict_wait import VerdictWait
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
@@ -58,6 +59,10 @@ def _asked(read: Lookup | Get, turn: Turn | None = None) -> tuple[list[bytes], "
     return ids, unpack_stamps(wanted, len(ids))
 
 
+def _cost_bytes(get: Get) -> int:
+    return len(get.blocks) + len(get.wanted)
+
+
 def _open_to_any(read: Walk | Lookup | Get) -> list[bytes]:
     """The blocks of which any write will do. Only for those is a verdict worth waiting for."""
     blocks, wanted = (unpack_ids(read.blocks), None) if isinstance(read, Walk) else _asked(read)
@@ -71,6 +76,7 @@ class Reloads:
         self._node, self._index = channel.node, channel.node.index
         self._transfers: dict[int, tuple[Transfer, Get]] = {}  # by the id of their `Get`
         self._unreleased: dict[int, _Unreleased] = {}  # by receipt
+        self._paged: dict[int, tuple[PagedGet, Get]] = {}  # all open gets, if there are disks
         self._rank = Rank()
         self._receipts = count(1)
 
@@ -102,8 +108,8 @@ class Reloads:
             self._await_verdicts(lookup, order, partial(self._look_up, lookup, order))
 
     def get(self, get: Get) -> None:
-        unfinished = len(self._transfers) + len(self._unreleased)
-        if unfinished >= MAX_OPEN_REQUESTS or get.id in self._transfers:
+        begun = self._paged or self._transfers
+        if len(begun) + len(self._unreleased) >= MAX_OPEN_REQUESTS or get.id in begun:
             raise ProtocolError("too many unfinished requests")
         order = self._index.order
         if not self._begin(get, order, get.patient):
@@ -128,12 +134,13 @@ class Reloads:
             self._end_turn(unreleased.get, unreleased.turn, moved=True)
 
     def withdraw(self, request_id: int) -> None:
-        if found := self._transfers.pop(request_id, None):
-            self.cost_bytes -= len(found[1].blocks) + len(found[1].wanted)
-            self._node.outbound.cut_short(found[0], self._node.loop.now)
+        if paged := self._paged.pop(request_id, None):
+            self.cost_bytes -= _cost_bytes(paged[1])
+            paged[0].is_over = True
+        self._leave_line(request_id)
 
     def close(self) -> None:
-        for request_id in list(self._transfers):
+        for request_id in [*self._paged, *self._transfers]:
             self.withdraw(request_id)
         for receipt, unreleased in list(self._unreleased.items()):
             if unreleased.turn:  # which has not arrived, and so says nothing of the link's speed
@@ -148,6 +155,11 @@ class Reloads:
             oldest.progress, oldest.checked_s = progress, now
         return now - oldest.checked_s > RECOVERY_S
 
+    def _leave_line(self, request_id: int) -> None:
+        if found := self._transfers.pop(request_id, None):
+            self.cost_bytes -= _cost_bytes(found[1])
+            self._node.outbound.cut_short(found[0], self._node.loop.now)
+
     def _await_verdicts(self, read: Walk | Lookup | Get, order: int, attempt: Attempt) -> None:
         def writers() -> list[Channel]:
             awaited = self._index.awaited(_open_to_any(read), order)
@@ -161,19 +173,17 @@ class Reloads:
         if may_wait and self._index.awaited(blocks, order):
             return False
         reach.held, reach.pending = self._index.holdings(blocks, order, ())[0], []
-        reach.stamps = b"".join(
-            segment.stamps[start:stop]
-            for _, segment, start, stop in self._index.find(blocks, order)[1]
-        )
+        reach.stamps = array("Q", filter(None, self._index.look_up(blocks, order)[1])).tobytes()
         reach.map_version = self._node.map_version
         self._channel.send(reach)
         return True
 
     def _look_up(self, lookup: Lookup, order: int, may_wait: bool) -> bool:
-        outcome, stamps, _ = self._find(*_asked(lookup), order)
+        blocks, wanted = _asked(lookup)
+        outcome, stamps = self._index.look_up(blocks, order, wanted)
         if may_wait and codes.RIVAL_WRITE in outcome:
             return False
-        self._channel.answer(Answer(lookup.id, outcome, stamps))
+        self._channel.answer(Answer(lookup.id, self._with_moves(blocks, outcome), stamps.tobytes()))
         return True
 
     def _find(
@@ -181,26 +191,44 @@ class Reloads:
     ) -> tuple[bytes, bytes, list[Stretch]]:
         """The codes and stamps of an answer, and where its hits are."""
         outcome, stretches = self._index.find(blocks, order, wanted)
+        stamps = stamps_in(stretches, len(blocks)).tobytes()
+        return self._with_moves(blocks, outcome), stamps, stretches
+
+    def _with_moves(self, blocks: list[bytes], outcome: bytes) -> bytes:
         member = self._node.member
         if member and codes.ABSENT in outcome and (elsewhere := set(member.elsewhere(blocks))):
             outcome = bytes(
                 codes.MOVED if code == codes.ABSENT and block in elsewhere else code
                 for block, code in zip(blocks, outcome, strict=True)
             )
-        stamps = array("Q", bytes(8 * len(outcome)))
-        for at, segment, start, stop in stretches:
-            stamps[at : at + stop - start] = segment.stamps[start:stop]
-        return outcome, stamps.tobytes(), stretches
+        return outcome
 
     def _begin(self, get: Get, order: int, may_wait: bool) -> bool:
-        index, outbound, blocks = self._index, self._node.outbound, _asked(get)[0]
+        index = self._index
         if self._channel.link.closed:  # as in `_answer`
             return True
         if may_wait and index.awaited(_open_to_any(get), order):
             return False
+        if below := index.published.below:
+            stream = below.stream(*_asked(get), is_use=True)
+            paged = PagedGet(self._channel, get, stream, partial(self._serve, order=order))
+            self._paged[get.id] = paged, get
+            self.cost_bytes += _cost_bytes(get)
+            paged.go_on()
+        else:
+            self._serve(get, order)
+        return True
+
+    def _paging(self, get: Get) -> PagedGet | None:
+        return self._paged[get.id][0] if get.id in self._paged else None
+
+    def _serve(self, get: Get, order: int) -> bool:
+        """True if it needed no turn, and so has been answered."""
+        index, outbound, blocks = self._index, self._node.outbound, _asked(get)[0]
         size_bytes = get.awaited_bytes + len(blocks) * get.part.slice_bytes
         small = len(blocks) <= get.most_slices and size_bytes <= outbound.unasked_bytes
-        if small or not index.may_serve_any(blocks):  # a miss needs no turn
+        is_owed = (paged := self._paging(get)) and paged.is_owed
+        if small or is_owed or not index.may_serve_any(blocks):  # a miss needs no turn
             self._answer(get, order, None)
             return True
         on_turn = partial(self._take_turn, get, order)
@@ -208,21 +236,26 @@ class Reloads:
         shape = len(blocks), get.part.slice_bytes, get.most_slices
         transfer = Transfer(*shape, on_turn, on_shed, self._rank)
         self._transfers[get.id] = transfer, get
-        self.cost_bytes += len(get.blocks) + len(get.wanted)
+        self.cost_bytes += _cost_bytes(get)
         self._channel.line_up(outbound, get.id, transfer, get.job)
-        return True
+        return False
 
     def _take_turn(self, get: Get, order: int, turn: Turn) -> None:
         if turn.timed:
             self._channel.time_round_trip(self._node.outbound)
-        if not self._answer(get, order, turn):
+        if (paged := self._paging(get)) and not paged.can_use(turn.start, turn.slices):
+            self._leave_line(get.id)
+            self._end_turn(get, turn, moved=False)
+        elif not self._answer(get, order, turn):
             self._end_turn(get, turn, moved=False)
 
     def _end_turn(self, get: Get, turn: Turn, moved: bool) -> None:
         if turn.transfer.job:
             self._node.outbound.ended(turn, self._node.loop.now, moved)
             if turn.transfer.job is None:
-                self.withdraw(get.id)
+                self._leave_line(get.id)
+                if paged := self._paging(get):
+                    paged.go_on()
 
     def _answer(self, get: Get, order: int, turn: Turn | None) -> bool:
         """False if the answer has no slices."""
@@ -231,6 +264,8 @@ class Reloads:
         index, (blocks, wanted) = self._index, _asked(get, turn)
         outcome, stamps, stretches = self._find(blocks, wanted, order)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
+        if paged := self._paging(get):
+            answer.start += paged.first
         payload = self._slices(get.part, stretches) if stretches else None
         lent = get.part.slice_bytes >= ZERO_COPY_BYTES
         if payload and (turn or lent):
