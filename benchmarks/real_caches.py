@@ -1,6 +1,6 @@
 """Save a real model's KV cache in each number type, for `benchmarks/codec.py` to read.
 
-    python benchmarks/real_caches.py HuggingFaceTB/SmolLM2-135M-Instruct /tmp/caches
+    python -m benchmarks.real_caches HuggingFaceTB/SmolLM2-135M-Instruct /tmp/caches
 
 It needs torch and transformers. The texts are this repository's prose, code and licence. A file is
 blocks of 16 tokens, laid out as vLLM does: layer, keys or values, token, head, channel.

@@ -121,14 +121,18 @@ void mixer_close(Mixer *mixer) {
 
 /* The processor prefetches only within a page, so a short extent or slice would wait for
  * memory. Asking a little at a time, between steps of the hash, lets the two overlap. */
-static void prefetch(Cursor *ahead, const Extents *extents, const Cursor *next) {
-    int64_t end = next->passed + PREFETCH_BYTES;
-    if (ahead->passed < next->passed) *ahead = *next;
+void prefetch(Mixer *mixer, const Extents *extents, int64_t distance, CacheLevel level) {
+    Cursor *ahead = &mixer->ahead;
+    int64_t end = mixer->cursor.passed + distance;
+    if (ahead->passed < mixer->cursor.passed) *ahead = mixer->cursor;
     while (ahead->passed < end && ahead->index < extents->count) {
         Extent extent = extents->items[ahead->index];
         char *data = extent.data + ahead->within;
         int64_t count = Py_MIN(extent.length - ahead->within, end - ahead->passed);
-        for (int64_t at = 0; at < count; at += CACHE_LINE_BYTES) __builtin_prefetch(data + at);
+        for (int64_t at = 0; at < count; at += CACHE_LINE_BYTES) {
+            if (level == FIRST_LEVEL) __builtin_prefetch(data + at, 0, 3);
+            else __builtin_prefetch(data + at, 0, 1);
+        }
         cursor_advance(ahead, extents, count);
     }
 }
@@ -155,7 +159,7 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache) 
         if (!in_cache && extent.length < LONG_EXTENT_BYTES && slice_bytes > PREFETCH_BYTES)
             count = Py_MIN(count, STEP_BYTES);
         cursor_advance(cursor, extents, count);
-        if (!in_cache) prefetch(&mixer->ahead, extents, cursor);
+        if (!in_cache) prefetch(mixer, extents, PREFETCH_BYTES, FIRST_LEVEL);
         if (count < slice_bytes) checksum_add(mixer->partial, data, count);
         if (count == rest_of_slice)
             mix_in(mixer, slice, count < slice_bytes ? checksum_take(mixer->partial) : checksum_of(data, count));

@@ -66,6 +66,8 @@ void cursor_copy(Cursor *cursor, const Extents *extents, char *data, int64_t siz
 int mixer_open(Mixer *mixer, const Extents *extents);
 void mixer_close(Mixer *mixer);
 void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache);
+typedef enum { FIRST_LEVEL, OUTER_LEVEL } CacheLevel;
+void prefetch(Mixer *mixer, const Extents *extents, int64_t distance, CacheLevel level); /* past its cursor */
 void mix_in(Mixer *mixer, Py_ssize_t slice, uint64_t checksum);
 
 /* slices.c: coded slices. `sizes` has each one's stored size, in 4 bytes. Whether slices are

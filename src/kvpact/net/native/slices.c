@@ -13,7 +13,7 @@
 #define STEP_BYTES (4 * TILE_BYTES)
 #define INPUT_BYTES (128 << 10) /* stays in a core's cache */
 #define SAMPLE_BYTES 1024       /* smaller slices are never coded */
-#define BYTES_A_SAMPLE (256 << 10)
+#define BYTES_A_SAMPLE (2 << 20)
 #define MAX_SAMPLES 4
 #define LEAST_GAIN 16 /* a frame is coded if its samples shrink by one part in this many */
 
@@ -60,24 +60,27 @@ NumberType guess_number_type(const Extents *plain, int64_t slice_bytes) {
     return best;
 }
 
-static uint8_t *encode_step(NumberType type, const uint8_t *plain, int64_t size, uint8_t *to) {
-    for (int64_t tile; (tile = tile_bytes(size)); plain += tile, size -= tile)
-        to += coder->encode(type, plain, tile, to);
-    return (uint8_t *)memcpy(to, plain, size) + size;
+/* The next `size` bytes at the mixer's cursor. Returns their coded size. */
+static int64_t encode_step(NumberType type, const Extents *plain, Mixer *mixer, int64_t size, uint8_t *to) {
+    _Alignas(64) uint8_t step[STEP_BYTES];
+    int64_t used = 0, made = 0;
+    cursor_copy(&mixer->cursor, plain, (char *)step, size, 0);
+    checksum_add(mixer->partial, step, size);
+    for (int64_t tile; (tile = tile_bytes(size - used)); used += tile) {
+        prefetch(mixer, plain, used + tile, OUTER_LEVEL);
+        made += coder->encode(type, step + used, tile, to + made);
+    }
+    memcpy(to + made, step + used, size - used);
+    return made + size - used;
 }
 
 /* The slice at the mixer's cursor. Returns its stored size. */
 static int64_t encode_slice(NumberType type, const Extents *plain, Mixer *mixer, char *to) {
     const int64_t size = mixer->slice_bytes, limit = size - (int64_t)sizeof(Trailer);
     const Cursor start = mixer->cursor;
-    _Alignas(64) uint8_t step[STEP_BYTES];
     int64_t stored = 0;
-    for (int64_t left = size, count; left && stored < limit; left -= count) {
-        count = Py_MIN(left, STEP_BYTES);
-        cursor_copy(&mixer->cursor, plain, (char *)step, count, 0);
-        checksum_add(mixer->partial, step, count);
-        stored = (char *)encode_step(type, step, count, (uint8_t *)to + stored) - to;
-    }
+    for (int64_t left = size; left > 0 && stored < limit; left -= STEP_BYTES)
+        stored += encode_step(type, plain, mixer, Py_MIN(left, STEP_BYTES), (uint8_t *)to + stored);
     Trailer trailer = {checksum_take(mixer->partial)};
     if (stored < limit) {
         memcpy(to + stored, &trailer, sizeof trailer);
@@ -164,6 +167,7 @@ static int64_t decode_step(Decoder *d, const uint8_t *coded, int64_t size) {
     int64_t used = 0, made = 0, wanted = Py_MIN(d->plain_left, STEP_BYTES);
     while (made < wanted && (size == d->stored_left || size - used >= TILE_ROOM_BYTES)) {
         int64_t tile = tile_bytes(wanted - made), taken;
+        prefetch(d->mixer, d->plain, made + 2 * tile, OUTER_LEVEL);
         if (tile) taken = coder->decode(coded + used, step + made, tile);
         else memcpy(step + made, coded + used, taken = tile = wanted - made);
         if (!taken || taken > size - used) return d->plain_left = 0, size;

@@ -27,13 +27,15 @@ static inline Bytes add_at(Bytes v, Bits bits, uint8_t n) {
 
 static inline Bytes look_up(const uint8_t table[16], Bytes v) {
     v = (v | (Bytes)(v > 15)) & 15;
-    for (int i = 0; i < 16; i++) v[i] = table[v[i]];
-    return v;
+    Words found = {0};
+    for (int i = 0; i < 16; i++) found[i / 8] |= (uint64_t)table[v[i]] << i % 8 * 8;
+    return (Bytes)found;
 }
 
 static inline uint64_t extract(uint64_t bits, uint64_t mask) {
     uint64_t packed = 0;
-    for (uint64_t to = 1; bits & mask; mask &= mask - 1, to <<= 1) packed |= bits & mask & -mask ? to : 0;
+    for (uint64_t to = 1; bits & mask; mask &= mask - 1, to <<= 1)
+        packed |= to & -(uint64_t)((bits & mask & -mask) != 0);
     return packed;
 }
 

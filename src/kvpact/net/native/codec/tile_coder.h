@@ -78,9 +78,10 @@ INLINE void split(Shape shape, const uint8_t *restrict plain, size_t count, uint
         if (shape.number_bytes == 1) {
             tops[i] = plain[i] << 1 | plain[i] >> 7;
         } else {
-            uint8_t low = plain[2 * i], high = plain[2 * i + 1];
-            tops[i] = high << 1 | low >> 7;
-            bottoms[i] = low << 1 | high >> 7;
+            uint16_t number;
+            memcpy(&number, plain + 2 * i, 2);
+            tops[i] = number >> 7;
+            bottoms[i] = (uint16_t)(number << 1 | number >> 15);
         }
     }
 }
