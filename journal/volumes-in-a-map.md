@@ -67,5 +67,5 @@ the small blocks, had not ended after 100 s, at a load average of 65. Its cause 
 ## What is left
 
 - An etcd with no store of that name cannot be told from an emptied one, nor a drill's copy from a restored one. A node brings its
-  revocations to both.
+  revocations to both. (Later: at other addresses it can be told. See [K410](bugs/K410-empty-etcd-gets-revocations.md).)
 - A rank on a new machine cannot know a node's address while etcd is down, unless its URL names one.

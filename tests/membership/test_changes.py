@@ -271,6 +271,8 @@ def test_a_node_that_was_started_in_the_wrong_store_costs_no_block(
     mover.set_flag("--join", url)
     if wrong == "another store":
         assert "same name in another etcd" in refusal(mover) and not other.stats().blocks
+    elif wrong == "an empty etcd":
+        assert "this etcd has none" in refusal(mover) and not admin.snapshot().map
     else:
         mover.start()
         eventually(lambda: (current := admin.snapshot().map) and mover.address in current.nodes)

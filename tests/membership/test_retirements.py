@@ -164,6 +164,30 @@ def test_a_node_takes_no_retirement_along_to_a_namesake_in_another_etcd(
 
 
 @real
+def test_a_node_brings_its_retirements_to_an_empty_etcd_only_if_the_store_is_moved_there(
+    store, store_alone, tmp_path
+):
+    """K410."""
+    (node,) = store.durable(1, tmp_path)
+    assert store.run("retire", "g1", "--force") == 0
+    empty = store_alone.back_up(tmp_path)
+    other = f"etcd://{store_alone.members[0].address}/{store.name}"
+    stop(node)
+    node.set_flag("--join", other)
+    assert "To move the store here" in refusal(node)
+    stranger = store.node(url=other)
+    store_all(replica := store.replica(store=other))
+    replica.close()
+    stop(stranger)
+    empty()
+    store.members[0].pause()
+    store.cluster.callback(store.members[0].resume)
+    node.set_flag("--join", other.replace("//", f"//{store.members[0].address},"))
+    node.start()
+    eventually(lambda: Admin(parse_location(other)).snapshot().log_head, 30)
+
+
+@real
 def test_a_retirement_in_a_copy_leaves_the_nodes_of_the_original_alone(store, store_alone, capsys):
     """As in a drill of a restore."""
     store.nodes(2)

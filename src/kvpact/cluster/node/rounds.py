@@ -145,7 +145,14 @@ class Rounds:
 
     def _check_origin(self, snapshot: Snapshot, view: View) -> None:
         """In the node's own etcd, a map of another origin shows that the store was founded anew.
-        In any other it is a stranger's, which must get neither its blocks nor its revocations."""
+        In any other it is a stranger's, which must get neither its blocks nor its revocations.
+        Another etcd with no map may be a stranger's too: one that is new, or was just emptied."""
+        if view.map and not (snapshot.map or self.is_own_etcd):
+            raise ForeignStoreError(
+                "this directory belongs to a store of the same name in another etcd, and this etcd "
+                "has none. Correct --join, or empty the directory. To move the store here, add one "
+                "of the old etcd's addresses to --join for this start"
+            )
         if snapshot.map and not self.is_own_etcd:
             if view.map and view.map.id.origin != snapshot.map.id.origin:
                 raise ForeignStoreError(
