@@ -51,6 +51,9 @@ class LogCopy:
     def add_later(self, entries):
         self.entries += entries
 
+    def load_later(self, done):
+        done(self.load())
+
 
 class System:
     """What the scheduler's side asks of the machine (`kvpact.client.system.System`)."""

@@ -46,3 +46,31 @@ No further state helps once every machine that held it is gone. A note on the ex
 add to those machines. And emptying the nodes would no longer begin a new store, so one that uses a name again would be refused for good.
 
 Valkey's half of this bug has [its own page](K6-valkey-forgets-retirements.md).
+
+## A node that was put back, and a rank that did not know
+
+With one log, a rank brought a node what *it* knew. A new rank, or one that had missed the news, could be served by the
+first node that answered, a moment before a slower one told it of the retirement. And a node that returned after a stand-in had
+confirmed in its place knew of nothing, which 0.7 had noticed.
+
+**Fix.** One rule, for nodes and Valkey alike: a new link carries no work until the rank has read the other copies anew, that is,
+its machine's file and the logs of the other nodes. A listed node also leaves what it confirms in its machine's cache folder, under its address. The next
+node there takes it over, once a caller shows that it is in the same list. `retire` now adds to the machine's file with etcd too.
+
+| Option | Why not |
+|---|---|
+| Wait until most nodes have answered | A list of two would serve nothing while one is down, which breaks promise 7. Most nodes may have been put back too |
+| Read the others only when an executor starts | On Valkey a running rank hears of a retirement up to 2 s late |
+| Read all nodes of a large store | Idle links are closed there, so each of 1,000 links would open 999 others. A rank reads 15, those that it uses first |
+| `retire` refuses a node whose id is new | A stand-in and a replacement look the same, and a node with no directory has a new id at each start. The operator's machine need never have seen the first node |
+| A node obeys all that was left at its address | A machine that is reused in another list would lose that list's generation of the same name |
+
+**Test.** `tests/transfer/test_log_exchange.py` and `tests/faults/test_lost_logs.py`.
+
+**Cost.** A new link's first request waits for one more round trip. If another node is silent it waits 0.8 s, or 0.3 s if that one is known to be
+away. Open links are not held up. Our first version also waited for a node that answered "still starting", and two tests of joins failed.
+
+**What is left, and why no design closes it.** Every copy that the rank reads lacks the entry. Take two runs. In one, a generation is
+retired, and then each node and machine that the rank can reach is put back to a snapshot from before. In the other nobody retires
+anything, and the same machines are put back. All that the rank can reach is equal, bit for bit, so it answers alike. The second run must hit,
+by promises 2 and 7, so the first does. In a store of over 16 nodes it is enough that the node and 15 others were put back, until the rank meets one more.

@@ -10,11 +10,13 @@ import sys
 import time
 
 import pytest
-from cluster import eventually
+from cluster import StoreNode, eventually
 from durable import durable_node, restart
 from raw import is_retired, revoke
 from writes import HASHES, SLOTS, Writes, all_of, new_keys, new_replica
 
+from kvpact import Reason
+from kvpact.executor.transfer.log_file import LogFile
 from kvpact.keys.identity import generation_id
 from kvpact.protocol.revocations import PAGE_ENTRIES, retirement
 
@@ -91,6 +93,51 @@ def test_a_directory_from_before_a_revocation_serves_nothing_of_it(cluster, tmp_
         for keys in (done.exact_keys, HASHES):
             assert not any(reader.run("reload", keys, SLOTS).ok)
     assert writes.read(other, kept) == all_of("kept") and node.stats().blocks == len(kept)
+
+
+@pytest.mark.parametrize("stand_in_has", ["a directory", "none"])
+def test_a_node_obeys_a_retirement_that_a_stand_in_confirmed(cluster, tmp_path, stand_in_has):
+    """K6. No rank runs meanwhile, and the list has no other node."""
+    node = durable_node(cluster, tmp_path / "data")
+    replica, keys = cluster.replica(ranks=1), new_keys(4)
+    assert all(replica.run("offload", keys, range(4)).ok)
+    replica.close()
+    node.kill()
+    flags = ("--data-dir", tmp_path / "other") if stand_in_has == "a directory" else ()
+    stand_in = StoreNode(node.address, "1MiB", *flags)
+    cluster.callback(stand_in.kill)
+    retire(cluster, "g1", tmp_path)
+    stand_in.kill()
+    node.start()
+    assert not any(cluster.replica(ranks=1).run("reload", keys, range(4)).ok)
+
+
+def test_a_node_obeys_nothing_that_another_list_left_at_its_address(cluster, tmp_path):
+    node = durable_node(cluster, tmp_path / "first")
+    revoke(node.address, retirement(generation_id("g1")), store=f"{node.address},other:1")
+    node.kill()
+    node.set_flag("--data-dir", str(tmp_path / "second"))
+    node.start()
+    assert all(cluster.replica(ranks=1).run("offload", new_keys(1), [0]).ok)
+
+
+def test_a_running_rank_reads_its_machines_copy_again_before_it_trusts_a_new_link(
+    cluster, tmp_path
+):
+    """K6. Another process of the machine learned of the retirement, which the node has lost."""
+    node = durable_node(cluster, tmp_path / "data")
+    replica, keys = cluster.replica(ranks=1), new_keys(4)
+    assert all(replica.run("offload", keys, range(4)).ok)
+    node.kill()
+    LogFile(cluster.store).add([retirement(generation_id("g1"))])
+    node.start()
+
+    def is_answered():
+        done = replica.run("reload", keys, range(4))
+        assert not any(done.ok)
+        return set(done.reasons) <= {Reason.ABSENT, Reason.RETIRED}
+
+    eventually(is_answered)
 
 
 @pytest.mark.slow

@@ -10,7 +10,7 @@ from transfer.moving_store import Backend, Rank, Store, block_id
 from kvpact.backends.base import GET
 from kvpact.executor.transfer.log_file import LogFile
 from kvpact.protocol.revocations import PAGE_ENTRIES, Log, retirement
-from kvpact.timing import LOG_POLL_S
+from kvpact.timing import LOG_POLL_S, NODE_SILENCE_S
 
 BLOCKS = [block_id(place, 1) for place in range(4)]
 
@@ -48,6 +48,36 @@ def test_a_node_that_has_lost_its_log_gets_it_back_before_the_first_request():
         rank.finish(rank.start(GET, BLOCKS))
         store.run(0.1)
     assert store.nodes["b"].requests[0] == (GET, 3)
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("rank_is", ["new", "running"])
+def test_no_request_goes_to_a_node_before_the_logs_of_slower_nodes_are_read(seed, rank_is):
+    """K6. Nothing is announced here, as on Valkey."""
+    store = Store("abcd", seed)
+    rank = Rank(store)
+    if rank_is == "running":
+        store.run(0.5)
+        rank.transfers.nodes.failed("a", "connection reset", final=False)
+    store.nodes["d"].log.merge(entries([1]))
+    store.nodes["d"].is_silent = True
+    while "a" in rank.transfers.nodes.shares and not rank.backend.clients["a"].inbox:
+        store.step()
+    rank.start(GET, BLOCKS[:1])
+    store.run(NODE_SILENCE_S / 2)
+    store.nodes["d"].is_silent = False
+    store.run(0.2)
+    rank.finish(rank.start(GET, BLOCKS[:1]))
+    assert store.nodes["a"].requests[0] == (GET, 1)
+
+
+def test_a_silent_node_holds_up_the_others_first_requests_but_fails_none():
+    store = Store("abcd")
+    store.put(BLOCKS[0], 7)
+    store.nodes["d"].is_silent = True
+    rank = Rank(store)
+    assert rank.finish(rank.start(GET, BLOCKS[:1])).stamps[0] == 7
+    assert store.loop.now < NODE_SILENCE_S + 0.2
 
 
 def test_a_store_that_announces_nothing_is_asked_and_refilled(monkeypatch):

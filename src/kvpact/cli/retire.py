@@ -34,6 +34,7 @@ def add_parser(subparsers: Any) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     from kvpact.client.generations import check_name
+    from kvpact.executor.transfer.log_file import LogFile
     from kvpact.keys.identity import generation_id
     from kvpact.protocol.revocations import retirement
     from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
@@ -45,7 +46,9 @@ def run(arguments: argparse.Namespace) -> int:
         _confirm(generation, _use_of(store, generation))
     entry = retirement(generation_id(generation))
     if isinstance(store, EtcdStore):
-        return _retire_in_etcd(store, generation, entry)
+        status = _retire_in_etcd(store, generation, entry)
+        LogFile(arguments.store).add([entry])
+        return status
     outcomes: Sequence[object]
     if isinstance(store, FixedStore):
         outcomes = _revoke_in_list(store, entry)
@@ -54,8 +57,6 @@ def run(arguments: argparse.Namespace) -> int:
 
         outcomes = retire(store, generation)
     if not all(isinstance(outcome, ConnectionError) for outcome in outcomes):
-        from kvpact.executor.transfer.log_file import LogFile
-
         LogFile(arguments.store).add([entry])  # this machine's ranks bring it to the other nodes
     return _report(outcomes, generation)
 

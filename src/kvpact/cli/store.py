@@ -89,6 +89,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.serve.node import Node
     from kvpact.node.volume.cached_volume import CachedVolume
     from kvpact.node.volume.directory import WORKING_BYTES, DataDirectory
+    from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.volume import NoVolume, Volume
     from kvpact.protocol.revocations import store_id
     from kvpact.timing import TICK_S
@@ -147,6 +148,8 @@ def run(arguments: argparse.Namespace) -> None:
     node = Node(network, listener, region, index, network.clock, addresses, volume, own_store)
     if location:
         agent = Agent(location, node, network, advertised, directory, old_etcd.upgrade)
+    else:
+        node.logs.share_with_address(SavedLogs.of_address(name))
     index.stats.started_s = time.time()
     logs.announce(f"listening on {name}")
     if scrapes:

@@ -51,7 +51,7 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     network = TcpNetwork(loop, Pump(loop, WORKER_THREADS, sends_offloads=True), config.secret)
     listener = socket.socket(fileno=fds.listener)
     new_region = partial(Region.create, "kvpact-copies")
-    pool, log_file = Region(fds.pool), LogFile(config.store)
+    pool, log_file = Region(fds.pool), LogFile(config.store, loop.call_from_thread)
     service = Service(
         network, channel, config, pool, listener, time.monotonic_ns, new_region, log_file
     )
@@ -94,7 +94,8 @@ def serve_as_courier(channel_fd: int) -> None:
     config, loop = msgpack.decode(channel.config.get() or b"", type=Config), Loop()
     network = TcpNetwork(loop, Pump(loop, 1), config.secret)
     spare = Region.create("kvpact-spare", mmap.PAGESIZE)
-    courier = Courier(network, channel, config, spare, log_file := LogFile(config.store))
+    log_file = LogFile(config.store, loop.call_from_thread)
+    courier = Courier(network, channel, config, spare, log_file)
     # A program that runs a store of its own names itself, since its nodes will never return.
     owner = os.environ.get(STORE_OWNER, str(os.getpid()))
     while (sleep_s := courier.turn()) is not None and os.path.exists(f"/proc/{owner}"):

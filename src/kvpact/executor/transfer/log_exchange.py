@@ -3,16 +3,24 @@
 A node may come back with an old log, or none. So the rank compares logs whenever a link opens, and
 brings what the node lacks ahead of its first batch. Whatever it learns later goes at once to every
 node that it has a link to. No node thus serves this rank a block that the rank knows to be revoked.
+
+The rank's own copy may be old too. So a link that has opened carries no work until the rank has
+read the other copies that it can reach anew: its machine's, and those of other nodes.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
+from itertools import count
 from random import Random
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from kvpact.backends.base import NodeClient
 from kvpact.protocol.messages import LogPage, Offload
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, split_entries, withdrawal
 from kvpact.protocol.stamps import first_stamp
+from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
+
+_MACHINE = ""  # among the nodes' addresses, stands for the copy on this machine
 
 
 class LogCopy(Protocol):
@@ -23,39 +31,75 @@ class LogCopy(Protocol):
     def add_later(self, entries: Sequence[bytes]) -> None:
         """Returns at once."""
 
+    def load_later(self, done: Callable[[list[bytes]], None]) -> None:
+        """Returns at once. `done` gets at least the entries that others have added since."""
+
+
+class _Wait(NamedTuple):
+    """Of a new link, for the other copies."""
+
+    serial: int  # only readings with a higher one began after the link opened
+    until_s: dict[str, float]  # by copy that has yet to be read
+    then: Callable[[], None]
+
 
 def withdrawal_entry(offload: Offload) -> bytes:
     return withdrawal(first_stamp(offload.tag), offload.count)
 
 
 class LogExchange:
-    def __init__(self, copy: LogCopy | None, written_to: Callable[[str], None]) -> None:
-        """`written_to` is told of each node that is sent something between its batches."""
+    def __init__(
+        self,
+        copy: LogCopy | None,
+        now: Callable[[], float],
+        written_to: Callable[[str], None],
+        call_others: Callable[[str], Mapping[str, float]],
+    ) -> None:
+        """`written_to` is told of each node that is sent something between its batches.
+        `call_others` dials the nodes whose logs a node's new link waits for, and says how long each
+        may be silent."""
         self.log = Log(copy.load() if copy else ())
         self._copy = copy
-        self._written_to = written_to
+        self._now, self._written_to, self._call_others = now, written_to, call_others
+        self._serials = count()
         # By node, while its link is open.
         self._clients: dict[str, NodeClient] = {}
         self._comparing: set[str] = set()
         self._read: dict[str, int] = {}  # how many of its entries, if it has been brought ours
+        self._waits: dict[str, _Wait] = {}
 
     def is_informed(self, node: str) -> bool:
-        return node in self._read
+        return node in self._read and node not in self._waits
 
     def compare(self, node: str, client: NodeClient, then: Callable[[], None]) -> None:
         """`then` is called once the node is informed, which may be at once."""
+        if node in self._clients:
+            return
         self._clients[node] = client
         if client.log_sum == self.log.sum:
             self._read[node] = len(self.log.entries)
-            then()
-        elif node not in self._comparing:
-            self._fetch(node, 0, then)
+        until_s = {other: self._now() + wait_s for other, wait_s in self._call_others(node).items()}
+        self._waits[node] = _Wait(next(self._serials), until_s, then)
+        for each in [node, *until_s]:
+            self._fetch_if_needed(each)
+        if self._copy:
+            until_s[_MACHINE] = self._now() + OVERDUE_S
+            self._copy.load_later(partial(self._loaded, next(self._serials)))
+        self.tick()
+
+    def tick(self) -> None:
+        now = self._now()
+        for node, wait in list(self._waits.items()):
+            is_over = node in self._read and all(now > each for each in wait.until_s.values())
+            if is_over and self._waits.get(node) is wait:
+                del self._waits[node]
+                wait.then()
 
     def poll(self, rng: Random) -> None:
         """Ask one node for news, in a store whose nodes do not announce any."""
         if idle := [node for node in self._read if node not in self._comparing]:
             node = rng.choice(idle)
-            self._fetch(node, self._read[node], _nothing)
+            self._fetch(node, self._read[node])
             self._written_to(node)
 
     def learn(self, entries: Iterable[bytes], source: str = "") -> None:
@@ -70,20 +114,47 @@ class LogExchange:
         self._clients.pop(node, None)
         self._read.pop(node, None)
         self._comparing.discard(node)
+        self._waits.pop(node, None)
 
-    def _fetch(self, node: str, first: int, then: Callable[[], None]) -> None:
+    def is_awaited(self, node: str) -> bool:
+        return any(node in wait.until_s for wait in self._waits.values())
+
+    def unreachable(self, node: str) -> None:
+        """An attempt to open a link to it has failed."""
+        self._end_waits_for(node, next(self._serials))
+
+    def _loaded(self, serial: int, entries: list[bytes]) -> None:
+        self.learn(entries)
+        self._end_waits_for(_MACHINE, serial)
+
+    def _end_waits_for(self, copy: str, serial: int) -> None:
+        for wait in self._waits.values():
+            if wait.serial < serial:
+                wait.until_s.pop(copy, None)
+        self.tick()
+
+    def _fetch_if_needed(self, node: str) -> None:
+        is_free = node in self._clients and node not in self._comparing
+        if is_free and (node not in self._read or self.is_awaited(node)):
+            self._fetch(node, 0)
+            self._written_to(node)
+
+    def _fetch(self, node: str, first: int) -> None:
         """Read the node's entries from `first` on. If those are all, bring it what it lacks."""
         client, theirs = self._clients[node], list[bytes]()
-        known_sum, known = self.log.sum, len(self.log.entries)
+        known_sum, known, serial = self.log.sum, len(self.log.entries), next(self._serials)
 
         def got(page: LogPage) -> None:
             if page.sum == known_sum:
                 return done(self.log.entries[known:], known)
             if page.total < first:  # it has lost its log, and kept its link
-                return self._fetch(node, 0, then)
+                return self._fetch(node, 0)
             theirs.extend(split_entries(page.entries))
             read = first + len(theirs)
             if page.entries and read < min(page.total, MAX_ENTRIES):
+                for wait in self._waits.values():  # it is in reach, and may well know more
+                    if node in wait.until_s:
+                        wait.until_s[node] = self._now() + NODE_SILENCE_S
                 return client.read_log(known_sum, read, got)
             self.learn(theirs, node)
             done([] if first else Log(theirs).lacks(self.log.entries), read)
@@ -92,7 +163,8 @@ class LogExchange:
             self._comparing.discard(node)
             self._read[node] = read
             self._bring(node, lacking)
-            then()
+            self._end_waits_for(node, serial)
+            self._fetch_if_needed(node)
 
         self._comparing.add(node)
         client.read_log(known_sum, first, got)

@@ -7,7 +7,8 @@ copy that cannot be read or written costs a warning and no more.
 import fcntl
 import logging
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Annotated
@@ -19,17 +20,25 @@ from kvpact.protocol.revocations import ENTRY
 from kvpact.store_option.locator import FixedStore, ValkeyStore, parse_store
 
 DRAIN_S = 0.5
+MAX_WAITING_READERS = 1024  # while the disk hangs; their callers do not wait for ever
 
 _Entry = Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
+_Reader = Callable[[list[bytes]], None]
 
 log = logging.getLogger(__name__)
 
 
 class LogFile:
-    def __init__(self, store: str | Sequence[str]) -> None:
-        self.path = _path_for(store)
-        self._unwritten = SimpleQueue[Sequence[bytes] | None]()  # None ends the writer
-        self._writer: threading.Thread | None = None
+    def __init__(
+        self,
+        store: str | Sequence[str],
+        on_loop: Callable[[Callable[[], None]], None] = lambda call: call(),
+    ) -> None:
+        """`on_loop` takes calls from the thread that waits for the disk."""
+        self.path, self._on_loop = _path_for(store), on_loop
+        self._jobs = SimpleQueue[Sequence[bytes] | _Reader | None]()  # None ends the worker
+        self._worker: threading.Thread | None = None
+        self._version: object = None  # of the file, when the worker last read it
 
     def load(self) -> list[bytes]:
         try:
@@ -53,30 +62,47 @@ class LogFile:
             log.warning("cannot keep a copy of the revocations on this machine: %s", error)
 
     def add_later(self, entries: Sequence[bytes]) -> None:
-        self._unwritten.put(entries)
-        if self._writer is None:
-            writer = threading.Thread(target=self._write, name="revocations", daemon=True)
-            try:
-                writer.start()
-            except RuntimeError as error:  # no more threads; the next call tries again
-                log.warning("cannot keep a copy of the revocations on this machine: %s", error)
-            else:
-                self._writer = writer
+        self._hand_over(entries)
+
+    def load_later(self, done: _Reader) -> None:
+        self._hand_over(done)
 
     def drain(self) -> None:
         """Before the process ends. A disk that hangs holds that up for only a moment."""
-        if self._writer:
-            self._unwritten.put(None)
-            self._writer.join(DRAIN_S)
+        if self._worker:
+            self._jobs.put(None)
+            self._worker.join(DRAIN_S)
 
-    def _write(self) -> None:
-        batches: list[Sequence[bytes] | None] = []
-        while None not in batches:
-            batches = [self._unwritten.get()]
-            while not self._unwritten.empty():
-                batches.append(self._unwritten.get())
-            if entries := [entry for batch in batches for entry in batch or ()]:
+    def _hand_over(self, job: Sequence[bytes] | _Reader) -> None:
+        if not callable(job) or self._jobs.qsize() < MAX_WAITING_READERS:
+            self._jobs.put(job)
+        if self._worker is None:
+            worker = threading.Thread(target=self._work, name="revocations", daemon=True)
+            try:
+                worker.start()
+            except RuntimeError as error:  # no more threads; the next call tries again
+                log.warning("cannot keep a copy of the revocations on this machine: %s", error)
+            else:
+                self._worker = worker
+
+    def _work(self) -> None:
+        jobs: list[Sequence[bytes] | _Reader | None] = []
+        while None not in jobs:
+            jobs = [self._jobs.get()]
+            while not self._jobs.empty():
+                jobs.append(self._jobs.get())
+            for reader in [job for job in jobs if callable(job)]:
+                self._on_loop(partial(reader, self._load_if_changed()))
+            if entries := [entry for job in jobs if job and not callable(job) for entry in job]:
                 self.add(entries)
+
+    def _load_if_changed(self) -> list[bytes]:
+        try:
+            status = self.path.stat()
+        except OSError:
+            return []
+        earlier, self._version = self._version, (status.st_mtime_ns, status.st_size)
+        return [] if earlier == self._version else self.load()
 
 
 def _path_for(store: str | Sequence[str]) -> Path:

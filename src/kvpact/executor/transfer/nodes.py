@@ -106,7 +106,9 @@ class Nodes:
         self._view = View({})
         self._sweep_s = self._poll_s = 0.0
         self._ungreeted: list[str] = []  # of a large store, in random order
-        self.revocations = LogExchange(log_copy, self.written_to)
+        self.revocations = LogExchange(
+            log_copy, lambda: self._loop.now, self.written_to, self._call_others
+        )
         serials = Serials(scheduler, network.clock)
         self.backend = open_backend(Context(network, slots, self, serials))
         self.window_blocks = max(2, WINDOW_BYTES // slots.slice_bytes)
@@ -285,6 +287,7 @@ class Nodes:
         probes where it owes a verdict, and everywhere if it has yet to work out where that is."""
         now = self._loop.now
         self.backend.tick()
+        self.revocations.tick()
         for node in list(self._watched.values()):
             if node.waiting:
                 self._check(node, now)
@@ -368,15 +371,20 @@ class Nodes:
             waits_s = [now - batch.queued_s for line in node.lines for batch in line.waiting]
             if node.contact.connected and max(waits_s, default=0.0) < NODE_SILENCE_S:
                 self._close(node)
+                self.revocations.unreachable(address)
                 return node.contact.put_off(now, is_urgent=bool(waits_s))
         else:
             if node.greeting:
                 self._greet_sample(2)
             node.cause, node.turned_away, node.greeting = cause, final, False
         node.contact.failed(now)
-        self._watched[address] = node
+        self._watched[address], was_linked = node, node.linked
         self._note_standing(node)
         self._lose(self._unqueue(node) + self._close(node))
+        if not was_linked:
+            self.revocations.unreachable(address)
+        elif self.revocations.is_awaited(address):  # it may have restarted, and be in reach
+            self._probe(node)
         if not starting or address in self._view.nodes:
             self._report(Trouble(address, cause))
 
@@ -437,6 +445,25 @@ class Nodes:
         """Two more follow each that fails, so the sample grows only if half the store is down."""
         sample, self._ungreeted[-count:] = self._ungreeted[-count:], []
         self._greet(sample)
+
+    def _call_others(self, address: str) -> dict[str, float]:
+        """For `LogExchange`: all of a small store. Of a large one, as many as that, those in use
+        first. A node in a map has read etcd's log at its start, so no more are dialled for it."""
+        others = [other for other in self.in_use if other != address]
+        if (lacking := SMALL_STORE_NODES - 1 - len(others)) < 0:
+            others = sorted(others, key=lambda other: -self.in_use[other].heard_s)[:lacking]
+        elif self.backend.maps is None:
+            unused = [other for other in self.backend.nodes if other not in self.in_use]
+            others += self._rng.sample(unused, min(lacking, len(unused)))
+            self._greet(others)
+        patience_s = {}
+        for other in others:
+            node = self._watched[other] = self.in_use[other]
+            if not (node.linked or node.probing):
+                self._probe(node)
+            is_well = node.contact.connected and node.contact.share
+            patience_s[other] = NODE_SILENCE_S if is_well else OVERDUE_S
+        return patience_s
 
     def _feed(self, node: NodeState) -> None:
         if not node.linked:
@@ -580,6 +607,7 @@ class Nodes:
         self._watched.pop(node.address, None)
         self.shares.pop(node.address, None)
         self._lose(self._unqueue(node) + self._close(node))
+        self.revocations.unreachable(node.address)
         while node.owed:
             self._owner.settled(node.address, node.owed.popitem()[0])
 

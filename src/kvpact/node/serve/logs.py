@@ -3,12 +3,16 @@
 A node tells a caller only of that caller's store, so no entry spreads to another. A node in a map
 obeys only its own store's log. A listed node obeys all that it has: a list is a new store whenever
 it is changed or spelled differently, and that must bring no revoked block back.
+
+Another node may have stood in at a listed node's address, and confirmed a revocation in its place.
+So listed nodes also leave what they confirm with the address, for whichever serves there next.
 """
 
 import logging
 from collections.abc import Callable
 
 from kvpact.node.index.index import Index
+from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
 from kvpact.protocol.messages import LogPage
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log
@@ -33,6 +37,17 @@ class Logs:
             if not own_store or store == own_store
         }
         index.revoke([entry for each in self._by_store.values() for entry in each.entries])
+        self._of_address: SavedLogs | None = None
+        self._left_here: dict[bytes, list[bytes]] = {}  # by earlier nodes at the address, by store
+
+    def share_with_address(self, saved: SavedLogs) -> None:
+        self._of_address, self._left_here = saved, saved.logs
+
+    def for_new_caller(self, store_id: bytes) -> Log:
+        """Only a caller shows that the node is in the list that an earlier one was in."""
+        if left := self._left_here.pop(store_id, None):
+            self.add(store_id, left)
+        return self.of(store_id)
 
     def of(self, store_id: bytes) -> Log:
         """What is saved. Change it only through `add`."""
@@ -53,6 +68,8 @@ class Logs:
         except OSError as error:
             log.error("cannot save a revocation, so it is not confirmed: %s", error)
             return False
+        if self._of_address:
+            self._of_address.append_log(store_id, new)
         own.merge(new)
         self._by_store[store_id] = own
         for at in range(0, len(new), PAGE_ENTRIES):

@@ -171,7 +171,7 @@ class Node:
             return Refusal(OF_ANOTHER_STORE, final=False)
         if not self.context.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
-        log_sum = self.logs.of(store_id).sum
+        log_sum = self.logs.for_new_caller(store_id).sum
         return msgpack.encode(NodeGreeting(self._volume.id, self._process, log_sum))
 
     def _opened(self, link: Link, greeting: bytes) -> None:

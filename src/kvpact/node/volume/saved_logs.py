@@ -74,6 +74,11 @@ class SavedLogs:
         """For a node with no directory. Machines may share a home, and all listen on 0.0.0.0."""
         return cls(None, spare_path(socket.gethostname(), address))
 
+    @classmethod
+    def of_address(cls, address: str) -> "SavedLogs":
+        """For all listed nodes that serve at that address of this machine, one after another."""
+        return cls(None, spare_path(socket.gethostname(), address, "shared"))
+
     @property
     def logs(self) -> dict[bytes, list[bytes]]:
         """The entries, by the id of their store."""
