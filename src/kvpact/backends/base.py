@@ -314,6 +314,9 @@ class NodeClient(Protocol):
     def mark_fork(self, block: bytes) -> None:
         """As `Mark`. Called only if the backend `grants_turns`."""
 
+    def prefetch(self, blocks: bytes) -> None:
+        """As `Prefetch`. Called only after a `Reach` with `on_disk`."""
+
     def progress(self, writes: bool) -> int:
         """A count that changes as the node takes or sends bytes: on the link that carries the
         slices of offloads if `writes`, and otherwise on the one that carries all else."""

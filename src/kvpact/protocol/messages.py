@@ -303,6 +303,12 @@ class Mark(Tagged, tag=29):
     block: Id
 
 
+class Prefetch(Tagged, tag=45):
+    """A match has found these blocks, so those on disks should be read now. Not answered."""
+
+    blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
+
+
 HELD, PENDING = b"\1", b"\2"
 
 
@@ -415,6 +421,7 @@ class Piece(Plain):
     offset: Annotated[int, Meta(ge=0)]
     data: bytes
     unsettled: Unsettled | None = None  # unless they are known to be `stored`
+    on_disk: bool = False  # at the giver
 
 
 class Hand(Tagged, tag=42):
@@ -428,7 +435,7 @@ class Handed(Tagged, tag=43):
     map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
     kept: bytes = b""  # for each block, whether the giver is done with it
     offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
-    wait: bool = False  # another giver has the turn
+    wait: bool = False  # another giver has the turn, or the node's disks are behind
 
 
 class Answer(Tagged, tag=10):
@@ -517,7 +524,7 @@ HIT_RATIOS = {
 
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
-BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Release | Withdraw | Drop
+BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
 NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog
 Request = BlockRequest | NodeRequest | LogRequest

@@ -53,6 +53,7 @@ from kvpact.protocol.messages import (
     Mark,
     NodeGreeting,
     Ping,
+    Prefetch,
     Put,
     Reach,
     Release,
@@ -254,6 +255,9 @@ class NativeClient:
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))
+
+    def prefetch(self, blocks: bytes) -> None:
+        self.tell(Prefetch(blocks))
 
     def read_log(self, known_sum: bytes, skip: int, done: Callable[[LogPage], None]) -> None:
         self._log_readers[request_id := next(self._ids)] = done

@@ -120,6 +120,9 @@ class ValkeyClient:
     def mark_fork(self, block: bytes) -> None:
         self._links[0].add(MarkFork(block))
 
+    def prefetch(self, blocks: bytes) -> None:
+        """Never needed: all blocks are in memory."""
+
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         staged = [
             (task, [at for at in task.nodes[self.node] if task.codes[at] <= codes.STORED])

@@ -55,6 +55,8 @@ class Store(Protocol):
 
     def mark_fork(self, place: int, block: bytes) -> None: ...
 
+    def prefetch(self, place: int, ids: bytes) -> None: ...
+
 
 class Question(Struct, eq=False, gc=False):
     """What one node is asked: the blocks of the chain that one lane of one run may have."""

@@ -18,9 +18,9 @@ from math import inf
 from kvpact.executor.matching.answers import Answers, Question, Store
 from kvpact.executor.matching.placing import MatchResult, conclude
 from kvpact.executor.matching.prompts import Prompts
-from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, candidates, deal, owner
+from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Plan, Tail, candidates, deal, owner
 from kvpact.protocol import codes
-from kvpact.protocol.messages import HELD, PENDING, SUCCESSOR_BYTES, Reach
+from kvpact.protocol.messages import HELD, MAX_WALK_BLOCKS, PENDING, SUCCESSOR_BYTES, Reach
 from kvpact.timing import TICK_S
 
 MAX_SPARE_HOMES = 32
@@ -98,13 +98,27 @@ class Walk:
             self._prompts.remember(self._names, marked)
             for place, at in answers.unmarked(marked):
                 self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
-        self._done(conclude(answers, code if code and self._awaited() else 0))
+        result = conclude(answers, code if code and self._awaited() else 0)
+        self._prefetch(result.plan)
+        self._done(result)
 
     def abandon(self) -> None:
         """End without a result. Open questions would pile up behind a slow node."""
         self._over = True
         while self._callbacks:
             self._store.withdraw(self._callbacks.pop())
+
+    def _prefetch(self, plan: Plan) -> None:
+        """No node can tell which of its blocks are part of the prefix, or which copy is read."""
+        names = {q.place: [b""] for q in self._answers.holders if q.reach and q.reach.on_disk}
+        at, hits = self._answers.start, self._answers.hits
+        for place, count in plan.pieces if names else ():
+            if place in names:
+                names[place] += self._names[at : min(at + count, hits)]
+            at += count
+        for place, own in names.items():
+            if ids := place.to_bytes(4, "little").join(own[: 1 + MAX_WALK_BLOCKS]):
+                self._store.prefetch(place, ids)
 
     def _answered(self, question: Question, reach: Reach | None) -> None:
         """Most answers lead to no further question. Those are only noted here, and are reviewed

@@ -261,6 +261,11 @@ class Nodes:
             node.client.mark_fork(block)
             self._watched[address] = node
 
+    def prefetch(self, address: str, blocks: bytes) -> None:
+        if (node := self.in_use.get(address)) and node.linked:
+            node.client.prefetch(blocks)
+            self._watched[address] = node
+
     def see(self, view: View) -> None:
         before, self._view = self._view.nodes, view
         for address in before | view.nodes:

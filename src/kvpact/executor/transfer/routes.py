@@ -119,6 +119,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         pending=[tag for reach in said for tag in reach.pending],
         arriving=[tag for reach in said for tag in reach.arriving],
         restored=any(reach.restored for reach in said),
+        on_disk=any(reach.on_disk for reach in said),
         capacity_blocks=last.capacity_blocks,
         stamps=b"".join(stamps[at] for at in sorted(stamps)),
     )

@@ -126,6 +126,10 @@ class Walks:
         if owners := self.owners:
             self._nodes.mark_fork(owner(owners, place), block)
 
+    def prefetch(self, place: int, ids: bytes) -> None:
+        for node in route(self._backend, place) if self.owners else ():
+            self._nodes.prefetch(node, ids)
+
     def tick(self) -> None:
         maps = self._backend.maps
         for question, version in list(self._awaiting_map.items()):
