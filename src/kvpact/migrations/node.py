@@ -1,12 +1,14 @@
-"""Brings a node's files from formats 1 to 5 to today's, before the node opens them.
+"""Brings a node's files from formats 1 to 6 to today's, before the node opens them.
 
-The blocks stay where they lie. A new ledger lists them under their ids, and is written beside the
-old one. Replacing the header then commits the upgrade, so a kill at any step loses nothing.
+The blocks stay where they lie. Up to format 5, a new ledger lists them under their ids, and is
+written beside the old one. Replacing the header then commits the upgrade, so a kill at any step
+loses nothing. Format 6 is today's without coded slices, and needs only a new header.
 """
 
 import logging
 import mmap
 import os
+import re
 import zlib
 from array import array
 from collections import Counter
@@ -46,6 +48,7 @@ from kvpact.protocol.revocations import retirement
 
 # Retirements in fixed lists named no store. A listed node obeys this log, and passes none of it on.
 SOME_LIST = bytes(ID_BYTES)
+PLAIN_FORMAT = 6
 NEXT_LEDGER = "kvpact.ledger.next"
 RETIRED, CHECKS, TERMS, MOVED = (f"kvpact.{end}" for end in ("retired", "checks", "terms", "moved"))
 OLD_FILES = (RETIRED, CHECKS, TERMS, MOVED, "kvpact.map", "kvpact.map.next", "kvpact.map.old")
@@ -79,7 +82,9 @@ def _upgrade_directory(folder: Folder, address: str, old_store: OldStore | None)
     text, version = folder.read(HEADER, MAX_HEADER_BYTES), 1 if folder.status(RETIRED) else 0
     with suppress(*UNREADABLE):
         version = json.decode(text, type=Versioned).kvpact_data_version
-    if 0 < version < FORMAT_VERSION:
+    if version == PLAIN_FORMAT:
+        _renumber(folder, text)
+    elif 0 < version < PLAIN_FORMAT:
         # Without its header a directory has no blocks, but it still has its retirements.
         old = OldHeader(version, GRAIN_BYTES, address, os.urandom(ID_BYTES).hex())
         with suppress(*UNREADABLE):
@@ -88,11 +93,27 @@ def _upgrade_directory(folder: Folder, address: str, old_store: OldStore | None)
             _convert(folder, old, old_store)
         except OSError as error:
             folder.remove(NEXT_LEDGER, DIGEST, LOG, f"{LOG}.new")
-            message = f"cannot upgrade {folder.path}, which is left as it was: {error.strerror}"
-            raise OSError(error.errno, message) from None
+            raise _failure(folder, error) from None
     if folder.status(NEXT_LEDGER):
         folder.remove(*OLD_FILES)
         folder.rename(NEXT_LEDGER, LEDGER)
+
+
+def _failure(folder: Folder, error: OSError) -> OSError:
+    message = f"cannot upgrade {folder.path}, which is left as it was: {error.strerror}"
+    return OSError(error.errno, message)
+
+
+def _renumber(folder: Folder, text: bytes) -> None:
+    """One digit changes, in place, so this cannot be torn and works on a full disk."""
+    if found := re.search(rb'"kvpact_data_version"\s*:\s*', text):
+        try:
+            with folder.open(HEADER) as file:
+                os.pwrite(file.fileno(), b"%d" % FORMAT_VERSION, found.end())
+                os.fsync(file.fileno())
+        except OSError as error:
+            raise _failure(folder, error) from None
+        log.info("upgraded %s from format %d", folder.path, PLAIN_FORMAT)
 
 
 def _convert(folder: Folder, old: OldHeader, old_store: OldStore | None) -> None:

@@ -421,7 +421,11 @@ class Piece(Plain):
     offset: Annotated[int, Meta(ge=0)]
     data: bytes
     unsettled: Unsettled | None = None  # unless they are known to be `stored`
+<<<<<<< Updated upstream
     on_disk: bool = False  # at the giver
+=======
+    sizes: bytes = b""  # array("I"): the stored bytes of each slice. Empty if all are plain
+>>>>>>> Stashed changes
 
 
 class Hand(Tagged, tag=42):

@@ -4,22 +4,24 @@ A block keeps its write's stamp and checksums, so a reader still checks it again
 """
 
 from array import array
+from bisect import bisect
 from collections.abc import Callable, Collection, Iterator
-from itertools import compress
+from itertools import accumulate, compress
 from typing import NamedTuple
 
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.net._pump import gather, scatter
 from kvpact.net.links import ProtocolError
 from kvpact.node.index.published import Stretch
-from kvpact.node.index.staging import Staging, Writes
+from kvpact.node.index.staging import Staging
+from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import footprint
-from kvpact.node.memory.segment import Origin, Segment
+from kvpact.node.memory.segment import Origin, Segment, block_sizes
 from kvpact.node.serve.node import Node
 from kvpact.protocol.messages import MAX_PIECES, PIECE_BYTES, Piece
 
 SCANNED_BLOCKS = 2048  # at a time
-SUM_BYTES = 8
+SUM_BYTES, SIZE_BYTES = 8, 4
 
 Write = tuple[bytes, int]
 """A block's id, and the stamp of one write of it."""
@@ -30,7 +32,7 @@ class _Arriving(NamedTuple):
 
     staging: Staging
     writes: Writes
-    expected: tuple[bytes, bytes, int, int, int]  # as `_mark` gives it
+    expected: tuple[bytes, bytes, bytes, int, int, int]  # as `_mark` gives it
 
 
 class Shelf:
@@ -82,11 +84,11 @@ class Shelf:
         pieces: list[Piece] = []
         left_bytes, index, (blocks, stamps) = PIECE_BYTES, self._index, _apart(writes)
         for at, segment, start, stop in _joined(index.find(blocks, index.order, stamps)[1]):
-            each_bytes = segment.origin.size + SUM_BYTES * segment.origin.ranks
-            count = min(stop - start, max(left_bytes // each_bytes, not pieces))
-            if count > 0:
+            extra_bytes = (SUM_BYTES + SIZE_BYTES * bool(segment.sizes)) * segment.origin.ranks
+            ends = list(accumulate(map(extra_bytes.__add__, segment.stored_sizes(start, stop))))
+            if count := max(bisect(ends, left_bytes), not pieces):
                 pieces.append(self._piece(segment, start, start + count, 0 if pieces else offset))
-                left_bytes -= count * each_bytes
+                left_bytes -= ends[count - 1]
             if count < stop - start or len(pieces) == MAX_PIECES:
                 return at + count, pieces
         return len(writes), pieces
@@ -94,15 +96,15 @@ class Shelf:
     def write(self, giver: object, piece: Piece) -> list[bool] | int:
         """Whether the giver is done with each block, or else the offset that it should go on from.
         It is done with one that is here now, that is revoked, or that could never fit."""
-        index, size = self._index, _checked_size(piece)
+        index, stored = self._index, _checked_sizes(piece)
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
-        if footprint(piece.block_bytes) > index.arena.capacity_bytes:
+        if footprint(max(stored)) > index.arena.capacity_bytes:
             return [True] * len(blocks)
         index.clock_s = self._node.clock()
         if room := self._room_for(giver, piece):
             staging, writes = room
-            self._fill(writes, piece, size)
-            if (offset := piece.offset + size) < piece.block_bytes:
+            self._fill(writes, piece, stored)
+            if (offset := piece.offset + PIECE_BYTES) < stored[0]:
                 self._arriving[giver] = _Arriving(staging, writes, _mark(piece, offset))
                 return offset
             if piece.unsettled:
@@ -123,9 +125,11 @@ class Shelf:
 
     def _piece(self, segment: Segment, start: int, stop: int, offset: int) -> Piece:
         origin, count = segment.origin, stop - start
-        offset = offset if offset < origin.size > PIECE_BYTES else 0
-        size = min(origin.size - offset, PIECE_BYTES)
-        extents = self._index.arena.slices(segment.starts[start:stop], offset, size)
+        stored, extents = segment.stored_sizes(start, stop), []
+        offset = offset if offset < stored[0] > PIECE_BYTES else 0
+        lengths = _lengths(stored, offset)
+        for block, length in zip(segment.starts[start:stop], lengths, strict=True):
+            extents += self._index.arena.slices([block], offset, length)
         is_fork = stop == segment.count and bool(segment.branches and segment.branches.is_fork)
         return Piece(
             *(origin.generation, origin.identity, origin.size, origin.ranks, segment.depth),
@@ -135,8 +139,9 @@ class Shelf:
             segment.sums[start * origin.ranks : stop * origin.ranks].tobytes(),
             bytes(count - 1) + bytes([is_fork]),
             offset,
-            gather(self._node.region.view, extents, size * count),
+            gather(self._node.region.view, extents, sum(lengths)),
             self._index.doubt_about(segment, start, stop),
+            segment.sizes[start * origin.ranks : stop * origin.ranks].tobytes(),
         )
 
     def _room_for(self, giver: object, piece: Piece) -> tuple[Staging, Writes] | None:
@@ -151,14 +156,16 @@ class Shelf:
         written_s = index.clock_s - piece.age_s
         origin = Origin(piece.generation, piece.identity, piece.block_bytes, piece.ranks, written_s)
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
-        return index.reserve(origin, blocks, stamps, now, in_doubt=bool(piece.unsettled))
+        sizes = array("I", piece.sizes)
+        return index.reserve(origin, blocks, stamps, now, bool(piece.unsettled), sizes)
 
-    def _fill(self, writes: Writes, piece: Piece, size: int) -> None:
+    def _fill(self, writes: Writes, piece: Piece, stored: list[int]) -> None:
         ranks, sums, data = piece.ranks, array("Q", piece.sums), memoryview(piece.data)
+        offsets = list(accumulate(lengths := _lengths(stored, piece.offset), initial=0))
         for at, n in enumerate(writes.positions):
             writes.sums[at * ranks : (at + 1) * ranks] = sums[n * ranks : (n + 1) * ranks]
-            extents = self._index.arena.slices([writes.starts[at]], piece.offset, size)
-            scatter(self._node.region.view, extents, data[n * size : (n + 1) * size])
+            extents = self._index.arena.slices([writes.starts[at]], piece.offset, lengths[n])
+            scatter(self._node.region.view, extents, data[offsets[n] : offsets[n + 1]])
 
 
 def _apart(writes: list[Write]) -> tuple[list[bytes], "array[int]"]:
@@ -177,19 +184,32 @@ def _joined(stretches: list[Stretch]) -> list[Stretch]:
     return joined
 
 
-def _mark(piece: Piece, offset: int) -> tuple[bytes, bytes, int, int, int]:
-    return piece.ids, piece.stamps, piece.block_bytes, piece.ranks, offset
+def _mark(piece: Piece, offset: int) -> tuple[bytes, bytes, bytes, int, int, int]:
+    return piece.ids, piece.stamps, piece.sizes, piece.block_bytes, piece.ranks, offset
 
 
-def _checked_size(piece: Piece) -> int:
-    """How many bytes it has of each block."""
+def _lengths(stored: list[int], offset: int) -> list[int]:
+    """How many bytes a piece has of each block of these sizes."""
+    return [min(size - offset, PIECE_BYTES) for size in stored]
+
+
+def _checked_sizes(piece: Piece) -> list[int]:
+    """The stored bytes of each of its blocks."""
     count, odd = divmod(len(piece.ids), ID_BYTES)
-    size = min(piece.block_bytes - piece.offset, PIECE_BYTES)
+    stored = [piece.block_bytes] * count
+    if piece.sizes:
+        if len(piece.sizes) != SIZE_BYTES * count * piece.ranks:
+            raise ProtocolError("a piece without a size for each slice")
+        stored = block_sizes(sizes := array("I", piece.sizes), piece.ranks)
+        most_bytes = min(piece.block_bytes, PIECE_BYTES) if count > 1 else piece.block_bytes
+        if 0 in sizes or max(stored) > most_bytes:
+            raise ProtocolError("a piece with impossible sizes")
+    size = sum(_lengths(stored, piece.offset))
     lengths = len(piece.stamps), len(piece.sums), len(piece.forks), len(piece.data)
-    fits = lengths == (8 * count, SUM_BYTES * count * piece.ranks, count, size * count)
+    fits = lengths == (8 * count, SUM_BYTES * count * piece.ranks, count, size)
     if fits and (doubt := piece.unsettled):
         positions = set(array("H", doubt.positions)) if len(doubt.positions) == 2 * count else set()
         fits = len(positions) == count and all(at < doubt.count for at in positions)
-    if odd or size <= 0 or not fits or not all(array("Q", piece.stamps)):
+    if odd or min(stored) <= piece.offset or not fits or not all(array("Q", piece.stamps)):
         raise ProtocolError("a piece that does not add up")
-    return size
+    return stored

@@ -29,7 +29,8 @@ from collections.abc import Callable, Collection, Mapping
 from itertools import repeat
 
 from kvpact.node.index.published import Published
-from kvpact.node.index.staging import Staging, Writes
+from kvpact.node.index.staging import Staging
+from kvpact.node.index.writes import Writes
 from kvpact.protocol import codes
 from kvpact.timing import ORPHANED_S, OVERDUE_S, PEER_TIMEOUT_S, QUIET_S, STILL_S
 

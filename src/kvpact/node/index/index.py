@@ -28,13 +28,15 @@ from operator import itemgetter
 from msgspec import Struct
 
 from kvpact.keys.identity import digest
+from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.claims import Claims
 from kvpact.node.index.orphans import Orphans
 from kvpact.node.index.published import PLACE_BYTES, Published, Stretch, stamps_in
 from kvpact.node.index.room import Room
-from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Staging, Writes
-from kvpact.node.memory.arena import Arena, Numbers, footprint
+from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Staging
+from kvpact.node.index.writes import Writes
+from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved, Segment
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, Unsettled
@@ -109,13 +111,13 @@ class Index:
             if not stamp <= min(segment.stamps) <= max(segment.stamps) < stamp + keys:
                 # Copies, whose stamps do not show their positions. Their originals still serve.
                 self._forget(segment.entries)
-                self.arena.give(segment.starts, origin.size)
+                self.arena.give(segment.starts, segment.lengths)
                 continue
             if (staging := self._stagings.get(tag)) is None:
                 offload = Offload(tag, origin.generation, keys, origin.ranks, origin.size)
                 staging = self._stagings[tag] = Staging(offload, origin, stamp, 0, -inf)
             positions = [each - stamp for each in segment.stamps]
-            self.published.policy.taken_bytes += segment.count * footprint(origin.size)
+            self.published.policy.taken_bytes += segment.total_bytes
             self._take_up(staging, staging.whole_writes(segment, positions, order))
         self.published.restore(saved)
 
@@ -369,12 +371,12 @@ class Index:
                 stored.append(writes)
                 continue
             kept = [writes.order > 0 and verdict[at] == codes.STORED for at in writes.positions]
-            lost = staging.select(writes, [not keep for keep in kept])
+            lost = writes.select([not keep for keep in kept])
             self.stats.aborted += len(lost.ids)
             self._forget(lost.entries)
             self._room.free(staging, lost)
             if any(kept):
-                stored.append(staging.select(writes, kept))
+                stored.append(writes.select(kept))
         self.stats.published += sum([len(writes.ids) for writes in stored])
         # An offload that repeats a block is its own rival, and `add` takes an id only once.
         for together in [[writes] for writes in stored] if any_rival else [stored]:
@@ -419,6 +421,7 @@ class Index:
         stamps: Numbers,
         now: float,
         in_doubt: bool = False,
+        sizes: Numbers = ALL_PLAIN,
     ) -> tuple[Staging, Writes] | None:
         """Room for writes from another node, as far as they fit and it `lacks` them. Of two writes
         of a block it takes one. `Writes.positions` says which.
@@ -433,7 +436,10 @@ class Index:
         if not wanted or isinstance(staging := self.begin(offload, now), int):
             return None
         staging.origin, staging.originals = origin, dict(enumerate(stamps))
-        if writes := self._allocate(staging, list(wanted.values()), list(wanted), now):
+        ranks, positions = origin.ranks, list(wanted.values())
+        if sizes and len(wanted) < len(blocks):
+            sizes = array("I", b"".join([sizes[at * ranks : (at + 1) * ranks] for at in positions]))
+        if writes := self._allocate(staging, positions, list(wanted), now, sizes):
             self._grant(staging, writes.positions)
             return staging, writes
         self.abandon(staging)
@@ -627,9 +633,14 @@ class Index:
         return positions > MAX_OPEN_POSITIONS * (1 + silent_s // ORPHANED_S)
 
     def _allocate(
-        self, staging: Staging, positions: list[int], blocks: list[bytes], now: float
+        self,
+        staging: Staging,
+        positions: list[int],
+        blocks: list[bytes],
+        now: float,
+        sizes: Numbers = ALL_PLAIN,
     ) -> Writes | None:
-        if writes := self._room.allocate(staging, positions, blocks, now, self.clock_s):
+        if writes := self._room.allocate(staging, positions, blocks, now, self.clock_s, sizes):
             self._count_in(staging, writes)
         return writes
 

@@ -15,7 +15,8 @@ from collections.abc import Collection, Iterator
 from itertools import starmap
 
 from kvpact.node.eviction.policy import FLOOR_SHARE
-from kvpact.node.index.staging import Staging, Writes
+from kvpact.node.index.staging import Staging
+from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Arena, footprint
 from kvpact.timing import ORPHANED_S
 
@@ -54,7 +55,8 @@ def evictable(
     # The offload that needs the room is written after them, as far as it can fit. Other live ones
     # do not count, since their verdicts will make room.
     room_bytes = arena.capacity_bytes - sum(starmap(_bytes, staged)) + sum(starmap(_bytes, orphans))
-    later_bytes = min(wanted_bytes, room_bytes) + len(asking.writes) * footprint(asking.origin.size)
+    later_bytes = min(wanted_bytes, room_bytes)
+    later_bytes += sum(_bytes(asking, writes) for writes in asking.distinct_writes())
     later_bytes += sum(_bytes(staging, writes) for staging, writes in orphans if writes.order)
     for staging, writes in sorted(orphans, key=lambda pair: pair[1].order):
         size, count = footprint(staging.origin.size), len(writes.ids)
@@ -67,4 +69,4 @@ def evictable(
 
 
 def _bytes(staging: Staging, writes: Writes) -> int:
-    return len(writes.ids) * footprint(staging.origin.size)
+    return writes.total_bytes(staging.origin.size)

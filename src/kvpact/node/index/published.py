@@ -38,7 +38,7 @@ LARGE_SHARE = 1 / 16  # of the capacity; a chain that has more may come to evict
 
 # The node's own memory: what it takes to list blocks, and how much of it they may have.
 BLOCK_COST_BYTES = 88  # its id, start, stamp and ledger entry, and its slot in the table
-SUM_COST_BYTES = 8
+SUM_COST_BYTES = 8  # or a size, with its share of a footprint
 SEGMENT_COST_BYTES = 1600
 MEMORY_SHARE, EXTRA_MEMORY_BYTES = 0.08, 20 << 20  # of the capacity, and on top of that
 GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
@@ -85,7 +85,8 @@ def _listing_bytes(blocks: int, sums: int, segments: int) -> int:
 
 def _is_costly(segment: Segment, listing_share: float, saved: bool) -> bool:
     """Whether a node full of such segments would overfill its lists, or its ledger."""
-    blocks, sums, total_bytes = segment.count, len(segment.sums), segment.total_bytes
+    blocks, total_bytes = segment.count, segment.total_bytes
+    sums = len(segment.sums) + len(segment.sizes)
     ledger_bytes = blocks * BLOCK_LEDGER_BYTES + sums * SUM_LEDGER_BYTES + SEGMENT_LEDGER_BYTES
     overfills_ledger = saved and ledger_bytes > total_bytes * LEDGER_SHARE
     return overfills_ledger or _listing_bytes(blocks, sums, 1) > total_bytes * listing_share
@@ -306,7 +307,9 @@ class Published:
                 self._stats.disk_hits += stop - start
             if segment.walks:
                 segment.walks -= stop == segment.count
-                self.policy.sizing.count_matched((start - stop) * footprint(segment.origin.size))
+                self.policy.sizing.count_matched(
+                    (start - stop) * segment.total_bytes // segment.count
+                )
             else:
                 used.append(self._narrow(segment, start, stop))
         if used:
@@ -653,10 +656,10 @@ class Published:
         segment.untrack()
         self.work += 1 + count // BLOCKS_A_WORK
         self._listed_blocks += count
-        self._sums += len(segment.sums)
+        self._sums += len(segment.sums) + len(segment.sizes)
         holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
         holding.blocks += count
-        holding.stored_bytes += count * origin.size
+        holding.stored_bytes += segment.stored_bytes
 
     def _remove(self, segment: Segment, evicted: bool = False) -> None:
         origin, count = segment.origin, segment.count
@@ -668,10 +671,10 @@ class Published:
             self._runs.remove(segment.place)
         self.work += 1 + count // BLOCKS_A_WORK
         self._listed_blocks -= count
-        self._sums -= len(segment.sums)
+        self._sums -= len(segment.sums) + len(segment.sizes)
         holding = self.holdings[origin[:2]]
         holding.blocks -= count
-        holding.stored_bytes -= count * origin.size
+        holding.stored_bytes -= segment.stored_bytes
         if not holding.blocks:
             del self.holdings[origin[:2]]
         segment.published = False
@@ -680,11 +683,11 @@ class Published:
     def _free(self, segment: Segment) -> None:
         if self._persistence:
             self._persistence.remove(segment.entries)
-        self.loans.free(segment.starts, segment.origin.size)
+        self.loans.free(segment.starts, segment.lengths)
 
     def _evict_tail(self, victim: Segment, wanted_bytes: int, clock_s: float) -> None:
         wanted_bytes = max(wanted_bytes, self._least_eviction_bytes, 1)
-        count = -(-wanted_bytes // footprint(victim.origin.size))
+        count = -(-wanted_bytes * victim.count // victim.total_bytes)
         if count < victim.count:
             victim = self._split(victim, victim.count - count)
         stats, age_s = self._stats, max(clock_s - victim.origin.written_s, 0)

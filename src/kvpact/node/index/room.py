@@ -6,16 +6,19 @@ complete, and otherwise only as `orphans.py` allows.
 """
 
 from array import array
+from bisect import bisect
 from collections.abc import Callable, Collection
-from itertools import takewhile
+from itertools import accumulate, takewhile
 from math import inf
 
+from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.eviction.policy import FLOOR_SHARE
 from kvpact.node.index.orphans import Orphans, evictable
 from kvpact.node.index.published import Published
-from kvpact.node.index.staging import Staging, Writes
-from kvpact.node.memory.arena import Arena, footprint
-from kvpact.node.memory.segment import Doubt, Persistence
+from kvpact.node.index.staging import Staging
+from kvpact.node.index.writes import Writes
+from kvpact.node.memory.arena import Arena, Numbers, footprint, footprints
+from kvpact.node.memory.segment import Doubt, Persistence, block_sizes
 from kvpact.timing import ORPHANED_S, TICK_S, VERDICT_S
 
 
@@ -48,20 +51,30 @@ class Room:
         blocks: list[bytes],
         now: float,
         clock_s: float,
+        sizes: Numbers,
     ) -> Writes | None:
-        """Writes for as many of the first blocks as are new, differ, and find room."""
+        """Writes for as many of the first blocks as are new, differ, and find room. `sizes` are as
+        in `Segment`."""
         origin, count = staging.origin, len(blocks)
         if not staging.writes.keys().isdisjoint(positions):
             count = next(at for at, position in enumerate(positions) if position in staging.writes)
         if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
             count = 1
-        if not (count := self._make_room(staging, count, now, clock_s)):
+        lengths = ALL_PLAIN
+        if sizes:
+            lengths = footprints(block_sizes(sizes[: count * origin.ranks], origin.ranks))
+            count = len(starts := self._take_each(staging, lengths, 1, now, clock_s))
+            sizes, lengths = sizes[: count * origin.ranks], lengths[:count]
+        elif count := self._make_room(staging, count, footprint(origin.size), now, clock_s):
+            starts = self._arena.take(count, origin.size)
+            self._published.policy.taken_bytes += count * footprint(origin.size)
+        if not count:
             return None
-        starts = self._arena.take(count, origin.size)
-        self._published.policy.taken_bytes += count * footprint(origin.size)
         sums = array("Q", [0]) * (count * origin.ranks)
         tag = staging.offload.tag
-        return Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
+        writes = Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
+        writes.sizes, writes.footprints = sizes, lengths
+        return writes
 
     def save(self, staging: Staging, writes: Writes, order: int, clock_s: float) -> bool:
         """Put writes that are about to be complete in the ledger. False if it has no room."""
@@ -89,12 +102,28 @@ class Room:
         """Does nothing while slices are still being copied in. The last to end calls it again."""
         if not writes.arriving:
             size = staging.origin.size
-            self._published.loans.free(writes.starts, size)
-            self._published.policy.taken_bytes -= len(writes.starts) * footprint(size)
+            for starts, lengths in writes.room(size):
+                self._published.loans.free(starts, lengths)
+            self._published.policy.taken_bytes -= writes.total_bytes(size)
 
-    def _make_room(self, staging: Staging, count: int, now: float, clock_s: float) -> int:
+    def _take_each(
+        self, staging: Staging, lengths: Numbers, each: int, now: float, clock_s: float
+    ) -> Numbers:
+        """Starts for these footprints, of which a block has `each`, as far as the blocks fit."""
+        count, ends = len(lengths) // each, list(accumulate(lengths))
+        fitting = self._make_room(staging, count, -(-ends[-1] // count), now, clock_s)
+        if fitting < count:  # the first may be far larger than the mean
+            self._make_room(staging, 1, ends[each - 1], now, clock_s)
+        if not (taken := bisect(ends, self._arena.free_bytes) // each * each):
+            return array("Q")
+        self._published.policy.taken_bytes += ends[taken - 1]
+        return self._arena.take_each(lengths[:taken])
+
+    def _make_room(
+        self, staging: Staging, count: int, block_bytes: int, now: float, clock_s: float
+    ) -> int:
         """How many of the blocks now fit."""
-        arena, published, block_bytes = self._arena, self._published, footprint(staging.origin.size)
+        arena, published = self._arena, self._published
         count = min(count, arena.capacity_bytes // block_bytes)
         if arena.free_bytes + published.policy.held_bytes < count * block_bytes:
             self._clear_silent(staging, count * block_bytes, now)
@@ -107,7 +136,7 @@ class Room:
             ):
                 break
         if count := min(count, arena.free_bytes // block_bytes):
-            published.avoid_crumbs(count, staging.origin.size, clock_s)
+            published.avoid_crumbs(count, block_bytes, clock_s)
         return count
 
     def _evict_old_orphan(self, incoming_bytes: int) -> bool:

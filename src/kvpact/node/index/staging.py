@@ -1,14 +1,14 @@
 """One offload's writes on a node, from their first slice to their verdict."""
 
 from array import array
-from itertools import compress, repeat
+from itertools import repeat
 from math import inf
 from typing import Any
 
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from kvpact.node.eviction.ranking import depth_at
+from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
@@ -19,24 +19,6 @@ STAGING_POSITIONS = 4  # what an offload counts for by itself
 
 Abstentions = list[tuple[bytes, int]]
 """Offloads' tags, each with its `Staging.abstained`."""
-
-
-class Writes(Struct, eq=False, gc=False):
-    """Staged writes whose slices have so far come together. Their ids differ.
-
-    Ranks mostly send the same batches. Where one does not, the writes are split.
-    """
-
-    tag: bytes  # of their offload
-    positions: list[int]
-    ids: list[bytes]
-    starts: Numbers  # in the arena
-    sums: Numbers  # one for each rank of each block
-    missing: int  # ranks whose slices have not arrived in full
-    begun: int = 0  # ranks whose slices have started to arrive, as bits
-    arriving: int = 0  # those of them that are still being copied in, and so hold the space
-    order: int = 0  # rises with the writes that become complete; 0 until these do
-    entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, once complete
 
 
 class Staging(Struct, eq=False, gc=False):
@@ -100,53 +82,32 @@ class Staging(Struct, eq=False, gc=False):
 
     def _split(self, head: Writes, at: int) -> Writes:
         assert not head.order
-        sums_at = at * self.origin.ranks
-        tail = replace(
-            head,
-            positions=head.positions[at:],
-            ids=head.ids[at:],
-            starts=head.starts[at:],
-            sums=head.sums[sums_at:],
-        )
-        head.positions, head.ids = head.positions[:at], head.ids[:at]
-        head.starts, head.sums = head.starts[:at], head.sums[:sums_at]
+        tail = head.keep(slice(at), slice(at, None))
         self.writes.update(dict.fromkeys(tail.positions, tail))
         return tail
 
     def evict(self, writes: Writes, count: int) -> Writes:
         """Take the first `count` out of these writes, and return them."""
-        gone = self.select(writes, [at < count for at in range(len(writes.ids))])
-        writes.positions, writes.ids = writes.positions[count:], writes.ids[count:]
-        writes.starts, writes.sums = writes.starts[count:], writes.sums[len(gone.sums) :]
-        writes.entries = writes.entries[count:]
+        gone = writes.keep(slice(count, None), slice(count))
         for position in gone.positions:
             del self.writes[position]
         self.answer(gone.positions, codes.STORE_FULL)
         self.any_evicted = True
         return gone
 
-    def select(self, writes: Writes, chosen: list[bool]) -> Writes:
-        ranks = self.origin.ranks
-        return replace(
-            writes,
-            positions=list(compress(writes.positions, chosen)),
-            ids=list(compress(writes.ids, chosen)),
-            starts=array("Q", compress(writes.starts, chosen)),
-            sums=array("Q", [s for at, s in enumerate(writes.sums) if chosen[at // ranks]]),
-            entries=array("Q", compress(writes.entries, chosen)),
-        )
-
     def segment(self, writes: Writes) -> Segment:
         ids, stamps = b"".join(writes.ids), self.stamps_at(writes.positions)
         segment = Segment(self.origin, ids, writes.starts, stamps, writes.sums, writes.entries)
         segment.depth, segment.place = depth_at(writes.positions[0]), self.place
+        segment.sizes, segment.footprints = writes.sizes, writes.footprints
         return segment
 
     def segments(self, stored: list[Writes]) -> list[Segment]:
         """The writes in the order of their chain, joined into few segments. Their ids differ."""
         segments: list[Segment] = []
         for segment in map(self.segment, sorted(stored, key=lambda writes: writes.positions[0])):
-            if segments and segments[-1].count + segment.count <= MAX_SEGMENT_BLOCKS:
+            alike = segments and bool(segments[-1].sizes) == bool(segment.sizes)
+            if alike and segments[-1].count + segment.count <= MAX_SEGMENT_BLOCKS:
                 segments[-1].extend(segment)
             else:
                 segments.append(segment)
@@ -157,6 +118,7 @@ class Staging(Struct, eq=False, gc=False):
         writes = Writes(self.offload.tag, positions, saved.ids, saved.starts, saved.sums, 0)
         writes.begun, writes.order = (1 << self.origin.ranks) - 1, order
         writes.entries = saved.entries
+        writes.sizes, writes.footprints = saved.sizes, saved.footprints
         return writes
 
     @property

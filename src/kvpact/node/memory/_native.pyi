@@ -49,7 +49,8 @@ class Space:
         """How much lies in gaps of `least_bytes` or more, counting up to `enough_bytes`."""
 
     def give(self, starts: array[int], length: int, /) -> None: ...
-    def give_extents(self, extents: array[int], /) -> None: ...
+    def give_extents(self, extents: array[int], /) -> None:
+        """Every unit that they touch."""
 
 def cut(extents: array[int], offset: int, size: int, /) -> list[tuple[int, int]]:
     """The `size` bytes at `offset` in a block that lies in these extents."""

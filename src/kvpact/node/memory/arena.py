@@ -11,6 +11,7 @@ crumbs lie until their neighbours are free too. journal/pauses.md has the trials
 
 from array import array
 from collections.abc import Iterable
+from itertools import accumulate, chain
 from typing import TypeAlias
 
 from kvpact.node.memory._native import Space, cut
@@ -22,10 +23,16 @@ CRUMB_BYTES, CRUMB_SHARE = 512 << 10, 1 / 8  # of the block
 IDLE_CRUMBS_SHARE = 1 / 8  # of the capacity; beyond it, crumbs are used
 
 Numbers: TypeAlias = "array[int]"
+Lengths: TypeAlias = "int | Numbers"
+"""The bytes of some blocks: one number for all, or one for each."""
 
 
 def footprint(size: int) -> int:
     return -(-size // GRAIN_BYTES) * GRAIN_BYTES
+
+
+def footprints(sizes: Iterable[int]) -> Numbers:
+    return array("Q", [size + -size % GRAIN_BYTES for size in sizes])
 
 
 def _crumb_bytes(length: int) -> int:
@@ -64,7 +71,50 @@ class Arena:
             starts.append(extents[0])
         return starts
 
-    def give(self, starts: Numbers, size: int) -> None:
+    def take_each(self, lengths: Numbers) -> Numbers:
+        """As `take`, for blocks with these footprints."""
+        if together := self.space.take(1, total := sum(lengths)):
+            self._taken_bytes += total
+            return array("Q", accumulate(lengths[:-1], initial=int.from_bytes(together, "little")))
+        return array("Q", [self.take(1, length)[0] for length in lengths])
+
+    def free_all_but(self, start: int, size: int, kept: list[Extent]) -> None:
+        """Those stretches of the block are in order, and share no grain."""
+        freed, at = array("Q"), 0
+        for offset, length in [*kept, (footprint(size), 0)]:
+            if unused := offset - offset % GRAIN_BYTES - at:
+                freed.extend(chain(*self.slices([start], at, unused)))
+            at = footprint(offset + length)
+        self.space.give_extents(freed)
+
+    def dissolve(self, starts: Numbers) -> None:
+        """These are blocks no more. Their room stays taken, for `join`."""
+        for start in self.scattered.keys() & starts:
+            del self.scattered[start]
+
+    def join(self, extents: Iterable[Extent]) -> int:
+        """Make one block of room that is taken, and return its start. Extents need not begin or
+        end with a grain, but two may share one only if the second goes on from the first."""
+        joined = array("Q")
+        for offset, length in extents:
+            if joined and joined[-2] + joined[-1] == offset:
+                joined[-1] += length
+            else:
+                joined.extend((offset, length))
+        self.scattered[joined[0]] = joined
+        return joined[0]
+
+    def footprint_at(self, start: int, size: int) -> int:
+        """Of a block that may have been joined."""
+        if (extents := self.scattered.get(start)) is None:
+            return footprint(size)
+        pairs = zip(extents[::2], extents[1::2], strict=True)
+        return sum([footprint(offset % GRAIN_BYTES + length) for offset, length in pairs])
+
+    def give(self, starts: Numbers, size: Lengths) -> None:
+        if not isinstance(size, int):
+            extents = map(self.scattered.pop, starts, zip(starts, size, strict=True))
+            return self.space.give_extents(array("Q", chain.from_iterable(extents)))
         if (scattered := self.scattered) and not scattered.keys().isdisjoint(starts):
             whole = array("Q", [start for start in starts if start not in scattered])
             for start in scattered.keys() & starts:

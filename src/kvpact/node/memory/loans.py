@@ -3,8 +3,9 @@ clock."""
 
 from array import array
 from collections import Counter
+from itertools import repeat
 
-from kvpact.node.memory.arena import Arena, Numbers
+from kvpact.node.memory.arena import Arena, Lengths, Numbers
 
 
 class Loans:
@@ -23,9 +24,10 @@ class Loans:
             elif size := self._gone.pop(start, 0):
                 self._arena.give(array("Q", [start]), size)
 
-    def free(self, starts: Numbers, size: int) -> None:
+    def free(self, starts: Numbers, size: Lengths) -> None:
         """Give these blocks' space back, each as soon as it is not lent."""
         if self._answers and (lent := self._answers.keys() & starts):
-            self._gone.update(dict.fromkeys(lent, size))
-            starts = array("Q", [start for start in starts if start not in lent])
+            sizes = dict(zip(starts, repeat(size) if isinstance(size, int) else size, strict=False))
+            self._gone.update({start: sizes.pop(start) for start in lent})
+            starts, size = array("Q", sizes), array("Q", sizes.values())
         self._arena.give(starts, size)

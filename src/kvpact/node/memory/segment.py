@@ -16,13 +16,19 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from kvpact.keys.identity import ID_BYTES, split_ids
+from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.memory._native import untrack
-from kvpact.node.memory.arena import Arena, Numbers, footprint
+from kvpact.node.memory.arena import Arena, Lengths, Numbers, footprint
 from kvpact.node.memory.forks import Branches
 
 MAX_SEGMENT_BLOCKS = 256
 RECENT_BATCHES = 64
 NO_IDENTITY = bytes(ID_BYTES)
+
+
+def block_sizes(sizes: Numbers, slices: int) -> list[int]:
+    """The stored bytes of each block, from the sizes of its slices."""
+    return list(map(sum, zip(*[iter(sizes)] * slices, strict=True)))
 
 
 @lru_cache(RECENT_BATCHES)
@@ -37,7 +43,7 @@ class Origin(NamedTuple):
 
     generation: bytes
     identity: bytes
-    size: int  # of a block, in bytes
+    size: int  # of a plain block, in bytes
     ranks: int
     written_s: float  # when the offload began here, in Unix time
 
@@ -57,6 +63,10 @@ class Segment(Struct, eq=False, gc=False):
     stamps: Numbers  # name the writes
     sums: Numbers  # `ranks` checksums for each block
     entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, if there is one
+    # A block is its slices' stored bytes, end to end. A slice is *coded* if it has fewer of those
+    # than plain ones. Unless some slice here is, both of these are empty.
+    sizes: Numbers = ALL_PLAIN  # `ranks` for each block
+    footprints: Numbers = ALL_PLAIN  # of each block, in the arena
     branches: Branches | None = None  # of the last block
     place: bytes = b""  # of the run under which it is listed
     published: bool = True  # False once it has gone
@@ -109,7 +119,22 @@ class Segment(Struct, eq=False, gc=False):
 
     @property
     def total_bytes(self) -> int:
-        return len(self.starts) * footprint(self.origin.size)
+        return sum(self.footprints) or len(self.starts) * footprint(self.origin.size)
+
+    @property
+    def lengths(self) -> Lengths:
+        return self.footprints or self.origin.size
+
+    @property
+    def stored_bytes(self) -> int:
+        return sum(self.sizes) or len(self.starts) * self.origin.size
+
+    def stored_sizes(self, start: int, stop: int) -> list[int]:
+        """Of each of these blocks."""
+        if not self.sizes:
+            return [self.origin.size] * (stop - start)
+        ranks = self.origin.ranks
+        return block_sizes(self.sizes[start * ranks : stop * ranks], ranks)
 
     @property
     def is_fork(self) -> bool:
@@ -118,6 +143,8 @@ class Segment(Struct, eq=False, gc=False):
 
     def untrack(self) -> None:
         untrack(self.origin, self.starts, self.stamps, self.sums, self.entries)
+        if self.sizes:
+            untrack(self.sizes, self.footprints)
 
     def split(self, at: int) -> "Segment":
         """Keep the first `at` blocks, and return the others."""
@@ -134,10 +161,17 @@ class Segment(Struct, eq=False, gc=False):
         self.packed_ids = self.packed_ids[: at * ID_BYTES]
         self.starts, self.stamps = self.starts[:at], self.stamps[:at]
         self.sums, self.entries, self.branches = self.sums[:sums_at], self.entries[:at], None
+        if self.sizes:
+            self.sizes, tail.sizes = self.sizes[:sums_at], self.sizes[sums_at:]
+            self.footprints, tail.footprints = self.footprints[:at], self.footprints[at:]
         return tail
 
     def extend(self, other: "Segment") -> None:
         """Take in the blocks of another, which follow its own in the same offload."""
+        assert bool(self.sizes) == bool(other.sizes)
+        if other.sizes:
+            self.sizes += other.sizes
+            self.footprints += other.footprints
         self.packed_ids += other.packed_ids
         self.starts += other.starts
         self.stamps += other.stamps

@@ -48,7 +48,7 @@ from kvpact.node.volume.ledger import (
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
 from kvpact.sizes import format_size
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 HEADER, BLOCKS, LEDGER, DIGEST, LOG = FILES = (
     "kvpact.json",
     "kvpact.blocks",

@@ -24,14 +24,18 @@ otherwise 0.
     blocks                  u8
     two states              each a bitmap of the shown blocks and one of the fork points
     generation, identity    16 bytes each; the body begins here
-    block bytes, ranks      u64, u16
+    plain block bytes       u64
+    ranks, flags            u8 each. Flag 1: it has sizes. Any other is for a later format, which
+                            can thus add fields to some records, and leave the rest as they are
     when it was written     f64, in seconds
     scattered extents       u32
     ids                     16 bytes a block
     starts in the arena     u64 a block
     stamps                  u64 a block
     checksums               u64 for each rank of each block
-    each scattered extent   its block's start, its offset and its length: u64 each
+    sizes                   u32 for each rank of each block, if any slice is coded: its stored bytes
+    each scattered extent   its block's start, its offset and its length: u64 each. It takes every
+                            grain of the arena that it touches
     the offload's tag       16 bytes; this and the next matter only while it is in doubt
     order * 65,536 + keys   u64: its place among complete writes, and the keys of its offload
 
@@ -81,7 +85,8 @@ _UNMARKED, _FIRST_COPY, _FIRST_IN_DOUBT, _DRAFT = 0, 2, 4, 6  # a second copy's 
 _LAST = 0xFFFF_FFFF
 _PIECE_BYTES = CELL_BYTES - 4  # of a record, in one cell
 _STATES_AT = 1  # after the number of blocks
-_BODY = struct.Struct("<16s16sQHdI")  # an Origin, and the number of scattered extents
+_BODY = struct.Struct("<16s16sQBBdI")  # an Origin with the flags, and the scattered extents
+_HAS_SIZES = 1
 _DOUBT = struct.Struct("<16sQ")
 _SCATTERED_BYTES = 24  # a block's start, and one of its extents
 
@@ -364,7 +369,7 @@ def _digest_body(first_cell: int, data: bytes) -> int:
 def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes = b"") -> bytes:
     """A record with empty states. `rest` follows its extents."""
     starts, ranks = segment.starts[start:stop], segment.origin.ranks
-    scattered = array("Q")
+    origin, flags, scattered = segment.origin, _HAS_SIZES if segment.sizes else 0, array("Q")
     for block_start in filter(arena.scattered.__contains__, starts):
         extents = arena.scattered[block_start]
         numbers = array("Q", [block_start]) * (len(extents) // 2 * 3)
@@ -373,11 +378,12 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes =
     data = b"".join(
         [
             bytes([stop - start]) + bytes(4 * _mask_bytes(stop - start)),
-            _BODY.pack(*segment.origin, len(scattered) // 3),
+            _BODY.pack(*origin[:4], flags, origin.written_s, len(scattered) // 3),
             segment.packed_ids[start * ID_BYTES : stop * ID_BYTES],
             starts,
             segment.stamps[start:stop],
             segment.sums[start * ranks : stop * ranks],
+            segment.sizes[start * ranks : stop * ranks],
             scattered,
             rest,
         ]
@@ -388,16 +394,21 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes =
 def _decode(record: _Record, data: bytes, arena: Arena) -> tuple[list[Segment], bytes]:
     """Its shown blocks, and what follows its extents."""
     body = _body(data)
-    *fields, extents = _BODY.unpack_from(body)
-    origin, count = Origin(*fields), record.blocks
+    generation, identity, size, ranks, flags, written_s, extents = _BODY.unpack_from(body)
+    origin, count = Origin(generation, identity, size, ranks, written_s), record.blocks
     at = _BODY.size + count * ID_BYTES
     ids = body[_BODY.size : at]
-    end = at + count * 8 * (2 + origin.ranks)
-    numbers, rest_at = array("Q", body[at:end]), end + extents * _SCATTERED_BYTES
+    sizes_at = at + count * 8 * (2 + ranks)
+    end = sizes_at + (4 * count * ranks if flags & _HAS_SIZES else 0)
+    numbers, rest_at = array("Q", body[at:sizes_at]), end + extents * _SCATTERED_BYTES
     starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
     segment = Segment(origin, ids, starts, stamps, sums, _entries(record))
     if extents:
         _decode_scattered(array("Q", body[end:rest_at]), starts, record.shown, arena)
+    if flags & _HAS_SIZES:
+        segment.sizes = array("I", body[sizes_at:end])
+        stored = segment.stored_sizes(0, count)
+        segment.footprints = array("Q", map(arena.footprint_at, starts, stored))
     # Cut, from the end, after each fork point and wherever a shown block meets one that is not.
     cuts = (record.shown ^ record.shown >> 1 | record.forks) & (1 << count - 1) - 1
     segments = []

@@ -12,6 +12,7 @@
 #define LAST UINT32_MAX
 #define RECORD_BLOCKS 128
 #define BODY_HEAD_BYTES 54
+#define HAS_SIZES 1
 #define DOUBT_BYTES 24
 #define EXTENT_BYTES 24 /* a block's start, and the offset and length of a part of it */
 enum { UNMARKED, FIRST_COPY = 2, SECOND_COPY, FIRST_IN_DOUBT, SECOND_IN_DOUBT, DRAFT };
@@ -85,7 +86,9 @@ static int read_record(Reader *reader, uint64_t cell, Record *record, int with_d
     if (mark < FIRST_COPY || mark > SECOND_IN_DOUBT || !blocks || blocks > RECORD_BLOCKS)
         return damaged();
     const char *body = data + 1 + 4 * mask_bytes, *ids = body + BODY_HEAD_BYTES;
-    size_t ranks = number_at(body + 40, 2), block_fields = ID_BYTES + 16 + 8 * ranks;
+    size_t ranks = number_at(body + 40, 1), flags = number_at(body + 41, 1);
+    if (flags & ~HAS_SIZES) return damaged();
+    size_t block_fields = ID_BYTES + 16 + (flags & HAS_SIZES ? 12 : 8) * ranks;
     *record = (Record){
         .blocks = blocks, .extents = number_at(body + 50, 4),
         .block_bytes = number_at(body + 32, 8),

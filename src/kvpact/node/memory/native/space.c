@@ -84,7 +84,8 @@ static int set_bits(Space *space, uint64_t start, uint64_t length, int taken) {
 }
 
 int space_occupy(Space *space, uint64_t start, uint64_t length) {
-    return set_bits(space, start, length, 1);
+    uint64_t before = start % space->unit_bytes;
+    return set_bits(space, start - before, length + before, 1);
 }
 
 static int set(Space *space, uint64_t start, uint64_t length, int taken) {
@@ -237,7 +238,10 @@ static PyObject *space_give_extents(Space *space, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*", &buffer)) return NULL;
     const uint64_t *extent = buffer.buf, *end = extent + buffer.len / (2 * sizeof *extent) * 2;
     int failed = 0;
-    for (; !failed && extent < end; extent += 2) failed = set(space, extent[0], extent[1], 0);
+    for (; !failed && extent < end; extent += 2) {
+        uint64_t before = extent[0] % space->unit_bytes;
+        failed = set(space, extent[0] - before, extent[1] + before, 0);
+    }
     PyBuffer_Release(&buffer);
     return failed ? NULL : Py_NewRef(Py_None);
 }
