@@ -179,8 +179,8 @@ def print_long_waits(history: History, outcomes: Outcomes) -> None:
         )
         touched += any(
             fault.index in nodes or t.NO_NODE in nodes
-            if fault.target == "node"
-            else fault.target != "etcd" and fault.index == operation["replica"]
+            if fault.target in ("node", "disk")
+            else fault.in_replica and fault.index == operation["replica"]
             for fault in held
         )
     print(

@@ -56,7 +56,7 @@ def replay(tmp_path, times_ms, faults, *options, env=None):
 @pytest.mark.timeout(240)
 @pytest.mark.parametrize("keys", ["--ids=matches", "--plain-keys"])
 def test_a_replay_keeps_every_promise(tmp_path, keys):
-    report, broken = replay(tmp_path, range(0, 60_000, 50), FAULTS, keys)
+    report, broken = replay(tmp_path, range(0, 60_000, 50), FAULTS, keys, "--replica-machines=3")
     assert broken == {} and report["faults"] == 14
     assert min(report["checks"][rule]["checked"] for rule in ("other_write", "unreadable")) > 1000
 

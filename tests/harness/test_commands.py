@@ -24,6 +24,7 @@ from kvpact.harness.history.file import load
 
 KVPACT = [sys.executable, "-m", "kvpact"]
 SMALL = "--ranks 2 --store-nodes 2 --capacity 16MiB --slice-bytes 5000"
+APART = "--ranks 3 --replica-machines 3"
 
 
 def kvpact(words, *more, expect=0):
@@ -112,6 +113,10 @@ def test_check_fails_on_a_bad_history(story, tmp_path):
         ("--workload race --mix 1:1", "--mix is for the chat or prompt workload"),
         ("--prompt-blocks 900", "raise --request-blocks"),
         ("--valkey v --data-dir d", "--data-dir is for the kvpact nodes"),
+        ("--replica-machines 9", "at most the number of ranks, 8"),
+        ("--disk-write-share 0.1", "need --disk-capacity"),
+        ("--disk-capacity 1GiB --valkey v", "--disk-capacity is for the kvpact nodes"),
+        ("--disk-capacity 1GiB --disk-dir /no/such/folder", "is no folder"),
         ("--machine a", "needs --rank-machines"),
     ],
 )
@@ -193,7 +198,7 @@ def test_replicas_that_span_machines_merge_into_one_history(tmp_path, store, rul
     ],
 )
 def test_a_fault_bites_and_the_replica_recovers(fault):
-    report = bench("--ranks 3 --seconds 14 --plain-keys --faults", f"1 {fault} for=3")
+    report = bench(f"{APART} --seconds 14 --plain-keys --faults", f"1 {fault} for=3")
     series = report["series"]
     assert series["failed"][2] + series["refused"][2] > 0
     assert series["failed"][13] + series["refused"][13] == 0 < series["stored"][13]
@@ -202,7 +207,7 @@ def test_a_fault_bites_and_the_replica_recovers(fault):
 @pytest.mark.slow
 @pytest.mark.parametrize("fault", ["slow rank:0.2 delay=0.1", "throttle node:* share=0.1"])
 def test_slowness_shows_in_the_wait(fault):
-    assert bench("--ranks 3 --seconds 3 --faults", f"0 {fault}")["reload_p99_ms"] > 50
+    assert bench(f"{APART} --seconds 3 --faults", f"0 {fault}")["reload_p99_ms"] > 50
 
 
 @pytest.mark.slow
@@ -213,7 +218,7 @@ def test_slowness_shows_in_the_wait(fault):
 def test_every_crash_point_is_reached_and_survived(tmp_path, target, points):
     lines = [f"{1 + 6 * n} crash {target} point={point} for=0" for n, point in enumerate(points)]
     seconds = 6 * len(points)
-    bench(f"--ranks 3 --seconds {seconds} --history", tmp_path / "h", "--faults", ";".join(lines))
+    bench(f"{APART} --seconds {seconds} --history", tmp_path / "h", "--faults", ";".join(lines))
     assert [fault.options["reached"] for fault in load(tmp_path / "h").faults] == ["yes"] * len(
         points
     )
@@ -249,6 +254,7 @@ def test_a_generation_in_use_is_not_retired(schedule):
     [
         ("--data-dir d", "1 readdress node:0", "need --etcd"),
         ("--etcd", "1 readdress node:0", "needs --data-dir"),
+        ("", "1 hang disk:0", "needs --disk-capacity"),
         ("--data-dir d", "1 backup node:1; 2 restore node:0", "needs an earlier `backup node:0`"),
     ],
 )
@@ -273,9 +279,10 @@ def test_faults_are_recorded_as_they_really_held(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("ids", ["matches", "none"])
-def test_random_faults_break_no_promise(ids):
-    report = bench(f"--replicas 2 --ranks 5 --seconds 42 --faults random:2 --ids {ids}")
+@pytest.mark.parametrize(("ids", "machines"), [("matches", 5), ("none", 5)])
+def test_random_faults_break_no_promise(ids, machines):
+    shape = f"--replicas 2 --ranks 5 --replica-machines {machines}"
+    report = bench(f"{shape} --seconds 42 --faults random:2 --ids {ids}")
     assert report["faults"] > 10 and report["checks"]["replica_stuck"]["checked"] > 0
 
 
@@ -321,7 +328,7 @@ def test_a_deadline_ends_reads_that_a_paused_node_holds_up():
 
 @pytest.mark.slow
 def test_the_drill_of_a_rank_crash():
-    output = kvpact("drill rank-crash --ranks 3 --slice-bytes 64KiB").stdout
+    output = kvpact(f"drill rank-crash {APART} --slice-bytes 64KiB").stdout
     assert output.count("slices written") == output.count("failed after") == 3
 
 

@@ -44,7 +44,7 @@ class TestOnRealLinks:
             assert report["link_use"][way] == pytest.approx(share, rel=0.2)
 
     def test_faults_reach_a_node_behind_a_link(self):
-        faults = "'1 partition node:0 for=3; 5 restart rank:0.1'"
+        faults = "'1 partition node:0 for=3; 5 restart rank:0.1' --replica-machines 2"
         report = report_of(f"{BENCH} --node-mbit 200 --seconds 10 --rate 100 --faults {faults}")
         assert report["times_sick"] >= 2 and report["broken_epochs"] >= 1
         assert report["violations"] == 0 < report["series"]["stored"][-1]

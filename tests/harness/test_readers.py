@@ -152,6 +152,7 @@ def test_any_text_gives_a_schedule_or_a_clear_error(plan, pieces):
 def test_a_drawn_schedule_repeats_from_its_seed_and_holds_every_kind(plan):
     kept = ["--data-dir", "kept"]
     plan = msgspec.structs.replace(plan, seconds=1800, etcd_members=3, store_options=kept)
+    plan = msgspec.structs.replace(plan, disk_capacity_bytes=1 << 30, replica_machines=2)
     faults = read_schedule("random:7", plan)
     assert faults == read_schedule("random", plan, seed=7) != read_schedule("random:8", plan)
     assert len(faults) > 500

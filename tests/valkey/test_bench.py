@@ -30,7 +30,7 @@ def test_the_promises_hold_through_faults_evictions_and_old_snapshots(binary, se
         *("--valkey", binary, "--store-nodes", servers, "--capacity", "24MiB"),
         "--store-options=--save '1 1'",
         *("--replicas", 2, "--ranks", 3, "--rate", 600, "--rewrite-share", 0.3),
-        *("--seconds", 28, "--faults", FAULTS),
+        *("--replica-machines", 3, "--seconds", 28, "--faults", FAULTS),
         statuses=(0, 1),
     )
     broken = {name: check for name, check in result["checks"].items() if check["violations"]}

@@ -34,6 +34,7 @@ def run(args: argparse.Namespace) -> int:
         name=fresh_name(),
         workload=Chat(seed=1, blocks_per_s=100, request_blocks=12),
         replicas=2,
+        replica_machines=1,
         ranks=8,
         slice_bytes=64 << 10,
         slots=160,

@@ -39,6 +39,7 @@ def add_parser(subparsers: Subparsers) -> None:
     add("name", choices=DRILLS, help="; ".join(f"{n}: {d.about}" for n, d in DRILLS.items()))
     add("--replicas", type=count(1, 4096), metavar="N")
     add("--ranks", type=count(1, 64), metavar="N")
+    add("--replica-machines", type=count(1, 64), default=1, metavar="N", help="as for bench")
     add("--store-nodes", type=count(2, 1024), metavar="N")
     add("--slice-bytes", type=slice_size, metavar="SIZE")
     add("--link-rate", type=size, default=250 * 10**6, metavar="SIZE", help="a second; 250MB")
@@ -66,6 +67,7 @@ def run(args: argparse.Namespace) -> int:
         history_path=args.history,
         log_path=args.log,
         say=say,
+        replica_machines=args.replica_machines,
     )
     if args.name == "rank-crash" and setting.ranks < 3:
         raise HarnessError("rank-crash needs 3 ranks or more, so that a majority survives")

@@ -29,7 +29,7 @@ NODE_PORT = 7400  # on a host of its own
 
 def relayed_groups(plan: Plan, fault: Fault) -> list[tuple[str, int]]:
     """The replicas and nodes through whose relays the fault works."""
-    if fault.action not in RELAYED_ACTIONS:
+    if fault.action not in RELAYED_ACTIONS or fault.target == "disk":
         return []
     if fault.target == "node":
         return [("node", fault.index)]
@@ -207,6 +207,11 @@ class Layout:
                 process.inside = (
                     self._replica_hosts[replica].entrance if self._replica_hosts else ()
                 )
+
+    def machine_of(self, replica: int, rank: int) -> list[Rank]:
+        """Empty if it is another machine."""
+        places = ((replica, each) for each in self.plan.machine_ranks(replica, rank))
+        return [self.ranks[place] for place in places if place in self.ranks]
 
     @property
     def processes(self) -> list[Process]:

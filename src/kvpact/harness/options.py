@@ -273,7 +273,8 @@ def _hosts(text: str) -> list[str]:
 
 
 def _validate(plan: Plan) -> None:
-    largest, actions = plan.workload.least_slots, {fault.action for fault in plan.faults}
+    largest = plan.workload.least_slots
+    actions = {fault.action for fault in plan.faults if fault.target != "disk"}
     block_bytes = plan.ranks * plan.slice_bytes
     if plan.naive_retries and plan.slots < largest:  # a chain is cut into parts that fit
         raise HarnessError(f"--slots must be at least {largest}, the longest operation")
@@ -319,6 +320,12 @@ def _validate_volumes(plan: Plan) -> None:
             raise HarnessError(f"{fault} needs --data-dir")
         if fault.action == "readdress" and plan.spread:
             raise HarnessError("readdress works on one machine")
+        if fault.target == "disk" and not plan.disk_capacity_bytes:
+            raise HarnessError(f"{fault} needs --disk-capacity")
+        if fault.action == "reboot" and plan.valkey:
+            raise HarnessError(
+                "reboot is for kvpact nodes; Valkey saves nothing here, so use restart"
+            )
         if fault.action == "backup":
             backed_up.add(fault.index)
         if fault.action == "restore" and fault.index not in backed_up:

@@ -14,6 +14,9 @@ from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore, pars
 
 RELAYED_ACTIONS = ("partition", "slow")
 RANK_TARGETS = ("rank", "scheduler", "executor", "leader")
+SHARING_TARGETS = ("machine", "keeper", "starter")  # these matter where ranks share an executor
+EXECUTOR_TARGETS = ("executor", "keeper")  # which kvpact replaces by itself
+STORE_TARGETS = ("node", "disk", "etcd")
 STORE_LINGER_S = 5.0  # after the load, for which a machine's nodes serve the others' last work
 RECOMPUTE_BYTES_PER_S = 6 * 10**9
 
@@ -23,7 +26,7 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
 
     at_s: float
     action: str
-    target: str  # one of RANK_TARGETS, "node", "etcd" or "replica"
+    target: str  # one of the targets above, or "replica"
     index: int  # the node's, the etcd member's or the replica's
     rank: int = 0
     for_s: float | None = None  # None: to the end of the run
@@ -34,13 +37,17 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
         return float("inf") if self.for_s is None else self.at_s + self.for_s
 
     @property
+    def in_replica(self) -> bool:
+        return self.target not in STORE_TARGETS
+
+    @property
     def touches_store(self) -> bool:
         return self.spares_ranks or self.options.get("from") == "all"
 
     @property
     def spares_ranks(self) -> bool:
         """Whether the ranks still run and reach each other."""
-        return self.target == "node" or self.needs_etcd or self.options.get("from") == "store"
+        return not self.in_replica or self.needs_etcd or self.options.get("from") == "store"
 
     @property
     def changes_weights(self) -> bool:
@@ -58,7 +65,7 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def subject(self) -> str:
-        if self.target in ("rank", "scheduler", "executor"):
+        if self.target in ("rank", "scheduler", "executor", *SHARING_TARGETS):
             return f"{self.target}:{self.index}.{self.rank}"
         return f"{self.target}:{self.index}"
 
@@ -147,6 +154,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return any(word.partition("=")[0] == "--data-dir" for word in self.store_options)
 
     @property
+    def disks_take_all(self) -> bool:
+        return bool(self.disk_capacity_bytes) and self.disk_write_share == 1
+
+    @property
     def on_valkey(self) -> bool:
         return bool(self.valkey) or isinstance(self.named_store, ValkeyStore)
 
@@ -163,6 +174,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
             dealing = self.ranks, self.replica_machines
             homes = [machine_of(each, *dealing) for each in range(self.ranks)]
         return [each for each, home in enumerate(homes) if home == homes[rank]]
+
+    def is_on_one_machine(self, replica: int) -> bool:
+        return bool(self.replica_machines) and len(self.machine_ranks(replica, 0)) == self.ranks
+
+    def shares_executor(self, replica: int, rank: int) -> bool:
+        return len(self.machine_ranks(replica, rank)) > 1
+
+    def must_replace(self, fault: Fault) -> bool:
+        """Whether it freezes a shared executor or its keeper, which the ranks must not wait for."""
+        freezes = fault.action == "pause" and fault.target in EXECUTOR_TARGETS
+        return freezes and self.shares_executor(fault.index, fault.rank)
 
     def without_password(self) -> "Plan":
         store = self.store and re.sub(r"(?s)://.*@", "://", self.store)

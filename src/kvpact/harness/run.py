@@ -17,9 +17,9 @@ import psutil
 from kvpact.harness.cluster import Context, LocalStore
 from kvpact.harness.cluster.process import start_all
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.faults.active import Scene, wait_until
 from kvpact.harness.faults.injector import Injector
+from kvpact.harness.faults.machines import deaths_asked_for
 from kvpact.harness.history.file import History
 from kvpact.harness.history.tables import DTYPES, Table
 from kvpact.harness.layout import Layout, spread_addresses
@@ -27,6 +27,7 @@ from kvpact.harness.load.driver import DRAIN_TIMEOUT_S
 from kvpact.harness.load.meter import Clock, usage_of
 from kvpact.harness.load.recording import CAUSES
 from kvpact.harness.plan import STORE_LINGER_S, Plan
+from kvpact.harness.storage import staged_bytes
 from kvpact.harness.watchers import watch_cores, watch_owners
 from kvpact.net.query import node_stats
 from kvpact.store_option.locator import FixedStore
@@ -111,6 +112,8 @@ def _require_memory(plan: Plan, machine: str) -> None:
         )
     pools = ranks * (2 * plan.slots * plan.slice_bytes + PROCESS_BYTES)
     store, available = nodes * plan.capacity_bytes, psutil.virtual_memory().available
+    staged = sorted(staged_bytes(plan, node) for node in range(plan.store_nodes))
+    store += sum(staged[len(staged) - nodes :])
     if pools + store > available:
         raise HarnessError(
             f"the run needs {pools / 2**30:.1f} GiB for ranks and {store / 2**30:.1f} GiB for "
@@ -236,12 +239,7 @@ class _Run:
             before = total
 
     def _note_executor_deaths(self) -> None:
-        asked = Counter(
-            (fault.index, fault.rank)
-            for fault in self._history.faults
-            if ACTIONS[fault.action].fatal
-            and (fault.target == "executor" or fault.action == "crash")
-        )
         for place, rank in self._layout.ranks.items():
-            if (unasked := rank.executor_deaths - asked[place]) > 0:
+            asked = deaths_asked_for(self._plan, self._history.faults, *place)
+            if (unasked := rank.executor_deaths - asked) > 0:
                 self._history.crashes.append(f"the executor of {rank.name} died {unasked} times")

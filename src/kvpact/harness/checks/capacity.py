@@ -3,7 +3,8 @@
 Links. Their rates are in the plan. The load is what the requests asked for, whether it was served
 or not. A store that fails makes more load for itself, since what it lost is offloaded again. That
 must not excuse it, so such repeats count only shortly after a fault or a true overload. The nodes'
-links count as one, because spreading the load over them is the system's job.
+links count as one, because spreading the load over them is the system's job. Slices count at the
+size that they shrank to.
 
 Cores. What they carry cannot be known beforehand, so the evidence is that they were 90% busy,
 whoever used them. A system that wastes CPU thus excuses itself; `cpu_s_per_gb` shows that.
@@ -15,7 +16,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import gains
+from kvpact.harness.checks.kept import compression_ratio, gains
 from kvpact.harness.checks.recovery import RECOVERY_LIMIT_S
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
@@ -77,10 +78,12 @@ def _full_links(history: History, outcomes: Outcomes, keys: Array) -> Iterator[_
     asked, made = _blocks_asked_for(history, outcomes, keys), _blocks_sent(outcomes)
     faults = [(fault.at_s, fault.until_s) for fault in history.faults]
 
+    block_bytes = plan.ranks * plan.slice_bytes / compression_ratio(history)
+
     def full(blocks: Array, which: Array | bool, bytes_per_s: Array | float) -> list[Span]:
         """`blocks` has a row for each direction that has this rate."""
         each = (np.bincount(step_of, row * which, steps) for row in blocks)
-        loads = [load * plan.ranks * plan.slice_bytes / STEP_S / bytes_per_s for load in each]
+        loads = [load * block_bytes / STEP_S / bytes_per_s for load in each]
         over = np.any([_over_limit(load) for load in loads], axis=0)
         return [(step * STEP_S, (step + 1) * STEP_S) for step in np.flatnonzero(over).tolist()]
 
@@ -175,7 +178,9 @@ def _busy_cores(history: History) -> Iterator[_Overload]:
         if spans:
             yield from ((*user, spans) for user in _users_of(plan, machine))
     for life in history.lives:
-        yield life.replica, None, _one_core_full(life.tables[Table.SAMPLES], "executor_cpu_ms")
+        shared = plan.shares_executor(life.replica, life.rank)  # then it has several ranks' cores
+        column = "executor_loop_ms" if shared else "executor_cpu_ms"
+        yield life.replica, None, _one_core_full(life.tables[Table.SAMPLES], column)
     for node in np.unique(history.nodes["node"]).tolist():
         yield None, node, _one_core_full(history.nodes[history.nodes["node"] == node], "cpu_ms")
 

@@ -5,15 +5,17 @@ from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.faults.actions import ACTIONS
+from kvpact.harness.faults.machines import loses_memory, struck_ranks
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
 from kvpact.harness.history.outcomes import Array
 from kvpact.harness.history.tables import Rows, Table
 from kvpact.harness.load.meter import CALL_LIMIT_US
-from kvpact.harness.plan import Fault
+from kvpact.harness.plan import Fault, Plan
 
 COMPLETION_LIMIT_S = 2.0
 # Without a core of its own a scheduler waits its turn, even after a page fault. Sleeping or
@@ -27,6 +29,7 @@ def known_faults(history: History) -> list[Fault]:
     """A fault is recorded by the machine that did it. Where machines are missing, the plan stands
     in for what their nodes and etcd suffered."""
     faults = [fault for fault in history.faults if not fault.changes_weights]
+    faults = [fault for fault in faults if fault.target != "disk"]  # which holds nothing else up
     if history.missing_ranks:
         faults += [fault for fault in history.plan.faults if fault.target in ("node", "etcd")]
     return faults
@@ -42,6 +45,7 @@ def check(history: History, findings: Findings) -> None:
     faults, whole = known_faults(history), whole_replicas(history)
     for crash in history.crashes:
         findings.judge_one("crashed", True, crash)
+    _check_replacements(faults, findings)
     for life in history.lives:
         felt = [fault for fault in faults if concerns(fault, life.replica)]
         if life.replica in whole:
@@ -51,15 +55,26 @@ def check(history: History, findings: Findings) -> None:
 
 
 def concerns(fault: Fault, replica: int) -> bool:
-    return fault.target in ("node", "etcd") or fault.index == replica
+    return not fault.in_replica or fault.index == replica
 
 
 def during(faults: list[Fault], begin_s: float, end_s: float) -> list[Fault]:
     return [fault for fault in faults if fault.at_s <= end_s and fault.until_s >= begin_s]
 
 
+def _check_replacements(faults: list[Fault], findings: Findings) -> None:
+    """Such a pause is recorded as lasting until the executor had ended. Not judged if another fault
+    in the replica may have stopped those who had to end it."""
+    for fault in faults:
+        if fault.target == "executor" and "replaced" in fault.options:
+            meanwhile = during(faults, fault.at_s, fault.at_s + COMPLETION_LIMIT_S)
+            if [f for f in meanwhile if not f.spares_ranks and f.index == fault.index] == [fault]:
+                too_long = fault.until_s > fault.at_s + COMPLETION_LIMIT_S
+                findings.judge_one("frozen", too_long, f"{fault}, at {fault.at_s:.3f} s")
+
+
 def _check_completions(history: History, life: Life, felt: list[Fault], findings: Findings) -> None:
-    submits, reports = life.tables[Table.SUBMITS], life.tables[Table.REPORTS]
+    plan, submits, reports = history.plan, life.tables[Table.SUBMITS], life.tables[Table.REPORTS]
     verdicts, skew_s = life.tables[Table.VERDICTS], findings.clock_skew_us / 1e6
     asked = submits[np.searchsorted(submits["op"], reports["op"])]
     begin_s = (asked["due_us"] + asked["lag_us"]) / 1e6
@@ -73,25 +88,35 @@ def _check_completions(history: History, life: Life, felt: list[Fault], findings
         return f"{name}: open from {begin_s[report]:.3f} s to {end_s[report]:.3f} s"
 
     undecided = np.isin(reports["op"], verdicts["op"][verdicts["verdict"] == t.UNDECIDED])
-    for report in np.flatnonzero(undecided).tolist():
+    for report in np.flatnonzero(undecided & (not plan.is_on_one_machine(life.replica))).tolist():
         # Past the end of the load the ranks close, which takes the majority away.
-        gone = {f.rank for f in around(report) if not f.spares_ranks and ACTIONS[f.action].fatal}
-        if 2 * len(gone) >= history.plan.ranks or end_s[report] > history.plan.seconds:
+        deaths = [f for f in around(report) if not f.spares_ranks and loses_memory(f)]
+        if _strike_half(plan, deaths) or end_s[report] > plan.seconds:
             undecided[report] = False
     findings.judge("undecided", reports["refused"] == 0, undecided, describe)
 
+    # A slow disk may keep a reload's bytes moving. It excuses other work no more than a hung one.
+    of_disks = [fault for fault in history.faults if fault.target == "disk"]
     late = end_s - begin_s > COMPLETION_LIMIT_S
     for report in np.flatnonzero(late).tolist():
-        due_s = _completion_due_s(around(report), begin_s[report], life.rank, history.plan.ranks)
+        sick = during(of_disks, begin_s[report], end_s[report])
+        reloads = reports["op"][report] >> t.ID_BITS == t.RELOAD
+        faults = around(report) + [f if reloads else replace(f, action="hang") for f in sick]
+        due_s = _completion_due_s(plan, life, faults, begin_s[report])
         late[report] = end_s[report] > due_s + skew_s
-    findings.judge("late", (reports["refused"] == 0) & bool(felt), late, describe)
+    findings.judge("late", (reports["refused"] == 0) & bool(felt or of_disks), late, describe)
 
 
-def _completion_due_s(faults: list[Fault], begin_s: float, rank: int, ranks: int) -> float:
+def _strike_half(plan: Plan, faults: list[Fault]) -> bool:
+    return 2 * len({rank for fault in faults for rank in struck_ranks(plan, fault)}) >= plan.ranks
+
+
+def _completion_due_s(plan: Plan, life: Life, faults: list[Fault], begin_s: float) -> float:
     """Infinite where nothing is promised: a long wait under load alone is slow, but healthy."""
     hit = [fault for fault in faults if not fault.spares_ranks]
-    cut_off = any(f.rank == rank and not ACTIONS[f.action].fatal for f in hit)
-    no_majority = 2 * len({fault.rank for fault in hit}) >= ranks
+    lasting = [f for f in hit if not ACTIONS[f.action].fatal and not plan.must_replace(f)]
+    cut_off = any(life.rank in struck_ranks(plan, fault) for fault in lasting)
+    no_majority = _strike_half(plan, hit) and not plan.is_on_one_machine(life.replica)
     if not faults or cut_off or no_majority or any(ACTIONS[f.action].gradual for f in faults):
         return math.inf
     return max(begin_s, *(fault.at_s for fault in faults)) + COMPLETION_LIMIT_S
@@ -103,8 +128,8 @@ def explain_slow_calls(history: History, life: Life) -> Array:
     begin_s, end_s = calls["at_us"] / 1e6, (calls["at_us"] + calls["wall_us"]) / 1e6
     paused = np.zeros(len(calls), bool)
     for fault in history.faults:
-        own = fault.target in ("rank", "scheduler")
-        if own and (fault.index, fault.rank) == (life.replica, life.rank):
+        own = fault.target in ("rank", "scheduler", "machine") and fault.index == life.replica
+        if own and life.rank in struck_ranks(history.plan, fault):
             stops = fault.action in ("pause", "throttle")
             paused |= stops & (end_s >= fault.at_s) & (begin_s <= fault.until_s)
     causes = {

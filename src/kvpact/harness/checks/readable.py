@@ -13,14 +13,17 @@ from kvpact.harness.checks.events import NONE_US, Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
 from kvpact.harness.checks.kept import (
+    DISK_BACK_S,
     SETTLE_S,
+    Writes,
+    held_until_us,
     losses,
     losses_of_exact_keys,
     lost_in,
     may_have_lost_any,
-    unevicted_until_us,
+    memory_losses,
 )
-from kvpact.harness.checks.moves import absences
+from kvpact.harness.checks.moves import Move, absences
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array
@@ -37,13 +40,22 @@ def check(history: History, reach: Footprints, findings: Findings) -> Array:
     return rules.check_matches()
 
 
+def needs_no_disk(history: History, reach: Footprints, findings: Findings) -> Array:
+    """For each block, whether it is read by an exact key whose write had to be in memory."""
+    return _Rules(history, reach, findings, on_disk=False).owed_exactly()
+
+
 class _Rules:
-    def __init__(self, history: History, reach: Footprints, findings: Findings) -> None:
+    def __init__(
+        self, history: History, reach: Footprints, findings: Findings, on_disk: bool = True
+    ) -> None:
+        self._on_disk = on_disk
         outcomes, keys = reach.outcomes, reach.keys
         self._history, self._outcomes, self._keys = history, outcomes, keys
         self._reach, self._findings = reach, findings
         self._skew_us = findings.clock_skew_us
         self._kinds, self._verdicts = outcomes.of_blocks("kind"), outcomes.blocks["verdict"]
+        self._reads = np.isin(self._kinds, (t.RELOAD, t.LOOKUP)) & (self._verdicts > t.UNDECIDED)
         absent = outcomes.blocks["cause"] == history.causes.index("absent")
         self._absent = absent & (self._verdicts == t.MISS)
         self._ever_on = functools.cache(reach.ever_on)
@@ -75,7 +87,9 @@ class _Rules:
         rests_on = functools.cache(lambda node: of_stored(holds(node)))
         # From when it was due, since a write under placed keys rests on its request's match.
         due_us = stored["due_us"] - self._skew_us
-        until_us = unevicted_until_us(history, due_us, rests_on)
+        writes = Writes(due_us, stored["last_report_us"] + self._skew_us, stored["replica"])
+        on_disk = self._on_disk and needs != "any node"  # a copy may be too young to be there
+        until_us = held_until_us(history, writes, rests_on, on_disk)
         for loss in (losses_of_exact_keys if exact else losses)(history):
             if needs == "any node":  # a copy may be younger than the backup
                 loss = loss._replace(saved_s=None)
@@ -88,7 +102,12 @@ class _Rules:
 
         begin_us, end_us = self._window_us(asked)
         promised: Array = kept_until_us(slice(None)) >= end_us
-        for away, took_writes_s in absences(history):
+        unread_disks = [
+            (Move(death.index, death.at_s, death.until_s + DISK_BACK_S), death.at_s)
+            for death in memory_losses(history)
+            if on_disk and history.plan.disks_take_all
+        ]
+        for away, took_writes_s in [*absences(history), *unread_disks]:
             out_of_reach = rests_on(away.node) & (due_us <= took_writes_s * 1e6)
             meanwhile = overlaps([(away.begin_s, away.end_s)], begin_us, end_us)
             promised &= ~meanwhile | (kept_until_us(out_of_reach) == NONE_US)
@@ -125,17 +144,22 @@ class _Rules:
     def check_reads(self) -> None:
         """An exact key needs the write that it names, and no rival can hide that one. Any other
         key needs some write of its block."""
-        blocks = self._outcomes.blocks
-        reads = np.isin(self._kinds, (t.RELOAD, t.LOOKUP)) & (self._verdicts > t.UNDECIDED)
-        exact = blocks["asked"] != t.NO_STAMP
-        if (reads & exact).any():
-            stamps = np.where(exact, blocks["asked"], blocks["named"])
-            asked, cases = self._owed(renumber(self._keys, stamps), reads & exact, exact=True)
-            self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
-        if (reads & ~exact).any():
-            asked, cases = self._owed(self._keys, reads & ~exact, exact=False)
+        outcomes = self._outcomes
+        self._findings.judge("unreadable", self.owed_exactly(), self._absent, outcomes.block_name)
+        if (inexact := self._reads & (outcomes.blocks["asked"] == t.NO_STAMP)).any():
+            asked, cases = self._owed(self._keys, inexact, exact=False)
             cases &= self._unrivalled(asked, among=cases & self._absent[asked.at])
             self._findings.judge("unreadable", cases, self._absent[asked.at], asked.name)
+
+    def owed_exactly(self) -> Array:
+        """For each block, whether it is read by an exact key whose write the store must have."""
+        blocks = self._outcomes.blocks
+        exact, owed = blocks["asked"] != t.NO_STAMP, np.zeros(len(blocks), bool)
+        if (self._reads & exact).any():
+            names = renumber(self._keys, np.where(exact, blocks["asked"], blocks["named"]))
+            asked, cases = self._owed(names, self._reads & exact, exact=True)
+            owed[asked.at] = cases
+        return owed
 
     def _owed(self, names: Array, reads: Array, exact: bool) -> tuple[Blocks, Array]:
         """A read at the very place that was written needs only that write's nodes. One at another
@@ -186,7 +210,8 @@ class _Rules:
         a fault is on the block's node, or in a replica that wrote the block."""
         spans: dict[tuple[str, int], list[Span]] = defaultdict(list)
         for fault in self._history.faults:
-            if fault.for_s != 0 and not (fault.changes_weights or fault.only_concerns_map):
+            harmless = fault.changes_weights or fault.only_concerns_map or fault.target == "disk"
+            if fault.for_s != 0 and not harmless:
                 group = "node" if fault.target == "node" else "replica"
                 spans[group, fault.index].append((fault.at_s, fault.until_s + SETTLE_S))
         during = np.zeros(len(asked.at), bool)

@@ -2,7 +2,8 @@
 
 A fault excuses only the operations of its own replica, or those that need its node, from its start
 until the 10 s that recovery may take are over. While blocks change hands, an operation may need any
-node. A join, a drain and an outage of etcd excuse nothing by themselves.
+node. A join, a drain and an outage of etcd excuse nothing by themselves. A sick disk excuses only
+reloads of blocks that may have left its node's memory.
 """
 
 import math
@@ -11,11 +12,17 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from kvpact.harness.checks import capacity
+from kvpact.harness.checks import capacity, readable
 from kvpact.harness.checks.events import Blocks, Timeline
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import FLOOR_SHARE, SETTLE_S, VERDICT_WAIT_S, retirements
+from kvpact.harness.checks.kept import (
+    FLOOR_SHARE,
+    SETTLE_S,
+    VERDICT_WAIT_S,
+    retirements,
+    sick_disks,
+)
 from kvpact.harness.checks.moves import possible_moves
 from kvpact.harness.checks.recovery import RECOVERY_LIMIT_S
 from kvpact.harness.history import History
@@ -42,7 +49,9 @@ class _Trouble:
             span = fault.at_s, _recovered_s(fault, history.faults)
             if fault.action == "drain":
                 self.drained[fault.index].append(span)
-            elif fault.action != "retire" and not fault.only_concerns_map:
+            elif (
+                fault.action != "retire" and fault.target != "disk" and not fault.only_concerns_map
+            ):
                 (self.nodes if fault.target == "node" else self.replicas)[fault.index].append(span)
         for move in possible_moves(history):
             for begin_s, end_s in self.of_any_node():
@@ -146,7 +155,7 @@ class _Rules:
         failed &= ~(self._with_cause("store_full") & self._overfull()[outcomes.blocks["operation"]])
         if history.plan.max_queued_blocks:  # the run asked for these refusals
             failed &= ~self._with_cause("refused_queue_full", "peer_refused")
-        cases = ~excused & ~capacity.overloaded(history, self._reach)
+        cases = ~excused & ~self._from_sick_disk() & ~capacity.overloaded(history, self._reach)
         if history.plan.deadline_s:
             cases &= self._operations["kind"] == t.OFFLOAD
         first = self._operations["start"] + outcomes.leading(~failed)
@@ -156,6 +165,17 @@ class _Rules:
             return f"{outcomes.name(operation)}: {cause}"
 
         self._findings.judge("failed", cases, outcomes.count(failed) > 0, describe)
+
+    def _from_sick_disk(self) -> Array:
+        """For each operation, whether it is a reload that may have needed one."""
+        needs = np.zeros(len(self._operations), bool)
+        if disks := list(sick_disks(self._history)):
+            cold = self._outcomes.of_blocks("kind") == t.RELOAD
+            cold &= ~readable.needs_no_disk(self._history, self._reach, self._findings)
+            for node, span in disks:
+                there = self._outcomes.count(cold & self._reach.ever_on(node)) > 0
+                needs |= there & self._during([span])
+        return needs
 
     def _behind_held_rival(self, mask: Array, excused: Array) -> Array:
         """Whether a fault or a late rank had lately held up another offload of the same block."""

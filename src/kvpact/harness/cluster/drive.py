@@ -99,6 +99,8 @@ class Drive(contextlib.ExitStack):
     def fill(self) -> None:
         """Takes all the free space, as another program might. It blocks while the drive hangs."""
         with contextlib.suppress(OSError), (self.folder / "filler").open("ab") as file:
+            if os.fstat(file.fileno()).st_dev == self.folder.resolve().parent.stat().st_dev:
+                return  # its power is off, so this is the file system beneath
             step = 1 << 30
             while step >= 4096:
                 try:

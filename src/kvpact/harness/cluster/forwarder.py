@@ -36,7 +36,7 @@ class _Relay:
         self._openers: dict[tuple[int, int], int] = {}  # a connection's two ports to a pid
         self._looked_at_s = 0.0
         self._looking = asyncio.Lock()
-        self._free_at_s: dict[tuple[str, bool], float] = {}
+        self._free_at_s: dict[tuple[tuple[str, ...], bool], float] = {}
 
     def set_rules(self, rules: list[Rule]) -> None:
         self._rules, self._version = rules, self._version + 1
@@ -86,7 +86,7 @@ class _Relay:
     def _delay_s(self, rule: Rule, inward: bool, size: int) -> float:
         if rule.bytes_per_s is None:
             return rule.delay_s
-        now_s, link = time.monotonic(), (rule.address, inward)
+        now_s, link = time.monotonic(), (rule.addresses, inward)
         self._free_at_s[link] = max(now_s, self._free_at_s.get(link, 0)) + size / rule.bytes_per_s
         return rule.delay_s + self._free_at_s[link] - now_s
 
@@ -98,7 +98,7 @@ class _Relay:
         return [
             rule
             for rule in self._rules
-            if (connection.address == rule.address and (rule.received if inward else rule.sent))
+            if (connection.address in rule.addresses and (rule.received if inward else rule.sent))
             or (connection.opener in rule.pids and (rule.sent if inward else rule.received))
         ]
 

@@ -9,9 +9,9 @@ from kvpact.harness.cluster.process import Context, Process
 
 
 class Rule(msgspec.Struct, frozen=True):
-    """Applies to the connections that reach `address`, and to those opened by the `pids`."""
+    """Applies to the connections that reach the `addresses`, and to those opened by the `pids`."""
 
-    address: str
+    addresses: tuple[str, ...]
     pids: list[int] = []
     sent: bool = True  # what the target sends
     received: bool = True

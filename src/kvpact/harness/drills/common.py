@@ -13,7 +13,7 @@ from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.history.file import History, save
 from kvpact.harness.history.outcomes import Outcomes
 from kvpact.harness.history.tables import Rows
-from kvpact.harness.options import default_slots, fresh_name
+from kvpact.harness.options import default_slots, fresh_name, validate_machines
 from kvpact.harness.plan import Plan
 from kvpact.harness.report.prefixes import count_prefixes, ideal_hits
 from kvpact.harness.run import Say, run
@@ -72,6 +72,7 @@ class Setting:
     history_path: Path | None
     log_path: Path | None
     say: Say
+    replica_machines: int = 1
 
     @property
     def block_bytes(self) -> int:
@@ -91,10 +92,12 @@ class Setting:
             capacity_bytes=max(
                 NODE_CAPACITY_BLOCKS * self.block_bytes // self.store_nodes, 64 << 20
             ),
+            replica_machines=self.replica_machines,
             own_cores=self.own_cores,
             node_sample_s=NODE_SAMPLE_S,
         )
         plan = msgspec.structs.replace(plan, **more)
+        validate_machines(plan)
         if faults:
             plan = msgspec.structs.replace(plan, faults=read_schedule(faults, plan))
         history = run(plan, self.say, log_path=self.log_path)

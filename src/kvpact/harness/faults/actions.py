@@ -15,14 +15,15 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
+from kvpact.harness.cluster.drive_server import Sickness
 from kvpact.harness.cluster.process import is_running, send_signal
 from kvpact.harness.cluster.relay import Rule
-from kvpact.harness.faults import membership, volumes
+from kvpact.harness.faults import drives, membership, volumes
 from kvpact.harness.faults.active import ActiveFault
 from kvpact.harness.layout import relayed_groups
 from kvpact.harness.load.driver import generation_name
 from kvpact.harness.load.process import Rank
-from kvpact.harness.plan import RANK_TARGETS
+from kvpact.harness.plan import RANK_TARGETS, SHARING_TARGETS
 from kvpact.sizes import parse_size
 
 CRASH_WAIT_S = 3.0  # for a crash point to be reached, after which the process is killed anyway
@@ -47,17 +48,18 @@ async def _kill(active: ActiveFault) -> AsyncIterator[None]:
 @contextlib.asynccontextmanager
 async def _crash(active: ActiveFault) -> AsyncIterator[None]:
     victims = await active.executor()
-    if active.fault.target != "executor":
-        active.child.end_expected = True
-        victims += [process for process in active.child.itself() if process not in victims]
+    whole = active.fault.target in ("executor", "machine")
+    others = await active.processes() if whole else active.child.itself()
+    victims += [process for process in others if process not in victims]
+    for child in active.children:
+        child.end_expected = True
     reached = bool(victims) and await _reach(active, victims)
     if not reached:
         active.began_s = active.scene.clock.now_s()
     send_signal(victims, signal.SIGKILL)
     if active.fault.target != "executor":
         await active.kill()
-    options = active.fault.options | {"reached": "yes" if reached else "no"}
-    active.fault = msgspec.structs.replace(active.fault, options=options)
+    active.note("reached", reached)
     yield
     await active.revive()
 
@@ -80,10 +82,14 @@ async def _reach(active: ActiveFault, victims: list[psutil.Process]) -> bool:
 async def _pause(active: ActiveFault) -> AsyncIterator[None]:
     processes = await active.processes()
     send_signal(processes, signal.SIGSTOP)
+    if replaceable := active.scene.layout.plan.must_replace(active.fault):
+        active.is_over = lambda: not any(map(is_running, processes))
     try:
         yield
     finally:
         send_signal(processes, signal.SIGCONT)
+    if replaceable:
+        active.note("replaced", active.is_over())
 
 
 @contextlib.asynccontextmanager
@@ -109,11 +115,11 @@ async def _throttle(active: ActiveFault) -> AsyncIterator[None]:
 async def _relayed(active: ActiveFault, rule: Rule) -> AsyncIterator[None]:
     layout, fault = active.scene.layout, active.fault
     if not isinstance(active.child, Rank):
-        address, pids = layout.node_addresses[fault.index], []
+        addresses, pids = [layout.node_addresses[fault.index]], []
     else:
-        address = active.child.config.ranks[fault.rank]
+        addresses = [rank.config.ranks[rank.config.rank] for rank in active.machine]
         pids = [process.pid for process in await active.executor()]
-    rule = msgspec.structs.replace(rule, address=address, pids=pids)
+    rule = msgspec.structs.replace(rule, addresses=tuple(addresses), pids=pids)
     relays = [layout.relays[group] for group in relayed_groups(layout.plan, fault)]
     for relay in relays:
         relay.add_rule(rule)
@@ -125,14 +131,16 @@ async def _relayed(active: ActiveFault, rule: Rule) -> AsyncIterator[None]:
 
 def _partition(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
     way = active.options["way"]
-    return _relayed(active, Rule("", sent=way != "in", received=way != "out", hold=True))
+    return _relayed(active, Rule((), sent=way != "in", received=way != "out", hold=True))
 
 
 def _slow(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
     rate = active.options["rate"]
     bytes_per_s = parse_size(rate) if rate else None
     delay_s = float(active.options["delay"])
-    return _relayed(active, Rule("", delay_s=delay_s, bytes_per_s=bytes_per_s))
+    if active.fault.target == "disk":
+        return drives.sicken(active, Sickness(delay_s=delay_s, bytes_per_s=bytes_per_s))
+    return _relayed(active, Rule((), delay_s=delay_s, bytes_per_s=bytes_per_s))
 
 
 @contextlib.asynccontextmanager
@@ -162,16 +170,24 @@ class Action(NamedTuple):
     gradual: bool = False  # the process keeps making progress, so no timeout need fire
 
 
-_PROCESSES = (*RANK_TARGETS, "node")
+_PROCESSES = (*RANK_TARGETS, "node", *SHARING_TARGETS)
+_WORKERS = tuple(target for target in _PROCESSES if target != "keeper")  # with links and steps
+_WITH = {"with": ""}
 ACTIONS = {
-    "kill": Action(_kill, (*_PROCESSES, "etcd"), fatal=True),
-    "restart": Action(_kill, (*_PROCESSES, "etcd"), fatal=True),
+    "kill": Action(_kill, (*_PROCESSES, "etcd"), _WITH, fatal=True),
+    "restart": Action(_kill, (*_PROCESSES, "etcd"), _WITH, fatal=True),
     "stop": Action(_stop, ("node",), fatal=True),
-    "crash": Action(_crash, _PROCESSES, {"point": ""}, fatal=True),
-    "pause": Action(_pause, (*_PROCESSES, "etcd")),
-    "partition": Action(_partition, _PROCESSES, {"way": "both", "from": "peers"}),
-    "slow": Action(_slow, _PROCESSES, {"delay": "0.05", "rate": "", "from": "peers"}, gradual=True),
+    "crash": Action(_crash, _WORKERS, {"point": ""} | _WITH, fatal=True),
+    "pause": Action(_pause, (*_PROCESSES, "etcd"), _WITH),
+    "partition": Action(_partition, _WORKERS, {"way": "both", "from": "peers"}),
+    "slow": Action(
+        _slow, (*_WORKERS, "disk"), {"delay": "0.05", "rate": "", "from": "peers"}, gradual=True
+    ),
     "throttle": Action(_throttle, _PROCESSES, {"share": "0.2"}, gradual=True),
+    "reboot": Action(drives.reboot, ("node",), fatal=True),
+    "fill": Action(drives.fill, ("disk",)),
+    "hang": Action(drives.hang, ("disk",)),
+    "fail": Action(drives.fail, ("disk",)),
     "readdress": Action(volumes.readdress, ("node",), fatal=True),
     "backup": Action(volumes.backup, ("node",)),
     "restore": Action(volumes.restore, ("node",), fatal=True),

@@ -2,19 +2,21 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
 import psutil
 
 from kvpact.harness.cluster.process import START_TIMEOUT_S, Process, send_signal
 from kvpact.harness.layout import Layout
 from kvpact.harness.load.meter import Clock
 from kvpact.harness.load.process import Rank
-from kvpact.harness.plan import Fault
+from kvpact.harness.plan import EXECUTOR_TARGETS, Fault
 
 EXECUTOR_WAIT_S = 5.0
 POLL_GAP_S = 0.01
@@ -56,13 +58,40 @@ class ActiveFault:
         self.scene, self.fault, self.child = scene, fault, child
         self.options = {**defaults, **fault.options}
         self.began_s = scene.clock.now_s()
+        self.is_over: Callable[[], bool] = lambda: False  # sooner than planned
+
+    def note(self, name: str, happened: bool) -> None:
+        """For the history."""
+        options = self.fault.options | {name: "yes" if happened else "no"}
+        self.fault = msgspec.structs.replace(self.fault, options=options)
+
+    @property
+    def machine(self) -> list[Rank]:
+        """The ranks that share the target's executor."""
+        return self.scene.layout.machine_of(self.fault.index, self.fault.rank)
+
+    @property
+    def children(self) -> Sequence[Process]:
+        """Those of the run's own processes that the target includes."""
+        if self.fault.target in EXECUTOR_TARGETS:
+            return []
+        return self.machine if self.fault.target == "machine" else [self.child]
 
     async def processes(self) -> list[psutil.Process]:
-        """A rank stands for its machine: the scheduler and the executor together."""
-        if self.fault.target == "executor":
-            found = await self.executor()
-        else:
-            found = self.child.itself() if self.fault.target == "scheduler" else self.child.family()
+        """A rank includes the processes that serve only itself."""
+        target, found = self.fault.target, [p for child in self.children for p in child.family()]
+        if target == "scheduler":
+            found = self.child.itself()
+        elif target in (*EXECUTOR_TARGETS, "machine"):
+            executor = await self.executor()
+            if target == "keeper" or self.options.get("with") == "keeper":
+                found += _keepers_of(executor)
+            if target != "keeper":
+                found += [process for process in executor if process not in found]
+        elif target == "rank" and len(self.machine) > 1:
+            executor = await self.executor()
+            shared = executor + _keepers_of(executor)
+            found = [process for process in found if process not in shared]
         self.began_s = self.scene.clock.now_s()  # finding them takes a while
         return found
 
@@ -75,20 +104,32 @@ class ActiveFault:
         return rank.executor()
 
     async def kill(self, number: signal.Signals = signal.SIGKILL) -> None:
-        if self.fault.target == "executor":
-            send_signal(await self.processes(), signal.SIGKILL)  # it ignores SIGTERM
-        else:
-            self.child.end_expected = True
-            send_signal(self.child.itself(), number)
-            killed = self.child.process  # freeing a large arena takes the kernel a while
-            await wait_until(lambda: killed.poll() is not None, START_TIMEOUT_S)
+        """What a rank has started must end by itself, unless the whole machine is the target."""
+        doomed = self.child.itself()
+        if self.fault.target in (*EXECUTOR_TARGETS, "machine"):
+            doomed = await self.processes()
+        for child in self.children:
+            child.end_expected = True
+        send_signal(doomed, number)
+        killed = [child.process for child in self.children]  # freeing a large arena takes a while
+        await wait_until(lambda: all(each.poll() is not None for each in killed), START_TIMEOUT_S)
 
     async def revive(self) -> None:
-        """An executor is replaced by its own rank; anything else is started here."""
-        if self.fault.target == "executor" or self.scene.over:
-            return
-        async with self.scene.volumes[self.child.name]:
-            if not self.child.alive:  # an overlapping fault may have started it already
-                self.child.launch()
-        await wait_until(lambda: self.child.ready or not self.child.alive, START_TIMEOUT_S)
-        self.scene.revivals_s[self.child.name].append(self.scene.clock.now_s())
+        """An executor and its keeper are replaced by kvpact; anything else is started here."""
+        if not self.scene.over:
+            await asyncio.gather(*map(self._revive, self.children))
+
+    async def _revive(self, child: Process) -> None:
+        async with self.scene.volumes[child.name]:
+            if not child.alive:  # an overlapping fault may have started it already
+                child.launch()
+        await wait_until(lambda: child.ready or not child.alive, START_TIMEOUT_S)
+        self.scene.revivals_s[child.name].append(self.scene.clock.now_s())
+
+
+def _keepers_of(executors: list[psutil.Process]) -> list[psutil.Process]:
+    """A keeper leads its executor's group. Any other parent has only adopted an orphan."""
+    with contextlib.suppress(psutil.NoSuchProcess, ProcessLookupError):
+        parents = ((executor.parent(), os.getpgid(executor.pid)) for executor in executors)
+        return [parent for parent, leader in parents if parent and parent.pid == leader]
+    return []

@@ -50,7 +50,7 @@ async def isolate(active: ActiveFault) -> AsyncIterator[None]:
     """The node or replica is cut off from etcd, and from nothing else."""
     etcd, group = active.scene.layout.etcd, (active.fault.target, active.fault.index)
     assert etcd
-    rules = [Rule(front, hold=True) for front in etcd.relays[group].routes]
+    rules = [Rule((front,), hold=True) for front in etcd.relays[group].routes]
     for rule in rules:
         etcd.relays[group].add_rule(rule)
     yield

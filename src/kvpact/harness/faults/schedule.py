@@ -13,9 +13,9 @@ import msgspec
 
 from kvpact.crashpoints import EXECUTOR_POINTS, NODE_POINTS
 from kvpact.harness.errors import HarnessError
-from kvpact.harness.faults import membership, volumes
+from kvpact.harness.faults import drives, membership, volumes
 from kvpact.harness.faults.actions import ACTIONS
-from kvpact.harness.plan import RELAYED_ACTIONS, Fault, Plan
+from kvpact.harness.plan import EXECUTOR_TARGETS, RELAYED_ACTIONS, SHARING_TARGETS, Fault, Plan
 from kvpact.harness.textfile import numbered_lines
 from kvpact.sizes import parse_size
 
@@ -39,7 +39,7 @@ _DRAWN_ACTIONS = {
     "switch": 1,
 }
 _INSTANT_ACTIONS = ("switch", "retire", "join", "backup")
-_RESTARTS = ("restart", "stop", "readdress", "restore")  # at once, unless they have `for=`
+_RESTARTS = ("restart", "stop", "reboot", "readdress", "restore")  # at once, without `for=`
 _TARGET = re.compile(r"([a-z]+):(\*|[0-9]{1,9}(?:-[0-9]{1,9})?)(?:\.(\*|[0-9]{1,9}))?")
 
 
@@ -82,11 +82,22 @@ def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
         begin_s = at_s + over_s * nth / len(places)
         if begin_s >= plan.seconds:
             raise ValueError(f"{begin_s:g} s is past the end of the run, at {plan.seconds:g} s")
-        yield Fault(begin_s, action, target, index, rank, for_s, options)
+        fault = Fault(begin_s, action, target, index, rank, for_s, options)
+        if _has_no_link(fault, plan):
+            raise ValueError(
+                f"the ranks of replica {index} share one machine, and have no link between them; "
+                "use from=store or --replica-machines"
+            )
+        yield fault
+
+
+def _has_no_link(fault: Fault, plan: Plan) -> bool:
+    between_ranks = fault.action in RELAYED_ACTIONS and not fault.touches_store
+    return between_ranks and plan.is_on_one_machine(fault.index)
 
 
 def _default_for_s(action: str, target: str) -> float | None:
-    replaced_at_once = ACTIONS[action].fatal and target == "executor"
+    replaced_at_once = ACTIONS[action].fatal and target in EXECUTOR_TARGETS
     return 0.0 if action in (*_RESTARTS, *_INSTANT_ACTIONS) or replaced_at_once else None
 
 
@@ -98,19 +109,23 @@ def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[i
     target, indexes, ranks = match.groups()
     if (ranks is not None) != ("." in _form(target)):
         raise ValueError(f"write {word!r} as {target}:{_form(target)}")
-    group, count = ("node", plan.store_nodes) if target == "node" else ("replica", plan.replicas)
+    group, count = "replica", plan.replicas
+    if target in ("node", "disk"):
+        group, count = "node", plan.store_nodes
     if target == "etcd":
         group, count = "etcd member", plan.etcd_members or MAX_ETCD_MEMBERS
+    once_a_machine = ranks == "*" and target in ("executor", *SHARING_TARGETS)
     return target, [
         (index, rank)
         for index in _choose(indexes, count, group)
         for rank in _choose(ranks or "0", plan.ranks, "rank")
+        if not once_a_machine or rank == plan.machine_ranks(index, rank)[0]
     ]
 
 
 def _form(target: str) -> str:
     forms = {"node": "NODE", "etcd": "MEMBER", "leader": "REPLICA", "replica": "REPLICA"}
-    return forms.get(target, "REPLICA.RANK")
+    return forms.get("node" if target == "disk" else target, "REPLICA.RANK")
 
 
 def _choose(text: str, count: int, noun: str) -> range:
@@ -129,7 +144,9 @@ def _parse_options(words: list[str], action: str, target: str) -> dict[str, str]
         if name not in known or not value or name in options:
             raise ValueError(f"unexpected {word!r}; {action} takes {'=, '.join(known)}=, once each")
         options[name] = value
-    if target == "node" and "from" in options:
+    if "with" in options and (target, options["with"]) != ("executor", "keeper"):
+        raise ValueError("with= is for an executor, as in `kill executor:0.0 with=keeper`")
+    if target in ("node", "disk") and "from" in options:
         raise ValueError("from= is for a rank; a node is cut off from every rank")
     points = NODE_POINTS if target == "node" else EXECUTOR_POINTS
     if action == "crash" and options.get("point") not in points:
@@ -169,7 +186,12 @@ def draw_schedule(plan: Plan, seed: int) -> list[Fault]:
         at_s += draw.expovariate(1 / MEAN_GAP_S)
         if at_s % (STORM_S + CALM_S) > STORM_S:
             at_s += STORM_S + CALM_S - at_s % (STORM_S + CALM_S)
-    for group, wanted in (membership, plan.etcd_members), (volumes, plan.has_data_dirs):
+    groups = {
+        membership: plan.etcd_members,
+        volumes: plan.has_data_dirs,
+        drives: plan.disk_capacity_bytes,
+    }
+    for group, wanted in groups.items():
         last_s = plan.seconds - calm_s
         for begin_s in range(1, math.ceil(last_s), int(STORM_S + CALM_S)):
             if wanted and not plan.spread:
@@ -185,7 +207,8 @@ def _draw_fault(draw: random.Random, plan: Plan, at_s: float) -> list[Fault]:
     if action == "switch":
         gap_s = draw.choice([0, 2 / plan.replicas])  # all at once, or rolling
         return [Fault(at_s + r * gap_s, action, "replica", r, 0, 0.0) for r in range(plan.replicas)]
-    target = draw.choice([*(t for t in ACTIONS[action].targets if t != "etcd"), "node"])
+    undrawn = ("etcd", "disk", *(() if plan.shares_executor(0, 0) else SHARING_TARGETS))
+    target = draw.choice([*(t for t in ACTIONS[action].targets if t not in undrawn), "node"])
     if target == "node" and plan.store:
         target = "rank"
     index = draw.randrange(plan.store_nodes if target == "node" else plan.replicas)
@@ -198,7 +221,13 @@ def _draw_fault(draw: random.Random, plan: Plan, at_s: float) -> list[Fault]:
     if action == "crash":
         points = NODE_POINTS if target == "node" else EXECUTOR_POINTS
         options["point"] = draw.choice([p for p in points if p != "proposed" or rank == 0])
+    if target == "executor" and "with" in ACTIONS[action].options and "keeper" not in undrawn:
+        options |= draw.choice([{}, {"with": "keeper"}])
     fault = Fault(at_s, action, target, index, rank, _default_for_s(action, target), options)
+    if _has_no_link(fault, plan):
+        if plan.store:
+            return []
+        fault = msgspec.structs.replace(fault, options=options | {"from": "store"})
     if fault.for_s is None:
         for_s = round(LONGEST_FAULT_S * draw.random() ** 2 + 0.05, 2)
         fault = msgspec.structs.replace(fault, for_s=for_s)

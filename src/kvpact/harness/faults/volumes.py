@@ -12,6 +12,7 @@ from pathlib import Path
 from kvpact.harness.cluster.process import send_signal
 from kvpact.harness.faults.active import ActiveFault
 from kvpact.harness.plan import Fault, Plan
+from kvpact.harness.storage import data_dir_in
 
 LONGEST_ABSENCE_S = 8.0
 
@@ -49,8 +50,9 @@ async def restore(active: ActiveFault) -> AsyncIterator[None]:
 
 
 def _directory(active: ActiveFault) -> Path:
-    words = [part for word in active.child.command for part in word.split("=", 1)]
-    return Path(words[words.index("--data-dir") + 1])
+    directory = data_dir_in(active.child.command)
+    assert directory
+    return directory
 
 
 def _backup(active: ActiveFault) -> Path:

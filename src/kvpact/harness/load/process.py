@@ -1,5 +1,6 @@
 """A rank's process, as the run that starts it sees it."""
 
+import contextlib
 import sys
 import tempfile
 from collections import Counter
@@ -9,7 +10,7 @@ from typing import IO
 import msgspec
 import psutil
 
-from kvpact.harness.cluster.process import Context, Process
+from kvpact.harness.cluster.process import Context, Process, is_running
 from kvpact.harness.history.file import Life
 from kvpact.harness.history.tables import read_tables
 from kvpact.harness.load.rank import RankConfig, RankStatus
@@ -25,6 +26,7 @@ class Rank(Process):
         self.lives: list[Life] = []
         self.blocks: Counter[str] = Counter()  # by verdict, over all lives
         self.executor_deaths = 0
+        self._executor: list[psutil.Process] = []
         self._record: IO[bytes] | None = None
 
     def launch(self, pass_fds: Sequence[int] = ()) -> None:
@@ -44,12 +46,16 @@ class Rank(Process):
         self.tell(b"%d" % origin_ns)
 
     def executor(self) -> list[psutil.Process]:
-        return [p for p in self.family() if p.pid == self.status.executor_pid]
+        """The one that it last named, which another rank of its machine may have started."""
+        return list(filter(is_running, self._executor)) if self.alive else []
 
     def _on_line(self, line: bytes) -> None:
         status = msgspec.json.decode(line, type=RankStatus)
         self.executor_deaths += status.executor_restarts - self.status.executor_restarts
         self.blocks += Counter(status.blocks) - Counter(self.status.blocks)
+        if status.executor_pid and status.executor_pid != self.status.executor_pid:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self._executor = [psutil.Process(status.executor_pid)]
         self.status, self.ready = status, True
 
     def _on_exit(self, code: int) -> None:

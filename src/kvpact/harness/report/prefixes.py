@@ -42,7 +42,8 @@ def ideal_hits(history: History, outcomes: Outcomes) -> Array | None:
     plan, operations = history.plan, outcomes.operations
     if history.missing_ranks or not plan.capacity_bytes:
         return None
-    capacity = plan.store_nodes * (plan.capacity_bytes // (plan.ranks * plan.slice_bytes))
+    node_bytes = plan.capacity_bytes + plan.disk_capacity_bytes
+    capacity = plan.store_nodes * (node_bytes // (plan.ranks * plan.slice_bytes))
     requests, wanted, kinds = outcomes.requests(), _wanted(outcomes), operations["kind"]
     # Where a request is a chain, its reloads and offloads follow from the real store's hits.
     chains = (kinds == t.MATCH) | (kinds == t.LOOKUP)

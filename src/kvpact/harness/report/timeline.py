@@ -74,14 +74,14 @@ def _mark_faults(history: History, lanes: Axes, others: Sequence[Axes]) -> None:
     for fault in history.faults:
         lane = actions.index(fault.action)
         width_s = max(min(fault.until_s, end_s) - fault.at_s, end_s / 1000)
-        colour = _ORANGE if fault.target == "node" else _RED
+        colour = _RED if fault.in_replica else _ORANGE
         lanes.broken_barh([(fault.at_s, width_s)], (lane - 0.15, 0.3), color=colour)
         if few and fault.at_s > labelled_until_s[fault.action]:
             lanes.text(fault.at_s, lane + 0.2, fault.subject, fontsize=8)
             labelled_until_s[fault.action] = fault.at_s + end_s / 20
         for axes in others if few else ():
             axes.axvspan(fault.at_s, fault.at_s + width_s, color=colour, alpha=0.1, lw=0)
-    marks = [Patch(color=_ORANGE, label="on a node"), Patch(color=_RED, label="in a replica")]
+    marks = [Patch(color=_ORANGE, label="in the store"), Patch(color=_RED, label="in a replica")]
     lanes.legend(handles=marks, loc="upper left", bbox_to_anchor=(1, 1), frameon=False)
     lanes.set_yticks(range(len(actions)), actions)
     lanes.set(ylabel="faults", ylim=(-0.5, max(1, len(actions)) - 0.2))
