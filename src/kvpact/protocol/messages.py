@@ -421,11 +421,8 @@ class Piece(Plain):
     offset: Annotated[int, Meta(ge=0)]
     data: bytes
     unsettled: Unsettled | None = None  # unless they are known to be `stored`
-<<<<<<< Updated upstream
-    on_disk: bool = False  # at the giver
-=======
     sizes: bytes = b""  # array("I"): the stored bytes of each slice. Empty if all are plain
->>>>>>> Stashed changes
+    on_disk: bool = False  # at the giver
 
 
 class Hand(Tagged, tag=42):
