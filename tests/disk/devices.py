@@ -1,15 +1,17 @@
 """A device whose power can be cut, and a drive with its index as a node would hold them."""
 
 import errno
+import itertools
 import random
 
 from kvpact.keys.identity import digest
 from kvpact.node.disk.drive import Drive
 from kvpact.node.disk.index import DriveIndex
-from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES, Entry, Trailer
+from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES, Entry, Trailer, new_label
 from kvpact.protocol.revocations import Log
 
 NODE, GENERATION, IDENTITY = digest("node"), digest("generation"), digest("identity")
+_salts = itertools.count(1)
 
 
 class Stopped(BaseException):
@@ -25,6 +27,7 @@ class FakeDevice:
         self.before = lambda call, at, size: None  # may raise
         self.reads = []
         self.voided = set()  # the pages that were last to be overwritten with zeros
+        self.log, self.is_log_whole = {}, False
 
     def size(self):
         return len(self.seen)
@@ -62,6 +65,19 @@ class FakeDevice:
         self.before("sync", 0, 0)
         self.unsynced.clear()
 
+    def read_log(self):
+        self.before("read_log", 0, 0)
+        return list(self.log), self.is_log_whole
+
+    def mend_log(self):
+        self.before("write_log", 0, 0)
+        self.is_log_whole = True
+
+    def add_to_log(self, records):
+        if new := [record for record in records if record not in self.log]:
+            self.before("write_log", 0, 0)
+            self.log |= dict.fromkeys(new)
+
     def lose_unsynced(self, rng):
         """Each sector is left with any one of its contents, whatever became of the others."""
         kept_share = rng.choice([0, 0.5, 0.9])
@@ -82,7 +98,7 @@ def block(number, size, ranks=2, **fields):
     """An entry, a trailer and slices, all unique to the number."""
     rng = random.Random(number)
     entry = Entry(digest(number), 1 + number, GENERATION, IDENTITY, size, ranks)._replace(**fields)
-    sums, sizes = (tuple(rng.getrandbits(bits) for _ in range(ranks)) for bits in (64, 26))
+    sums, sizes = rng.randbytes(8 * ranks), rng.randbytes(4 * ranks * (number % 2))
     return entry, Trailer(number / 2, number % 100, 2 * size, sums, sizes), rng.randbytes(size)
 
 
@@ -90,10 +106,11 @@ class Mounted:
     def __init__(self, device, capacity_bytes, node_id=NODE, revoked=None):
         self.index = DriveIndex(revoked or Log())
         self.listed = {}  # the ids in each region, as the drive has told
-        self.drive = Drive(device, node_id, capacity_bytes, self.told)
+        label = new_label(node_id, next(_salts), capacity_bytes)
+        self.drive = Drive(device, label, self.told)
 
     def told(self, change):
-        self.index.apply(change)
+        list(self.index.apply(change))
         if change.entries is None:
             self.listed.pop(change.region, None)
         else:
@@ -107,19 +124,25 @@ class Mounted:
     def append(self, written):
         entry, trailer, data = written
         half = len(data) // 2
-        return self.drive.append(entry, trailer, [memoryview(data)[:half], memoryview(data)[half:]])
+        self.drive.append([(entry, trailer, [memoryview(data)[:half], memoryview(data)[half:]])])
 
     def store(self, blocks):
-        assert all(map(self.append, blocks))
+        self.drive.append([(entry, trailer, [memoryview(data)]) for entry, trailer, data in blocks])
         self.drive.commit()
+
+    def find(self, block, stamp=0):
+        return next((found[1:] for found in self.index.find([block], [stamp])), None)
+
+    def read(self, region, entry):
+        data = bytearray(entry.size)
+        (trailer,) = self.drive.read(region, [(entry, [memoryview(data)])])
+        return trailer and (trailer, data)
 
     def has(self, written):
         """False for a miss. Anything else must be the very block."""
-        if not (found := self.index.find(written[0].id, written[0].stamp)):
+        if not (found := self.find(written[0].id, written[0].stamp)):
             return False
-        region, entry = found
-        data = bytearray(entry.size)
-        if not (trailer := self.drive.read(region, entry, [memoryview(data)])):
+        if not (read := self.read(*found)):
             return False
-        assert (entry._replace(sector=0), trailer, data) == written
+        assert (found[1]._replace(sector=0), *read) == written
         return True

@@ -13,6 +13,7 @@ from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES
 from kvpact.protocol.revocations import Log, retirement, withdrawal
 
 CAPACITY = 1200 << 10  # 17 cells
+TRAILER_BYTES = 45  # at least; zeros follow
 
 
 def filled(count=40, size=20_000):
@@ -22,14 +23,22 @@ def filled(count=40, size=20_000):
     return device, mounted, blocks
 
 
-def work_until_stopped(mounted, rng, blocks):
+def work_until_stopped(mounted, rng, blocks, uncommitted):
+    appended = set()  # since the last commit, or the last failure
     for _ in range(40):
         written = block(len(blocks), rng.choice([1, 500, 9000, 9000, 30_000, 70_000, 270_000]))
         blocks[written[0].id] = written
-        with suppress(OSError):
+        uncommitted.add(written[0].id)
+        try:
             mounted.append(written)
+            appended.add(written[0].id)
             if rng.random() < 0.4:
                 mounted.drive.commit()
+                uncommitted -= appended
+            else:  # a region is committed when the next begins
+                uncommitted -= appended - mounted.listed[max(mounted.listed)]
+        except OSError:
+            appended = set()
 
 
 def misbehave(device, rng, error_share):
@@ -56,7 +65,7 @@ def test_kills_and_power_cuts_lose_no_committed_block_and_list_no_other(seed, er
     for _ in range(15):
         misbehave(device, rng, error_share)
         with suppress(Stopped):
-            work_until_stopped(mounted, rng, blocks)
+            work_until_stopped(mounted, rng, blocks, uncommitted := set())
         if rng.random() < 0.7:
             device.lose_unsynced(rng)
         device.fail([])
@@ -64,7 +73,7 @@ def test_kills_and_power_cuts_lose_no_committed_block_and_list_no_other(seed, er
         hits = {each for each in mounted.ids if mounted.has(blocks[each])}
         for region, ids in before.listed.items():
             is_being_reused = mounted.drive.label.header_at(region.first) in device.voided
-            assert ids <= hits or is_being_reused
+            assert ids - uncommitted <= hits or is_being_reused
         # After a failed write, a region that is partly reused may still have its header.
         assert hits == mounted.ids or error_share
     assert sum(entry.size for entry, _, _ in blocks.values()) > 2 * CAPACITY
@@ -103,7 +112,7 @@ def test_what_a_start_finds_after_a_kill_outlasts_a_power_cut():
     assert Mounted(device, CAPACITY).has(block(1, 100))
 
 
-def test_a_block_whose_sync_failed_is_never_listed():
+def test_a_block_whose_sync_failed_is_not_listed_after_a_restart():
     device, mounted, _ = filled(1)
     mounted.append(block(1, 100))
     device.fail(["sync"])
@@ -111,7 +120,7 @@ def test_a_block_whose_sync_failed_is_never_listed():
         mounted.drive.commit()
     device.fail([])
     mounted.store([block(2, 100)])
-    assert mounted.ids == Mounted(device, CAPACITY).ids == {digest(0), digest(2)}
+    assert Mounted(device, CAPACITY).ids == {digest(0), digest(2)}
 
 
 @pytest.mark.parametrize("size", [1, 511, 4096, 65_536, 300_001, 1_100_000])
@@ -128,7 +137,8 @@ def test_every_field_of_a_block_of_any_size_comes_back_in_one_read(size, ranks):
 
 def test_a_block_that_could_never_fit_costs_no_other():
     _, mounted, blocks = filled()
-    assert not mounted.append(block(99, CAPACITY))
+    with pytest.raises(ValueError, match="too large"):
+        mounted.append(block(99, CAPACITY))
     assert all(map(mounted.has, blocks))
 
 
@@ -143,16 +153,16 @@ def test_the_smallest_drive_works_and_a_smaller_one_is_refused():
 
 def test_a_full_drive_keeps_its_newest_blocks_and_an_old_entry_is_a_miss():
     device, mounted, blocks = filled(1)
-    region, entry = mounted.index.find(digest(0))
+    region, entry = mounted.find(digest(0))
     blocks += [block(n, 20_000) for n in range(1, 200)]
     mounted.store(blocks[1:])
     for each in (mounted, Mounted(device, CAPACITY)):
         hits = list(map(each.has, blocks))
         assert hits == sorted(hits)
         assert sum(hits) == each.index.blocks >= 32
-        assert not each.drive.read(region, entry, [memoryview(bytearray(entry.size))])
+        assert not each.read(region, entry)
         now_there = next(region for region in each.listed if region.first == 0)
-        assert not each.drive.read(now_there, entry, [memoryview(bytearray(entry.size))])
+        assert not each.read(now_there, entry)
 
 
 def test_after_a_restart_the_oldest_blocks_are_still_the_first_to_go():
@@ -180,7 +190,7 @@ def test_damage_anywhere_costs_one_region_at_most(seed):
     at = [
         rng.randrange(SECTOR_BYTES),
         label.header_at(region.first) + rng.randrange(SECTOR_BYTES),
-        label.cell_at(region.first) + rng.randrange(blocks[0][0].footprint),
+        label.cell_at(region.first) + rng.randrange(blocks[0][0].size + TRAILER_BYTES),
         label.cell_at(region.stop) - 1 - rng.randrange(ENTRY.size),
     ][seed % 4]
     device.seen[at] ^= 1 << rng.randrange(8)
@@ -228,7 +238,15 @@ def test_a_scan_reads_little_but_summaries():
     device.reads.clear()
     mounted = Mounted(device, capacity)
     assert mounted.index.blocks == 100
-    assert sum(device.reads) == (1 + mounted.drive.label.cells) * PAGE_BYTES + 100 * ENTRY.size
+    assert sum(device.reads) == (1 + mounted.drive.label.cells + len(mounted.listed)) * PAGE_BYTES
+    assert len(device.reads) == 2 + len(mounted.listed)
+
+
+def test_tiny_blocks_cannot_take_more_than_their_share_of_the_nodes_memory(monkeypatch):
+    monkeypatch.setattr("kvpact.node.disk.drive.LEAST_ENTRIES", 170)
+    _, mounted, blocks = filled(1000, 1)
+    assert 160 <= mounted.index.blocks <= 170
+    assert all(map(mounted.has, blocks[-160:]))
 
 
 @pytest.mark.parametrize("damaged_at", [None, 0, CAPACITY - PAGE_BYTES])

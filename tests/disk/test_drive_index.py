@@ -26,23 +26,28 @@ def test_it_agrees_with_a_list_when_blocks_have_several_writes(seed):
                 Entry(rng.choice(ids), rng.randint(1, 20), GENERATION, IDENTITY, step, 1, sector=n)
                 for n in range(rng.randrange(30))
             ]
-            index.apply(Change(region, b"".join(ENTRY.pack(*entry) for entry in reversed(new))))
-            held += [(region, entry) for entry in new]
+            list(index.apply(Change(region, b"".join(ENTRY.pack(*entry) for entry in new[::-1]))))
+            for entry in new:
+                held = [each for each in held if each[1][:2] != entry[:2]] + [(region, entry)]
         elif choice < 0.67 and held:
             gone = rng.choice(held)[0]
-            index.apply(Change(gone, None))
+            list(index.apply(Change(gone, None)))
             held = [each for each in held if each[0] != gone]
         elif choice < 0.69:
             log.merge([withdrawal(rng.randint(1, 20), 1)])
         elif held:
             found = held.pop(rng.randrange(len(held)))
-            index.discard(*found)
-            index.discard(*found)
+            index.discard(*found[1][:2])
+            index.discard(*found[1][:2])
         assert index.blocks == len(held)
         for block, stamp in [(rng.choice(ids), 0), (rng.choice(ids), rng.randint(1, 20))]:
             same = [each for each in held if each[1].id == block and stamp in (0, each[1].stamp)]
             allowed = [each for each in same if not log.is_withdrawn(each[1].stamp)]
-            assert index.find(block, stamp) == (allowed[-1] if allowed else None)
+            assert [found[1:] for found in index.find([block], [stamp])] == allowed[-1:]
+    allowed = [entry for _, entry in held if not log.is_withdrawn(entry.stamp)]
+    assert [entry for entries in index.scan() for entry in entries] == allowed
+    blocks, stamps = [entry.id for entry in allowed], [entry.stamp for entry in allowed]
+    assert [entry for _, _, entry in index.find(blocks, stamps)] == allowed
 
 
 def test_a_terabyte_of_16_mb_blocks_takes_under_10_mb():
@@ -56,7 +61,7 @@ def test_a_terabyte_of_16_mb_blocks_takes_under_10_mb():
         index = DriveIndex(Log())
         for number, entry in enumerate(entries):
             cell = number // 67
-            index.apply(Change(Region(cell, cell, cell + 1), entry))
+            list(index.apply(Change(Region(cell, cell, cell + 1), entry)))
         used_bytes, _ = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()

@@ -7,7 +7,7 @@ from disk.devices import NODE, FakeDevice, Mounted, block
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from kvpact.node.disk import layout
-from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, Region
+from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, Region, Wear
 
 CAPACITY = 300 << 10
 LABEL = layout.new_label(NODE, 5, CAPACITY)
@@ -22,9 +22,9 @@ def mutated(rng, data):
 
 def test_the_bytes_of_version_1_do_not_change():
     entry, trailer, data = block(1, 100)
-    header = layout.pack_header(LABEL, Region(1, 2, 3), ENTRY.pack(*entry))
+    header = layout.pack_header(LABEL, Region(1, 2, 3), ENTRY.pack(*entry), 4, Wear(5, 6))
     packed = layout.pack_trailer(LABEL, entry, trailer, [memoryview(data)])
-    assert xxh3_64_hexdigest(layout.pack_label(LABEL) + header + packed) == "5d039af1e4053945"
+    assert xxh3_64_hexdigest(layout.pack_label(LABEL) + header + packed) == "3aaeeedccc4e5232"
     assert (LABEL.cells, LABEL.header_at(1), LABEL.cell_at(1)) == (4, 8192, 86_016)
 
 
@@ -48,7 +48,7 @@ def test_cells_and_labels_fit_any_capacity():
 def test_noise_is_never_taken_for_a_label_a_header_or_a_summary():
     rng = random.Random(0)
     for _ in range(1000):
-        noise = rng.choice([b"", layout.MAGIC]) + rng.randbytes(rng.choice([0, 9, 105, 512, 4096]))
+        noise = rng.choice([b"", layout.MAGIC]) + rng.randbytes(rng.choice([0, 9, 106, 512, 4096]))
         assert layout.parse_label(noise) is None
         assert layout.parse_header(LABEL, 0, noise) is None
         assert layout.parse_summary(LABEL, Region(1, 0, 1), noise, 0) is None
@@ -74,7 +74,7 @@ def test_nonsense_under_right_checks_stays_on_the_drive_and_gives_no_wrong_block
             seen[at : at + PAGE_BYTES] = layout._seal(fields, label.salt)
         else:
             seen[start:end] = summary = mutated(rng, seen[start:end])
-            seen[at : at + PAGE_BYTES] = layout.pack_header(label, region, summary)
+            seen[at : at + PAGE_BYTES] = layout.pack_header(label, region, summary, 0, Wear())
         try:
             again = Mounted(device, CAPACITY)
         except ValueError as error:

@@ -9,11 +9,16 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from kvpact.sizes import format_size, parse_size
 
+if TYPE_CHECKING:
+    from kvpact.node.disk.budget import Allowance
+
 MAX_DEFAULT_THREADS = 8
+DRIVE_WRITES_A_DAY = 3  # what mixed-use drives are rated for
+DISKS_START_S = 0.5  # small disks are indexed by then, so their blocks hit from the first request
 
 
 def add_parser(subparsers: Any) -> None:
@@ -36,6 +41,20 @@ def add_parser(subparsers: Any) -> None:
         "--data-dir",
         metavar="DIR",
         help="keep blocks here across restarts of the process; fastest on a tmpfs",
+    )
+    parser.add_argument(
+        "--disk",
+        action="append",
+        default=[],
+        metavar="DIR",
+        help="keep blocks on this drive too, across reboots; repeat it for each drive",
+    )
+    parser.add_argument("--disk-capacity", metavar="SIZE", help="the space to take on each drive")
+    parser.add_argument(
+        "--disk-writes",
+        metavar="SIZE",
+        help="the bytes that each drive may take in a day (default: three times its capacity), "
+        "`unlimited`, or a share of what the node stores, as in 10%%",
     )
     parser.add_argument("--join", metavar="etcd://HOST:PORT,.../NAME", help="be part of this store")
     parser.add_argument(
@@ -73,6 +92,24 @@ def _room_for_threads(count: int) -> Iterator[None]:
             thread.join()
 
 
+def _disk_options(arguments: argparse.Namespace) -> "tuple[int, Allowance] | None":
+    from kvpact.node.disk.budget import Allowance
+    from kvpact.node.disk.layout import new_label
+
+    if not arguments.disk:
+        if (arguments.disk_capacity, arguments.disk_writes) != (None, None):
+            raise ValueError("--disk-capacity and --disk-writes need a --disk")
+        return None
+    if not all(arguments.disk):
+        raise ValueError("--disk is empty; name a directory")
+    if arguments.disk_capacity is None:
+        raise ValueError("--disk needs a --disk-capacity, as in 3TB")
+    capacity_bytes = new_label(b"", 0, parse_size(arguments.disk_capacity)).capacity_bytes
+    if arguments.disk_writes is None:
+        return capacity_bytes, Allowance(DRIVE_WRITES_A_DAY * capacity_bytes)
+    return capacity_bytes, Allowance.parse(arguments.disk_writes)
+
+
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints, inherited, logs
     from kvpact.keys.identity import ID_BYTES
@@ -83,6 +120,8 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.net.loop import Loop, spare_the_collector
     from kvpact.net.pump import Pump
     from kvpact.net.tcp import TcpNetwork
+    from kvpact.node.disk.mounts import Mounts
+    from kvpact.node.disk.seam import Disks
     from kvpact.node.index.index import Index
     from kvpact.node.memory.arena import GRAIN_BYTES
     from kvpact.node.memory.unmapping import keep_few_pages_mapped
@@ -90,9 +129,9 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.cached_volume import CachedVolume
     from kvpact.node.volume.directory import WORKING_BYTES, DataDirectory
     from kvpact.node.volume.saved_logs import SavedLogs
-    from kvpact.node.volume.volume import NoVolume, Volume
+    from kvpact.node.volume.volume import NoVolume, Volume, only_id
     from kvpact.protocol.revocations import store_id
-    from kvpact.timing import TICK_S
+    from kvpact.timing import SUBMIT_S, TICK_S
 
     inherited.start_afresh()
     capacity_bytes = parse_size(arguments.capacity)
@@ -102,6 +141,7 @@ def run(arguments: argparse.Namespace) -> None:
         raise ValueError("--data-dir is empty; name a directory")
     if not 1 <= arguments.threads <= 256:
         raise ValueError(f"--threads is 1 to 256, not {arguments.threads}")
+    disk_options = _disk_options(arguments)
     signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # until it serves
     if arguments.exit_with_parent is not False:
         exit_with_parent(arguments.exit_with_parent)
@@ -126,17 +166,20 @@ def run(arguments: argparse.Namespace) -> None:
         from kvpact.metrics.server import serve_scrapes
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
+    mounts = Mounts([Path(path).expanduser() for path in arguments.disk], loop.call_from_thread)
+    disks_id = only_id(mounts.ids)
     volume: Volume
     upgrade(data_dir, name, old_store)
     if data_dir:
         with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
-            volume = directory = DataDirectory(data_dir, capacity_bytes)
+            volume = directory = DataDirectory(data_dir, capacity_bytes, mounts.ids)
         region, index = directory.region, Index(capacity_bytes, directory.ledger)
         index.restore(directory.saved)
         keep_few_pages_mapped(region)
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
-        volume = NoVolume(os.urandom(ID_BYTES)) if location else CachedVolume(name)
+        node_id = disks_id or os.urandom(ID_BYTES)
+        volume = NoVolume(node_id) if location else CachedVolume(name, node_id)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
             f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "
@@ -145,12 +188,19 @@ def run(arguments: argparse.Namespace) -> None:
     index.published.limit_memory(spare_bytes // 2)
     addresses = [arguments.advertise] if arguments.advertise else []
     own_store = store_id(location.scope) if location else b""
-    node = Node(network, listener, region, index, network.clock, addresses, volume, own_store)
+    disks = disk_options and Disks(volume.id, *disk_options, mounts.ports, mounts.records)
+    node = Node(
+        network, listener, region, index, network.clock, addresses, volume, own_store, disks
+    )
     if location:
-        agent = Agent(location, node, network, advertised, directory, old_etcd.upgrade)
+        lasting_id = volume.id if directory or disks else b""
+        agent = Agent(location, node, network, advertised, lasting_id, directory, old_etcd.upgrade)
     else:
         node.logs.share_with_address(SavedLogs.of_address(name))
     index.stats.started_s = time.time()
+    tier, indexed_s = node.context.tier, network.clock() + DISKS_START_S
+    while tier and tier.is_starting and network.clock() < indexed_s:
+        loop.run_once(min(node.turn(), SUBMIT_S))
     logs.announce(f"listening on {name}")
     if scrapes:
         serve_scrapes(scrapes[0], NodeMetrics(node))
@@ -164,8 +214,8 @@ def run(arguments: argparse.Namespace) -> None:
         if signals or (agent and agent.member.has_left):
             node.stop()
         sleep_s = node.turn()
-        # Only blocks in a directory outlive the process, so only they are worth waiting for.
-        if node.stopped if data_dir else node.stopping:
+        # Only blocks in files outlive the process, so only they are worth waiting for.
+        if node.stopped if data_dir or disks else node.stopping:
             break
         loop.run_once(min(sleep_s, TICK_S))
         node.stalls.look(network.clock())

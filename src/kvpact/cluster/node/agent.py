@@ -43,7 +43,6 @@ class _Saved(NamedTuple):
 
 
 class Directory(Protocol):
-    id: bytes
     earlier_address: str
 
     def read_note(self, name: str) -> bytes: ...
@@ -66,17 +65,18 @@ class Agent:
         node: Node,
         network: Network,
         address: str,
+        node_id: bytes,
         directory: Directory | None,
         prepare: Callable[[Etcd], None],
     ) -> None:
-        """`prepare` is as in `rounds.Host`."""
+        """`node_id` is empty unless it outlasts the process. `prepare` is as in `rounds.Host`."""
         self.prepare = prepare
         self._location, self._loop, self._directory = location, node.loop, directory
         self._cached: Path = cache_path("map", str(location._replace(seeds=())), address)
         self._maps = self._read_maps()
         self._is_failing = self._has_left = False
-        name = directory.id.hex() if directory else address
-        volume = Volume(name, address, node.index.arena.capacity_bytes, bool(directory))
+        name = node_id.hex() or address
+        volume = Volume(name, address, node.index.arena.capacity_bytes, bool(node_id))
         formerly = directory.earlier_address if directory else ""
         self._record = Record(volume, os.urandom(12).hex(), formerly)
         last = self._maps.get(location.name, _Saved(location.endpoints, b""))

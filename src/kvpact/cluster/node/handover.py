@@ -233,7 +233,7 @@ class Taker:
             return Handed()
         if now > self._turn[1]:
             self._turn = giver, now + TURN_S
-        answer = Handed(hand.map_id, wait=giver is not self._turn[0])
+        answer = Handed(hand.map_id, wait=giver is not self._turn[0] or self._shelf.is_behind)
         for piece in hand.pieces:
             if not self._ranges.owned.issuperset(map(self._ranges.of, split_ids(piece.ids))):
                 return Handed()

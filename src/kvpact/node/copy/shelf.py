@@ -39,6 +39,12 @@ class Shelf:
     def __init__(self, node: Node) -> None:
         self._node, self._index, self._published = node, node.index, node.index.published
         self._arriving: dict[object, _Arriving] = {}  # by giver
+        self._tier = node.context.tier
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether more blocks would leave memory again before a disk had them."""
+        return self._tier is not None and self._tier.writer.is_behind_a_handover
 
     def scan(self, choose: Callable[[list[bytes]], Collection[bytes]]) -> Iterator[list[Write]]:
         """The chosen among all that it holds throughout, a few milliseconds' work at a time."""
@@ -60,6 +66,14 @@ class Shelf:
             if len(stamps) >= SCANNED_BLOCKS or not segments:
                 yield chosen()
         yield chosen()
+        # Memory comes first, since a block may go from there to a disk meanwhile.
+        for entries in self._tier.scan() if self._tier else ():
+            ids += b"".join([entry.id for entry in entries])
+            stamps.extend([entry.stamp for entry in entries])
+            if len(stamps) >= SCANNED_BLOCKS or not entries:
+                yield chosen()
+        if stamps:
+            yield chosen()
 
     def unsettled(self) -> set[bytes]:
         """The blocks with a write whose verdict is still expected."""
@@ -80,7 +94,10 @@ class Shelf:
 
     def read(self, writes: list[Write], offset: int) -> tuple[int, list[Piece]]:
         """How many of the writes it has dealt with, and one message's worth of those that it holds.
-        A block that is too long for that comes alone, from `offset` on."""
+        A block that is too long for that comes alone, from `offset` on. It stops at a block that
+        has yet to come from a disk."""
+        if self._tier:
+            writes = writes[: self._tier.stream(*_apart(writes), False).ready(0, len(writes))]
         pieces: list[Piece] = []
         left_bytes, index, (blocks, stamps) = PIECE_BYTES, self._index, _apart(writes)
         for at, segment, start, stop in _joined(index.find(blocks, index.order, stamps)[1]):
@@ -112,6 +129,8 @@ class Shelf:
             else:
                 index.adopt(staging, piece.depth)
         self._published.mark_forks(list(compress(blocks, piece.forks)))
+        if self._tier and piece.on_disk:
+            self._tier.writer.offer_handed(piece.ids, stamps)
         lacked = index.lacks(piece.generation, blocks, stamps, in_doubt=bool(piece.unsettled))
         return [not is_lacked for is_lacked in lacked]
 
@@ -122,6 +141,8 @@ class Shelf:
 
     def drop(self, writes: list[Write]) -> None:
         self._published.drop(*_apart(writes))
+        if self._tier:
+            self._tier.discard(*_apart(writes))
 
     def _piece(self, segment: Segment, start: int, stop: int, offset: int) -> Piece:
         origin, count = segment.origin, stop - start
@@ -142,6 +163,7 @@ class Shelf:
             gather(self._node.region.view, extents, sum(lengths)),
             self._index.doubt_about(segment, start, stop),
             segment.sizes[start * origin.ranks : stop * origin.ranks].tobytes(),
+            on_disk=segment.on_disk,
         )
 
     def _room_for(self, giver: object, piece: Piece) -> tuple[Staging, Writes] | None:

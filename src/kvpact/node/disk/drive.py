@@ -1,4 +1,4 @@
-"""One drive's blocks, as a ring of regions. Every call may block, so a `Worker` makes them.
+"""One drive's blocks, as a ring of regions. Every call may block, so none is made on the loop.
 
 Why a power cut is safe:
 - A header is written only once the blocks and the summary that it counts are synced.
@@ -8,11 +8,10 @@ Whatever else happens to the bytes, a read checks them against the entry that it
 """
 
 import logging
-import secrets
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from mmap import MAP_PRIVATE, mmap
-from typing import Protocol
 
 from kvpact.node.disk import layout
 from kvpact.node.disk.layout import (
@@ -21,29 +20,26 @@ from kvpact.node.disk.layout import (
     SECTOR_BYTES,
     Change,
     Entry,
+    Header,
     Label,
     Region,
     Trailer,
+    Wear,
     round_up,
 )
+from kvpact.node.disk.seam import Device
 
 # A region has room for so many blocks like its first, so little is left over at its end,
 REGION_BLOCKS = 16
 MOST_REGION_SHARE = 1 / 8  # unless that is more than this share of the drive
+# An entry takes about 150 bytes of the node's memory. So a drive holds one block for each so many
+# of its bytes at most, unless that is fewer than so many in all.
+BYTES_AN_ENTRY, LEAST_ENTRIES = 32 << 10, 1 << 19
+HEADERS_A_READ = 256
+
+Block = tuple[Entry, Trailer, Sequence[memoryview]]
 
 log = logging.getLogger(__name__)
-
-
-class Device(Protocol):
-    """As `DriveFile`. Buffers are views of single bytes, and are moved whole."""
-
-    name: str
-
-    def size(self) -> int: ...
-    def resize(self, size: int) -> None: ...
-    def read(self, at: int, buffers: Sequence[memoryview]) -> None: ...
-    def write(self, at: int, buffers: Sequence[memoryview]) -> None: ...
-    def sync(self) -> None: ...
 
 
 def read_label(device: Device) -> Label | None:
@@ -63,43 +59,46 @@ def read_label(device: Device) -> Label | None:
 
 
 class Drive:
-    """For one thread at a time. `tell` gets each change, beginning with all that the drive has."""
+    """Any number of threads may read, while one appends and commits. `tell` gets each change,
+    beginning with all that the drive has."""
 
     def __init__(
-        self, device: Device, node_id: bytes, capacity_bytes: int, tell: Callable[[Change], None]
+        self, device: Device, new: Label, tell: Callable[[Change], None], keeps_blocks: bool = True
     ) -> None:
+        """It gets the `new` label, and so is empty, unless it has one of that node and capacity."""
         self.written_bytes = 0  # by this process, with all overheads
+        self.wear = Wear()  # as it was found, or is to be saved
+        self._earlier_bytes = 0
         self._device, self._tell = device, tell
         self._regions: dict[int, Region] = {}  # by each of their cells
         self._last = Region(0, 0, 0)  # the newest
         self._end: int | None = None  # of its blocks; None if it takes no more
         self._summary = b""  # of those that are committed
         self._pending: list[bytes] = []  # the entries of the others
-        self.label = self._take_over(
-            layout.new_label(node_id, secrets.randbits(64), capacity_bytes)
+        self.label = self._take_over(new, keeps_blocks)
+        self._cell_entries = max(
+            self.label.cell_bytes // BYTES_AN_ENTRY, LEAST_ENTRIES // self.label.cells, 1
         )
         self._scan()
 
-    def append(self, entry: Entry, trailer: Trailer, data: Sequence[memoryview]) -> bool:
-        """False if the block is too large for this drive. It counts from the next `commit` on, and
-        `data` is free at once."""
-        _check_size(entry, data)
-        if self._cells_for(entry.footprint) > self.label.cells:
-            return False
-        if (start := self._room_for(entry)) is None:
-            self.commit()
-            self._begin(entry.footprint)
-            start = 0
-        entry = entry._replace(sector=start // SECTOR_BYTES)
-        packed = _aligned(entry.footprint - entry.size)
-        packed[:] = layout.pack_trailer(self.label, entry, trailer, data)
-        self._end = entry.end  # first, so that a bad sector is not tried again
-        self._write(self.label.cell_at(self._last.first) + start, [*data, packed])
-        self._pending.append(ENTRY.pack(*entry))
-        return True
+    @property
+    def lifetime_bytes(self) -> int:
+        return self._earlier_bytes + self.written_bytes
+
+    def append(self, blocks: Sequence[Block]) -> None:
+        """They can be read at once, and outlast a power cut from the next `commit` on."""
+        for entry, _, data in blocks:
+            _check_size(entry, data)
+            if not self.label.fits(entry.footprint):
+                raise ValueError(f"a block of {entry.size} bytes is too large for the drive")
+        while blocks:
+            if not (count := self._append_in_a_row(blocks)):
+                self.commit()
+                self._begin(blocks[0][0].footprint)
+            blocks = blocks[count:]
 
     def commit(self) -> None:
-        """Makes the appended blocks outlast a power cut, and then tells of them."""
+        """Makes the appended blocks outlast a power cut."""
         if not self._pending:
             return
         region, new = self._last, b"".join(reversed(self._pending))
@@ -110,34 +109,64 @@ class Drive:
         changed = memoryview(pages)[: len(pages) - len(self._summary) // PAGE_BYTES * PAGE_BYTES]
         self._write(self.label.cell_at(region.stop) - len(pages), [changed])
         self._device.sync()
-        header = layout.pack_header(self.label, region, summary)
+        header = layout.pack_header(self.label, region, summary, self.lifetime_bytes, self.wear)
         self._write(self.label.header_at(region.first), [memoryview(header)])
         self._device.sync()
         self._end, self._summary = end, summary
-        self._tell(Change(region, new))
 
-    def read(self, region: Region, entry: Entry, into: Sequence[memoryview]) -> Trailer | None:
-        """All of the block's slices, in one read. None if it has gone or is damaged, and then
-        `into` may hold anything."""
-        _check_size(entry, into)
+    def read(
+        self, region: Region, blocks: Sequence[tuple[Entry, Sequence[memoryview]]]
+    ) -> list[Trailer | None]:
+        """Blocks that lie in a row, in one read. None for each that has gone or is damaged, and
+        then its buffers may hold anything."""
         if self._regions.get(region.first) != region:
-            return None
-        packed = _aligned(entry.footprint - entry.size)
-        at = self.label.cell_at(region.first) + entry.sector * SECTOR_BYTES
-        self._device.read(at, [*into, packed])
-        return layout.parse_trailer(self.label, entry, bytes(packed), into)
+            return [None] * len(blocks)
+        buffers, trailers = _interleaved(blocks)
+        at = self.label.cell_at(region.first) + blocks[0][0].sector * SECTOR_BYTES
+        self._device.read(at, buffers)
+        return [
+            layout.parse_trailer(self.label, entry, bytes(packed), into)
+            for (entry, into), packed in zip(blocks, trailers, strict=True)
+        ]
 
-    def _take_over(self, label: Label) -> Label:
+    def _append_in_a_row(self, blocks: Sequence[Block]) -> int:
+        """With one write, as many of the first as the newest region takes without a gap."""
+        if self._end is None:
+            return 0
+        cells, placed = self._last.stop - self._last.first, []
+        first = end = round_up(self._end, blocks[0][0].grain_bytes)
+        count = len(self._summary) // ENTRY.size + len(self._pending)
+        for entry, _, data in blocks[: max(cells * self._cell_entries - count, 0)]:
+            count, stop = count + 1, end + entry.footprint
+            needed = stop + round_up(count * ENTRY.size, PAGE_BYTES)
+            if end % entry.grain_bytes or needed > cells * self.label.cell_bytes:
+                break
+            placed.append((Entry(*entry[:-1], end // SECTOR_BYTES), data))
+            end = stop
+        if placed:
+            buffers, trailers = _interleaved(placed)
+            for (entry, data), (_, trailer, _), room in zip(placed, blocks, trailers, strict=False):
+                packed = layout.pack_trailer(self.label, entry, trailer, data)
+                room[: len(packed)] = packed
+            self._end = end  # first, so that a bad sector is not tried again
+            self._write(self.label.cell_at(self._last.first) + first, buffers)
+            entries = [ENTRY.pack(*entry) for entry, _ in placed]
+            self._pending += entries
+            self._tell(Change(self._last, b"".join(reversed(entries))))
+        return len(placed)
+
+    def _take_over(self, label: Label, keeps_blocks: bool) -> Label:
         device, found = self._device, read_label(self._device)
         if found and found.node_id != label.node_id:
             raise ValueError(
                 f"{device.name} belongs to node {found.node_id.hex()}, and this is node "
                 f"{label.node_id.hex()}; give it to that node, or remove it"
             )
-        if found and found.capacity_bytes == label.capacity_bytes:
+        if found and keeps_blocks and found.capacity_bytes == label.capacity_bytes:
             label = found
         elif device.size():
-            log.warning("starting empty in %s: it is damaged, or had another capacity", device.name)
+            why = "it is damaged, or had another capacity" if keeps_blocks else "its log is damaged"
+            log.warning("starting empty in %s: %s", device.name, why)
         try:
             if device.size() != label.capacity_bytes:
                 device.resize(label.capacity_bytes)
@@ -150,39 +179,41 @@ class Drive:
         return label
 
     def _scan(self) -> None:
-        label, headers = self.label, []
-        for cell in range(label.cells):
-            with suppress(OSError):
-                page = _read(self._device, label.header_at(cell), PAGE_BYTES)
-                if header := layout.parse_header(label, cell, page):
-                    headers.append(header)
-        for region, length, check in sorted(headers):
+        label, device = self.label, self._device
+        for region, length, check, lifetime_bytes, wear in sorted(self._headers(0, label.cells)):
             self._claim(region)
-            self._last, self._end = region, None
+            self._last, self._end, self._earlier_bytes, self.wear = (
+                region,
+                None,
+                lifetime_bytes,
+                wear,
+            )
             with suppress(OSError):
-                self._summary = _read(self._device, label.cell_at(region.stop) - length, length)
+                paged = round_up(length or 1, PAGE_BYTES)
+                pages = _read(device, label.cell_at(region.stop) - paged, paged)
+                self._summary = pages[paged - length :]
                 self._end = layout.parse_summary(label, region, self._summary, check)
             if self._end is None:
-                log.warning("region %d of %s is damaged", region.number, self._device.name)
+                log.warning("region %d of %s is damaged", region.number, device.name)
             else:
                 self._tell(Change(region, self._summary))
 
-    def _room_for(self, entry: Entry) -> int | None:
-        """Where it would begin in the newest region."""
-        if self._end is None:
-            return None
-        start = round_up(self._end, entry.grain_bytes)
-        summary_bytes = len(self._summary) + (len(self._pending) + 1) * ENTRY.size
-        needed = start + entry.footprint + round_up(summary_bytes, PAGE_BYTES)
-        room = (self._last.stop - self._last.first) * self.label.cell_bytes
-        return start if needed <= room else None
-
-    def _cells_for(self, block_bytes: int) -> int:
-        return -(-(block_bytes + PAGE_BYTES) // self.label.cell_bytes)
+    def _headers(self, first: int, stop: int) -> list[Header]:
+        """Of these cells, in few reads. A bad sector costs only its own."""
+        label, middle = self.label, (first + stop) // 2
+        if stop - first <= HEADERS_A_READ:
+            with suppress(OSError):
+                pages = _read(self._device, label.header_at(first), (stop - first) * PAGE_BYTES)
+                each = (pages[at : at + SECTOR_BYTES] for at in range(0, len(pages), PAGE_BYTES))
+                headers = map(partial(layout.parse_header, label), range(first, stop), each)
+                return list(filter(None, headers))
+        return self._headers(first, middle) + self._headers(middle, stop) if middle > first else []
 
     def _begin(self, block_bytes: int) -> None:
-        cells, least = self.label.cells, self._cells_for(block_bytes)
-        wanted = min(self._cells_for(REGION_BLOCKS * block_bytes), int(cells * MOST_REGION_SHARE))
+        cells, least = self.label.cells, self.label.cells_for(block_bytes)
+        wanted = min(
+            self.label.cells_for(REGION_BLOCKS * block_bytes), int(cells * MOST_REGION_SHARE)
+        )
         first = self._last.stop if self._last.stop + least <= cells else 0
         region = Region(self._last.number + 1, first, min(first + max(least, wanted), cells))
         # If these cells fail, the next region begins after them.
@@ -211,11 +242,22 @@ def _check_size(entry: Entry, buffers: Sequence[memoryview]) -> None:
         raise ValueError(f"the block has {entry.size} bytes, and its buffers have {size}")
 
 
+def _interleaved(
+    blocks: Sequence[tuple[Entry, Sequence[memoryview]]],
+) -> tuple[list[memoryview], list[memoryview]]:
+    """All the buffers of blocks that lie in a row, and those of them that are for the trailers."""
+    sizes = [entry.footprint - entry.size for entry, _ in blocks]
+    room, at, buffers, trailers = _aligned(sum(sizes)), 0, list[memoryview](), []
+    for (_, data), size in zip(blocks, sizes, strict=True):
+        trailers.append(trailer := room[at : (at := at + size)])
+        buffers += *data, trailer
+    return buffers, trailers
+
+
 def _aligned(size: int) -> memoryview:
     return memoryview(mmap(-1, size, MAP_PRIVATE))
 
 
 def _read(device: Device, at: int, size: int) -> bytes:
-    buffer = bytearray(size)
-    device.read(at, [memoryview(buffer)])
+    device.read(at, [buffer := _aligned(size)])
     return bytes(buffer)

@@ -1,4 +1,4 @@
-"""The one file that a node has on a drive. Any call may raise OSError, or hang."""
+"""The two files that a node has on a drive, as a `Device`. Any call may raise OSError, or hang."""
 
 import errno
 import fcntl
@@ -8,9 +8,10 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from kvpact.linux import write_in_place
-from kvpact.node.volume.saved_logs import sync_folder
+from kvpact.node.disk.seam import Record
+from kvpact.node.volume.saved_logs import LogFile, sync_folder
 
-NAME = "kvpact.disk"
+NAME, LOG_NAME = "kvpact.disk", "kvpact.disk-log"
 MOST_BUFFERS = 1024  # that Linux takes in one call
 
 
@@ -24,6 +25,9 @@ class DriveFile(ExitStack):
     def __init__(self, folder: Path) -> None:
         super().__init__()
         self.name = str(folder / NAME)
+        self._log_path = folder / LOG_NAME
+        self._log: LogFile
+        self._is_cached = False  # some call has gone through the page cache
         folder.mkdir(0o700, parents=True, exist_ok=True)
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
@@ -54,7 +58,8 @@ class DriveFile(ExitStack):
 
     def read(self, at: int, buffers: Sequence[memoryview]) -> None:
         self._move(os.preadv, at, buffers)
-        os.posix_fadvise(self._cached, at, sum(map(len, buffers)), os.POSIX_FADV_DONTNEED)
+        if self._is_cached or self._direct == self._cached:
+            os.posix_fadvise(self._cached, at, sum(map(len, buffers)), os.POSIX_FADV_DONTNEED)
 
     def write(self, at: int, buffers: Sequence[memoryview]) -> None:
         self._move(os.pwritev, at, buffers)
@@ -64,6 +69,16 @@ class DriveFile(ExitStack):
             os.fdatasync(self._cached)
         finally:  # after a failure, the cache has pages that the drive lacks
             os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def read_log(self) -> tuple[list[Record], bool]:
+        self._log = LogFile(self._log_path)
+        return list(self._log.records), self._log.is_whole
+
+    def mend_log(self) -> None:
+        self._log.rewrite()
+
+    def add_to_log(self, records: list[Record]) -> None:
+        self._log.add(records)
 
     def _open(self, flags: int) -> int:
         fd = os.open(self.name, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
@@ -76,17 +91,19 @@ class DriveFile(ExitStack):
         at: int,
         buffers: Sequence[memoryview],
     ) -> None:
-        left = [buffer for buffer in buffers if buffer]
+        left, end = list(filter(None, buffers)), at + sum(map(len, buffers))
         while left:
             try:
                 moved = call(self._direct, left[:MOST_BUFFERS], at)
             except OSError as error:
                 if error.errno != errno.EINVAL:
                     raise
+                self._is_cached = True
                 moved = call(self._cached, left[:MOST_BUFFERS], at)
             if not moved:
                 raise OSError(errno.EIO, f"{self.name} ends too soon")
-            at += moved
+            if (at := at + moved) == end:
+                return
             while left and moved >= len(left[0]):
                 moved -= len(left.pop(0))
             if moved:

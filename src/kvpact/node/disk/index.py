@@ -4,11 +4,11 @@ It keeps the entries packed as the summaries have them, since an object for each
 times the memory. Every search consults the log, so no revoked block is found, whenever either came.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from kvpact.keys.identity import ID_BYTES
-from kvpact.node.disk.layout import ENTRY, Change, Entry, Region
+from kvpact.node.disk.layout import ENTRY, WRITE, Change, Entry, Region
 from kvpact.node.memory._native import IdTable
 from kvpact.protocol.revocations import Log
 
@@ -28,53 +28,121 @@ class _Group:
                 yield at
 
 
+def _ids(entries: bytes) -> list[bytes]:
+    return [entries[at : at + ID_BYTES] for at in range(0, len(entries), ENTRY.size)]
+
+
 class DriveIndex:
     def __init__(self, revoked: Log) -> None:
         self.blocks = 0  # revoked ones too, since they keep their space
+        self.evicted = 0  # blocks, so far
         self._revoked = revoked
         self._groups: dict[Region, list[_Group]] = {}
         self._newest: IdTable[_Group] = IdTable()
-        self._earlier: dict[bytes, list[_Group]] = {}  # an item for each further entry of an id
+        self._earlier: dict[bytes, list[_Group]] = {}  # an item for each further write of a block
 
-    def apply(self, change: Change) -> None:
-        """In the order in which the drive told of them."""
+    def apply(self, change: Change) -> Iterator[None]:
+        """In the order in which the drive told of them. Each step deals with one group. A write
+        that the drive has twice is listed where it came last."""
         region, entries = change
         if entries is None:
-            for group in self._groups.pop(region, []):
-                for at in range(0, len(group.entries), ENTRY.size):
-                    self._unlist(group.entries[at : at + ID_BYTES], group)
+            for group in self._groups.get(region, []):
+                self._empty(group)
+                yield
+            self._groups.pop(region, None)
             return
-        groups = self._groups.setdefault(region, [])
-        for at in reversed(range(0, len(entries), ENTRY.size)):
+        groups, stop = self._groups.setdefault(region, []), len(entries)
+        while stop:
             if not groups or len(groups[-1].entries) >= GROUP_BYTES:
                 groups.append(_Group(region))
-            block, group = entries[at : at + ID_BYTES], groups[-1]
+            start = max(stop - GROUP_BYTES + len(groups[-1].entries), 0)
+            self._fill(groups[-1], entries[start:stop])
+            stop = start
+            yield
+
+    def holds_any(self, blocks: list[bytes]) -> bool:
+        """Revoked ones count."""
+        return self._newest.first(blocks) is not None
+
+    def find(
+        self, blocks: list[bytes], stamps: Sequence[int] | None = None
+    ) -> Iterator[tuple[int, Region, Entry]]:
+        """Those writes, each with its place in `blocks`. A stamp of 0 stands for the one that the
+        drive got last."""
+        at, last_group, offset = -1, None, 0
+        while found := self._newest.first(blocks, at + 1):
+            at, group = found
+            block, stamp = blocks[at], stamps[at] if stamps else 0
+            offset -= ENTRY.size  # a chain's blocks mostly lie in a row
+            if group is not last_group or offset < 0 or not group.entries.startswith(block, offset):
+                last_group, offset = group, next(group.offsets(block))
+            if entry := self._entry_if(group, offset, stamp):
+                yield at, group.region, entry
+            elif block in self._earlier:
+                for other, start in self._places(block):
+                    if entry := self._entry_if(other, start, stamp):
+                        yield at, other.region, entry
+                        break
+
+    def discard(self, block: bytes, stamp: int) -> None:
+        """Forgets that write, if it is listed."""
+        if place := next(self._places(WRITE.pack(block, stamp)), None):
+            group, at = place
+            group.entries = group.entries[:at] + group.entries[at + ENTRY.size :]
+            self._unlist(block, group)
+
+    def scan(self) -> Iterator[list[Entry]]:
+        """All that stay meanwhile and are not revoked, the oldest first, a group at a time. One
+        that is written again meanwhile may come twice."""
+        number = 0
+        while regions := [region for region in self._groups if region.number > number]:
+            for region in regions:
+                for group in self._groups.get(region, []):
+                    seen = b""
+                    while group.entries[: ENTRY.size] not in seen:  # it has gained some
+                        entries = map(Entry._make, ENTRY.iter_unpack(seen := group.entries))
+                        yield [entry for entry in entries if not self._is_revoked(entry)][::-1]
+            number = max(regions).number
+
+    def _places(self, prefix: bytes) -> Iterator[tuple[_Group, int]]:
+        """Of the entries that begin with an id and more, the newest first."""
+        block = prefix[:ID_BYTES]
+        if newest := self._newest.get(block):
+            for group in dict.fromkeys([newest, *reversed(self._earlier.get(block, []))]):
+                yield from ((group, at) for at in group.offsets(prefix))
+
+    def _entry_if(self, group: _Group, at: int, stamp: int) -> Entry | None:
+        entry = Entry._make(ENTRY.unpack_from(group.entries, at))
+        return entry if stamp in (0, entry.stamp) and not self._is_revoked(entry) else None
+
+    def _is_revoked(self, entry: Entry) -> bool:
+        log = self._revoked
+        return entry.generation in log.retired or (
+            log.has_withdrawals and log.is_withdrawn(entry.stamp)
+        )
+
+    def _fill(self, group: _Group, entries: bytes) -> None:
+        ids = _ids(entries)
+        self.blocks += len(ids)
+        if not self.holds_any(ids) and len(set(ids)) == len(ids):  # the usual case, at less cost
+            group.entries = entries + group.entries
+            return self._newest.put(b"".join(ids), group)
+        for at in reversed(range(0, len(entries), ENTRY.size)):
+            block, stamp = WRITE.unpack_from(entries, at)
+            self.discard(block, stamp)
             group.entries = entries[at : at + ENTRY.size] + group.entries
             if held := self._newest.get(block):
                 self._earlier.setdefault(block, []).append(held)
             self._newest.put(block, group)
-            self.blocks += 1
 
-    def find(self, block: bytes, stamp: int = 0) -> tuple[Region, Entry] | None:
-        """That write of the block. A stamp of 0 stands for the one that the drive got last."""
-        if not (newest := self._newest.get(block)):
-            return None
-        for group in dict.fromkeys([newest, *reversed(self._earlier.get(block, []))]):
-            for at in group.offsets(block):
-                entry = Entry._make(ENTRY.unpack_from(group.entries, at))
-                if stamp in (0, entry.stamp) and not self._is_revoked(entry):
-                    return group.region, entry
-        return None
-
-    def discard(self, region: Region, entry: Entry) -> None:
-        """Forgets a block that could not be read, if it is still listed."""
-        for group in self._groups.get(region, []):
-            for at in group.offsets(ENTRY.pack(*entry)):
-                group.entries = group.entries[:at] + group.entries[at + ENTRY.size :]
-                return self._unlist(entry.id, group)
-
-    def _is_revoked(self, entry: Entry) -> bool:
-        return entry.generation in self._revoked.retired or self._revoked.is_withdrawn(entry.stamp)
+    def _empty(self, group: _Group) -> None:
+        ids, group.entries = _ids(group.entries), b""
+        self.evicted += len(ids)
+        if self._earlier.keys().isdisjoint(ids):
+            self.blocks -= len(ids)
+            return self._newest.remove(b"".join(ids))
+        for block in ids:
+            self._unlist(block, group)
 
     def _unlist(self, block: bytes, group: _Group) -> None:
         groups = [*self._earlier.pop(block, []), self._newest[block]]

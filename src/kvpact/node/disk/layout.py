@@ -10,11 +10,13 @@ then a trailer.
 Numbers are little-endian, and the structs below follow the order of the classes' fields. Each
 *check* is an XXH3-64. All but the label's are seeded with the label's salt, so nothing that was
 written under an earlier label counts. A label ends with its own check, and a header with its
-summary's and then its own. A trailer begins with one of the entry, the slices and its own rest.
+summary's and then its own. A trailer begins with one of the entry and its own rest, which is seeded
+with one of the slices.
 """
 
 import struct
 from collections.abc import Sequence
+from functools import lru_cache
 from math import inf
 from typing import NamedTuple
 
@@ -28,11 +30,15 @@ SECTOR_BYTES, PAGE_BYTES = 512, 4096
 LEAST_CELL_BYTES, MOST_CELL_BYTES, WANTED_CELLS = 64 << 10, 1 << 30, 64
 PAGED_BYTES = 256 << 10  # blocks of this size and more take whole pages, and others whole sectors
 
-ENTRY = struct.Struct("<16sQ16s16sQB16sIddI")
+LONG_HASH_BYTES = 256 << 10  # worth giving up the GIL for, and waiting to get it back
+
+ENTRY = struct.Struct("<16sQ16s16sQB?16sIddI")
+WRITE = struct.Struct("<16sQ")  # what an entry begins with
+_EXTENT = struct.Struct("<56xQB37xI")  # its size, ranks and sector
 _LABEL = struct.Struct("<8sI16sQQQ")  # MAGIC and VERSION come first, in every version
-_HEADER = struct.Struct("<QIIIQ")  # a Region, the number of its entries, and their check
+_HEADER = struct.Struct("<QIIIQQdd")  # as `Header`, but with the number of entries for their bytes
 _CHECK = struct.Struct("<Q")
-_TRAILER = "<dIQ{0}Q{0}I"  # for a number of ranks; it follows the check
+_TRAILER = struct.Struct("<dIQ?")  # it follows the check. The last says whether there are sizes
 
 
 class Label(NamedTuple):
@@ -51,11 +57,32 @@ class Label(NamedTuple):
     def cell_at(self, cell: int) -> int:
         return self.header_at(self.cells) + cell * self.cell_bytes
 
+    def cells_for(self, block_bytes: int) -> int:
+        return -(-(block_bytes + PAGE_BYTES) // self.cell_bytes)
+
+    def fits(self, block_bytes: int) -> bool:
+        return self.cells_for(block_bytes) <= self.cells
+
 
 class Region(NamedTuple):
     number: int  # rises with each that is begun
     first: int
     stop: int  # the cell after its last
+
+
+class Wear(NamedTuple):
+    """A drive's budget, so that a restart neither gains nor loses any. A new drive's is full."""
+
+    spare_bytes: float = inf
+    saved_s: float = inf  # when that was so, in Unix time
+
+
+class Header(NamedTuple):
+    region: Region
+    summary_bytes: int
+    summary_check: int
+    lifetime_bytes: int  # that had been written to the drive
+    wear: Wear
 
 
 class Change(NamedTuple):
@@ -70,8 +97,9 @@ class Entry(NamedTuple):
     stamp: int
     generation: bytes
     identity: bytes
-    size: int  # of all its slices, as they are stored
+    size: int  # of all its slices, as they lie in memory
     ranks: int
+    is_fork: bool = False
     tenant: bytes = bytes(ID_BYTES)
     epoch: int = 0  # the tenant's
     expires_s: float = inf  # in Unix time, like the next
@@ -81,8 +109,7 @@ class Entry(NamedTuple):
     @property
     def footprint(self) -> int:
         """Its bytes on a drive."""
-        trailer_bytes = _CHECK.size + struct.calcsize(_TRAILER.format(self.ranks))
-        return round_up(self.size + trailer_bytes, self.grain_bytes)
+        return _footprint(self.size, self.ranks)
 
     @property
     def grain_bytes(self) -> int:
@@ -99,12 +126,18 @@ class Trailer(NamedTuple):
     written_s: float
     depth: int  # in its chain
     plain_bytes: int  # of the block, before any compression
-    sums: tuple[int, ...]  # each rank's own checksum
-    slice_bytes: tuple[int, ...]  # each rank's, as stored
+    sums: bytes  # each rank's own checksum, as u64
+    sizes: bytes  # of each rank's slice as it is stored, as u32; empty if all are plain
 
 
 def round_up(count: int, grain: int) -> int:
     return count + -count % grain
+
+
+@lru_cache(1024)
+def _footprint(size: int, ranks: int) -> int:
+    trailer_bytes = _CHECK.size + _TRAILER.size + (8 + 4) * ranks
+    return round_up(size + trailer_bytes, PAGE_BYTES if size >= PAGED_BYTES else SECTOR_BYTES)
 
 
 def new_label(node_id: bytes, salt: int, capacity_bytes: int) -> Label:
@@ -134,41 +167,41 @@ def parse_label(page: bytes) -> Label | None:
     return label if is_sound else None
 
 
-def pack_header(label: Label, region: Region, summary: bytes) -> bytes:
-    check = xxh3_64_intdigest(summary, label.salt)
-    return _seal(_HEADER.pack(*region, len(summary) // ENTRY.size, check), label.salt)
+def pack_header(
+    label: Label, region: Region, summary: bytes, lifetime_bytes: int, wear: Wear
+) -> bytes:
+    entries, check = len(summary) // ENTRY.size, xxh3_64_intdigest(summary, label.salt)
+    return _seal(_HEADER.pack(*region, entries, check, lifetime_bytes, *wear), label.salt)
 
 
-def parse_header(label: Label, cell: int, page: bytes) -> tuple[Region, int, int] | None:
-    """The region, and the length and check of its summary. None if it is void or damaged."""
+def parse_header(label: Label, cell: int, page: bytes) -> Header | None:
+    """None if it is void or damaged."""
     if not _is_sealed(page, label.salt):
         return None
-    number, first, stop, entries, check = _HEADER.unpack_from(page)
-    length = entries * ENTRY.size
+    number, first, stop, entries, check, lifetime_bytes, *wear = _HEADER.unpack_from(page)
+    region, length = Region(number, first, stop), entries * ENTRY.size
     fits = cell == first < stop <= label.cells and length <= (stop - first) * label.cell_bytes
-    return (Region(number, first, stop), length, check) if fits else None
+    return Header(region, length, check, lifetime_bytes, Wear(*wear)) if fits else None
 
 
 def parse_summary(label: Label, region: Region, summary: bytes, check: int) -> int | None:
     """Where the region's blocks end. None if it is damaged."""
     if len(summary) % ENTRY.size or xxh3_64_intdigest(summary, label.salt) != check:
         return None
-    entries = list(map(Entry._make, ENTRY.iter_unpack(summary)))
-    end = max([entry.end for entry in entries], default=0)
+    extents = _EXTENT.iter_unpack(summary)
+    end = max([at * SECTOR_BYTES + _footprint(size, ranks) for size, ranks, at in extents] or [0])
     room = (region.stop - region.first) * label.cell_bytes
     return end if end + round_up(len(summary), PAGE_BYTES) <= room else None
 
 
 def pack_trailer(label: Label, entry: Entry, trailer: Trailer, data: Sequence[memoryview]) -> bytes:
-    """It fills the rest of the block's footprint."""
-    names = entry.id, entry.generation, entry.identity, entry.tenant
-    if any(len(name) != ID_BYTES for name in names) or not 0 < entry.ranks <= MAX_RANKS:
+    """Zeros follow it, to the end of the block's footprint."""
+    names = len(entry.id), len(entry.generation), len(entry.identity), len(entry.tenant)
+    if names != (ID_BYTES,) * 4 or not 0 < entry.ranks <= MAX_RANKS:
         raise ValueError(f"a block needs ids of {ID_BYTES} bytes, and 1 to {MAX_RANKS} ranks")
-    if not len(trailer.sums) == len(trailer.slice_bytes) == entry.ranks:
-        raise ValueError("a block needs a checksum and a slice's size for each rank")
-    numbers = *trailer[:3], *trailer.sums, *trailer.slice_bytes
-    rest = struct.pack(_TRAILER.format(entry.ranks), *numbers)
-    rest = rest.ljust(entry.footprint - entry.size - _CHECK.size, b"\0")
+    if len(trailer.sums) != 8 * entry.ranks or len(trailer.sizes) not in (0, 4 * entry.ranks):
+        raise ValueError("a block needs a checksum for each rank, and a size for each or for none")
+    rest = _TRAILER.pack(*trailer[:3], bool(trailer.sizes)) + trailer.sums + trailer.sizes
     return _block_check(label, entry, data, rest) + rest
 
 
@@ -176,20 +209,24 @@ def parse_trailer(
     label: Label, entry: Entry, packed: bytes, data: Sequence[memoryview]
 ) -> Trailer | None:
     """None unless these are the very bytes that were written with this entry."""
-    check, rest = packed[: _CHECK.size], packed[_CHECK.size :]
-    if check != _block_check(label, entry, data, rest):
+    written_s, depth, plain_bytes, has_sizes = _TRAILER.unpack_from(packed, _CHECK.size)
+    sums_at = _CHECK.size + _TRAILER.size
+    sizes_at = sums_at + 8 * entry.ranks
+    end = sizes_at + 4 * entry.ranks * has_sizes
+    if not packed.startswith(_block_check(label, entry, data, packed[_CHECK.size : end])):
         return None
-    written_s, depth, plain_bytes, *each = struct.unpack_from(_TRAILER.format(entry.ranks), rest)
-    sums, slice_bytes = tuple(each[: entry.ranks]), tuple(each[entry.ranks :])
-    return Trailer(written_s, depth, plain_bytes, sums, slice_bytes)
+    return Trailer(written_s, depth, plain_bytes, packed[sums_at:sizes_at], packed[sizes_at:end])
 
 
 def _block_check(label: Label, entry: Entry, data: Sequence[memoryview], rest: bytes) -> bytes:
-    state = xxh3_64(ENTRY.pack(*entry), label.salt)
-    for part in data:
-        state.update(part)
-    state.update(rest)
-    return _CHECK.pack(state.intdigest())
+    if len(data) == 1 and entry.size < LONG_HASH_BYTES:
+        seed = xxh3_64_intdigest(data[0], label.salt)
+    else:
+        state = xxh3_64(seed=label.salt)
+        for part in data:
+            state.update(part)
+        seed = state.intdigest()
+    return _CHECK.pack(xxh3_64_intdigest(ENTRY.pack(*entry) + rest, seed))
 
 
 def _seal(fields: bytes, seed: int) -> bytes:

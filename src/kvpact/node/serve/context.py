@@ -8,6 +8,7 @@ from msgspec import msgpack
 
 from kvpact.memory import Region
 from kvpact.net.links import Network
+from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.link.turns import Turns
 from kvpact.node.serve.clients import Client, Clients
@@ -49,13 +50,14 @@ class Context:
         self.loop, self.clock = network.loop, clock
         self.region, self.index = region, index
         self.member: Member | None = None
+        self.tier: Tier | None = None
         self.clients = Clients()
         self.inbound = Turns(OFFLOAD_STRETCH)
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
         self.waiters: list[Waiter] = []
         self.receiving: dict[Receiver, float] = {}  # since when, or when it was last told so
         self.slow_puts: dict[Receiver, float] = {}  # those of them that move, and since when
-        self.settled = False  # a verdict came, so a waiter may be free to go
+        self.settled = False  # a verdict or a read came, so a waiter may be free to go
         self.abstained = False  # a rank has, in this turn
         self.stopping = False  # so it takes no more writes
         self._round_s = self._spoke_s = -1.0  # see `keep_talking`

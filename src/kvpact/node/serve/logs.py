@@ -4,13 +4,19 @@ A node tells a caller only of that caller's store, so no entry spreads to anothe
 obeys only its own store's log. A listed node obeys all that it has: a list is a new store whenever
 it is changed or spelled differently, and that must bring no revoked block back.
 
+An entry counts as saved only once every drive has it, since a drive may be all that is left of the
+node after a reboot. A node in a map need not wait for a sick one: it merges its store's log before
+it serves.
+
 Another node may have stood in at a listed node's address, and confirmed a revocation in its place.
 So listed nodes also leave what they confirm with the address, for whichever serves there next.
 """
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
+from kvpact.node.disk.seam import Record
+from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
@@ -31,6 +37,9 @@ class Logs:
         """Puts the saved ones in force. `own_store` is empty for a listed node.
         `announce` passes a store's new entries to its ranks, which can then refill any node."""
         self._index, self._volume, self._announce = index, volume, announce
+        self._own_store = own_store
+        self._tier: Tier | None = None
+        self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._by_store = {
             store: Log(entries)
             for store, entries in volume.logs.items()
@@ -49,13 +58,39 @@ class Logs:
             self.add(store_id, left)
         return self.of(store_id)
 
+    @property
+    def awaits_drives(self) -> bool:
+        return bool(self._unsaved)
+
+    def keep_on(self, tier: Tier) -> None:
+        self._tier = tier
+        tier.save(
+            (store, entry) for store, each in self._by_store.items() for entry in each.entries
+        )
+
+    def learn(self, records: Iterable[Record]) -> None:
+        """What a drive has kept."""
+        by_store: dict[bytes, list[bytes]] = {}
+        for store, entry in records:
+            by_store.setdefault(store, []).append(entry)
+        for store, entries in by_store.items():
+            if self._own_store in (b"", store):
+                self.add(store, entries)
+
+    def turn(self) -> None:
+        if self._unsaved and self._tier and self._tier.has_saved(not self._own_store):
+            while self._unsaved:
+                store_id, entries = self._unsaved.popitem()
+                self._count_as_saved(store_id, list(entries))
+
     def of(self, store_id: bytes) -> Log:
         """What is saved. Change it only through `add`."""
         return self._by_store.get(store_id) or Log()
 
     def add(self, store_id: bytes, entries: list[bytes]) -> bool:
         """True once they are saved. If the disk refuses them they are still in force, and the log
-        goes on lacking them, so that callers bring them again."""
+        goes on lacking them, so that callers bring them again. On a node with drives they are saved
+        only at a later turn."""
         own = self.of(store_id)
         if not (new := own.lacks(entries)):
             return True
@@ -70,12 +105,19 @@ class Logs:
             return False
         if self._of_address:
             self._of_address.append_log(store_id, new)
-        own.merge(new)
-        self._by_store[store_id] = own
-        for at in range(0, len(new), PAGE_ENTRIES):
-            page = b"".join(new[at : at + PAGE_ENTRIES])
-            self._announce(store_id, LogPage(0, own.sum, len(own.entries), page))
+        if self._tier:
+            self._tier.save((store_id, entry) for entry in new)
+            self._unsaved.setdefault(store_id, {}).update(dict.fromkeys(new))
+            return False
+        self._count_as_saved(store_id, new)
         return True
 
     def are_in_force(self, entries: list[bytes]) -> bool:
         return not self._index.published.revoked.lacks(entries)
+
+    def _count_as_saved(self, store_id: bytes, new: list[bytes]) -> None:
+        (own := self.of(store_id)).merge(new)
+        self._by_store[store_id] = own
+        for at in range(0, len(new), PAGE_ENTRIES):
+            page = b"".join(new[at : at + PAGE_ENTRIES])
+            self._announce(store_id, LogPage(0, own.sum, len(own.entries), page))

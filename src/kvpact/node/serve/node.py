@@ -10,6 +10,8 @@ from msgspec import DecodeError, msgpack
 from kvpact.keys.identity import ID_BYTES
 from kvpact.memory import Region
 from kvpact.net.links import Link, Network, ProtocolError, Refusal
+from kvpact.node.disk.seam import Disks
+from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.identities import Uses
@@ -67,6 +69,7 @@ class Node:
         addresses: Sequence[str] = (),
         volume: Volume | None = None,
         store_id: bytes = b"",
+        disks: Disks | None = None,
     ) -> None:
         """`clock` goes on through pauses of the process, unlike the loop's.
         `store_id` is for a node in a map, which serves no other store. Call `join` next."""
@@ -86,6 +89,11 @@ class Node:
         self._swept_s, self._started_s = self.loop.now, self.clock()
         index.restore_abstentions(self._volume.abstentions)
         index.start(self.loop.now)
+        if disks:
+            tier = Tier(disks, index, region.view, network.rng, self.logs.learn, self._wake)
+            self.context.tier = tier
+            self.logs.keep_on(tier)
+            self.logs.learn(disks.records)
         network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
 
     @property
@@ -99,9 +107,10 @@ class Node:
     @property
     def stopped(self) -> bool:
         """After `stop`: whether the process may end without losing a block that was stored."""
-        return self.stopping and (
-            self.loop.now >= self._stop_by_s or not self.index.awaits_verdicts
-        )
+        if not self.stopping or self.loop.now >= self._stop_by_s:
+            return self.stopping
+        tier = self.context.tier
+        return not self.index.awaits_verdicts and (not tier or tier.writer.is_idle)
 
     def join(self, member: Member) -> None:
         """Take new writes only where this member's map says."""
@@ -132,7 +141,7 @@ class Node:
         has_room = not inbound.jobs or self.index.prepare(self._coming_bytes())
         sleep_s = min(sleep_s, inbound.advance(now) if has_room else 0, outbound.advance(now))
         self.loop.flush()
-        if self.index.tidy():
+        if self._turn_disks(now) | self.index.tidy():
             return 0
         busy = context.waiters or context.receiving or inbound.jobs or outbound.jobs
         return min(sleep_s, TICK_S if busy else HEARTBEAT_S)
@@ -158,7 +167,20 @@ class Node:
         stats.wait_in_s, stats.wait_out_s = inbound.wait_s, outbound.wait_s
         stats.shed_in, stats.shed_out = inbound.shed_jobs, outbound.shed_jobs
         stats.stalled_s, stats.stalled_share = self.stalls.total_s, self.stalls.share
+        if context.tier:
+            context.tier.count()
         return stats
+
+    def _wake(self) -> None:
+        self.context.settled = True
+
+    def _turn_disks(self, now: float) -> bool:
+        """True if the next turn should follow at once."""
+        if not (tier := self.context.tier):
+            return False
+        self.index.clock_s = self.clock()
+        self.logs.turn()
+        return tier.turn(now, self.stopping) or self.context.settled
 
     def _admit(self, greeting: bytes) -> bytes | Refusal:
         (store_id, executor), member = _caller_of(greeting), self.context.member

@@ -1,6 +1,7 @@
 """One client's link to a node. `offloads.py` and `reloads.py` serve its requests about blocks."""
 
 from collections.abc import Callable
+from functools import partial
 from math import inf
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from kvpact import crashpoints
 from kvpact.net.links import Link, ProtocolError
 from kvpact.net.transfer import Payload
 from kvpact.node.memory.arena import Numbers
+from kvpact.node.serve.batches import unpack_ids
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.identities import Uses
@@ -35,6 +37,7 @@ from kvpact.protocol.messages import (
     Mark,
     NodeStats,
     Ping,
+    Prefetch,
     Put,
     Release,
     Revoke,
@@ -94,6 +97,10 @@ class Session(Channel):
             case Mark():
                 self._begin_use()
                 index.published.marks.add(request.block)
+            case Prefetch():
+                self._begin_use()
+                if node.tier:
+                    node.tier.reader.prefetch(unpack_ids(request.blocks), None)
             case Settle():
                 index.settle(request.tag, request.codes)
                 node.settled = True
@@ -172,11 +179,18 @@ class Session(Channel):
             entries = split_entries(request.entries)
         except ValueError as error:
             raise ProtocolError(str(error)) from None
-        answer = Answer(request.id)
-        if not logs.add(self.store_id, entries):
+        logs.add(self.store_id, entries)
+        self.attempt(partial(self._confirm, request.id, entries))
+
+    def _confirm(self, request_id: int, entries: list[bytes], may_wait: bool) -> bool:
+        logs, answer = self._desk.logs, Answer(request_id)
+        if logs.of(self.store_id).lacks(entries):
+            if may_wait and logs.awaits_drives:
+                return False
             is_in_force = logs.are_in_force(entries)
             answer.codes = codes.whole(codes.NODE_UNHEALTHY if is_in_force else codes.STORE_FULL)
         self.answer(answer)
+        return True
 
     def _about_the_node(self, request: Struct) -> None:
         node, index, desk = self.node, self.node.index, self._desk

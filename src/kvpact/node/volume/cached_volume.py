@@ -1,8 +1,6 @@
 """The volume of a listed node that has no data directory."""
 
-import os
 
-from kvpact.keys.identity import ID_BYTES
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import NoVolume
 
@@ -10,8 +8,8 @@ from kvpact.node.volume.volume import NoVolume
 class CachedVolume(NoVolume):
     """A fixed list has no etcd to keep its log, so each node keeps a copy in the cache folder."""
 
-    def __init__(self, address: str) -> None:
-        super().__init__(os.urandom(ID_BYTES))
+    def __init__(self, address: str, node_id: bytes) -> None:
+        super().__init__(node_id)
         self._saved = SavedLogs.in_cache(address)
         self.logs = self._saved.logs
 

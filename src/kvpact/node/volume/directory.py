@@ -20,7 +20,7 @@ import errno
 import logging
 import os
 from array import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import ExitStack, suppress
 from math import inf
 from pathlib import Path
@@ -46,6 +46,7 @@ from kvpact.node.volume.ledger import (
     ledger_bytes,
 )
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
+from kvpact.node.volume.volume import only_id
 from kvpact.sizes import format_size
 
 FORMAT_VERSION = 7
@@ -87,7 +88,8 @@ class DataDirectory(ExitStack):
     saved: Saved
     logs: dict[bytes, list[bytes]]
 
-    def __init__(self, path: Path, capacity_bytes: int) -> None:
+    def __init__(self, path: Path, capacity_bytes: int, disk_ids: Mapping[str, bytes] = {}) -> None:
+        """`disk_ids` are those on the node's disks, by folder. It takes theirs, or must have it."""
         super().__init__()
         self.path = path
         self._capacity_bytes = capacity_bytes
@@ -100,7 +102,7 @@ class DataDirectory(ExitStack):
         self.callback(self._folder.close)
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
-            self._load()
+            self._load(disk_ids)
             on_failure.pop_all()
 
     @property
@@ -125,10 +127,12 @@ class DataDirectory(ExitStack):
         """Whole or not at all, and synced. Raises OSError. Threads may write different notes."""
         self._folder.replace(f"kvpact.note-{name}", data)
 
-    def _load(self) -> None:
+    def _load(self, disk_ids: Mapping[str, bytes]) -> None:
         folder = self._folder
         folder.check_names(FILES)
         header, log_file = self._read_header(), LogFile(self.path / LOG)
+        own = {f"--data-dir {self.path}": bytes.fromhex(header.id)} if header else {}
+        node_id = only_id({**own, **disk_ids}) or os.urandom(ID_BYTES)
         try:
             if header is None:
                 is_new = not any(map(folder.status, FILES))
@@ -136,7 +140,7 @@ class DataDirectory(ExitStack):
             self.saved = self._resume(header, log_file)
             log.info("resuming with %d blocks from %s", self.saved.blocks, self.path)
         except Unproven as why:
-            header = header or Header(FORMAT_VERSION, os.urandom(ID_BYTES).hex(), 0)
+            header = header or Header(FORMAT_VERSION, node_id.hex(), 0)
             self._start_afresh(header, log_file)
             self.saved = Saved(array("I"), 0, inf)
             log.warning("starting empty in %s: %s", self.path, why)

@@ -23,6 +23,17 @@ class Volume(Protocol):
     def save_abstentions(self, abstentions: Abstentions) -> None: ...
 
 
+def only_id(ids: Mapping[str, bytes]) -> bytes:
+    """The node's, given those of its folders. Nothing if none has one."""
+    if len(set(ids.values())) > 1:
+        each = ", ".join(f"{folder} to node {node_id.hex()}" for folder, node_id in ids.items())
+        raise ValueError(
+            f"these folders belong to different nodes: {each}; give each to its own node, or "
+            "remove its kvpact.* files"
+        )
+    return next(iter(ids.values()), b"")
+
+
 class NoVolume:
     """Keeps it all in memory."""
 

@@ -1,0 +1,263 @@
+"""One drive, as the node's loop sees it. Pure: its calls go through a `Port`, and time is given.
+
+Nothing here waits. A call that hangs cannot be stopped, so it keeps its buffers, and there are only
+ever a few. Reads, writes and the log fail apart, since a full or frozen drive can still be read.
+
+The drive's own log is in force before any of its blocks is listed. If that log is not whole, it may
+have revoked any of them, and the drive starts empty.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable, Iterator
+from functools import partial
+from heapq import merge
+from itertools import islice, repeat
+from math import inf
+from operator import itemgetter
+from typing import Any, NamedTuple, TypeVar
+
+from kvpact.node.disk.drive import Block, Drive
+from kvpact.node.disk.index import DriveIndex
+from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
+from kvpact.node.disk.seam import Device, Port, Record
+from kvpact.node.memory.arena import Numbers
+from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.revocations import Log
+from kvpact.timing import DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
+
+MOST_READS = 8  # at once
+MOST_CALLS = MOST_READS + 2  # with a write, and one of the log
+MOST_FAILURES = 3  # in a row, before that kind of call rests
+TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
+
+_Result = TypeVar("_Result")
+
+log = logging.getLogger(__name__)
+
+
+class _Lane:
+    """One kind of call."""
+
+    def __init__(self, name: str, patience_s: float) -> None:
+        self.calls = 0  # that are open
+        self._name, self._patience_s = name, patience_s
+        self._moved_s = self._rests_until_s = -inf
+        self._failures, self._error = 0, ""
+
+    def is_well(self, now: float) -> bool:
+        return now >= self._rests_until_s and not self._hangs(now)
+
+    def trouble(self, now: float) -> str:
+        if self._hangs(now):
+            return f"{self._name} hang"
+        return f"{self._name} fail: {self._error}" if self._failures >= MOST_FAILURES else ""
+
+    def begin(self, now: float) -> None:
+        self._moved_s = self._moved_s if self.calls else now
+        self.calls += 1
+
+    def end(self, error: Exception | None, now: float) -> None:
+        self.calls, self._moved_s = self.calls - 1, now
+        self._failures = self._failures + 1 if error else 0
+        if self._failures >= MOST_FAILURES:
+            self._error = getattr(error, "strerror", None) or str(error)
+            self._rests_until_s = now + DRIVE_REST_S
+
+    def _hangs(self, now: float) -> bool:
+        return self.calls > 0 and now - self._moved_s > self._patience_s
+
+
+class Bay:
+    def __init__(
+        self,
+        port: Port,
+        label: Label,
+        revoked: Log,
+        records: list[Record],
+        learn: Callable[[list[Record]], None],
+        stats: NodeStats,
+    ) -> None:
+        """`label` is for a new drive. `records` is the node's whole log, and only grows. `learn`
+        puts a drive's records in force."""
+        self.label, self.index = label, DriveIndex(revoked)
+        self.drive: Drive | None = None  # once it is open
+        self.is_indexed = False
+        self.is_readable = False  # it changes only in `turn`, so one answer sees one state
+        self.used_bytes = 0
+        self._port, self._records, self._learn, self._stats = port, records, learn, stats
+        self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
+        self._logging = _Lane("writes of its log", VERDICT_S)
+        self._opening = _Lane("attempts to open it", RECOVERY_S)
+        self._device: Device | None = None
+        self._told = deque[Change]()  # by the drive, on the thread of a call
+        self._applying: Iterator[None] | None = None
+        self._regions: set[Region] = set()
+        self._newest = Region(0, 0, 0)
+        self._saved = 0  # of the records
+        self._now = self._read_well_s = 0.0
+        self._said = ""
+
+    @property
+    def trouble(self) -> str:
+        lanes = self._opening, self._reads, self._writes, self._logging
+        troubles = ", ".join(filter(None, [lane.trouble(self._now) for lane in lanes]))
+        return troubles and f"{self._port.name}: {troubles}"
+
+    @property
+    def is_starting(self) -> bool:
+        """Whether it may have blocks that are about to be listed."""
+        return not self.is_indexed and not self._opening.trouble(self._now)
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether it has long been unable to read."""
+        return self._now - self._read_well_s > RECOVERY_S
+
+    @property
+    def takes_blocks(self) -> bool:
+        return self.is_indexed and self.is_readable and self._writes.is_well(self._now)
+
+    @property
+    def is_writing(self) -> bool:
+        """Or it has yet to list what it wrote."""
+        return bool(self._writes.calls or self._applying or self._told)
+
+    @property
+    def can_read_more(self) -> bool:
+        return self.is_readable and self._reads.calls < MOST_READS
+
+    @property
+    def lacks_records(self) -> bool:
+        """Whether it could bring a revoked block back after a reboot. A drive that cannot be
+        opened is no part of the node, like one that has been unplugged."""
+        return self._saved < len(self._records) and (self.is_indexed or self.is_starting)
+
+    def age(self, region: Region) -> float:
+        """From 0 for the newest, to nearly 1 for the next to be overwritten."""
+        return (self._newest.stop - region.stop) % self.label.cells / self.label.cells
+
+    def turn(self, now: float) -> bool:
+        """True if the next should follow at once."""
+        self._now = now
+        if not self._device:
+            if not self._opening.calls and self._opening.is_well(now):
+                self._told.clear()
+                self._run(self._opening, self._open, self._opened)
+        elif self._told or self._applying:
+            self._applying = self._applying or self._apply()
+            if len(list(islice(self._applying, TURN_GROUPS))) < TURN_GROUPS:
+                self._applying = None
+        self.is_indexed |= bool(self._device) and not self._applying
+        self.is_readable = self._reads.is_well(now)
+        self._read_well_s = self._read_well_s if self._reads.trouble(now) else now
+        if self._device and self._saved < len(self._records):
+            self._save_log(self._device)
+        return self._applying is not None
+
+    def report(self) -> None:
+        """Logs a change of its health."""
+        if (trouble := self.trouble) != self._said:
+            log.warning("drive %s", trouble or f"{self._port.name} is well again")
+            self._said = trouble
+
+    def read(
+        self,
+        region: Region,
+        blocks: list[tuple[Entry, list[memoryview]]],
+        done: Callable[[list[Trailer | None] | Exception], None],
+    ) -> None:
+        assert self.drive
+        self._run(self._reads, partial(self.drive.read, region, blocks), done)
+
+    def write(
+        self,
+        blocks: list[Block],
+        wear: Wear,
+        commits: bool,
+        done: Callable[[Exception | None], None],
+    ) -> None:
+        """One call at a time."""
+        drive = self.drive
+        assert drive and not self._writes.calls
+
+        def call() -> None:
+            drive.wear = wear
+            drive.append(blocks)
+            if commits:
+                drive.commit()
+
+        self._run(self._writes, call, done)
+
+    def _run(
+        self, lane: _Lane, call: Callable[[], _Result], done: Callable[[_Result | Exception], None]
+    ) -> None:
+        def ended(outcome: Any) -> None:
+            error = outcome if isinstance(outcome, Exception) else None
+            self._stats.disk_errors += error is not None
+            lane.end(error, self._now)
+            done(outcome)
+
+        lane.begin(self._now)
+        self._port.run(call, ended)
+
+    def _open(self) -> tuple[Device, Drive, list[Record]]:
+        """Runs away from the loop."""
+        records, is_whole = (device := self._port.open()).read_log()
+        drive = Drive(device, self.label, self._told.append, keeps_blocks=is_whole)
+        if not is_whole:
+            device.mend_log()
+        return device, drive, records
+
+    def _opened(self, outcome: tuple[Device, Drive, list[Record]] | Exception) -> None:
+        if not isinstance(outcome, Exception):
+            self._learn(outcome[2])
+            self._device, self.drive, self.label = outcome[0], outcome[1], outcome[1].label
+
+    def _apply(self) -> Iterator[None]:
+        while self._told:
+            region, entries = change = self._told.popleft()
+            size_bytes = (region.stop - region.first) * self.label.cell_bytes
+            if entries is not None and region not in self._regions:
+                self._regions.add(region)
+                self._newest, self.used_bytes = region, self.used_bytes + size_bytes
+            elif entries is None and region in self._regions:
+                self._regions.remove(region)
+                self.used_bytes -= size_bytes
+            yield from self.index.apply(change)
+
+    def _save_log(self, device: Device) -> None:
+        def saved(count: int, error: Exception | None) -> None:
+            self._saved = self._saved if error else count
+
+        if not self._logging.calls and self._logging.is_well(self._now):
+            call = partial(device.add_to_log, self._records[self._saved :])
+            self._run(self._logging, call, partial(saved, len(self._records)))
+
+
+class Spot(NamedTuple):
+    """Where a write lies."""
+
+    bay: Bay
+    region: Region
+    entry: Entry
+
+    @property
+    def stamp(self) -> int:
+        return self.entry.stamp
+
+    @property
+    def is_fork(self) -> bool:
+        return self.entry.is_fork
+
+
+def find(
+    bays: list[Bay], blocks: list[bytes], stamps: "Numbers | None", among: range
+) -> Iterator[tuple[int, Spot]]:
+    """As `Below.find`."""
+    first, last = among.start, -1
+    blocks, stamps = blocks[first : among.stop], stamps and stamps[first : among.stop]
+    each = [zip(bay.index.find(blocks, stamps), repeat(bay)) for bay in bays if bay.is_readable]
+    for (at, region, entry), bay in each[0] if len(each) == 1 else merge(*each, key=itemgetter(0)):
+        if at > last:
+            yield first + (last := at), Spot(bay, region, entry)

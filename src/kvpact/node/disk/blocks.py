@@ -1,0 +1,57 @@
+"""Turns a segment's blocks into what a drive stores, and back. Pure: no I/O and no clock."""
+
+from array import array
+from collections.abc import Sequence
+
+from kvpact.node.disk.drive import Block
+from kvpact.node.disk.layout import Entry, Trailer
+from kvpact.node.memory.arena import Arena, footprint
+from kvpact.node.memory.segment import Origin, Segment
+
+
+def views(memory: memoryview, arena: Arena, start: int, size: int) -> list[memoryview]:
+    """A block's bytes, and then some up to a whole sector, as direct I/O needs."""
+    if start not in arena.scattered:
+        return [memory[start : start + footprint(size)]]
+    extents = [memory[at : at + length] for at, length in arena.slices([start], 0, size)]
+    return [*extents, memoryview(bytes(footprint(size) - size))]
+
+
+def blocks_of(
+    segment: Segment, numbers: list[int], memory: memoryview, arena: Arena
+) -> list[Block]:
+    generation, identity, plain_bytes, ranks, written_s = segment.origin
+    ids, sums, sizes = segment.ids, segment.sums.tobytes(), segment.sizes.tobytes()
+    stored, blocks = segment.stored_sizes(0, segment.count), list[Block]()
+    fork = segment.count - 1 if segment.is_fork else -1
+    for n in numbers:
+        size = footprint(stored[n])
+        entry = Entry(ids[n], segment.stamps[n], generation, identity, size, ranks, n == fork)
+        each = sums[8 * ranks * n : 8 * ranks * (n + 1)], sizes[4 * ranks * n : 4 * ranks * (n + 1)]
+        trailer = Trailer(written_s, segment.depth, plain_bytes, *each)
+        blocks.append((entry, trailer, views(memory, arena, segment.starts[n], stored[n])))
+    return blocks
+
+
+def origin_of(entry: Entry, trailer: Trailer) -> tuple[bytes, bytes, int, int, float]:
+    """The fields of an `Origin`."""
+    return entry.generation, entry.identity, trailer.plain_bytes, entry.ranks, trailer.written_s
+
+
+def segment_of(
+    entries: Sequence[Entry], trailers: Sequence[Trailer], starts: Sequence[int]
+) -> Segment:
+    """For blocks that have been read, of one origin. All have sizes, or none has."""
+    segment = Segment(
+        Origin(*origin_of(entries[0], trailers[0])),
+        b"".join([entry.id for entry in entries]),
+        array("Q", starts),
+        array("Q", [entry.stamp for entry in entries]),
+        array("Q", b"".join([trailer.sums for trailer in trailers])),
+    )
+    if trailers[0].sizes:
+        segment.sizes = array("I", b"".join([trailer.sizes for trailer in trailers]))
+        segment.footprints = array("Q", [entry.size for entry in entries])
+    segment.depth = trailers[0].depth
+    segment.on_disk = segment.from_disk = segment.unserved = True
+    return segment

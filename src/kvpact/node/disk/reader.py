@@ -1,0 +1,225 @@
+"""Brings blocks from the drives back into memory. Pure: no I/O and no clock.
+
+All who want a block share one *fetch* of it, and are then served from memory as usual. A fetch is
+one read, of blocks that lie in a row. It takes its room only when it begins, so a hung drive holds
+little. Those that a request is waiting for go before those that are only read ahead.
+"""
+
+from array import array
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import groupby
+
+from kvpact.node.disk.bay import Bay, Spot, find
+from kvpact.node.disk.blocks import origin_of, segment_of, views
+from kvpact.node.disk.layout import SECTOR_BYTES, Entry, Region, Trailer
+from kvpact.node.index.index import Index
+from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS
+from kvpact.timing import DRIVE_S
+
+READ_BYTES = 4 << 20  # at most, unless one block is larger
+AHEAD_BYTES = 64 << 20  # of a reload
+AHEAD_BLOCKS = 1024  # or finding them would make a long turn
+# Of memory: for a prefetch, for what a reload reads ahead, and for all open reads. A block from a
+# disk is spared only until a tenth of memory has passed after it.
+AHEAD_SHARE = 1 / 16
+MOST_WANTED = 1 << 15  # blocks, beyond which nothing is read ahead
+
+
+@dataclass(slots=True, eq=False)
+class _Fetch:
+    bay: Bay
+    region: Region
+    is_use: bool
+    due_s: float  # it is dropped unless it has begun by then
+    entries: dict[bytes, Entry] = field(default_factory=dict)  # by id, in the drive's order
+    end: int = 0  # of the last, in the region
+    size_bytes: int = 0
+    is_urgent: bool = False
+    has_begun: bool = False
+    is_over: bool = False
+
+
+@dataclass(slots=True)
+class _Line:
+    urgent: deque[_Fetch] = field(default_factory=deque)
+    ahead: deque[_Fetch] = field(default_factory=deque)  # it has the urgent ones too
+    open_bytes: int = 0
+
+
+class Reader:
+    def __init__(
+        self, bays: list[Bay], index: Index, memory: memoryview, wake: Callable[[], None]
+    ) -> None:
+        """`wake` has the node try its waiting requests again."""
+        self.bays, self.published = bays, index.published
+        self.prefetch_bytes = int(index.arena.capacity_bytes * AHEAD_SHARE)
+        self.ahead_bytes = min(AHEAD_BYTES, self.prefetch_bytes)
+        self._index, self._memory, self._wake = index, memory, wake
+        self._read_bytes = min(READ_BYTES, self.ahead_bytes // 4)
+        self._lines = {bay: _Line() for bay in bays}
+        self._fetches: dict[tuple[bytes, int], _Fetch] = {}  # by each of their ids and stamps
+        self._now = 0.0
+
+    def fetch_of(self, entry: Entry) -> _Fetch | None:
+        return self._fetches.get(entry[:2])
+
+    def prefetch(self, blocks: list[bytes], stamps: "Numbers | None", least_age: float = 0) -> None:
+        """Only those that have got so far through their drive's ring."""
+        self.want(blocks, stamps, True, self.prefetch_bytes, least_age)
+
+    def want(
+        self,
+        blocks: list[bytes],
+        stamps: "Numbers | None",
+        is_use: bool,
+        most_bytes: int,
+        least_age: float = 0,
+    ) -> None:
+        """Line up the first of these that are only on a disk."""
+        fetch, most_wanted = None, min(len(self._fetches) + AHEAD_BLOCKS, MOST_WANTED)
+        for gap in self.published.gaps(blocks, stamps):
+            for _, spot in find(self.bays, blocks, stamps, gap):
+                if most_bytes <= 0 or len(self._fetches) >= most_wanted:
+                    return
+                if not least_age or spot.bay.age(spot.region) >= least_age:
+                    most_bytes -= spot.entry.size
+                    if spot.entry[:2] not in self._fetches:
+                        fetch = self._add(spot, is_use, fetch)
+
+    def hurry(self, spot: Spot, is_use: bool) -> _Fetch:
+        """A request waits for this block."""
+        fetch = self.fetch_of(spot.entry) or self._add(spot, is_use, None)
+        if not (fetch.is_urgent or fetch.has_begun):
+            fetch.is_urgent, fetch.due_s = True, self._now + DRIVE_S
+            self._lines[fetch.bay].urgent.append(fetch)
+        return fetch
+
+    def turn(self, now: float) -> None:
+        self._now = now
+        for bay, line in self._lines.items() if self._fetches else ():
+            while queue := line.urgent or line.ahead:
+                fetch = queue[0]
+                if fetch.has_begun or fetch.is_over:
+                    pass
+                elif now > fetch.due_s or not bay.is_readable:
+                    self._end(fetch)
+                elif not self._begin(fetch, line):
+                    break
+                queue.popleft()
+
+    def _add(self, spot: Spot, is_use: bool, last: _Fetch | None) -> _Fetch:
+        """To the `last` fetch, if the block lies right after it."""
+        bay, region, entry = spot
+        if not (
+            last
+            and last.end == entry.sector * SECTOR_BYTES
+            and (last.bay, last.region) == (bay, region)
+            and last.size_bytes + entry.size <= self._read_bytes
+            and len(last.entries) < MAX_SEGMENT_BLOCKS
+            and entry.id not in last.entries
+        ):
+            self._lines[bay].ahead.append(last := _Fetch(bay, region, is_use, self._now + DRIVE_S))
+        last.entries[entry.id], last.end, self._fetches[entry[:2]] = entry, entry.end, last
+        last.size_bytes += entry.size
+        return last
+
+    def _begin(self, fetch: _Fetch, line: _Line) -> bool:
+        """False if it must wait."""
+        index, bay, entries = self._index, fetch.bay, list(fetch.entries.values())
+        if fetch.size_bytes > index.arena.capacity_bytes:  # the node had more memory once
+            bay.index.discard(*entries[0][:2])
+            self._end(fetch)
+            return True
+        open_bytes = line.open_bytes + fetch.size_bytes
+        if line.open_bytes and open_bytes * len(self.bays) > self.prefetch_bytes:
+            return False
+        if not bay.can_read_more:
+            return False
+        if not self.published.make_room_to_read(fetch.size_bytes, index.clock_s):
+            return False
+        starts = array("Q")
+        for size, same in groupby([entry.size for entry in entries]):
+            starts += index.arena.take(len(list(same)), size)
+        fetch.has_begun, line.open_bytes = True, open_bytes
+        blocks = [
+            (entry, views(self._memory, index.arena, start, entry.size))
+            for entry, start in zip(entries, starts, strict=True)
+        ]
+        bay.read(fetch.region, blocks, partial(self._arrived, fetch, starts))
+        return True
+
+    def _arrived(
+        self, fetch: _Fetch, starts: Numbers, outcome: list[Trailer | None] | Exception
+    ) -> None:
+        index, entries = self._index, fetch.entries.values()
+        self._lines[fetch.bay].open_bytes -= fetch.size_bytes
+        trailers = [None] * len(starts) if isinstance(outcome, Exception) else outcome
+        blocks = zip(entries, trailers, starts, strict=True)
+        for kind, same in groupby(
+            blocks, lambda b: b[1] and (origin_of(b[0], b[1]), not b[1].sizes)
+        ):
+            if kind:
+                own, own_trailers, own_starts = zip(*same, strict=True)
+                segment = segment_of(own, own_trailers, own_starts)
+                index.stats.disk_bytes_read += segment.total_bytes
+                forks = [entry.id for entry in own if entry.is_fork]
+                self.published.bring_back(segment, forks, fetch.is_use)
+                continue
+            for entry, _, start in same:  # or offloads would go on finding it, and never mend it
+                fetch.bay.index.discard(*entry[:2])
+                index.arena.give(array("Q", [start]), entry.size)
+                index.stats.disk_damaged += 1
+        self._end(fetch)
+
+    def _end(self, fetch: _Fetch) -> None:
+        fetch.is_over = True
+        for entry in fetch.entries.values():
+            del self._fetches[entry[:2]]
+        if fetch.is_urgent or fetch.has_begun:
+            self._wake()
+
+
+class Stream:
+    """As `below.Stream`."""
+
+    def __init__(
+        self, reader: Reader, blocks: list[bytes], stamps: "Numbers | None", is_use: bool
+    ) -> None:
+        self._reader, self._blocks, self._stamps, self._is_use = reader, blocks, stamps, is_use
+        self._awaited: tuple[int, _Fetch] | None = None  # with the block that it has
+        self._wanted = len(blocks)  # the blocks before this have been lined up, if need be
+        self._window = 0  # of blocks that are read ahead
+
+    def ready(self, first: int, most: int) -> int:
+        reader = self._reader
+        if self._awaited and self._awaited[0] == first:
+            fetch = self._awaited[1]
+            if not fetch.is_over and fetch.bay.is_readable:
+                return 0
+        at, spot = self._first_on_disk(first, first + most)
+        if spot:
+            if not (self._window and reader.fetch_of(spot.entry)):
+                self._wanted = at
+            self._window = min(reader.ahead_bytes // spot.entry.size + 1, AHEAD_BLOCKS)
+        stop = min(first + self._window, len(self._blocks))
+        # It waits until there is much to add, so that reads stay large.
+        if stop - self._wanted > (self._window // 4 if stop < len(self._blocks) else 0):
+            reader.want(*self._part(self._wanted, stop), self._is_use, reader.prefetch_bytes)
+            self._wanted = stop
+        if spot and at == first:
+            self._awaited = first, reader.hurry(spot, self._is_use)
+        return at - first
+
+    def _part(self, start: int, stop: int) -> tuple[list[bytes], "Numbers | None"]:
+        return self._blocks[start:stop], self._stamps and self._stamps[start:stop]
+
+    def _first_on_disk(self, start: int, stop: int) -> tuple[int, Spot | None]:
+        for gap in self._reader.published.gaps(*self._part(start, stop)):
+            among = range(start + gap.start, start + gap.stop)
+            for found in find(self._reader.bays, self._blocks, self._stamps, among):
+                return found
+        return stop, None

@@ -1,0 +1,135 @@
+"""A node's disks, as the tier below its memory. Pure: all else comes through `seam.py`.
+
+A drive holds copies of published writes, each with its stamp and its checksums. Blocks never
+change, so such a copy is right unless it is damaged or revoked. A read checks the first, and every
+search the second. Whatever else befalls a drive, it can only hold too little.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from math import inf
+from random import Random
+
+from kvpact.node.disk.bay import Bay, Spot, find
+from kvpact.node.disk.gains import Gains
+from kvpact.node.disk.layout import Entry, new_label
+from kvpact.node.disk.reader import Reader, Stream
+from kvpact.node.disk.seam import Disks, Record
+from kvpact.node.disk.writer import RENEWAL_AGE, Writer
+from kvpact.node.index.index import Index
+from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.segment import Segment
+from kvpact.timing import SWEEP_S
+
+
+class Tier:
+    def __init__(
+        self,
+        disks: Disks,
+        index: Index,
+        memory: memoryview,
+        rng: Random,
+        learn: Callable[[list[Record]], None],
+        wake: Callable[[], None],
+    ) -> None:
+        """`learn` puts a drive's log in force, and `wake` has waiting requests tried again."""
+        self._index, self._stats = index, index.stats
+        self._records: list[Record] = []
+        self._known: set[Record] = set()
+        self._bays = bays = [
+            Bay(
+                port,
+                new_label(disks.node_id, rng.getrandbits(64), disks.capacity_bytes),
+                *(index.published.revoked, self._records, learn, index.stats),
+            )
+            for port in disks.ports
+        ]
+        self._stats.drives = len(bays)
+        self._stats.disk_capacity_bytes = len(bays) * disks.capacity_bytes
+        self._gains = Gains(self._stats.disk_capacity_bytes, index.stats)
+        self.reader = Reader(bays, index, memory, wake)
+        self.writer = Writer(bays, index, memory, disks.allowance, self._gains)
+        self._swept_s = -inf
+        index.published.below = self
+
+    @property
+    def is_starting(self) -> bool:
+        return any(bay.is_starting for bay in self._bays)
+
+    def turn(self, now: float, is_ending: bool = False) -> bool:
+        """True if the next should follow at once."""
+        is_busy = False
+        for bay in self._bays:
+            is_busy |= bay.turn(now)
+        self.reader.turn(now)
+        if now - self._swept_s >= SWEEP_S:
+            self._swept_s = now
+            self._sweep()
+        return self.writer.turn(now, is_ending) or is_busy
+
+    def count(self) -> None:
+        """Brings the node's statistics up to date. Any thread may call it."""
+        stats, bays = self._stats, self._bays
+        troubles = list(filter(None, [bay.trouble for bay in bays]))
+        stats.drives_well = sum(bay.is_indexed and not bay.trouble for bay in bays)
+        stats.disk_trouble = "; ".join(troubles)
+        stats.disk_used_bytes = sum(bay.used_bytes for bay in bays)
+        stats.disk_blocks = sum(bay.index.blocks for bay in bays)
+        stats.disk_evicted = sum(bay.index.evicted for bay in bays)
+        stats.disk_lifetime_bytes = sum(bay.drive.lifetime_bytes for bay in bays if bay.drive)
+
+    def save(self, records: Iterable[Record]) -> None:
+        """Begins to add them to every drive's log."""
+        for record in records:
+            if record not in self._known:
+                self._known.add(record)
+                self._records.append(record)
+
+    def has_saved(self, on_sick_drives: bool) -> bool:
+        """Whether all records have reached the drives."""
+        return not any(b.lacks_records and (on_sick_drives or not b.trouble) for b in self._bays)
+
+    def scan(self) -> Iterator[list[Entry]]:
+        """All that stay meanwhile, a few at a time. None while a drive is starting."""
+        while self.is_starting:
+            yield []
+        for bay in self._bays:
+            if not bay.is_lost:
+                yield from bay.index.scan()
+
+    # As `Below`.
+
+    def holds_any(self, blocks: list[bytes]) -> bool:
+        return any(bay.is_readable and bay.index.holds_any(blocks) for bay in self._bays)
+
+    def find(
+        self, blocks: list[bytes], stamps: "Numbers | None", among: range
+    ) -> Iterator[tuple[int, Spot]]:
+        return find(self._bays, blocks, stamps, among)
+
+    def stream(self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool) -> Stream:
+        return Stream(self.reader, blocks, stamps, is_use)
+
+    def offer(self, segments: list[Segment]) -> None:
+        self.writer.offer(segments)
+
+    def count_new(self, segments: list[Segment]) -> None:
+        for segment in segments:
+            self._gains.count_new(segment.packed_ids)
+
+    def keep(self, blocks: list[bytes]) -> None:
+        self.reader.prefetch(blocks, None, RENEWAL_AGE)
+
+    def discard(self, blocks: list[bytes], stamps: Numbers) -> None:
+        for bay in self._bays:
+            if bay.index.holds_any(blocks):
+                for write in zip(blocks, stamps, strict=True):
+                    bay.index.discard(*write)
+
+    def _sweep(self) -> None:
+        stats = self._stats
+        spare_bytes = self.writer.spare_bytes()
+        stats.disk_spare_bytes = None if spare_bytes == inf else int(spare_bytes)
+        stored_for_each = max(stats.stored_bytes / max(stats.disk_bytes_written, 1), 1)
+        self._index.published.policy.disks_keep(stats.disk_capacity_bytes * stored_for_each)
+        for bay in self._bays:
+            bay.report()

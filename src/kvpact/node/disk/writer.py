@@ -1,0 +1,264 @@
+"""Chooses the blocks that go to the drives, and copies them there. Pure: no I/O and no clock.
+
+A block is *offered* whenever it is published or used, heads first. Writing what memory evicts would
+waste the budget, since most of that never returns.
+
+An offer has a *merit*, which rises with how often its blocks have been wanted. The lower it is, the
+more of the budget must be spare. So savings settle where they keep out just what the drive cannot
+afford, and with enough of them every block is written. journal/disk-tier.md has the trials.
+
+Nothing waits for a write, and a block that leaves memory before its turn is skipped.
+"""
+
+from array import array
+from collections import deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from math import inf
+from typing import NamedTuple
+
+from kvpact.node.disk.bay import Bay, find
+from kvpact.node.disk.blocks import blocks_of
+from kvpact.node.disk.budget import Allowance, Budget
+from kvpact.node.disk.drive import Block
+from kvpact.node.disk.gains import Gains
+from kvpact.node.disk.layout import Wear
+from kvpact.node.index.index import Index
+from kvpact.node.index.published import PLACE_BYTES, Loan
+from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.segment import Segment, shared_ids
+from kvpact.timing import COMMIT_S, SWEEP_S
+
+BATCH_BYTES, BATCH_BLOCKS = 32 << 20, 256  # in one call, unless one block is larger
+BATCH_SHARE = 1 / 8  # of memory is lent to all the drives' writes, at most
+MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
+RENEWAL_AGE = 0.5  # a block that is used when it is so far through the ring is written again
+PROMPT_DISCOUNT = 1.5  # of merit: memory keeps the blocks that come back promptly
+MERIT_STEP = 0.5  # between any two, before the lot
+RETURNED_MERIT, HANDED_MERIT = 1 + MERIT_STEP, 16.0
+
+
+class _Offer(NamedTuple):
+    packed_ids: bytes
+    stamps: Numbers
+    merit: float
+
+
+@dataclass(slots=True)
+class _Batch:
+    blocks: list[Block] = field(default_factory=list)
+    size_bytes: int = 0
+    loan: Loan = field(default_factory=lambda: array("Q"))
+    parts: list[tuple[list[bytes], Numbers]] = field(default_factory=list)  # each of one segment
+    writes: set[tuple[bytes, int]] = field(default_factory=set)
+
+
+@dataclass(slots=True)
+class _Line:
+    """What waits for one drive. The queues are for blocks that were handed over, that have
+    returned, and that are new."""
+
+    bay: Bay
+    budget: Budget
+    queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
+    charged_bytes: int = 0
+    commit_s: float = inf
+
+
+def merit_of(segment: Segment) -> float:
+    """The lot is the same for all of a run, on all its nodes, so they keep or drop it alike."""
+    sightings = segment.sightings - PROMPT_DISCOUNT * segment.came_promptly
+    lot = segment.packed_ids[PLACE_BYTES - 1] / 256
+    return min(max(sightings, 1), HANDED_MERIT - 1) + lot * MERIT_STEP
+
+
+class Writer:
+    def __init__(
+        self, bays: list[Bay], index: Index, memory: memoryview, allowance: Allowance, gains: Gains
+    ) -> None:
+        self._bays, self._index, self._memory = bays, index, memory
+        self._published, self._stats = index.published, index.stats
+        self._allowance, self._gains = allowance, gains
+        self._each_bytes = index.arena.capacity_bytes / len(bays)  # of memory, for each drive
+        self._batch_bytes = min(BATCH_BYTES, self._each_bytes * BATCH_SHARE)
+        self._lines: dict[Bay, _Line] = {}  # once they are open
+        self._has_left_some = True  # blocks in memory that no drive has, or is about to get
+        self._sweep: Iterator[list[Segment]] | None = None
+        self._swept_s = -inf
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the drives that are well have committed all that they were to get."""
+        lines = [line for line in self._lines.values() if line.bay.takes_blocks]
+        return not any(any(x.queues) or x.bay.is_writing or x.commit_s < inf for x in lines)
+
+    @property
+    def is_behind_a_handover(self) -> bool:
+        waiting = [offer for line in self._lines.values() for offer in line.queues[0]]
+        blocks = sum(len(offer.stamps) for offer in waiting)
+        return blocks > min(self._published.blocks / 32, MOST_OFFERS / 4)
+
+    def spare_bytes(self) -> float:
+        return sum([line.budget.spare_bytes(self._earned) for line in self._lines.values()])
+
+    def offer(self, segments: list[Segment]) -> None:
+        merit = inf
+        for segment in segments:
+            merit = min(merit, merit_of(segment))  # a block is of no use without those before it
+            if not (segment.on_disk and self._seems_safe(segment)):
+                self._line_up(_Offer(segment.packed_ids, segment.stamps, merit))
+
+    def offer_handed(self, packed_ids: bytes, stamps: Numbers) -> None:
+        """Another node had these on a disk, and is about to forget them."""
+        self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT))
+
+    def turn(self, now: float, is_ending: bool) -> bool:
+        """True if the next should follow at once."""
+        for bay in self._bays:
+            if bay not in self._lines and bay.drive:
+                self._lines[bay] = _Line(bay, self._budget(bay.drive.wear, bay))
+        is_busy = self._catch_up(now)
+        for bay, line in self._lines.items():
+            if not bay.takes_blocks:
+                for queue in line.queues:
+                    while queue:
+                        self._line_up(queue.popleft())
+            elif (any(line.queues) or line.commit_s < inf) and not bay.is_writing:
+                self._write(line, now, is_ending)
+                is_busy |= any(line.queues) and not bay.is_writing
+        return is_busy
+
+    @property
+    def _earned(self) -> float:
+        """The budgets' `now`."""
+        return self._stats.stored_bytes if self._allowance.share else self._index.clock_s
+
+    def _budget(self, wear: Wear, bay: Bay) -> Budget:
+        if share := self._allowance.share:
+            return Budget(share / len(self._bays), bay.label.capacity_bytes, 0)
+        saved_s = min(wear.saved_s, self._earned)
+        return Budget.daily(self._allowance.bytes_a_day, saved_s, wear.spare_bytes)
+
+    def _kept_bytes(self, line: _Line, merit: float) -> float:
+        """Of the budget, for better offers than this."""
+        return min(self._each_bytes, line.budget.most_bytes / 2) * float(2 ** (1 - merit))
+
+    def _line_up(self, offer: _Offer) -> None:
+        """A run stays on one drive, so that a drive's loss breaks few chains."""
+        bays, place = self._bays, int.from_bytes(offer.packed_ids[:PLACE_BYTES], "little")
+        number = place * 0x9E3779B1 >> 24  # a node's places have low bits in common
+        if not bays[number % len(bays)].takes_blocks:
+            bays, number = [bay for bay in bays if bay.takes_blocks], number // len(bays)
+        if not bays or not (line := self._lines.get(bays[number % len(bays)])):
+            self._has_left_some = True
+        elif not line.budget.allows(self._kept_bytes(line, offer.merit), self._earned):
+            self._decline(len(offer.stamps))
+        else:
+            queue = line.queues[(offer.merit < HANDED_MERIT) + (offer.merit < RETURNED_MERIT)]
+            queue.append(offer)
+            if len(queue) > MOST_OFFERS:
+                self._stats.disk_skipped += len(queue.popleft().stamps)
+                self._has_left_some = True
+
+    def _decline(self, count: int) -> None:
+        self._stats.disk_declined += count
+        self._has_left_some = True
+
+    def _catch_up(self, now: float) -> bool:
+        """Offers again what is in memory, once there is time and budget for it."""
+        if not (self._sweep or (self._has_left_some and now - self._swept_s >= SWEEP_S)):
+            return False
+        lines = [line for line in self._lines.values() if line.bay.takes_blocks]
+        if not any(line.budget.allows(self._kept_bytes(line, 0.5), self._earned) for line in lines):
+            return False
+        if any(len(queue) > MOST_OFFERS // 16 for line in lines for queue in line.queues):
+            return False
+        if not self._sweep:
+            self._sweep, self._has_left_some = self._published.scan(), False
+        if (segments := next(self._sweep, None)) is None:
+            self._sweep, self._swept_s = None, now
+        for segment in segments or ():
+            if not segment.on_disk:
+                self.offer([segment])
+        return True
+
+    def _seems_safe(self, segment: Segment) -> bool:
+        """By its first block and its last, since they were mostly written together."""
+        last = segment.count - 1
+        return not (self._unsafe(segment, 0, 1) or (last and self._unsafe(segment, last, last + 1)))
+
+    def _unsafe(self, segment: Segment, start: int, stop: int) -> list[int]:
+        """Those of its blocks that the drives lack, will soon lose, or don't know as forks."""
+        fork = segment.count - 1 if segment.is_fork else -1
+        safe = {
+            at
+            for at, spot in find(self._bays, segment.ids, segment.stamps, range(start, stop))
+            if spot.bay.age(spot.region) < RENEWAL_AGE and (at != fork or spot.is_fork)
+        }
+        return [at for at in range(start, stop) if at not in safe]
+
+    def _write(self, line: _Line, now: float, is_ending: bool) -> None:
+        batch, looked_at = _Batch(), 0
+        for queue in line.queues:
+            while queue and looked_at < BATCH_BLOCKS and batch.size_bytes < self._batch_bytes:
+                looked_at += len(queue[0].stamps)
+                if rest := self._take(line, queue.popleft(), batch):
+                    queue.appendleft(rest)
+        if batch.blocks:
+            line.commit_s = min(line.commit_s, now + COMMIT_S)
+        commits = now >= line.commit_s or (is_ending and not any(line.queues))
+        if commits or batch.blocks:
+            line.commit_s = inf if commits else line.commit_s
+            wear = Wear(line.budget.spare_bytes(self._earned), self._index.clock_s)
+            line.bay.write(batch.blocks, wear, commits, partial(self._written, line, batch))
+        elif batch.parts:  # the drives have them already
+            self._written(line, batch, None)
+
+    def _take(self, line: _Line, offer: _Offer, batch: _Batch) -> _Offer | None:
+        """Returns the part of the offer for which the batch has no room."""
+        ids, arena, dealt = shared_ids(offer.packed_ids), self._index.arena, 0
+        found, rest = self._published.exactly(ids, offer.stamps), None
+        for at, segment, start, stop in found:
+            each_bytes = segment.total_bytes // segment.count
+            if (room := -int((batch.size_bytes - self._batch_bytes) // each_bytes)) < stop - start:
+                stop, cut = start + max(room, 0), at + max(room, 0)
+                rest = _Offer(b"".join(ids[cut:]), offer.stamps[cut:], offer.merit)
+            dealt += stop - start
+            unsafe = blocks_of(segment, self._unsafe(segment, start, stop), self._memory, arena)
+            blocks = [block for block in unsafe if block[0][:2] not in batch.writes]
+            footprints = [entry.footprint for entry, _, _ in blocks]
+            if not line.bay.label.fits(max(footprints, default=0)):
+                return None
+            kept_bytes = self._kept_bytes(line, offer.merit)
+            if blocks and not line.budget.take(sum(footprints), self._earned, kept_bytes):
+                self._decline(len(ids) - at)
+                return None
+            line.charged_bytes += sum(footprints)
+            batch.blocks += blocks
+            batch.size_bytes += sum(footprints)
+            batch.writes.update([entry[:2] for entry, _, _ in blocks])
+            batch.loan += self._published.lend([(at, segment, start, stop)])
+            batch.parts.append((segment.ids[start:stop], segment.stamps[start:stop]))
+            if rest:
+                break
+        self._stats.disk_skipped += len(ids) - dealt - (len(rest.stamps) if rest else 0)
+        return rest
+
+    def _written(self, line: _Line, batch: _Batch, error: Exception | None) -> None:
+        assert line.bay.drive
+        self._published.take_back(batch.loan)
+        written_bytes = line.bay.drive.written_bytes
+        line.budget.charge(written_bytes - line.charged_bytes, self._earned)
+        line.charged_bytes = written_bytes
+        self._stats.disk_bytes_written = sum(b.drive.written_bytes for b in self._bays if b.drive)
+        if error:
+            self._has_left_some = True
+            return
+        for ids, stamps in batch.parts:
+            self._published.note_on_disk(ids, stamps)
+            self._gains.count_written(b"".join(ids))
+            for other in self._bays:  # or the older copy could be the one that is found
+                if other is not line.bay and other.index.holds_any(ids):
+                    for write in batch.writes.intersection(zip(ids, stamps, strict=True)):
+                        other.index.discard(*write)
