@@ -24,7 +24,7 @@ from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
 from kvpact.harness.workloads.trace_file import read_trace
 from kvpact.keys.chains import WIDTH, Groups
-from kvpact.keys.identity import split_ids
+from kvpact.keys.identity import digest, split_ids
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Offload
@@ -93,7 +93,7 @@ class Nodes:
         for hashes, places in writes:
             for node, ids, positions in self._by_node(hashes, places):
                 index = self.indexes[node]
-                offload = Offload(next(_tags).to_bytes(16), b"g", len(hashes), 1, BLOCK_BYTES)
+                offload = Offload(digest(next(_tags)), bytes(16), len(hashes), 1, BLOCK_BYTES)
                 arrival = index.stage(index.begin(offload, 0), positions, ids, 0, 0)
                 index.staged(arrival, array("Q", [0] * len(ids)))
                 staged.append((index, offload))

@@ -221,7 +221,7 @@ class _Run:
             return  # down or paused, which the gap in its samples shows
         counts = stats.staged_bytes, stats.slices_in, stats.slices_out, stats.published
         more = stats.evicted, stats.requests, stats.capacity_bytes
-        sizes = stats.bytes_in, stats.bytes_out, stats.disk_bytes_written, stats.disk_bytes_read
+        sizes = stats.bytes_in, stats.bytes_out, stats.stored_bytes, stats.disk_bytes_written
         self._node_rows.append((clock.now_us(), index, pid, *usage_of(pid), *counts, *more, *sizes))
 
     async def _show_progress(self, clock: Clock) -> None:
