@@ -8,6 +8,8 @@ from kvpact.net.transfer import Payload
 
 _Extents: TypeAlias = list[tuple[int, int]] | tuple[bytes, Sequence[int]]  # see transfer.py
 
+FASTEST_CODER: str  # on this processor; see `use_coder`
+
 def gather(memory: memoryview, extents: _Extents, size: int, /) -> bytes:
     """The first `size` bytes of the extents."""
 

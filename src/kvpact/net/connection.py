@@ -91,7 +91,7 @@ class Connection(Framer):
         closed. Others are copied now."""
         sums, slice_bytes, lent = payload.sums, payload.slice_bytes, payload.lent
         size, sums_follow = payload.size, lent and bool(payload.checksummed)
-        number_type = payload.compress and payload.number_type()
+        number_type = payload.compress and self._pump.number_type(payload)
         if number_type and not lent:
             return self._queue_coded(message, payload, number_type)
         if payload.checksummed and not lent:

@@ -11,7 +11,9 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 
-from kvpact.net._pump import Transfer, Workers, trim_scratch
+from kvpact.net._pump import FASTEST_CODER, Transfer, Workers, trim_scratch
+from kvpact.net.compression import Allowance, compression_mode
+from kvpact.net.cores import process_use
 from kvpact.net.loop import Loop
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 
@@ -60,6 +62,10 @@ class Pump:
     def __init__(self, loop: Loop, threads: int, sends_offloads: bool = False) -> None:
         """An executor sends offloads and receives reloads. A node does the opposite."""
         self._loop = loop
+        mode, cores = compression_mode(), min(threads, len(os.sched_getaffinity(0)))
+        # The portable coder is slower than a link.
+        self._compresses = mode == "on" or (mode == "auto" and FASTEST_CODER != "portable")
+        self._allowance = Allowance(process_use, cores, loop.now) if mode == "auto" else None
         self._encoded_s: float | None = None  # when a frame last was, since the last trim
         self._notices_out, self._notices_in = os.pipe()
         self.sending = _Threads(self._notices_in, True, threads, sends_offloads)
@@ -75,6 +81,13 @@ class Pump:
         if coding:
             return size * len(payload.sums) >= CODING_WORKER_BYTES
         return size >= ZERO_COPY_BYTES and size * len(payload.sums) >= self._least_bytes
+
+    def number_type(self, payload: Payload) -> int:
+        """What to code a payload as, now. 0 to send it plain."""
+        if not (self._compresses and (found := payload.number_type())):
+            return 0
+        allowance = self._allowance
+        return found if not allowance or allowance.take(payload.size, self._loop.now) else 0
 
     def encode(self, transfer: Transfer, number_type: int) -> None:
         """As `Transfer.encode`. The scratch memory is given back once it has lain idle."""

@@ -139,11 +139,11 @@ static PyTypeObject *add_type(PyObject *module, PyType_Spec *spec) {
 }
 
 PyMODINIT_FUNC PyInit__pump(void) {
-    choose_coder(NULL);
     PyObject *module = PyModule_Create(&definition);
     int ready = module && (transfer_type = add_type(module, &transfer_spec))
                 && add_type(module, &workers_spec) && add_type(module, &poller_spec)
-                && add_type(module, &framer_spec) && !framer_prepare(module);
+                && add_type(module, &framer_spec) && !framer_prepare(module)
+                && !PyModule_AddStringConstant(module, "FASTEST_CODER", choose_coder(NULL));
     if (!ready) Py_CLEAR(module);
     return module;
 }

@@ -34,8 +34,10 @@ TARGET static inline Bytes look_up(const uint8_t table[16], Bytes v) {
 
 #include "tile_coder.h"
 
+/* Before Zen 3, AMD's pext and pdep are microcode, and take up to hundreds of cycles. */
 static int suits_processor(void) {
-    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2");
+    return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")
+           && !__builtin_cpu_is("amdfam17h");
 }
 
 const TileCoder avx2_coder = {"avx2", suits_processor, encode_tile, decode_tile};
