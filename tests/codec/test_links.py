@@ -15,12 +15,17 @@ from xxhash import xxh3_64_intdigest
 from kvpact.harness.load.contents import draw_contents
 from kvpact.memory import Region
 from kvpact.net import pump as pumps
-from kvpact.net._pump import encode, saved_bytes, trim_scratch
+from kvpact.net._pump import encode, trim_scratch
 from kvpact.net.loop import Loop
 from kvpact.net.transfer import Payload, pack_spans
 
 HAS_SIZES = 1 << 30
 BFLOAT16 = 1
+
+
+@pytest.fixture(autouse=True)
+def always_compress(monkeypatch):
+    monkeypatch.setenv("KVPACT_COMPRESSION", "on")
 
 
 @pytest.fixture
@@ -145,12 +150,11 @@ def test_stuck_links_hold_bounded_scratch_memory_and_others_then_send_plain(rig,
     before_bytes = process.memory_info().rss
 
     def sends_coded():
-        saved = saved_bytes()[0]
         stuck.append(end := End(*rig))
         sums = array("Q", [0] * count)
         end.link.send(b"", Payload(pool, [(0, size)] * count, size, sums, True, compress=True))
         run_until(loop, lambda: end.link.progress() > 0)
-        return saved_bytes()[0] > saved
+        return end.link.progress() > count * size // 4  # what is saved counts as sent
 
     assert [sends_coded() for _ in range(7)] == [True] * 5 + [False] * 2
     assert 200 << 20 < process.memory_info().rss - before_bytes < 270 << 20

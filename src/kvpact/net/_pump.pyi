@@ -49,9 +49,6 @@ def use_coder(name: str | None, /) -> str | None:
     """For tests: "avx512", "avx2", "portable", or None for the fastest. Returns its name, or None
     if this processor cannot run it."""
 
-def saved_bytes() -> tuple[int, int]:
-    """By how much the slices shrank that this process has encoded, and those it has decoded."""
-
 def trim_scratch() -> bool:
     """Give the kernel the scratch memory, unless a transfer holds some. Says whether it did."""
 

@@ -7,8 +7,6 @@ choice needs no word from the store: code unless cores are short. See journal/co
 import os
 from collections.abc import Callable
 
-from kvpact.net.cores import CoreUse
-
 MODES = ("auto", "on", "off")
 REVIEW_S = 0.25
 # Cores are short if the threads wait for one this long for each second that they run,
@@ -30,8 +28,11 @@ class Allowance:
     """The plain bytes that may be coded each second: half of what was, after a shortage of cores,
     and otherwise twice as many as before."""
 
-    def __init__(self, read_use: Callable[[], CoreUse], cores: int, now_s: float) -> None:
-        """`cores` is how many the process can code on at once."""
+    def __init__(
+        self, read_use: Callable[[], tuple[float, float]], cores: int, now_s: float
+    ) -> None:
+        """`read_use` gives the seconds that the process has run, and has waited for a core.
+        `cores` is how many it can code on at once."""
         self._read_use, self._cores = read_use, cores
         self._use, self._reviewed_s = read_use(), now_s
         self._bytes_per_s = self._left_bytes = float("inf")
@@ -48,7 +49,7 @@ class Allowance:
 
     def _review(self, now_s: float) -> None:
         use, took_s = self._read_use(), now_s - self._reviewed_s
-        ran_s, waited_s = use.ran - self._use.ran, use.waited - self._use.waited
+        ran_s, waited_s = use[0] - self._use[0], use[1] - self._use[1]
         if waited_s > WAITING_SHARE * ran_s or ran_s > BUSY_SHARE * self._cores * took_s:
             self._bytes_per_s = max(self._coded_bytes / took_s / 2, LEAST_BYTES_PER_S)
         else:

@@ -124,10 +124,6 @@ static PyObject *use_coder(PyObject *module, PyObject *args) {
     return PyArg_ParseTuple(args, "z", &name) ? Py_BuildValue("z", choose_coder(name)) : NULL;
 }
 
-static PyObject *saved_bytes(PyObject *module, PyObject *unused) {
-    return Py_BuildValue("LL", (long long)bytes_saved[0], (long long)bytes_saved[1]);
-}
-
 static PyObject *trim_scratch(PyObject *module, PyObject *unused) { return PyBool_FromLong(scratch_trim()); }
 
 PyMethodDef module_functions[] = {
@@ -135,7 +131,6 @@ PyMethodDef module_functions[] = {
     {"encode", encode, METH_VARARGS},
     {"mix_stored_checksums", mix_stored_checksums, METH_VARARGS},
     {"number_type", number_type, METH_VARARGS},
-    {"saved_bytes", saved_bytes, METH_NOARGS},
     {"trim_scratch", trim_scratch, METH_NOARGS},
     {"use_coder", use_coder, METH_VARARGS},
     {"gather", gather, METH_VARARGS},

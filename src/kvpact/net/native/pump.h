@@ -79,7 +79,6 @@ static inline uint32_t size_at(const void *sizes, Py_ssize_t slice) {
     return size;
 }
 
-extern _Atomic int64_t bytes_saved[2]; /* in what this process has encoded, and decoded */
 const char *choose_coder(const char *name); /* NULL for the fastest; returns NULL if it cannot run */
 int64_t stored_bytes(const Py_buffer *sizes, const Mixer *mixer); /* -1 if they do not fit it */
 NumberType guess_number_type(const Extents *plain, int64_t slice_bytes);

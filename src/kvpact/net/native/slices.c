@@ -25,7 +25,6 @@ static const TileCoder *const CODERS[] = {
 #endif
     &portable_coder, NULL};
 static const TileCoder *coder;
-_Atomic int64_t bytes_saved[2];
 
 const char *choose_coder(const char *name) {
     for (const TileCoder *const *each = CODERS; *each; each++)
@@ -104,7 +103,6 @@ int64_t encode_slices(NumberType type, const Extents *plain, Mixer *mixer, char 
         memcpy(sizes, &size, sizeof size);
         total += size;
     }
-    bytes_saved[0] += plain->size - total;
     return total;
 }
 
@@ -136,7 +134,6 @@ Decoder *decoder_new(const Extents *plain, Mixer *mixer, const Py_buffer *sizes)
     if (!decoder) return (Decoder *)PyErr_NoMemory();
     memset(decoder, 0, offsetof(Decoder, input));
     memcpy(decoder->sizes, sizes->buf, sizes->len);
-    bytes_saved[1] += plain->size - stored_bytes(sizes, mixer);
     decoder->plain = plain, decoder->mixer = mixer, decoder->slice = -1;
     return decoder;
 }
