@@ -20,6 +20,7 @@ import threading
 import time
 
 from kvpact import Executor, HostPool, Namespace
+from kvpact.net.query import node_stats
 
 LONG_BLOCKS, SHORT_BLOCKS, ROUNDS = 1500, 4, 15
 HEAD_START_S = 0.03  # of the long reload
@@ -32,14 +33,14 @@ HEAL_S = 10
 
 
 class Rig(contextlib.ExitStack):
-    def __init__(self, args: argparse.Namespace, nodes: int, capacity: str) -> None:
+    def __init__(self, args: argparse.Namespace, nodes: int, capacity: str, flags=()) -> None:
         super().__init__()
         self._args, self._ids = args, itertools.count()
         self._store = [self._address() for _ in range(nodes)]
         command = [sys.executable, "-m", "kvpact", "store", "--exit-with-parent"]
         self.nodes = [
             subprocess.Popen(
-                [*command, "--listen", at, "--capacity", capacity], stdout=subprocess.PIPE
+                [*command, "--listen", at, "--capacity", capacity, *flags], stdout=subprocess.PIPE
             )
             for at in self._store
         ]
@@ -56,13 +57,17 @@ class Rig(contextlib.ExitStack):
         addresses = [self._address() for _ in range(self._args.ranks)]
         common = {"store": self._store, "ranks": addresses, "generation": "g"}
         common["namespace"] = Namespace(model="calls", dtype="uint8")
+        self.pools = [HostPool(slots, slice_bytes) for _ in addresses]  # of the latest replica
         ranks = [
-            self.enter_context(Executor(HostPool(slots, slice_bytes), rank=rank, **common))
-            for rank in range(len(addresses))
+            self.enter_context(Executor(pool, rank=rank, **common))
+            for rank, pool in enumerate(self.pools)
         ]
         for executor in ranks:
             executor.wait_ready(60)
         return ranks
+
+    def stats(self, node: int):
+        return node_stats(self._store[node])
 
     def submit(self, ranks: list[Executor], kind: str, *arguments, **more) -> list:
         op_id = next(self._ids)

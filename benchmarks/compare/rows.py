@@ -11,6 +11,7 @@ from functools import partial
 
 WORK = {  # what all the systems of a row are given
     "2MiB": "--slice-bytes 2MiB --capacity 16GiB",
+    "640KiB": "--slice-bytes 640KiB --capacity 16GiB",
     "160-spans": "--slice-bytes 524800 --spans 160",  # 512 KiB, rounded up to equal spans
     "64KiB": "--slice-bytes 64KiB",
     "4KiB": "--slice-bytes 4KiB",
@@ -23,6 +24,11 @@ SHAPES = {
         "valkey": "valkey --stores 16 --depth 1",
         "valkey-gloo": "valkey-gloo --stores 16 --replicas 4",
         "mooncake": "mooncake --stores 16 --replicas 1",
+    },
+    "640KiB": {
+        "kvpact": "kvpact --depth 3",
+        "bare": "bare --stores 16",
+        "valkey": "valkey --stores 16 --depth 1",
     },
     "160-spans": {
         "kvpact": "kvpact --depth 4",

@@ -1,0 +1,1 @@
+"""One command for each figure that kvpact has a target for."""
