@@ -13,6 +13,7 @@ from pathlib import Path
 from msgspec import json
 
 from audit.check import check
+from audit.disks import Disks, DisksRig
 from audit.faults import Faults
 from audit.moves import Moves, MovingRig
 from audit.outages import Outages
@@ -31,8 +32,11 @@ SETUPS = {
     "moves": Setup(nodes=3, replicas=2),
     "outages": Setup(store="etcd", nodes=5),
     "volumes": Setup(store="etcd", nodes=5, capacity=256 << 20),
+    "disks": Setup(nodes=4, capacity=256 << 20, disk=1 << 30, evicts=True, requests_per_s=12),
+    "paging": Setup(nodes=4, capacity=16 << 20, disk=64 << 20, evicts=True),
 }
 STORIES = {"moves": (MovingRig, Moves), "outages": (Rig, Outages), "volumes": (VolumesRig, Volumes)}
+STORIES |= dict.fromkeys(("disks", "paging"), (DisksRig, Disks))
 SHOWN_FLAGS = 5  # for each rule
 
 # New network, mount and process namespaces: the run touches nothing else, and leaves nothing.
@@ -60,6 +64,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=90)
     parser.add_argument("--fault-gap", type=float, default=5, help="mean seconds; 0: no faults")
     parser.add_argument("--ranks", type=int, help="of a replica; by default the seed chooses")
+    parser.add_argument("--machines", type=int, help="of a replica; likewise")
     parser.add_argument("--out", type=Path, default=Path("build/audit"))
     parser.add_argument("--recheck", action="store_true", help="only check the earlier record")
     options = parser.parse_args()
@@ -70,6 +75,7 @@ def main():
         events = json.Decoder().decode_lines(path.read_bytes())
     elif os.getppid() != 1 or "AUDIT_ISOLATED" not in os.environ:
         environment = os.environ | {"AUDIT_ISOLATED": "", "KVPACT_SECRET": os.urandom(16).hex()}
+        environment["OPENBLAS_NUM_THREADS"] = "1"
         environment["XDG_CACHE_HOME"] = str(SCRATCH / "cache")
         command = [*ISOLATED, MOUNTS, "sh", sys.executable, "-m", "audit", *sys.argv[1:]]
         os.execvpe(command[0], command, environment)
@@ -78,8 +84,9 @@ def main():
         shape = random.Random(options.seed)
         setup = replace(
             SETUPS[options.setup],
-            ranks=options.ranks or shape.choice([3, 4, 4, 5, 8]),
+            ranks=(ranks := options.ranks or shape.choice([3, 4, 4, 5, 8])),
             shared_shards=shape.random() < 0.3,
+            machines=min(ranks, options.machines or shape.choice([1, 1, 2, 3, ranks])),
             fault_gap_s=options.fault_gap,
         )
         events = asyncio.run(run(options.setup, setup, options.seed, options.seconds, folder))

@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import time
 from collections import defaultdict
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+import psutil
+
 from audit.record import EVICTION_S, SLOWEST_MBIT
-from audit.rig import ETCD, cap, rank_ip, send_signal, shell
+from audit.rig import ETCD, cap, send_signal, shell
 
 LONG_S = 13  # longer than the 10 s for which a broken link loses nothing
 ENDS_NODE = ("kill node", "stop node", "readdress node", "restore node")
@@ -26,6 +29,10 @@ class Faults:
         rng, setup, end = self.rng, self.setup, time.monotonic() + seconds
         of_nodes = [self.kill_node, self.stop_node, self.pause_node, self.cut_node, self.slow_node]
         of_replicas = [self.kill_ranks, self.kill_executors, self.pause_ranks, self.cut_ranks]
+        if setup.machines < setup.ranks:
+            of_replicas += [self.kill_machines, self.kill_starter, self.restart_in_turn]
+        if setup.machines == 1:
+            of_replicas.remove(self.cut_ranks)
         deck = []
         async with asyncio.TaskGroup() as group:
             if setup.surge:
@@ -105,15 +112,16 @@ class Faults:
 
     async def cut_link(self, replica, length):
         node = self.rng.randrange(self.setup.nodes)
-        ends = [(rank_ip(replica, rank), self.rig.dialled(node)) for rank in self.some_ranks()]
+        ends = [(self.rig.rank_ip(replica, r), self.rig.dialled(node)) for r in self.some_ranks()]
         with self.recorded("cut link", replica=replica, node=node):
             await cut(self.between(ends), length)
 
     async def cut_ranks(self, replica, length):
-        ranks = self.some_ranks()[: self.setup.ranks - 1]
+        rig = self.rig
+        ranks = rig.with_mates(self.some_ranks()[: self.setup.machines - 1])
         others = sorted(set(range(self.setup.ranks)) - set(ranks))
-        others = others[: self.rng.choice([1, len(others)])]
-        ends = [(rank_ip(replica, a), rank_ip(replica, b)) for a in ranks for b in others]
+        others = rig.with_mates(others[: self.rng.choice([1, len(others)])])
+        ends = {(rig.rank_ip(replica, a), rig.rank_ip(replica, b)) for a in ranks for b in others}
         # Where only some links are cut, either end may be left out of the majority.
         partial = len(ranks + others) < self.setup.ranks
         with self.recorded("cut ranks", replica=replica, ranks=ranks + others * partial):
@@ -127,11 +135,31 @@ class Faults:
         async with self.without_ranks([replica], self.some_ranks()):
             await asyncio.sleep(length)
 
+    async def kill_machines(self, replica, length):
+        ranks = self.rig.with_mates(self.some_ranks())
+        pids = self.all_processes(replica, ranks)
+        async with self.without_ranks([replica], ranks, "kill machines"):
+            for pid in pids:
+                send_signal(pid, SIGKILL)
+            await asyncio.sleep(length)
+
+    async def kill_starter(self, replica, length):
+        """The rank that started rank 0's executor."""
+        executors, mates = set(self.executors(replica, [0])), self.rig.with_mates([0])
+        starters = [r for r in mates if executors & family_of(self.rig.ranks[replica, r].pid)]
+        async with self.without_ranks([replica], starters or [0]):
+            await asyncio.sleep(length)
+
+    async def restart_in_turn(self, replica, length):
+        for rank in range(self.setup.ranks):
+            async with self.without_ranks([replica], [rank]):
+                await asyncio.sleep(length / self.setup.ranks)
+
     @contextlib.asynccontextmanager
-    async def without_ranks(self, replicas, ranks):
+    async def without_ranks(self, replicas, ranks, what="kill ranks"):
         with contextlib.ExitStack() as stack:
             for replica in replicas:
-                stack.enter_context(self.recorded("kill ranks", replica=replica, ranks=ranks))
+                stack.enter_context(self.recorded(what, replica=replica, ranks=ranks))
             everyone = [(replica, rank) for replica in replicas for rank in ranks]
             for who in everyone:
                 self.rig.ranks.pop(who).kill()
@@ -149,25 +177,45 @@ class Faults:
                 yield
 
     def executors(self, replica, ranks):
-        return list(filter(None, (self.rig.stats[replica, rank]["pid"] for rank in ranks)))
+        return sorted(filter(None, {self.rig.stats[replica, rank]["pid"] for rank in ranks}))
+
+    def all_processes(self, replica, ranks):
+        families = (family_of(self.rig.ranks[replica, rank].pid) for rank in ranks)
+        return set(self.executors(replica, ranks)).union(*families)
+
+    def some_executors(self, replica):
+        """What to record of a fault on them, and their ids. Shared ones may lose their keepers."""
+        ranks = self.rig.with_mates(self.some_ranks())
+        shared = all(len(self.rig.with_mates([rank])) > 1 for rank in ranks)
+        pids, keepers = self.executors(replica, ranks), shared and self.rng.random() < 0.5
+        for pid in pids * keepers:
+            with contextlib.suppress(ProcessLookupError):
+                pids.append(os.getpgid(pid))
+        return {"replica": replica, "ranks": ranks, "shared": shared, "keepers": keepers}, pids
 
     async def kill_executors(self, replica, _):
-        ranks = self.some_ranks()
-        with self.recorded("kill executors", replica=replica, ranks=ranks):
-            for pid in self.executors(replica, ranks):
+        about, pids = self.some_executors(replica)
+        with self.recorded("kill executors", **about):
+            for pid in reversed(pids):
                 send_signal(pid, SIGKILL)
             await asyncio.sleep(1)  # kvpact starts them again by itself
 
     async def pause_executors(self, replica, length):
-        ranks = self.some_ranks()
-        with self.recorded("pause executors", replica=replica, ranks=ranks):
-            await pause(self.executors(replica, ranks), length)
+        """The fault is over as soon as kvpact has killed them."""
+        about, pids = self.some_executors(replica)
+        with self.recorded("pause executors", **about) as fault, pause_during(pids):
+            while time.monotonic() < fault["t"] + length and any(map(is_alive, pids)):
+                await asyncio.sleep(0.02)
+            fault["ended"] = not all(map(is_alive, pids))
 
     async def pause_ranks(self, replica, length):
+        """Their schedulers alone, or their whole machines."""
         ranks = self.some_ranks()
         pids = [self.rig.ranks[replica, rank].pid for rank in ranks]
+        if self.rng.randrange(2):
+            pids = self.all_processes(replica, ranks := self.rig.with_mates(ranks))
         with self.recorded("pause ranks", replica=replica, ranks=ranks):
-            await pause(pids + self.executors(replica, ranks) * self.rng.randrange(2), length)
+            await pause(pids, length)
 
     async def kill_etcd(self, _, length):
         with self.recorded("kill etcd"):
@@ -205,6 +253,18 @@ class Faults:
                 if rig.ranks.get((replica, rank)) is process:
                     rig.tell((replica, rank), order)
                 await asyncio.sleep(self.rng.choice([0, 0, 0.1]))
+
+
+def family_of(pid):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return {pid, *(child.pid for child in psutil.Process(pid).children(recursive=True))}
+    return set()
+
+
+def is_alive(pid):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    return False
 
 
 async def pause(pids, length):

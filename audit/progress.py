@@ -7,11 +7,12 @@ import bisect
 import math
 from collections import defaultdict
 
-from audit.record import RECOVERY_S, SLOWEST_MBIT, VERDICT_S
+from audit.record import ENDS_RANKS, ON_DISK_S, RECOVERY_S, SLOWEST_MBIT, VERDICT_S
 
 DEADLINE_SLACK_S = 0.25  # "about one agreement round", on a busy machine
 QUEUE_S = 4  # a node sheds what would wait longer
 MEMORY_SLACK = 24 << 20  # a slow leak shows only in a run of several minutes
+DISK_EXTRA_BYTES = 8192  # at most, for a block's padding and its share of the disk's tables
 SHED = {"overloaded", "refused", "peer_refused"}
 
 
@@ -29,6 +30,7 @@ class Losses:
         for times in self.begun.values():
             times.sort()
         self.floor_blocks = setup["capacity"] / 10 / size
+        self.disk_floor_blocks = setup["disk"] / 2 / (size + DISK_EXTRA_BYTES)
 
     def allowed(self, nodes, writers, writing, stored, op, exact=False):
         """For blocks on these nodes that `writers` wrote from `writing` on and then `stored`, and
@@ -42,20 +44,44 @@ class Losses:
         for fault in faults:
             in_doubt = stored > fault["t"] - VERDICT_S and not proven
             here = nodes is None or fault["node"] in nodes
-            if here and (fault["loses"] == "all" or (fault["loses"] and in_doubt)):
+            if here and fault["loses"] and in_doubt:
                 return True
             if here and fault["what"] == "restore node" and not self.in_backup(fault, stored):
                 return True
             # Without a majority of the writers, nobody may be left to tell the node the verdict.
             gone = fault["what"].startswith("kill") or fault["end"] - fault["t"] > RECOVERY_S
-            most = fault["replica"] in writers and len(fault["ranks"]) * 2 >= setup["ranks"]
-            if in_doubt and gone and most:
+            most = len(fault["ranks"]) * 2 >= setup["ranks"]
+            if record.on_one_machine and fault["what"].startswith("kill"):  # each rank knows it
+                most = fault["what"] in ENDS_RANKS and len(fault["ranks"]) == setup["ranks"]
+            if in_doubt and gone and most and fault["replica"] in writers:
                 return True
-        return setup["evicts"] and any(
-            bisect.bisect(times, read) - bisect.bisect(times, writing - VERDICT_S)
-            > self.floor_blocks
-            for node, times in self.begun.items()
-            if nodes is None or node in nodes
+        return not all(
+            self.in_memory(node, writing, read) or self.on_disk(node, writers, writing, stored, op)
+            for node in (self.begun if nodes is None else nodes)
+        )
+
+    def taken_in(self, node, start, end):
+        times = self.begun[node]
+        return bisect.bisect(times, end) - bisect.bisect(times, start - VERDICT_S)
+
+    def emptied(self, node, start, end, wake):
+        faults = self.record.faults_between(start, end, wake)
+        return any((fault["node"], fault["loses"]) == (node, "all") for fault in faults)
+
+    def in_memory(self, node, writing, t):
+        full = self.record.setup["evicts"] and self.taken_in(node, writing, t) > self.floor_blocks
+        return not full and not self.emptied(node, writing, t, VERDICT_S)
+
+    def on_disk(self, node, writers, writing, stored, op):
+        """It had time and peace to get there, and the disk has been well and readable since."""
+        record, saved = self.record, stored + ON_DISK_S
+        faults = record.faults_between(writing, saved)
+        return (
+            self.taken_in(node, writing, op.ended) < self.disk_floor_blocks
+            and self.in_memory(node, writing, saved)
+            and not any(f["node"] == node or f["replica"] in writers for f in faults)
+            and not record.sick_disks({node}, writing, op.ended)
+            and not self.emptied(node, op.began, op.ended, RECOVERY_S)
         )
 
     def elsewhere(self, nodes, writers, writing, stored, op, faults):
@@ -180,10 +206,12 @@ def no_completion(record):
         for rank, sent in op.sent.items():
             ended = op.done[rank]["t"] if rank in op.done else record.closing
             faults = record.rank_faults(op["replica"], sent["t"], ended, VERDICT_S)
-            if any(f["what"] == "kill ranks" and rank in f["ranks"] for f in faults):
+            if any(f["what"] in ENDS_RANKS and rank in f["ranks"] for f in faults):
                 continue
             away = {rank for fault in faults for rank in fault["ranks"]}
-            waits = rank in away or 2 * len(away) >= record.setup["ranks"]
+            held = {rank for fault in faults if not fault.get("shared") for rank in fault["ranks"]}
+            no_majority = 2 * len(away) >= record.setup["ranks"] and not record.on_one_machine
+            waits = rank in held or no_majority
             faults += record.node_faults(
                 op["replica"], record.nodes_at(op.places), sent["t"], ended
             )
@@ -193,6 +221,14 @@ def no_completion(record):
                     since = max(since, fault["end" if waits and fault["ranks"] else "t"])
             late = ended > since + allowed_s or rank not in op.done
             yield op, f"rank {rank} waited {ended - sent['t']:.2f} s" if late else None
+
+
+def stayed_frozen(record):
+    """A frozen executor that ranks share must be killed."""
+    for fault in record.faults:
+        if fault["what"] == "pause executors" and fault.get("shared"):
+            frozen_s = fault["end"] - fault["t"]
+            yield fault, f"frozen for {frozen_s:.2f} s: {fault}" if frozen_s > VERDICT_S else None
 
 
 def missed_deadline(record):
@@ -261,12 +297,25 @@ def taken_for_sick(record):
 
 
 def work_failed(record):
+    losses = Losses(record)
     for op in record.ops.values():
         if judged(record, op, record.nodes_at(op.places)):
             causes = op.reasons - {"absent"}
             if "rival_write" in causes and excused_by_rival(record, op):
                 causes.remove("rival_write")
+            if causes and "node_unhealthy" not in causes and needs_sick_disk(record, losses, op):
+                continue
             yield op, f"it failed for {sorted(causes)}" if causes else None
+
+
+def needs_sick_disk(record, losses, op):
+    """Whether it reloads a block that may have left the memory of a node whose disk is sick."""
+    if op["kind"] != "reload":
+        return False
+    writes = (write for block in op["blocks"] for write in record.offloads[op.generation, block])
+    oldest = min((write.began for write in writes), default=op.began)
+    sick = record.sick_disks(record.nodes_at(op.places), op.began, op.ended)
+    return not all(losses.in_memory(node, oldest, op.ended) for node in sick)
 
 
 def excused_by_rival(record, op):

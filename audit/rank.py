@@ -2,7 +2,6 @@
 
 import gc
 import os
-import random
 import resource
 import select
 import struct
@@ -12,12 +11,14 @@ import zlib
 from collections import deque
 from hashlib import blake2b
 
+import numpy
 from msgspec import json
 
 from kvpact import Executor, HostPool, Namespace
 
 HEADER = struct.Struct("<QQB")  # the write, the block and the shard
-NOISE = random.Random(0).randbytes(1 << 21)
+# Values of bfloat16. A slice that starts at an even byte compresses, and any other does not.
+NOISE = numpy.random.default_rng(0).standard_normal(1 << 20, "f4").view("u2")[1::2].tobytes()
 DAMAGED = -1
 STALL_S = 0.1
 KEPT_MATCHES = 4000

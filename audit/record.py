@@ -8,7 +8,9 @@ from functools import cached_property
 RECOVERY_S = 10  # promise 6
 VERDICT_S = 2  # promise 3
 EVICTION_S = 5  # a node that restarts sooner keeps its ranges in etcd
+ON_DISK_S = 5  # after a block is stored
 SLOWEST_MBIT = 1  # of a link that a fault slows
+ENDS_RANKS = ("kill ranks", "kill machines")
 LONG_STALL_S = 0.3
 STALL_WAKE_S = 1  # operations still feel a stall for this long
 
@@ -86,13 +88,14 @@ class Record:
             self.events[event["e"]].append(event)
         (self.setup,), self.faults = self.events["setup"], self.events["fault"]
         self.faults = sorted([*self.faults, *self.late_rejoins()], key=lambda fault: fault["t"])
+        self.on_one_machine = self.setup["machines"] == 1
         self.closing = self.events["closing"][0]["t"]
         ops = {call["op"]: Operation(call) for call in self.events["call"]}
         for name in "sent", "done":
             for event in self.events[name]:
                 getattr(ops[event["op"]], name)[event["rank"]] = event
         self.ops = {number: op for number, op in ops.items() if op.sent}
-        kills = [fault for fault in self.faults if fault["what"] == "kill ranks"]
+        kills = [fault for fault in self.faults if fault["what"] in ENDS_RANKS]
         for op in self.ops.values():
             if not op.done:  # it lasted until its ranks were killed
                 own = (
@@ -153,6 +156,11 @@ class Record:
             and fault["replica"] in (None, replica)
             and (nodes is None or fault["node"] in nodes)
         ]
+
+    def sick_disks(self, nodes, start, end):
+        """Such a fault names no node, since it excuses no more than the disk's own blocks."""
+        sick = {fault["disk"] for fault in self.faults_between(start, end) if "disk" in fault}
+        return sick if nodes is None else sick & nodes
 
     def overloaded(self, start, end):
         return any(fault["what"] == "overload" for fault in self.faults_between(start, end))

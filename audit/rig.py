@@ -1,4 +1,4 @@
-"""The processes and links of one set-up. Every node and rank has a network namespace of its own."""
+"""The processes and links of one set-up. Every machine has a network namespace of its own."""
 
 import asyncio
 import contextlib
@@ -26,10 +26,12 @@ class Setup:
     nodes: int = 8
     replicas: int = 3
     ranks: int = 4
+    machines: int = 4  # of a replica
     shared_shards: bool = False  # ranks 0 and 1 hold equal slices, as do 2 and 3
     slice_bytes: int = 2048
     slots: int = 8192
     capacity: int = 1 << 30
+    disk: int = 0  # each node's; it may write every block
     evicts: bool = False
     requests_per_s: float = 25
     node_mbit: int = 0
@@ -39,10 +41,6 @@ class Setup:
 
 def node_ip(node):
     return f"10.0.{10 + node}.2"  # two digits, so that the store's sorted list is in this order
-
-
-def rank_ip(replica, rank):
-    return f"10.{1 + replica}.{rank}.2"
 
 
 async def shell(script):
@@ -87,6 +85,18 @@ class Rig:
         }[setup.store]
         self.record("setup", **asdict(setup), addresses=self.addresses)
 
+    def machine(self, rank):
+        """Ranks are dealt out in turn, so those of a machine need not be neighbours."""
+        return rank % self.setup.machines
+
+    def rank_ip(self, replica, rank):
+        return f"10.{1 + replica}.{self.machine(rank)}.2"
+
+    def with_mates(self, ranks):
+        """All the ranks of these ranks' machines."""
+        machines = set(map(self.machine, ranks))
+        return [rank for rank in range(self.setup.ranks) if self.machine(rank) in machines]
+
     def record(self, event, **fields):
         self.events.append({"e": event, "t": time.monotonic(), **fields})
         return self.events[-1]
@@ -113,7 +123,7 @@ class Rig:
         setup = self.setup
         everyone = [(r, rank) for r in range(setup.replicas) for rank in range(setup.ranks)]
         await shell("ip link set dev lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
-        for ip in [ETCD, *self.hosts, *(rank_ip(*who) for who in everyone)]:
+        for ip in [ETCD, *self.hosts, *{self.rank_ip(*who) for who in everyone}]:
             await add_host(ip)
         if setup.store == "etcd":
             await self.start_etcd()
@@ -176,13 +186,15 @@ class Rig:
             "slots": setup.slots,
             "slice_bytes": setup.slice_bytes,
             "store": self.store,
-            "ranks": [f"{rank_ip(replica, peer)}:7500" for peer in range(setup.ranks)],
+            "ranks": [
+                f"{self.rank_ip(replica, peer)}:{7500 + peer}" for peer in range(setup.ranks)
+            ],
             "rank": rank,
             "shard": rank // 2 if setup.shared_shards else rank,
             "generation": self.generations[replica],
         }
         command = sys.executable, "-m", "audit.rank", json.encode(options).decode()
-        process = await self.launch(rank_ip(*who), *command, stdin=PIPE, stdout=PIPE)
+        process = await self.launch(self.rank_ip(*who), *command, stdin=PIPE, stdout=PIPE)
         self.stats.pop(who, None)
         self.spawn(self.listen(replica, rank, process))
         self.spawn(self.mourn(process, f"rank {who}"))

@@ -110,11 +110,14 @@ def outvoted(record):
 
 
 def guessed(record):
-    """`undecided` needs the end of a majority of the executors."""
+    """`undecided` needs several machines, and the end of half of the ranks' executors."""
     for op in record.ops.values():
-        if len(op.reports) < len(op.done) and op.ended < record.closing:
+        if len(op.reports) < len(op.done) and record.on_one_machine:
+            yield op, "undecided, though all its ranks are on one machine"
+        elif len(op.reports) < len(op.done) and op.ended < record.closing:
             faults = record.rank_faults(op["replica"], op.began, op.ended, wake=0)
-            gone = {rank for f in faults if f["what"].startswith("kill") for rank in f["ranks"]}
+            deaths = [f for f in faults if f["what"].startswith("kill") or f.get("ended")]
+            gone = {rank for fault in deaths for rank in fault["ranks"]}
             if 2 * len(gone) < record.setup["ranks"]:
                 yield op, "undecided, though a majority lived"
 

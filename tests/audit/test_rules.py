@@ -23,6 +23,7 @@ class Story:
     def __init__(self):
         self.events = []
         sizes = {"ranks": RANKS, "slice_bytes": 100, "capacity": 100_000, "node_mbit": 0}
+        sizes |= {"machines": RANKS, "disk": 0}
         self.add("setup", 0, store="list", nodes=2, addresses=["a", "b"], evicts=False, **sizes)
         self.call(WRITE, "offload", [BLOCK], "s")
         self.call(REWRITE, "offload", [BLOCK], "h", writes=[WRITE])
@@ -102,6 +103,7 @@ DOCTORED = {
     "outvoted": lambda s: s.drop(WRITE, 1, "sent", "done"),
     "guessed": lambda s: s.change("done", WRITE, 2, verdicts="u"),
     "no_completion": lambda s: s.drop(WRITE, 1, "done"),
+    "stayed_frozen": lambda s: s.fault(30, "pause executors", 0, [0, 1], shared=True, end=32.1),
     "slow_call": lambda s: s.add("slow", 30, call="poll", wall=0.002, slept=True, **WHO),
     "memory_grew": lambda s: [s.add("memory", t, pid=9, bytes=t << 27) for t in (1, 2)],
     "old_weights": lambda s: s.change("sent", READ, generation="g1"),
@@ -383,3 +385,60 @@ def test_a_rare_slow_call_is_set_aside_only_if_a_plain_loop_was_slow_too(control
     for call in ["poll", *["control"] * control_was_slow]:
         story.add("slow", 30, call=call, wall=0.002, slept=False, **WHO)
     assert story.flagged() == (set() if control_was_slow else {"slow_call"})
+
+
+EVERYONE = list(range(RANKS))
+
+
+@pytest.mark.parametrize("machines", [1, RANKS])
+def test_on_one_machine_no_death_excuses_undecided_or_a_lost_verdict(machines):
+    story = Story()
+    story.change("setup", machines=machines)
+    story.change("done", OFFLOAD, 2, verdicts="uu")
+    story.fault(100, "kill executors", 0, EVERYONE)
+    story.fail(MATCH, "absent")
+    assert story.flagged() == ({"guessed", "lost_prefix"} if machines == 1 else set())
+
+
+@pytest.mark.parametrize("machines", [1, RANKS])
+def test_ranks_may_wait_for_a_frozen_executor_only_if_it_is_their_own(machines):
+    story = Story()
+    story.change("setup", machines=machines)
+    story.change("done", RELOAD, t=142.5)
+    story.fault(140, "pause executors", 0, EVERYONE, shared=machines == 1, end=141.9)
+    assert story.flagged() == ({"no_completion"} if machines == 1 else set())
+
+
+REBOOT = {"what": "reboot node", "node": NODE, "loses": "all"}
+HANG = {"what": "hang disk", "disk": NODE, "end": 200}
+
+
+@pytest.mark.parametrize(
+    ("faults", "disk", "excused"),
+    [
+        ({106: REBOOT}, 1 << 20, False),
+        ({106: REBOOT}, 0, True),
+        ({106: REBOOT}, 20_000, True),  # which the chain itself half fills
+        ({104: REBOOT}, 1 << 20, True),
+        ({135: REBOOT}, 1 << 20, True),
+        ({90: HANG}, 1 << 20, False),
+        ({106: REBOOT, 130: HANG}, 1 << 20, True),
+        ({106: REBOOT, 130: HANG | {"disk": 0}}, 1 << 20, False),
+    ],
+)
+def test_a_block_may_be_lost_only_with_both_its_copies(faults, disk, excused):
+    story = Story()
+    story.change("setup", disk=disk)
+    story.fail(RELOAD, "absent")
+    for t, fault in faults.items():
+        story.fault(t, **fault)
+    assert story.flagged() == (set() if excused else {"lost_block"})
+
+
+@pytest.mark.parametrize("op", [REWRITE, RELOAD])
+def test_a_sick_disk_excuses_no_failure_of_work_that_needs_only_memory(op):
+    story = Story()
+    story.change("setup", disk=1 << 20)
+    story.fault(30, **HANG)
+    story.fail(op, "overloaded")
+    assert "work_failed" in story.flagged()
