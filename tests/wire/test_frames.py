@@ -15,7 +15,7 @@ from kvpact.memory import Region
 from kvpact.net._pump import gather, mix_checksums, scatter
 from kvpact.net.loop import Loop
 from kvpact.net.pump import Pump
-from kvpact.net.transfer import DISCARD, Payload, pack_spans
+from kvpact.net.transfer import DISCARD, Payload, Regions, pack_spans
 
 
 @pytest.mark.parametrize("macs", [False, True])
@@ -48,6 +48,38 @@ def test_slices_and_sums_survive_the_way_to_a_node_and_back(seed, macs):
         assert same == (reloaded.sums[i] == salts[i]) == (i != damaged)
     for region in (writer, reader, arena):
         region.close()
+
+
+@pytest.mark.parametrize("size", [1, 4096, 32768, 300_001])
+@pytest.mark.parametrize("ranks", [1, 3, 8])
+def test_several_pools_take_turns_in_one_frame(ranks, size):
+    rng, count = Random(ranks + size), 4
+    arena = Region.create("test", count * ranks * size)
+
+    def random_payload():
+        pools = [(*random_pool(rng, size), rng.sample(range(SLOTS), count)) for _ in range(ranks)]
+        regions = Regions([region for region, _, _ in pools])
+        extents = tuple((pack_spans(spans), slots) for _, spans, slots in pools)
+        return pools, Payload(regions, extents, size, array("Q", [0] * count * ranks), True)
+
+    def slices_in(pools):
+        return [slice_in(*pool, slots[n]) for n in range(count) for *pool, slots in pools]
+
+    (writers, offloaded), (readers, reloaded) = random_payload(), random_payload()
+    carry(rng, offloaded, stored := Payload(arena, [(0, len(arena.view))], size, array("Q")))
+    assert bytes(arena.view) == b"".join(slices_in(writers))
+    assert list(stored.sums) == list(map(xxh3_64_intdigest, slices_in(writers)))
+    carry(rng, stored, reloaded)
+    assert slices_in(readers) == slices_in(writers) and not any(reloaded.sums)
+    for region, *_ in (*writers, *readers, [arena]):
+        region.close()
+
+
+@pytest.mark.parametrize("slots", [([0],), ([0], [1]), ([0], [0, 0]), ([0], [0], [0])])
+def test_each_of_several_memories_keeps_its_own_bounds(slots):
+    memories = memoryview(bytes(100)), memoryview(bytes(4))
+    with pytest.raises(ValueError):
+        gather(memories, tuple((pack_spans([(0, 4, 4)]), each) for each in slots), 4)
 
 
 def test_a_discarded_slice_touches_no_memory():

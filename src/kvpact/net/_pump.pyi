@@ -6,36 +6,39 @@ from typing import TypeAlias
 from kvpact.net.links import Handler
 from kvpact.net.transfer import Payload
 
-_Extents: TypeAlias = list[tuple[int, int]] | tuple[bytes, Sequence[int]]  # see transfer.py
+# See `Extents` in transfer.py.
+_Memory: TypeAlias = memoryview | tuple[memoryview, ...]
+_Slots: TypeAlias = tuple[bytes, Sequence[int]]
+_Extents: TypeAlias = list[tuple[int, int]] | _Slots | tuple[_Slots, ...]
 
 FASTEST_CODER: str  # on this processor; see `use_coder`
 
-def gather(memory: memoryview, extents: _Extents, size: int, /) -> bytes:
+def gather(memory: _Memory, extents: _Extents, size: int, /) -> bytes:
     """The first `size` bytes of the extents."""
 
-def scatter(memory: memoryview, extents: _Extents, data: memoryview, /) -> None:
+def scatter(memory: _Memory, extents: _Extents, data: memoryview, /) -> None:
     """Copy `data` to the start of the extents. A negative offset discards."""
 
 def mix_checksums(
-    memory: memoryview, extents: _Extents, slice_bytes: int, sums: array[int], /
+    memory: _Memory, extents: _Extents, slice_bytes: int, sums: array[int], /
 ) -> None:
     """XOR the XXH3-64 of each slice in the extents into its sum."""
 
 def mix_stored_checksums(
-    memory: memoryview, extents: _Extents, slice_bytes: int, sums: array[int], sizes: array[int], /
+    memory: _Memory, extents: _Extents, slice_bytes: int, sums: array[int], sizes: array[int], /
 ) -> None:
     """The same for slices as they are stored. A coded one that is damaged leaves its sum alone."""
 
-def number_type(memory: memoryview, extents: _Extents, slice_bytes: int, /) -> int:
+def number_type(memory: _Memory, extents: _Extents, slice_bytes: int, /) -> int:
     """What the slices are best coded as, to judge by samples. 0 if they would hardly shrink."""
 
 def encode(
-    memory: memoryview, extents: _Extents, slice_bytes: int, sums: array[int], number_type: int, /
+    memory: _Memory, extents: _Extents, slice_bytes: int, sums: array[int], number_type: int, /
 ) -> tuple[bytes, bytes]:
     """The slices' packed sizes and stored bytes. It also does what `mix_checksums` does."""
 
 def decode(
-    memory: memoryview,
+    memory: _Memory,
     extents: _Extents,
     slice_bytes: int,
     sums: array[int],
@@ -54,16 +57,16 @@ def trim_scratch() -> bool:
 
 class Transfer:
     """Sends `head`, the extents of `memory`, and `sums` if `sums_follow`. With no head it receives
-    them instead. Given the `file` that `memory` maps, a sender lends the kernel its pages, and
-    with -1 it copies them. Unless `slice_bytes` is 0 it does what `mix_checksums` does on the way.
-    The first `skip` bytes count as moved."""
+    them instead. Given the `files` that `memory` maps, a sender lends the kernel their pages, and
+    with none it copies them. Unless `slice_bytes` is 0 it does what `mix_checksums` does on the
+    way. The first `skip` bytes count as moved."""
 
     def __init__(
         self,
         socket: int,
-        file: int,
+        files: tuple[int, ...],
         head: bytes | bytearray | memoryview | None,
-        memory: memoryview,
+        memory: _Memory,
         extents: _Extents,
         sums: array[int],
         slice_bytes: int,
@@ -161,7 +164,7 @@ class Framer:
         sums_follow: bool,
         /,
     ) -> None: ...
-    def _queue_slices(self, memory: memoryview, extents: _Extents, /) -> None: ...
+    def _queue_slices(self, memory: _Memory, extents: _Extents, /) -> None: ...
     def _take_unsent(self) -> bytes: ...
     def _on_events(self, events: int, /) -> None:
         """Reads once, and gives each frame to the handler. A payload then goes to `_receive`, a

@@ -18,8 +18,20 @@ _NO_MEMORY = memoryview(bytearray())
 _NO_SUMS = array("Q")
 ALL_PLAIN = array("I")
 
-Extents = list[Extent] | tuple[bytes, Sequence[int]]
-"""Where bytes lie: listed one by one, or as a pool's `pack_spans` and some of its slots."""
+SomeSlots = tuple[bytes, Sequence[int]]
+"""A pool's `pack_spans`, and some of its slots."""
+Extents = list[Extent] | SomeSlots | tuple[SomeSlots, ...]
+"""Where bytes lie: listed one by one, or as slots. `Regions` have equally many slots each, and take
+turns: the first slot of each, then the second of each, and so on."""
+
+
+class Regions:
+    """Several pools, as the memory of one payload."""
+
+    def __init__(self, regions: Sequence[Region]) -> None:
+        self.view = tuple(region.view for region in regions)
+        self.fds = tuple(region.fd for region in regions)
+        self.sendable = all(region.sendable for region in regions)
 
 
 def pack_spans(spans: Iterable[tuple[int, int, int]]) -> bytes:
@@ -48,7 +60,7 @@ class Payload(Struct, gc=False):
     encodes and decodes. That of any other holds them as they travel.
     """
 
-    region: Region
+    region: Region | Regions
     extents: Extents
     slice_bytes: int
     sums: "array[int]"
@@ -85,21 +97,22 @@ class Payload(Struct, gc=False):
         """The sums follow the slices if they are checksummed, and else belong in `head`."""
         region, follow = self.region, bool(self.checksummed)
         hashed_bytes = self.slice_bytes * follow
-        file = region.fd if region.sendable else -1
+        fds = region.fds if isinstance(region, Regions) else (region.fd,)
+        files = fds if region.sendable else ()
         return Transfer(
-            fd, file, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
+            fd, files, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
         )
 
     def copying(self, fd: int, head: bytes) -> Transfer:
         """Takes no checksum. What it has moved no longer depends on the region."""
-        return Transfer(fd, -1, head, self.region.view, self.extents, _NO_SUMS, 0, False, 0)
+        return Transfer(fd, (), head, self.region.view, self.extents, _NO_SUMS, 0, False, 0)
 
     def receiving(self, fd: int, sums_follow: bool, skip: int) -> Transfer:
         memory, hashed_bytes = self.region.view, self.slice_bytes if self.checksummed else 0
         return Transfer(
-            fd, -1, None, memory, self.extents, self.sums, hashed_bytes, sums_follow, skip
+            fd, (), None, memory, self.extents, self.sums, hashed_bytes, sums_follow, skip
         )
 
 
 def sending_bytes(fd: int, data: bytes | memoryview) -> Transfer:
-    return Transfer(fd, -1, data, _NO_MEMORY, [], _NO_SUMS, 0, False, 0)
+    return Transfer(fd, (), data, _NO_MEMORY, [], _NO_SUMS, 0, False, 0)

@@ -23,13 +23,13 @@ static int reserve(Extents *extents, Py_ssize_t count) {
 }
 
 /* Neighbours are joined, since each extent may cost a system call. */
-static int append(Extents *extents, int64_t offset, int64_t length, int may_discard) {
-    int inside = offset < 0 ? may_discard : length <= extents->memory.len - offset;
+static int append(Extents *extents, const Py_buffer *memory, int64_t offset, int64_t length, int may_discard) {
+    int inside = offset < 0 ? may_discard : length <= memory->len - offset;
     if (length < 0 || !inside || __builtin_add_overflow(extents->size, length, &extents->size))
         return fail("an extent lies outside the memory");
     Extent *last = extents->count ? &extents->items[extents->count - 1] : NULL;
-    char *data = offset < 0 ? NULL : (char *)extents->memory.buf + offset;
-    if (last && last->data && last->data + last->length == data) last->length += length;
+    char *data = offset < 0 ? NULL : (char *)memory->buf + offset;
+    if (offset > 0 && last && last->data && last->data + last->length == data) last->length += length;
     else if (length) extents->items[extents->count++] = (Extent){data, length};
     return 0;
 }
@@ -41,61 +41,104 @@ static int read_list(Extents *extents, PyObject *list, int may_discard) {
         int64_t pair[2];
         PyObject *item = PyList_GetItem(list, i);
         if (!item || read_integers(item, 2, pair)) return -1;
-        if (append(extents, pair[0], pair[1], may_discard)) return -1;
+        if (append(extents, extents->memories, pair[0], pair[1], may_discard)) return -1;
     }
     return 0;
 }
 
 typedef struct { int64_t offset, length, stride; } Span;
 
-/* `numbers` is zeroes, or the memory of `slots`, where a slot can be read without an object. */
-static int64_t slot_at(PyObject *slots, const Py_buffer *numbers, Py_ssize_t index) {
+typedef struct {
+    Py_buffer spans;
+    PyObject *slots;
+    Py_buffer numbers; /* zeroes, or the memory of `slots`, where one is read without an object */
+    Py_ssize_t count;
+} Slots;
+
+static int slots_open(Slots *slots, PyObject *pair) {
+    if (!PyTuple_Check(pair)) return fail("extents are a list, or spans and slots");
+    if (!PyArg_ParseTuple(pair, "y*O", &slots->spans, &slots->slots)) return -1;
+    if ((slots->count = PySequence_Size(slots->slots)) < 0) return -1;
+    if (!PyObject_CheckBuffer(slots->slots)) return 0;
+    return PyObject_GetBuffer(slots->slots, &slots->numbers, PyBUF_ND | PyBUF_FORMAT);
+}
+
+static int64_t slot_at(const Slots *slots, Py_ssize_t index) {
+    const Py_buffer *numbers = &slots->numbers;
     char format = numbers->format && numbers->ndim == 1 ? *numbers->format : 0;
     if (format == 'I') return ((const uint32_t *)numbers->buf)[index];
     if (format == 'Q') return ((const int64_t *)numbers->buf)[index];
-    PyObject *item = PySequence_GetItem(slots, index);
+    PyObject *item = PySequence_GetItem(slots->slots, index);
     int64_t slot = item ? PyLong_AsLongLong(item) : -1;
     Py_XDECREF(item);
     return slot;
 }
 
-static int append_slots(Extents *extents, const Py_buffer *packed, PyObject *slots,
-                        const Py_buffer *numbers) {
-    Py_ssize_t span_count = packed->len / sizeof(Span), slot_count = PySequence_Size(slots), count;
-    if (slot_count < 0) return -1;
-    if (__builtin_mul_overflow(span_count, slot_count, &count)) return fail("too many extents");
-    if (reserve(extents, count)) return -1;
-    for (Py_ssize_t i = 0; i < slot_count; i++) {
-        int64_t slot = slot_at(slots, numbers, i), offset;
-        if (slot < 0) return PyErr_Occurred() ? -1 : fail("a negative slot");
-        for (Py_ssize_t j = 0; j < span_count; j++) {
-            Span span;
-            memcpy(&span, (char *)packed->buf + j * sizeof span, sizeof span);
-            if (__builtin_mul_overflow(slot, span.stride, &offset)
-                || __builtin_add_overflow(offset, span.offset, &offset))
-                offset = -1;
-            if (append(extents, offset, span.length, 0)) return -1;
-        }
+static int append_slot(Extents *extents, const Py_buffer *memory, const Slots *slots, Py_ssize_t index) {
+    int64_t slot = slot_at(slots, index), offset;
+    if (slot < 0) return PyErr_Occurred() ? -1 : fail("a negative slot");
+    for (size_t i = 0; i < slots->spans.len / sizeof(Span); i++) {
+        Span span;
+        memcpy(&span, (char *)slots->spans.buf + i * sizeof span, sizeof span);
+        if (__builtin_mul_overflow(slot, span.stride, &offset)
+            || __builtin_add_overflow(offset, span.offset, &offset))
+            offset = -1;
+        if (append(extents, memory, offset, span.length, 0)) return -1;
     }
     return 0;
 }
 
-int extents_open(Extents *extents, PyObject *description, int may_discard) {
-    if (PyList_Check(description)) return read_list(extents, description, may_discard);
-    if (!PyTuple_Check(description)) return fail("extents are a list, or spans and slots");
-    Py_buffer spans, numbers = {0};
-    PyObject *slots;
-    if (!PyArg_ParseTuple(description, "y*O", &spans, &slots)) return -1;
-    int failed = PyObject_CheckBuffer(slots)
-                 && PyObject_GetBuffer(slots, &numbers, PyBUF_ND | PyBUF_FORMAT);
-    failed = failed || append_slots(extents, &spans, slots, &numbers);
-    PyBuffer_Release(&numbers);
-    PyBuffer_Release(&spans);
+/* The first slot of each memory, then the second of each, and so on. */
+static int append_in_turns(Extents *extents, const Slots *each) {
+    Py_ssize_t spans = 0, count;
+    for (Py_ssize_t m = 0; m < extents->memory_count; m++) {
+        if (each[m].count != each->count) return fail("the memories differ in their number of slots");
+        spans += each[m].spans.len / sizeof(Span);
+    }
+    if (__builtin_mul_overflow(spans, each->count, &count)) return fail("too many extents");
+    if (reserve(extents, count)) return -1;
+    for (Py_ssize_t index = 0; index < each->count; index++)
+        for (Py_ssize_t m = 0; m < extents->memory_count; m++)
+            if (append_slot(extents, &extents->memories[m], &each[m], index)) return -1;
+    return 0;
+}
+
+static int read_slots(Extents *extents, PyObject *description, int several) {
+    Py_ssize_t count = extents->memory_count;
+    if (several && !(PyTuple_Check(description) && PyTuple_Size(description) == count))
+        return fail("each memory needs its spans and slots");
+    Slots *each = PyMem_Calloc(count, sizeof(Slots));
+    if (!each) return PyErr_NoMemory(), -1;
+    int failed = 0;
+    for (Py_ssize_t m = 0; m < count && !failed; m++)
+        failed = slots_open(&each[m], several ? PyTuple_GetItem(description, m) : description);
+    failed = failed || append_in_turns(extents, each);
+    for (Py_ssize_t m = 0; m < count; m++) {
+        PyBuffer_Release(&each[m].numbers);
+        PyBuffer_Release(&each[m].spans);
+    }
+    PyMem_Free(each);
     return -failed;
 }
 
+int extents_open(Extents *extents, PyObject *memory, PyObject *description, Access access) {
+    int several = PyTuple_Check(memory);
+    Py_ssize_t count = several ? PyTuple_Size(memory) : 1;
+    if (!count) return fail("extents need a memory");
+    if (!(extents->memories = PyMem_Calloc(count, sizeof(Py_buffer)))) return PyErr_NoMemory(), -1;
+    extents->memory_count = count;
+    for (Py_ssize_t m = 0; m < count; m++) {
+        PyObject *one = several ? PyTuple_GetItem(memory, m) : memory;
+        if (PyObject_GetBuffer(one, &extents->memories[m], access == READ ? PyBUF_SIMPLE : PyBUF_WRITABLE))
+            return -1;
+    }
+    if (PyList_Check(description)) return read_list(extents, description, access == WRITE_OR_DISCARD);
+    return read_slots(extents, description, several);
+}
+
 void extents_close(Extents *extents) {
-    PyBuffer_Release(&extents->memory);
+    for (Py_ssize_t m = 0; m < extents->memory_count; m++) PyBuffer_Release(&extents->memories[m]);
+    PyMem_Free(extents->memories);
     PyMem_Free(extents->items);
 }
 

@@ -133,9 +133,9 @@ static PyObject *framer_queue_head(Framer *framer, PyObject *args) {
 
 static PyObject *framer_queue_slices(Framer *framer, PyObject *args) {
     Extents extents = {0};
-    PyObject *description;
-    if (!PyArg_ParseTuple(args, "y*O", &extents.memory, &description)) return NULL;
-    char *to = extents_open(&extents, description, 0) ? NULL : extend(framer, extents.size);
+    PyObject *memory, *description;
+    if (!PyArg_ParseTuple(args, "OO", &memory, &description)) return NULL;
+    char *to = extents_open(&extents, memory, description, READ) ? NULL : extend(framer, extents.size);
     if (to) extents_copy(&extents, to, extents.size, 0);
     extents_close(&extents);
     return to ? Py_NewRef(Py_None) : NULL;

@@ -6,10 +6,10 @@
 
 static PyObject *gather(PyObject *module, PyObject *args) {
     Extents extents = {0};
-    PyObject *description, *data = NULL;
+    PyObject *memory, *description, *data = NULL;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "y*On", &extents.memory, &description, &size)) return NULL;
-    if (!extents_open(&extents, description, 0)) data = PyBytes_FromStringAndSize(NULL, size);
+    if (!PyArg_ParseTuple(args, "OOn", &memory, &description, &size)) return NULL;
+    if (!extents_open(&extents, memory, description, READ)) data = PyBytes_FromStringAndSize(NULL, size);
     if (data && extents_copy(&extents, PyBytes_AsString(data), size, 0)) Py_CLEAR(data);
     extents_close(&extents);
     return data;
@@ -18,9 +18,10 @@ static PyObject *gather(PyObject *module, PyObject *args) {
 static PyObject *scatter(PyObject *module, PyObject *args) {
     Extents extents = {0};
     Py_buffer data;
-    PyObject *description;
-    if (!PyArg_ParseTuple(args, "w*Oy*", &extents.memory, &description, &data)) return NULL;
-    int failed = extents_open(&extents, description, 1) || extents_copy(&extents, data.buf, data.len, 1);
+    PyObject *memory, *description;
+    if (!PyArg_ParseTuple(args, "OOy*", &memory, &description, &data)) return NULL;
+    int failed = extents_open(&extents, memory, description, WRITE_OR_DISCARD)
+                 || extents_copy(&extents, data.buf, data.len, 1);
     extents_close(&extents);
     PyBuffer_Release(&data);
     return failed ? NULL : Py_NewRef(Py_None);
@@ -29,12 +30,12 @@ static PyObject *scatter(PyObject *module, PyObject *args) {
 static PyObject *mix_checksums(PyObject *module, PyObject *args) {
     Extents extents = {0};
     Mixer mixer = {0};
-    PyObject *description;
+    PyObject *memory, *description;
     long long slice_bytes;
-    if (!PyArg_ParseTuple(args, "y*OLw*", &extents.memory, &description, &slice_bytes, &mixer.sums))
+    if (!PyArg_ParseTuple(args, "OOLw*", &memory, &description, &slice_bytes, &mixer.sums))
         return NULL;
     mixer.slice_bytes = slice_bytes;
-    int failed = extents_open(&extents, description, 0) || mixer_open(&mixer, &extents);
+    int failed = extents_open(&extents, memory, description, READ) || mixer_open(&mixer, &extents);
     if (!failed) {
         PyThreadState *thread = extents.size < UNLOCKED_BYTES ? NULL : PyEval_SaveThread();
         mix_up_to(&mixer, &extents, extents.size, 0);
@@ -49,12 +50,12 @@ static PyObject *mix_stored_checksums(PyObject *module, PyObject *args) {
     Extents extents = {0};
     Mixer mixer = {0};
     Py_buffer sizes;
-    PyObject *description;
+    PyObject *memory, *description;
     long long slice_bytes;
-    if (!PyArg_ParseTuple(args, "y*OLw*y*", &extents.memory, &description, &slice_bytes, &mixer.sums, &sizes))
+    if (!PyArg_ParseTuple(args, "OOLw*y*", &memory, &description, &slice_bytes, &mixer.sums, &sizes))
         return NULL;
     mixer.slice_bytes = slice_bytes;
-    int failed = extents_open(&extents, description, 0);
+    int failed = extents_open(&extents, memory, description, READ);
     if (!failed && stored_bytes(&sizes, &mixer) != extents.size) failed = fail("the sizes do not fit the slices");
     if (!failed && !(mixer.partial = checksum_new())) failed = !PyErr_NoMemory();
     if (!failed) mix_stored(&mixer, &extents, &sizes);
@@ -66,10 +67,10 @@ static PyObject *mix_stored_checksums(PyObject *module, PyObject *args) {
 
 static PyObject *number_type(PyObject *module, PyObject *args) {
     Extents extents = {0};
-    PyObject *description;
+    PyObject *memory, *description;
     long long slice_bytes;
-    if (!PyArg_ParseTuple(args, "y*OL", &extents.memory, &description, &slice_bytes)) return NULL;
-    int failed = extents_open(&extents, description, 0);
+    if (!PyArg_ParseTuple(args, "OOL", &memory, &description, &slice_bytes)) return NULL;
+    int failed = extents_open(&extents, memory, description, READ);
     if (!failed && (slice_bytes <= 0 || extents.size % slice_bytes)) failed = fail("the extents are not whole slices");
     NumberType type = failed ? PLAIN : guess_number_type(&extents, slice_bytes);
     extents_close(&extents);
@@ -79,13 +80,13 @@ static PyObject *number_type(PyObject *module, PyObject *args) {
 static PyObject *encode(PyObject *module, PyObject *args) {
     Extents extents = {0};
     Mixer mixer = {0};
-    PyObject *description, *result = NULL;
+    PyObject *memory, *description, *result = NULL;
     long long slice_bytes;
     int type;
-    if (!PyArg_ParseTuple(args, "y*OLw*i", &extents.memory, &description, &slice_bytes, &mixer.sums, &type))
+    if (!PyArg_ParseTuple(args, "OOLw*i", &memory, &description, &slice_bytes, &mixer.sums, &type))
         return NULL;
     mixer.slice_bytes = slice_bytes;
-    if (!extents_open(&extents, description, 0) && !mixer_open(&mixer, &extents)) {
+    if (!extents_open(&extents, memory, description, READ) && !mixer_open(&mixer, &extents)) {
         Py_ssize_t sizes_bytes = mixer.sums.len / 8 * 4;
         char *sizes = malloc(sizes_bytes + encoding_room(extents.size));
         Py_ssize_t size = sizes ? encode_slices(type, &extents, &mixer, sizes, sizes + sizes_bytes) : 0;
@@ -101,13 +102,13 @@ static PyObject *decode(PyObject *module, PyObject *args) {
     Extents extents = {0};
     Mixer mixer = {0};
     Py_buffer sizes, data;
-    PyObject *description;
+    PyObject *memory, *description;
     long long slice_bytes;
-    if (!PyArg_ParseTuple(args, "w*OLw*y*y*", &extents.memory, &description, &slice_bytes, &mixer.sums,
+    if (!PyArg_ParseTuple(args, "OOLw*y*y*", &memory, &description, &slice_bytes, &mixer.sums,
                           &sizes, &data))
         return NULL;
     mixer.slice_bytes = slice_bytes;
-    int failed = extents_open(&extents, description, 0) || mixer_open(&mixer, &extents);
+    int failed = extents_open(&extents, memory, description, WRITE) || mixer_open(&mixer, &extents);
     if (!failed && stored_bytes(&sizes, &mixer) < data.len) failed = fail("the sizes do not fit the slices");
     Decoder *decoder = failed ? NULL : decoder_new(&extents, &mixer, &sizes);
     if (!(failed = !decoder)) decoder_feed(decoder, data.buf, data.len);

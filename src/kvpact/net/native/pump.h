@@ -36,8 +36,9 @@ uint64_t checksum_take(Checksum *checksum); /* and start again */
 typedef struct { char *data; int64_t length; } Extent; /* NULL discards */
 
 typedef struct {
-    Py_buffer memory;
-    Extent *items; /* none is empty, and each lies inside `memory` or discards */
+    Py_buffer *memories;
+    Py_ssize_t memory_count;
+    Extent *items; /* none is empty, and each lies inside one of the memories, or discards */
     Py_ssize_t count;
     int64_t size; /* the sum of their lengths */
 } Extents;
@@ -55,9 +56,12 @@ typedef struct {
     Cursor cursor, ahead; /* how much has been hashed, and how much prefetched */
 } Mixer;
 
-/* `memory` and `sums` are filled in by the caller. Both `_open`s return -1 with an exception set,
- * and both `_close`s are safe on any that started as zeroes. */
-int extents_open(Extents *extents, PyObject *description, int may_discard);
+typedef enum { READ, WRITE, WRITE_OR_DISCARD } Access;
+
+/* A mixer's first two fields are the caller's to fill in.
+ * Both `_open`s return -1 with an exception set, and both `_close`s are safe
+ * on any that started as zeroes. */
+int extents_open(Extents *extents, PyObject *memory, PyObject *description, Access access);
 void extents_close(Extents *extents);
 /* Between the extents and `data`, as far as `data` goes. */
 int extents_copy(const Extents *extents, char *data, Py_ssize_t size, int inward);
@@ -110,7 +114,7 @@ typedef struct Transfer {
     PyObject_HEAD
     struct Transfer *next; /* in its socket's queue */
     int socket;
-    int file;       /* that `body` maps, if the kernel may keep its pages; or else negative */
+    int *files;     /* that the body's memories map, if the kernel may keep their pages; or NULL */
     Py_buffer head; /* has no `buf` when receiving */
     Extents body;
     Mixer mixer;

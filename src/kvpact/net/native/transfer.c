@@ -30,7 +30,15 @@ static int64_t bytes_left(const Transfer *t) {
 }
 
 static int lends_pages(const Transfer *t, Py_ssize_t index) {
-    return t->file >= 0 && index < t->body.count && t->body.items[index].length >= SENDFILE_BYTES;
+    return t->files && !t->scratch && index < t->body.count
+           && t->body.items[index].length >= SENDFILE_BYTES;
+}
+
+static ssize_t lend(const Transfer *t, const char *data, int64_t count) {
+    const Py_buffer *memory = t->body.memories;
+    while ((uintptr_t)data - (uintptr_t)memory->buf >= (size_t)memory->len) memory++;
+    off_t offset = data - (char *)memory->buf;
+    return sendfile(t->socket, t->files[memory - t->body.memories], &offset, count);
 }
 
 static void advance(Transfer *t, int64_t count) {
@@ -51,8 +59,7 @@ static ssize_t move_once(Transfer *t, int64_t end) {
         int64_t count = Py_MIN(extent.length - at.within, end - at.passed);
         if (lends_pages(t, at.index)) {
             if (vector > vectors) break;
-            off_t offset = extent.data + at.within - (char *)t->body.memory.buf;
-            return sendfile(t->socket, t->file, &offset, count);
+            return lend(t, extent.data + at.within, count);
         }
         if (!extent.data) *vector++ = (struct iovec){sink, count = Py_MIN(count, SINK_BYTES)};
         else *vector++ = (struct iovec){extent.data + at.within, count};
@@ -85,7 +92,6 @@ static void encode_body(Transfer *t) {
         t->saved = t->body.size - t->body_bytes;
         t->body.items[0] = (Extent){t->scratch, t->body.size = t->body_bytes};
         t->body.count = 1;
-        t->file = -1;
         t->mixer.slice_bytes = 0;
     }
     t->encode_as = PLAIN;
@@ -133,21 +139,32 @@ int transfer_step(Transfer *t) {
     return wake_at(t, 1) ? errno : 0;
 }
 
+static int read_files(Transfer *t, PyObject *files) {
+    Py_ssize_t count = PyTuple_Size(files);
+    if (count <= 0) return count;
+    if (count != t->body.memory_count) return fail("each memory needs its file");
+    if (!(t->files = PyMem_New(int, count))) return PyErr_NoMemory(), -1;
+    for (Py_ssize_t m = 0; m < count; m++)
+        if (!PyArg_Parse(PyTuple_GetItem(files, m), "i", &t->files[m])) return -1;
+    return 0;
+}
+
 static PyObject *transfer_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     Transfer *t = (Transfer *)PyType_GenericAlloc(type, 0);
-    PyObject *extents;
+    PyObject *files, *memory, *extents;
     long long slice_bytes, skip;
     int sums_follow;
     if (!t) return NULL;
-    if (!PyArg_ParseTuple(args, "iiz*w*Ow*LpL", &t->socket, &t->file, &t->head, &t->body.memory,
+    if (!PyArg_ParseTuple(args, "iOz*OOw*LpL", &t->socket, &files, &t->head, &memory,
                           &extents, &t->mixer.sums, &slice_bytes, &sums_follow, &skip))
         goto failed;
     t->mixer.slice_bytes = slice_bytes;
     t->tail_bytes = sums_follow ? t->mixer.sums.len : 0;
-    if (extents_open(&t->body, extents, !is_sending(t) && !slice_bytes)) goto failed;
+    Access access = is_sending(t) ? READ : slice_bytes ? WRITE : WRITE_OR_DISCARD;
+    if (extents_open(&t->body, memory, extents, access) || read_files(t, files)) goto failed;
     if (slice_bytes && mixer_open(&t->mixer, &t->body)) goto failed;
     t->body_bytes = t->body.size;
-    int only_for_senders = t->file >= 0 || (slice_bytes && sums_follow);
+    int only_for_senders = t->files || (slice_bytes && sums_follow);
     if (skip < 0 || skip > bytes_left(t) || (only_for_senders && !is_sending(t))) {
         PyErr_SetString(PyExc_ValueError, "no such transfer can be made");
         goto failed;
@@ -164,6 +181,7 @@ failed:
 static void transfer_free(Transfer *t) {
     PyTypeObject *type = Py_TYPE((PyObject *)t);
     release_scratch(t);
+    PyMem_Free(t->files);
     free(t->decoder);
     PyBuffer_Release(&t->head);
     extents_close(&t->body);
