@@ -30,8 +30,7 @@ class Regions:
 
     def __init__(self, regions: Sequence[Region]) -> None:
         self.view = tuple(region.view for region in regions)
-        self.fds = tuple(region.fd for region in regions)
-        self.sendable = all(region.sendable for region in regions)
+        self.each = regions
 
 
 def pack_spans(spans: Iterable[tuple[int, int, int]]) -> bytes:
@@ -97,8 +96,10 @@ class Payload(Struct, gc=False):
         """The sums follow the slices if they are checksummed, and else belong in `head`."""
         region, follow = self.region, bool(self.checksummed)
         hashed_bytes = self.slice_bytes * follow
-        fds = region.fds if isinstance(region, Regions) else (region.fd,)
-        files = fds if region.sendable else ()
+        each = region.each if isinstance(region, Regions) else [region]
+        files = tuple([one.fd for one in each if one.sendable])
+        if len(files) < len(each):
+            files = ()
         return Transfer(
             fd, files, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
         )
