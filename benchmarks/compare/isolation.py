@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 PEERS_HOME = Path(__file__).resolve().parents[2] / "vendor/peers/conda"
+VALKEY_SERVER = PEERS_HOME.parents[1] / "valkey/bin/valkey-server"
 INSIDE = "KVPACT_COMPARE_OUTER_NETWORK"
 ENVIRONMENT = {
     "LD_LIBRARY_PATH": str(PEERS_HOME / "lib"),
@@ -20,8 +21,10 @@ ENVIRONMENT = {
 
 def enter(congestion: str) -> None:
     """Starts this command again inside a new namespace, and returns only there."""
-    if not PEERS_HOME.exists():
-        raise RuntimeError("the peers are not installed: run benchmarks/compare/setup.sh")
+    if not VALKEY_SERVER.exists():
+        raise RuntimeError(
+            "run scripts/install-valkey, or for all peers benchmarks/compare/setup.sh"
+        )
     network = os.readlink("/proc/self/ns/net")
     if INSIDE not in os.environ:
         environment = os.environ | {INSIDE: network, **ENVIRONMENT}

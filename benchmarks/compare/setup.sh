@@ -11,9 +11,9 @@ command -v micromamba >/dev/null || {
     exit 1
 }
 # rdma-core brings libibverbs, which Mooncake links even when it uses only TCP.
-[ -x $home/conda/bin/valkey-server ] ||
-    micromamba create -q -y -p "$PWD/$home/conda" -c conda-forge 'valkey-server=9.1' rdma-core
+[ -d $home/conda ] || micromamba create -q -y -p "$PWD/$home/conda" -c conda-forge openssl rdma-core
+scripts/install-valkey
 
 python3 -m venv $home/venv
-$home/venv/bin/pip install -q -e . \
+$home/venv/bin/pip install -q -e '.[valkey]' \
     hiredis matplotlib mooncake-transfer-engine-non-cuda==0.3.13.post1 numpy psutil redis torch==2.13.0

@@ -26,7 +26,7 @@ from kvpact.harness.cluster.network import SWITCH_ADDRESS, Host
 from kvpact.harness.report.waits import percentile
 from kvpact.lifetime import exit_with_parent
 
-from ..compare.isolation import PEERS_HOME
+from ..compare.isolation import VALKEY_SERVER
 from ..compare.processes import START_TIMEOUT_S, Processes
 from ..compare.schedule import OFFLOAD, RELOAD
 from ..compare.systems.base import Operation
@@ -54,7 +54,7 @@ class Valkey:
         for host in hosts:
             address = f"{host.address}:{rig.PORT}"
             own = store.enter_context(LocalStore(store.context))  # so they form no cluster
-            own.add_valkey(str(PEERS_HOME / "bin/valkey-server"), [address])
+            own.add_valkey(str(VALKEY_SERVER), [address])
             own.add_node(args.capacity, *flags, address=address).inside = host.entrance
             own.start()
 

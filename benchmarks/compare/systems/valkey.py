@@ -14,10 +14,10 @@ from abc import abstractmethod
 from collections import deque
 from pathlib import Path
 
-import redis
+from kvpact.harness.cluster.valkey import server_stats
 
 from ..config import Config
-from ..isolation import PEERS_HOME
+from ..isolation import VALKEY_SERVER
 from ..processes import HOST, Processes, free_ports, wait_listening
 from ..schedule import OFFLOAD
 from .base import BlockingClient, Operation, group
@@ -48,7 +48,7 @@ class Valkey:
                 "disable-thp": "no",
             }
             words = [word for name, value in settings.items() for word in (f"--{name}", value)]
-            server = stores.spawn(PEERS_HOME / "bin/valkey-server", *words, env=environment)
+            server = stores.spawn(VALKEY_SERVER, *words, env=environment)
             wait_listening(server, port)
 
     def connect(self, replica: int, rank: int) -> "ValkeyClient":
@@ -56,7 +56,7 @@ class Valkey:
         return client(self.config, [(HOST, port) for port in self._ports], rank)
 
     def evicting(self) -> bool:
-        return all(redis.Redis(HOST, port).info("stats")["evicted_keys"] for port in self._ports)
+        return all(server_stats(f"{HOST}:{port}", 60).evicted for port in self._ports)
 
 
 class ValkeyClient(BlockingClient):
@@ -172,6 +172,9 @@ class DirectClient(ValkeyClient):
 class RedisPyClient(ValkeyClient):
     def open(self, address: Address):
         host, port = address
+        import redis  # which only setup.sh installs
+
+        self._full = redis.OutOfMemoryError
         return redis.Connection(host=host, port=port, socket_read_size=1 << 20, socket_timeout=None)
 
     def command(self, link, words: list) -> None:
@@ -180,7 +183,7 @@ class RedisPyClient(ValkeyClient):
     def read_stored(self, link) -> bool:
         try:
             return link.read_response() in (b"OK", 1)
-        except redis.OutOfMemoryError:
+        except self._full:
             return False
 
     def read_into(self, link, slices: list[list[memoryview]]) -> list[bool]:

@@ -19,6 +19,8 @@ import time
 import msgspec
 
 MAX_REQUEST_BYTES = 1 << 20
+# By default ext4 flushes the drive every 5 s, which would hide a program that never syncs.
+EXT4 = "loop,noinit_itable,commit=100000"
 _GETATTR, _OPEN, _READ, _WRITE, _RELEASE, _FSYNC, _INIT, _INTERRUPT = 3, 14, 15, 16, 18, 20, 26, 36
 _FUSE_VERSION = 7, 31
 _BIG_WRITES, _MAX_PAGES, _OPEN_DIRECT_IO = 1 << 5, 1 << 22, 1
@@ -109,8 +111,7 @@ def main() -> None:
         subprocess.run(command, pass_fds=[fuse], check=True)
         threading.Thread(target=server.serve, daemon=True).start()
         try:
-            command = ["mount", "-t", "ext4", "-o", "loop,noinit_itable", file.name, folder]
-            subprocess.run(command, check=True)
+            subprocess.run(["mount", "-t", "ext4", "-o", EXT4, file.name, folder], check=True)
         finally:  # the loop device keeps the file open
             subprocess.run(["umount", "--lazy", file.name], check=True)
     try:
