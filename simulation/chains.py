@@ -42,7 +42,7 @@ class Conversations(Traffic):
     def __init__(self, replica, chains, until_s):
         super().__init__(replica, None, until_s)
         self._chains = chains
-        self._labels = (f"request {number}" for number in count())
+        self._labels = (f"request {number}" for number in replica.requests)
         self._split_share = self._clock.draw("split_share", (0, 0.2, 0.8))
 
     def call(self):

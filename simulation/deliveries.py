@@ -62,6 +62,7 @@ class Deliveries:
         self._durable = durable
         self.last_word_s = 0.0  # when any node last read a message that keeps a write alive
         self.too_late_s = defaultdict(list)  # by replica: when a node said that time would not do
+        self.coded_slices = 0
         self._clock = clock
         self._shipments = {}  # by tag
         self._deliveries = defaultdict(dict)  # by node's host, and then by its process and tag
@@ -93,6 +94,7 @@ class Deliveries:
     def read(self, link, frame):
         if link.purpose != PURPOSE:
             return
+        self.coded_slices += sum(size < frame.slice_bytes for size in frame.sizes)
         if frame.tag in KEEPING_TAGS:
             self.last_word_s = self._clock.now
         if frame.sums and frame.tag == PUT_TAG:

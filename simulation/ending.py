@@ -123,5 +123,7 @@ def _check_nodes_at_rest(world):
         )
         clean = stats.staged_writes == sum(len(w.ids) for w in lost) and not stats.connections
         clean &= bool(stats.staged_bytes) == bool(stats.staged_writes)
-        clean &= stats.used_bytes == (stats.blocks + stats.staged_writes) * world.setup.block_bytes
+        plain_bytes = (stats.blocks + stats.staged_writes) * world.setup.block_bytes
+        least_bytes = plain_bytes // 2 if deliveries.coded_slices else plain_bytes
+        clean &= least_bytes <= stats.used_bytes <= plain_bytes
         checks.require(clean, "bounded state", f"{node.name} is not at rest: {stats}")

@@ -41,7 +41,7 @@ class Excuses:
         return whole.since_s < until_s and (
             self._damaged(whole, until_s)
             or self._revoked(whole, reader)
-            or self.surely_gone(whole, until_s)
+            or self._left_memory(whole, until_s)
             or self._evicted(whole, until_s)
             or (host in self._history.evicting_hosts and self._orphaned(whole, until_s))
             or self._deliveries.was_out_of_reach(host, reader.began_s, until_s)
@@ -55,6 +55,9 @@ class Excuses:
         )
 
     def surely_gone(self, whole, at_s):
+        return not self._setup.drives and self._left_memory(whole, at_s)
+
+    def _left_memory(self, whole, at_s):
         return whole.lost_s < at_s or (
             not self._setup.durable and whole.delivery.node.died_s < at_s
         )

@@ -1,5 +1,6 @@
 """Faults, drawn from the seed. Each one ends by itself."""
 
+import errno
 from typing import get_args
 
 from kvpact import crashpoints
@@ -25,7 +26,8 @@ class Faults:
         self._rng = rng = clock.rng
         self.end_s = 0.0
         # A few kinds a run reach deeper than all kinds in every run.
-        self._kinds = clock.draw("faults", [rng.sample(KINDS, n) for n in (1, 2, 3, 5, len(KINDS))])
+        kinds = KINDS + DISK_KINDS * bool(world.setup.drives)
+        self._kinds = clock.draw("faults", [rng.sample(kinds, n) for n in (1, 2, 3, 5, len(kinds))])
         self._seal_ambushes = clock.draw("seal_ambushes", (0, 2, 6))
         self._may_last_long = clock.draw("long_faults", (False, False, True))
         self._verdict_ambushes = []
@@ -162,8 +164,49 @@ class Faults:
     def reboot_node(self, rank, seconds):
         """Its steady clock starts again. Its files stay."""
         if (node := self._rng.choice(self._world.nodes)).process.alive:
-            self.restart_now(node, seconds)
-            self._network.uptimes_s[node.name] = -self._clock.now + self._rng.uniform(1, 30)
+            self._reboot(node, seconds)
+
+    def cut_power(self, rank, seconds):
+        if (node := self._rng.choice(self._world.nodes)).process.alive:
+            self._reboot(node, seconds)
+            self._world.history.deliveries.node_put_back(node.name, 0)
+            node.lose_power()
+
+    def _reboot(self, node, seconds):
+        self.restart_now(node, seconds)
+        self._network.uptimes_s[node.name] = -self._clock.now + self._rng.uniform(1, 30)
+
+    # A drive's trouble touches no operation: it may only make an evicted block miss.
+
+    def slow_drive(self, rank, seconds):
+        for drive in self._some_drive(seconds):
+            drive.slow_down(seconds, self._rng.choice((0.05, 0.4, 1.5)))
+
+    def hang_drive(self, rank, seconds):
+        for drive in self._some_drive(seconds := self._long(seconds)):
+            drive.hang(seconds)
+
+    def fill_drive(self, rank, seconds):
+        for drive in self._some_drive(seconds):
+            drive.fail(("write", "resize"), seconds, errno.ENOSPC)
+
+    def fail_drive_writes(self, rank, seconds):
+        for drive in self._some_drive(seconds):
+            drive.fail(self._rng.choice((["write"], ["sync"])), seconds)
+
+    def fail_drive_reads(self, rank, seconds):
+        for drive in self._some_drive(seconds):
+            drive.fail(self._rng.choice((["read"], ["read", "write", "sync"])), seconds)
+
+    def damage_drive(self, rank, seconds):
+        for drive in self._some_drive(0) * self._rng.choice((1, 10, 50)):
+            drive.rot()
+
+    def _some_drive(self, seconds):
+        """A list of one, if the nodes have drives."""
+        drives = self._rng.choice(self._world.nodes).drives
+        self.end_s = max(self.end_s, self._clock.now + seconds * bool(drives))
+        return drives and [self._rng.choice(drives)]
 
     def lose_log(self, rank, seconds):
         if (node := self._rng.choice(self._world.nodes)).process.alive:
@@ -314,11 +357,11 @@ class Faults:
 
     def _corrupt(self, link, frame):
         frame.take_slices()
-        if write := self._world.history.write_in(frame.data):
+        if write := self._world.history.write_in(frame.first_slice()):
             self._clock.note("FAULT", "damages", write)
             self._world.history.corrupted.setdefault(write, self._clock.now)
             data = frame.data = bytearray(frame.data)
-            data[self._rng.randrange(frame.slice_bytes)] ^= 1
+            data[self._rng.randrange(frame.sizes[0] if frame.sizes else frame.slice_bytes)] ^= 1
             self._mark(self._ends(link), 0)
 
     def _long(self, seconds):
@@ -420,3 +463,5 @@ KINDS = [
     "crash_at_verdict",
     "crash_after_report",
 ]
+HARMLESS_TO_DISKS = ("slow_drive", "hang_drive", "fill_drive", "fail_drive_writes")
+DISK_KINDS = [*HARMLESS_TO_DISKS, "fail_drive_reads", "damage_drive", *["cut_power"] * 3]

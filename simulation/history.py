@@ -15,6 +15,9 @@ KEYS_SHOWN = 6
 LABEL = struct.Struct("<IHH")  # a slice begins with its operation, position and shard
 
 _NOISE = Random(0).randbytes(MAX_SLICE_BYTES + 256)
+# Any sign and fraction, but few exponents, as in a real cache.
+_NUMBERS = bytearray(_NOISE)
+_NUMBERS[1::2] = _NOISE[1::2].translate(bytes(byte & 0x81 | 0x3E for byte in range(256)))
 
 
 def block_of(key):
@@ -131,7 +134,10 @@ class Write(NamedTuple):
     def slice(self, shard, size):
         number, position = self.operation.number, self.position
         start = (31 * number + 7 * position + shard) % 256
-        return LABEL.pack(number, position, shard) + _NOISE[start : start + size - LABEL.size]
+        source = _NOISE
+        if start * 0.618 % 1 < self.operation.replica.world.setup.compressible:
+            source, start = _NUMBERS, start & ~1
+        return LABEL.pack(number, position, shard) + source[start : start + size - LABEL.size]
 
     def __repr__(self):
         return f"write {self.operation.number}.{self.position}"

@@ -72,6 +72,15 @@ class Frame:
         """A message is an array that begins with its tag. A greeting is none."""
         return self.message[1] if self.message and self.message[0] >> 4 == FIXED_ARRAY else None
 
+    def first_slice(self):
+        """Its plain bytes, once they have been taken."""
+        if not self.sizes:
+            return self.data[: self.slice_bytes]
+        plain, stored = bytearray(self.slice_bytes), self.data[: self.sizes[0]]
+        whole = array("Q", [0, self.slice_bytes])
+        decode(memoryview(plain), whole, self.slice_bytes, self.sums[:1], self.sizes[:1], stored)
+        return plain
+
     def take_sums(self):
         if self.payload and self.sums is self.payload.sums:
             if self.payload.checksummed:

@@ -3,10 +3,13 @@
 from copy import deepcopy
 
 from kvpact.keys.identity import ID_BYTES
+from kvpact.node.disk.budget import Allowance
+from kvpact.node.disk.seam import Disks
 from kvpact.node.index.index import Index
 from kvpact.node.serve.node import Node
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.node.volume.volume import NoVolume
+from simulation.drive import Drive
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
 
@@ -14,31 +17,34 @@ LEDGER_CELLS = 1 << 14
 
 
 class NodeHost:
-    def __init__(self, network, name, capacity_bytes, durable):
+    def __init__(self, network, name, capacity_bytes, durable, drives=0, drive_bytes=0):
         """A `durable` node keeps its blocks and its ledger in memory that outlives the process.
         Any node keeps its log, as a listed one does in the cache folder."""
         self.name = name
         self.address = address_of(name)
+        self.drives = [Drive(network.clock, f"drive{n}", drive_bytes) for n in range(drives)]
+        self._drive_bytes = drive_bytes
         self._network = network
         self._capacity_bytes = capacity_bytes
         self._region = new_region(capacity_bytes)
         self._frame_cost_s = 0.0
-        self._disk = None
+        self._ledger = None
         self._volume = NoVolume(network.clock.rng.randbytes(ID_BYTES))
         if durable:
             sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
-            self._disk = [new_region(size).view for size in sizes]
+            self._ledger = [new_region(size).view for size in sizes]
         self.start()
 
     def start(self):
         self.process = process = Process(self._network.clock, self.name)
         self._listener = Listener(self._network, self.name)
         network, index = Endpoint(self._network, process), self._open_index()
-        if self._disk is None:
-            self._volume.id, self._volume.abstentions = network.rng.randbytes(ID_BYTES), []
-        self._node = Node(
-            network, self._listener, self._region, index, network.clock, volume=self._volume
-        )
+        if self._ledger is None:
+            self._volume.abstentions = []
+            if not self.drives:
+                self._volume.id = network.rng.randbytes(ID_BYTES)
+        kept = {"volume": self._volume, "disks": self._disks() if self.drives else None}
+        self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
         process.turn, process.frame_cost_s = self._node.turn, self._frame_cost_s
         process.rouse()
 
@@ -49,9 +55,20 @@ class NodeHost:
     def crash(self):
         self.process.kill()
         self._listener.close()
+        for drive in self.drives:
+            drive.interrupt()
+
+    def lose_power(self):
+        """While the node is down. Its data directory is in memory, so only its drives are left."""
+        for drive in self.drives:
+            drive.lose_unsynced()
+        self._region, self._volume.abstentions = new_region(self._capacity_bytes), []
+        self._ledger = self._ledger and [new_region(len(view)).view for view in self._ledger]
+        if self.drives:
+            self.lose_log()
 
     def back_up(self):
-        """All that outlives the process, as it is now."""
+        """All that outlives the process, but for the drives, as it is now."""
         return [bytes(view) for view in self._files()], deepcopy(self._volume)
 
     def restore(self, backup):
@@ -72,13 +89,18 @@ class NodeHost:
         stagings = self._node.index._by_tag.values()
         return [writes for staging in stagings for writes in staging.distinct_writes()]
 
+    def _disks(self):
+        ports = [drive.port(self.process) for drive in self.drives]
+        records = [record for drive in self.drives for record in drive.surveyed_log()]
+        return Disks(self._volume.id, self._drive_bytes, Allowance(), ports, records)
+
     def _files(self):
-        return [self._region.view, *self._disk] if self._disk else []
+        return [self._region.view, *self._ledger] if self._ledger else []
 
     def _open_index(self):
-        if self._disk is None:
+        if self._ledger is None:
             return Index(self._capacity_bytes)
-        cells, seal = self._disk
+        cells, seal = self._ledger
         ledger = Ledger(cells, seal.cast("Q"))
         index = Index(self._capacity_bytes, ledger)
         index.restore(ledger.load())

@@ -31,7 +31,7 @@ class Replica:
         self.size = world.setup.ranks
         self.private = private
         self.weights = 0  # the latest, which its ranks switch to one by one
-        self.ids = count(1)
+        self.ids, self.requests = count(1), count()
         self.used_names = set()  # under which a call was made while all held the same weights
         self.knowers = defaultdict(dict)  # for each offload, when each executor had its verdict
         self.addresses = [address_of(f"{name}-{index}") for index in range(self.size)]

@@ -6,6 +6,7 @@ from kvpact import Kind
 from kvpact.keys.identity import generation_id
 from kvpact.protocol.messages import PURPOSE, Answer, Revoke
 from kvpact.protocol.revocations import retirement, store_id
+from simulation.disks import SAFE_S
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import DURATIONS_S, Faults
 from simulation.history import Fault
@@ -18,11 +19,13 @@ SPREAD_S = 2.0  # in which healthy ranks have agreed on a withdrawal, and every 
 
 def revocations(clock, ranks):
     """A prompt that has been copied is withdrawn, or its generation retired. Then all nodes are put
-    back to before that, or all ranks are replaced by ones that know nothing of it."""
+    back to before that, or all ranks are replaced by ones that know nothing of it. In that
+    case, nodes with drives lose all else."""
     rng = clock.rng
     clock.prefer({"seal_ambushes": 0})
     nodes = clock.draw("nodes", (1, 2, 5))
     setup = Setup(min(max(ranks, 2), 3), replicas=2, nodes=nodes, durable=True)
+    setup.drives = clock.draw("drives", (0, 0, 1, 2))
     with running(clock, setup) as world:
         (writer, reader), faults = world.replicas, Faults(world)
         faults.disarm()
@@ -33,6 +36,7 @@ def revocations(clock, ranks):
         for _ in range(rng.choice((1, 40))):
             world.match(reader, prompt + world.fresh_keys(1))
             clock.run(clock.now + 0.05)
+        clock.run(clock.now + SAFE_S * bool(setup.drives))
         put_backs = [faults.back_up(node) for node in world.nodes]
         exact_keys = [list(keys) for keys in zip(*_exact_keys(world, prompt), strict=False)]
 
@@ -62,6 +66,9 @@ def revocations(clock, ranks):
             _restart_ranks(world, faults, world.ranks)
             for node in world.nodes:
                 faults.restart_now(node, 0.1)
+                if setup.drives:
+                    world.history.deliveries.node_put_back(node.name, began_s)
+                    node.lose_power()
         while clock.now < faults.end_s + 2 * AFTERSHOCK_S:
             ask()
             clock.run(clock.now + rng.expovariate(5))

@@ -9,6 +9,7 @@ from simulation.busy import busy, flooded
 from simulation.chains import Chains, Conversations
 from simulation.clock import Clock
 from simulation.deadlines import deadlines
+from simulation.disks import disks
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
 from simulation.repeats import repeated_prompts, repeats
@@ -17,14 +18,16 @@ from simulation.revocations import revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.starved import starved
+from simulation.success import BLOCKS_A_DRIVE
 from simulation.two_writes import two_writes, written_between_reads
 from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
 RANK_COUNTS = (1, 2, 3, 8, 16)
 RANK_WEIGHTS = (1, 4, 10, 4, 1)
-# Slices under 32 KiB are copied, and from 128 KiB offloads have a link of their own.
-SLICE_SIZES = ((24,), (24,), (700,), (16, 700, 100), (32 << 10,), (128 << 10,))
+# Slices from 1 KiB may be coded. Those under 32 KiB are copied, and from 128 KiB offloads have a
+# link of their own.
+SLICE_SIZES = ((24,), (24,), (2048,), (16, 1500, 100), (32 << 10,), (128 << 10,))
 
 
 def race(clock, ranks):
@@ -130,7 +133,8 @@ def stragglers(clock, ranks):
 
 # In percent of the seeds. Those with none run only by name.
 SCENARIOS = {
-    race: 56.8,
+    race: 52.8,
+    disks: 4,
     two_writes: 2,
     revocations: 3,
     replacements: 3,
@@ -176,16 +180,19 @@ def _draw_scenario(clock):
 
 
 def _draw_setup(clock, ranks, capacity_blocks, slice_sizes):
+    drives = clock.draw("drives", (0, 1, 2), (6, 1, 1))
     return Setup(
         ranks=ranks,
         replicas=clock.draw("replicas", (1, 2, 3) if ranks < 8 else (1, 1, 2)),
         nodes=clock.draw("nodes", (1, 2)),
-        capacity_blocks=capacity_blocks,
+        capacity_blocks=capacity_blocks + drives * BLOCKS_A_DRIVE,
         slice_sizes=clock.draw("slice_sizes", slice_sizes),
         ranks_a_shard=clock.draw("ranks_a_shard", (1, 2, ranks), (4, 1, 1)),
         split=clock.chance(0.2),
         hasty=clock.draw("hasty", (False, True)),
         durable=clock.draw("durable", (False, False, True)),
+        drives=drives,
+        compressible=clock.draw("compressible", (0, 0.5, 1)),
         poll_lags_s=clock.draw("poll_lags_s", ((0.0,), (0.0005,), (0.0005, 0.03))),
         delay_s=clock.draw("delay_s", (0.0002, 0.003, 0.02)),
         backs_off=clock.draw("backs_off", (False, True)),

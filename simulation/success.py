@@ -18,6 +18,7 @@ STUCK_RIVAL_S = 10.0  # for which a write without a verdict may keep others from
 AGREEMENT_HOPS = 6  # two to pair a label, and then a vote, an entry, its receipt and the commit
 DEADLINE_SLACK_S = 0.015
 CLOCK_STEP_S = 1e-6
+BLOCKS_A_DRIVE = 2  # that it may be reading and writing, however little memory its node has
 
 _ANSWERS = {None, Reason.ABSENT, Reason.RIVAL_WRITE, Reason.CHECKSUM}
 _PRESSURES = {"overloaded", "refused: overloaded", "refused: queue_full"}
@@ -157,6 +158,7 @@ class Success:
         history, began_s, ended_s = self._history, offload.began_s, offload.first.ended_s
         deliveries = history.deliveries
         room = (1 - FLOOR_SHARE) * self._setup.capacity_blocks
+        room -= self._setup.drives * BLOCKS_A_DRIVE
         busy = sum(
             len(other.keys)
             for other in history.operations

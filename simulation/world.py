@@ -47,6 +47,9 @@ class Setup:
     nodes: int = 1
     durable: bool = False  # nodes keep their blocks across restarts
     capacity_blocks: int = 1000  # of each node
+    drives: int = 0  # of each node
+    drive_bytes: int = 64 << 20
+    compressible: float = 0  # the share of slices that hold bfloat16 numbers, and not noise
     slice_sizes: tuple[int, ...] = (64,)  # by shard; the last is repeated
     ranks_a_shard: int = 1
     split: bool = False  # a slice is two spans
@@ -85,8 +88,9 @@ class World:
         self.checks = Checks(clock, self.history)
         self.network = Network(clock, self.history.deliveries, setup.delay_s, setup.backs_off)
         self.capacity_bytes = setup.capacity_blocks * setup.block_bytes
+        drives = setup.drives, setup.drive_bytes
         self.nodes = [
-            NodeHost(self.network, f"node{i}", self.capacity_bytes, setup.durable)
+            NodeHost(self.network, f"node{i}", self.capacity_bytes, setup.durable, *drives)
             for i in range(setup.nodes)
         ]
         self.replicas = [
@@ -215,6 +219,10 @@ class World:
 
     def audit(self):
         self.history.evicting_hosts |= {node.name for node in self.nodes if node.stats().evicted}
+        self.history.counts["bytes read from drives"] += sum(
+            node.stats().disk_bytes_read for node in self.nodes
+        )
+        self.history.counts["coded slices"] += self.history.deliveries.coded_slices
         Audit(self.history, self.setup).run()
         self.judge_work()
 
