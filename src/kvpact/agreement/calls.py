@@ -1,6 +1,6 @@
-"""One rank's open operations, from the call to the verdict.
+"""One member's open operations, from the call to the verdict.
 
-A rank that has not voted yes may fail an operation on its own, because it then never votes on
+A member that has not voted yes may fail an operation on its own, because it then never votes on
 it. After a yes vote only the log decides.
 """
 
@@ -27,16 +27,15 @@ from kvpact.agreement.messages import (
 from kvpact.agreement.missed import MissedNames
 from kvpact.protocol import codes
 
-MAX_CLOSED = 4096  # failures remembered for ranks that have yet to make the call
+MAX_CLOSED = 4096  # failures remembered for members that have yet to make the call
 MAX_DUE_EARLY = 64  # a call that is forgotten here still has its own deadline
 
 
 class Calls:
-    def __init__(self, rank: int, events: list[Event]) -> None:
-        self._rank = rank
+    def __init__(self, events: list[Event]) -> None:
         self._events = events
         # Every call without a verdict, by handle and oldest first. Each is either unpaired, or has
-        # an operation; of those, the ones that this rank has yet to vote on are also unvoted.
+        # an operation; of those, the ones that this member has yet to vote on are also unvoted.
         self.opened_s: OrderedDict[int, float] = OrderedDict()
         self._unpaired: dict[int, bool] = {}  # and whether the caller's deadline has come
         self._names: dict[int, Offer] = {}  # of those
@@ -53,8 +52,9 @@ class Calls:
         self._offers: list[Offer] = []
         self._delayed: list[Operation] = []
         self._due: list[Operation] = []
+        self._begun: list[Operation | Offer] = []
         self.urgent = False  # there are votes, offers or deadlines
-        self.unreported = False  # `_seen` or `_delayed` has changed
+        self.unreported = False  # `_seen`, `_delayed` or `_begun` has changed
 
     @property
     def waiting(self) -> bool:
@@ -73,15 +73,16 @@ class Calls:
         else:
             self._start(Started(handle, call))
 
-    def paired(self, pairing: Pairing) -> None:
+    def paired(self, pairing: Pairing, member: int) -> None:
         if pairing.code == codes.PEER_LATE:
             self.missed.rank_is_late()
-        handle = pairing.handles[self._rank]
+        handle = pairing.handles[member]
         if handle is None:
             return
         if handle not in self._unpaired:
             code = self._withdrawn.pop(handle, codes.CANCELLED)
             if pairing.operation:
+                self.skip(pairing.operation)
                 self.decline(pairing.operation, code)
         elif pairing.operation:
             due = self._unpaired.pop(handle)
@@ -97,8 +98,8 @@ class Calls:
         series, op_id = operation
         self._seen[series] = max(op_id, self._seen[series])
 
-    def pass_over(self, operation: Operation) -> None:
-        self.skip(operation)
+    def expect(self, call: Operation | Offer) -> None:
+        self._begun.append(call)
         self.unreported = True
 
     def decline(self, call: Operation | Offer, code: int) -> None:
@@ -107,7 +108,7 @@ class Calls:
             self.missed.add(call)
             self.urgent = True
             return
-        self.pass_over(call)
+        self.unreported = True
         if call not in self._closed:
             self._votes.append(Vote(call, b"", codes.whole(code)))
             self.urgent = True
@@ -122,7 +123,7 @@ class Calls:
             return
         series, op_id = vote.operation
         assert self._operations[handle] == vote.operation
-        assert op_id in self._unvoted[series], "a rank votes once"
+        assert op_id in self._unvoted[series], "a member votes once"
         del self._unvoted[series][op_id]
         self._votes.append(vote)
         self.urgent = True
@@ -158,13 +159,13 @@ class Calls:
             self._due_early.append(operation)
 
     def voted_yes(self, operation: Operation) -> bool:
-        """Whether this rank has, and still awaits the verdict."""
+        """Whether this member has, and still awaits the verdict."""
         return operation in self._handles and operation[1] not in self._unvoted[operation[0]]
 
     def apply(self, entry: Entry, index: int) -> None:
         operation = entry.operation
         if codes.any_yes(entry.codes):
-            assert self.voted_yes(operation), "a positive verdict needs this rank's yes"
+            assert self.voted_yes(operation), "a positive verdict needs this member's yes"
         else:
             self._closed[operation] = entry.without_blocks()
             if len(self._closed) > MAX_CLOSED:
@@ -183,6 +184,10 @@ class Calls:
             self._delayed = []
         if self._due:
             report.due, self._due = tuple(self._due), []
+        if begun := self._begun:
+            report.begun_ids = tuple(call for call in begun if not isinstance(call, Offer))
+            report.begun_names = tuple(call for call in begun if isinstance(call, Offer))
+            begun.clear()
         self._votes, self._offers, self.urgent, self.unreported = [], [], False, False
         return report
 
@@ -205,10 +210,12 @@ class Calls:
         self._closed.clear()
         self._due_early.clear()
         self._withdrawn.clear()
+        self._begun.clear()
 
     def _start(self, started: Started) -> None:
         handle, operation = started.handle, started.operation
-        self.pass_over(operation)
+        self.skip(operation)
+        self.unreported = True
         if operation in self._handles:
             return self._decide(Decided(handle, codes.whole(codes.PEER_MISMATCH)))
         if failure := self._closed.get(operation):
@@ -226,7 +233,7 @@ class Calls:
         self._decide(Decided(handle, codes.whole(code)))
 
     def _finish(self, operation: Operation, verdict: bytes) -> None:
-        """End the call on this rank alone, without an entry in the log."""
+        """End the call on this member alone, without an entry in the log."""
         self._decide(Decided(self._close(operation), verdict))
 
     def _close(self, operation: Operation) -> int:

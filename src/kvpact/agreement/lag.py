@@ -1,7 +1,7 @@
 """The one detector of peers that are silent or lag.
 
 A peer whose link is slow or loses packets is never silent for long, yet each hop of an operation
-waits for it. So each rank adds up the time in which the peer's news is overdue, and lets the sum
+waits for it. So each member adds up the time in which the peer's news is overdue, and lets the sum
 fall while the news is fresh. The peer *lags* once the sum is what a silence of `SUSPECT_S` would
 give. One shorter hiccup is never enough.
 
@@ -17,12 +17,12 @@ FORGIVEN = 0.25  # seconds of lag, for each second without any
 
 
 class Contact:
-    """What a rank knows of its link with one peer."""
+    """What a member knows of its link with one peer."""
 
     def __init__(self, now: float) -> None:
         self.heard_s = now
         self._hop_s = 0.0  # half of the latest round trip
-        self._ahead_s = inf  # the peer's clock as last heard, less this rank's
+        self._ahead_s = inf  # the peer's clock as last heard, less this member's
         self._starved = False
         self._judged_s = now
         self._lag_s = 0.0
@@ -34,7 +34,7 @@ class Contact:
             self._hop_s = max(0.0, now - echo_s) / 2
 
     def echo(self, now: float) -> float:
-        """The peer's time on its last message, plus how long this rank has held that.
+        """The peer's time on its last message, plus how long this member has held that.
         Sent back at once, it is one round trip old on arrival."""
         return now + self._ahead_s
 

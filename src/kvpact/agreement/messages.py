@@ -1,4 +1,8 @@
-"""What ranks say to each other, and what the agreement tells the executor."""
+"""What executors say to each other, and what the agreement tells its executor.
+
+An executor is one *member* of an epoch, however many ranks it serves. Members are numbered in the
+order of their lowest ranks.
+"""
 
 from enum import IntEnum
 from math import inf
@@ -7,11 +11,11 @@ from typing import Annotated, final
 from msgspec import Meta, Struct
 
 Ticket = tuple[int, int]
-"""A rank's incarnation and a serial number. It admits its rank to at most one epoch."""
+"""An executor's incarnation and a serial number. It admits to at most one epoch."""
 Roster = tuple[Ticket, ...]
-"""One ticket a rank. It names an epoch."""
+"""For each rank, its executor's ticket. It names an epoch."""
 Ballot = tuple[int, int]
-"""A round and the rank that proposes in it."""
+"""A round and the member that proposes in it."""
 
 # Ids are numbered in separate *series*. The first KINDS are the scheduler's own ids, one series for
 # each kind of call. The rest start afresh in every epoch: one for the executors' own copying, and
@@ -50,8 +54,8 @@ class Vote(Plain):
     codes: Codes  # one a block
     stamps: bytes = b""  # the write that each code speaks of; empty if this rank did not look
     plan: bytes = b""  # what a match found, from the one rank that looked
-    shard: int = 0  # ranks with the same shard must have the same `checksums`
-    checksums: bytes = b""  # of the slices to offload; empty unless ranks share a shard
+    # For each of its ranks that has a twin: the shard, and the checksums of the slices to offload.
+    checksums: tuple[tuple[int, bytes], ...] = ()
     draw: Draw = 0  # of a match: this rank's part in `Entry.visit`
 
 
@@ -78,7 +82,7 @@ class Offer(Plain):
 
 
 class Pairing(Plain):
-    """The leader's answer to offers. `handles` names each rank's call, if it has one."""
+    """The leader's answer to offers. `handles` names each member's call, if it has one."""
 
     operation: Operation | None  # the calls' id, or None if they have failed
     handles: list[int | None]
@@ -106,11 +110,14 @@ class Status(Tagged, tag=0):
     ticket: Ticket
     peers_seen: int  # a digest of the incarnations that the sender knows
     promised: Ballot
+    member: int = 0  # of that roster, which the sender is or has succeeded
+    # The sender's predecessors never joined an epoch by these tickets, or by their later ones.
+    unused: tuple[Ticket, ...] = ()
 
 
 @final
 class Report(Tagged, tag=1):
-    """From each rank to the leader."""
+    """From each member to the leader."""
 
     epoch: int
     votes: list[Vote]
@@ -128,11 +135,14 @@ class Report(Tagged, tag=1):
     # has skipped an id while an older call is still at work.
     unvoted: tuple[Operation, ...] | None = None
     due: tuple[Operation, ...] = ()  # the caller's deadline has come, and there is no verdict
+    # Calls that only some of its ranks have made. The peer timeout counts from the first.
+    begun_ids: tuple[Operation, ...] = ()
+    begun_names: tuple[Offer, ...] = ()
 
 
 @final
 class Append(Tagged, tag=2):
-    """From the leader to every rank."""
+    """From the leader to every member."""
 
     epoch: int
     start: int  # the index of the first of `entries`
@@ -141,7 +151,7 @@ class Append(Tagged, tag=2):
     commit: int  # a majority holds this many entries, so their verdicts may be reported
     stable: int  # every rank has acted on this many, so they may be forgotten
     sent_s: float = inf  # on the leader's clock
-    echoes_s: tuple[float, ...] = ()  # in a heartbeat, for ranks 1 and up
+    echoes_s: tuple[float, ...] = ()  # in a heartbeat, for members 1 and up
     starved: bool = False
     due: tuple[Operation, ...] = ()  # some rank's deadline has come, so all are to vote now
 
@@ -165,6 +175,7 @@ class Promise(Tagged, tag=4):
     ballot: Ballot
     accepted: Ballot
     tail: Tail
+    member: int
 
 
 class Accept(Tagged, tag=5):
@@ -176,6 +187,7 @@ class Accept(Tagged, tag=5):
 class Accepted(Tagged, tag=6):
     epoch: int
     ballot: Ballot
+    member: int
 
 
 class Sealed(Tagged, tag=7):
@@ -189,6 +201,7 @@ class Forgotten(Tagged, tag=9):
     """The sender does not know the epoch's final log, and takes no part in sealing it."""
 
     epoch: int
+    member: int
 
 
 SealMessage = Prepare | Promise | Accept | Accepted
@@ -225,9 +238,8 @@ class Decided(Plain):
 
 
 class Learned(Plain):
-    """A positive verdict on an operation of this rank's dead executor."""
+    """A positive verdict on an operation of a predecessor."""
 
-    epoch: int
     entry: Entry
 
 

@@ -1,6 +1,6 @@
 """The leader's count of votes.
 
-A rank votes once on an operation and a tally is thrown away when it closes, so the only positive
+A member votes once on an operation and a tally is thrown away when it closes, so the only positive
 entry an operation can get is its first.
 """
 
@@ -24,7 +24,7 @@ _UNPROVEN = bytes.maketrans(codes.whole(codes.STAGED), codes.whole(codes.INCOMPL
 
 
 def combine(votes: list[Vote]) -> tuple[bytes, bytes]:
-    """The verdict on each block and the write that it speaks of, given every rank's vote."""
+    """The verdict on each block and the write that it speaks of, given every member's vote."""
     first = votes[0]
     if any(v.digest != first.digest or len(v.codes) != len(first.codes) for v in votes):
         return codes.whole(codes.PEER_MISMATCH), b""
@@ -32,14 +32,17 @@ def combine(votes: list[Vote]) -> tuple[bytes, bytes]:
     verdict = bytes(map(max, *distinct)) if len(distinct) > 1 else first.codes
     verdict = verdict.translate(_UNPROVEN)
     verdict, stamps = _name_writes(verdict, [v for v in votes if v.stamps])
-    for shard in sorted({v.shard for v in votes if v.checksums}):
-        checksums = {v.checksums for v in votes if v.checksums and v.shard == shard}
-        verdict = _require_equal(verdict, checksums)
+    by_shard: dict[int, set[bytes]] = {}
+    for vote in votes:
+        for shard, checksums in vote.checksums:
+            by_shard.setdefault(shard, set()).add(checksums)
+    for lists in by_shard.values():
+        verdict = _require_equal(verdict, lists)
     return verdict, stamps
 
 
 def _name_writes(verdict: bytes, votes: list[Vote]) -> tuple[bytes, bytes]:
-    """All ranks must name one write. But an offload's block is a hit once any rank has met a
+    """All members must name one write. But an offload's block is a hit once any member has met a
     stored write of it, and the slices that the others have staged are then dropped."""
     if len({v.stamps for v in votes}) <= 1:
         return verdict, votes[0].stamps if votes else b""
@@ -56,7 +59,7 @@ def _name_writes(verdict: bytes, votes: list[Vote]) -> tuple[bytes, bytes]:
 
 
 def _require_equal(verdict: bytes, lists: set[bytes]) -> bytes:
-    """Fail each block for which the ranks' lists, of one number a block, differ."""
+    """Fail each block for which the members' lists, of one number a block, differ."""
     if len(lists) <= 1:
         return verdict
 
@@ -77,21 +80,21 @@ class Tally:
     def __init__(self, size: int, peer_timeout_s: float) -> None:
         self._size = size
         self._peer_timeout_s = peer_timeout_s
-        self.open: dict[Operation, dict[int, Vote]] = {}  # the votes so far, by rank
-        # By rank and series, as last reported.
+        self.open: dict[Operation, dict[int, Vote]] = {}  # the votes so far, by member
+        # By member and series, as last reported.
         self.seen = [[NO_ID] * SERIES for _ in range(size)]
         self._floors = [[NO_ID] * SERIES for _ in range(size)]
-        # For each series, the highest id that any rank had taken: lately, and a peer timeout ago.
+        # For each series, the highest id that any member had taken: lately, and a peer timeout ago.
         self._furthest: deque[tuple[float, list[int]]] = deque()
         self._overdue = [NO_ID] * SERIES
-        # Stretches of ids that a rank took too late: by series and last id, the id before them.
+        # Stretches of ids that a member took too late: by series and last id, the id before them.
         self._late: dict[Operation, int] = {}
 
-    def note_progress(self, rank: int, report: Report, called_s: float, now: float) -> None:
-        """The rank took the ids that are new in its report between the two times."""
-        before, seen = self.seen[rank], report.seen
-        self.seen[rank], self._floors[rank] = seen, report.floors
-        if seen == before:
+    def note_progress(self, member: int, report: Report, called_s: float, now: float) -> None:
+        """The member took the ids that are new in its report between the two times."""
+        before, seen = self.seen[member], report.seen
+        self.seen[member], self._floors[member] = seen, report.floors
+        if seen == before and not report.begun_ids:
             return
         self._age(now)
         if any(map(gt, self._overdue, before)):
@@ -100,16 +103,19 @@ class Tally:
                     first = self._late.pop((series, before[series]), before[series])
                     self._late[series, last] = min(first, self._late.get((series, last), first))
         furthest = self._furthest[-1][1] if self._furthest else self._overdue
-        if any(map(gt, seen, furthest)):
-            self._furthest.append((called_s, list(map(max, seen, furthest))))
+        reached = list(map(max, seen, furthest))
+        for series, op_id in report.begun_ids:
+            reached[series] = max(reached[series], op_id)
+        if reached != furthest:
+            self._furthest.append((called_s, reached))
 
-    def add(self, rank: int, vote: Vote) -> Entry | None:
+    def add(self, member: int, vote: Vote) -> Entry | None:
         operation = vote.operation
         if not codes.any_yes(vote.codes):
             self.open.pop(operation, None)
             return Entry(operation, vote.codes, digest=vote.digest)
         votes = self.open.setdefault(operation, {})
-        votes[rank] = vote
+        votes[member] = vote
         overdue = operation[1] <= self._overdue[operation[0]]
         if overdue and (code := self._obstacle(operation, votes)):
             del self.open[operation]
@@ -125,7 +131,7 @@ class Tally:
         return Entry(operation, verdict, plan, stamps=stamps, visit=visit)
 
     def close_hopeless(self, now: float) -> list[Entry]:
-        """Fail what a rank has skipped or is late for. One that is at work may take its time."""
+        """Fail what a member has skipped or is late for. One at work may take its time."""
         self._age(now)
         entries = [
             Entry(operation, codes.whole(code))
@@ -139,13 +145,15 @@ class Tally:
                 del self._late[series, last]
         return entries
 
-    def close_skipped(self, rank: int, unvoted: Container[Operation]) -> list[Entry]:
-        """Fail what the rank has gone past, and will not vote on. Its votes so far are counted."""
-        seen = self.seen[rank]
+    def close_skipped(self, member: int, unvoted: Container[Operation]) -> list[Entry]:
+        """Fail what the member has gone past, and will not vote on. Its votes so far are counted."""
+        seen = self.seen[member]
         skipped = [
             operation
             for operation, votes in self.open.items()
-            if rank not in votes and operation[1] <= seen[operation[0]] and operation not in unvoted
+            if member not in votes
+            and operation[1] <= seen[operation[0]]
+            and operation not in unvoted
         ]
         for operation in skipped:
             del self.open[operation]
@@ -157,12 +165,12 @@ class Tally:
 
     def _obstacle(self, operation: Operation, votes: dict[int, Vote]) -> int:
         series, op_id = operation
-        for rank in range(self._size):
-            if rank in votes:
+        for member in range(self._size):
+            if member in votes:
                 continue
-            if self._floors[rank][series] >= op_id:
+            if self._floors[member][series] >= op_id:
                 return codes.PEER_SKIPPED
-            if self.seen[rank][series] < op_id <= self._overdue[series]:
+            if self.seen[member][series] < op_id <= self._overdue[series]:
                 return codes.PEER_LATE
         late = (s == series and first < op_id <= last for (s, last), first in self._late.items())
         return codes.PEER_LATE if any(late) else 0

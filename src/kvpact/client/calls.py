@@ -9,7 +9,7 @@ changed in an order that leaves them right, and `mend` works out everything else
 
 import math
 import threading
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
 from itertools import chain
 
@@ -30,7 +30,6 @@ from kvpact.ipc.channel import (
     LOAD,
     MAX_RECORD_BYTES,
     OUTCOMES,
-    OWES_VERDICTS,
     QUEUED,
     REFUSALS,
     REQUESTS_READ,
@@ -39,23 +38,21 @@ from kvpact.ipc.channel import (
     STATE,
     WATCHING_NS,
 )
+from kvpact.ipc.outcomes import last_results
 from kvpact.ipc.records import (
     CANCEL_BYTES,
     Cancel,
     Done,
-    Inherited,
-    Named,
     Recovered,
     Refused,
     Repeated,
     Request,
     Result,
-    Stamps,
     Stop,
     Submit,
-    agreed_id,
 )
 from kvpact.ipc.ring import HEADER_BYTES
+from kvpact.ipc.shared import OWES_VERDICTS
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes
 from kvpact.sizes import MAX_KEYS
@@ -93,7 +90,7 @@ class OpenCalls:
         self._process = process
         self._written = self._read = 0
         self._rung = 0  # how much had been written when the executor was last rung
-        self._learned: dict[tuple[int, int, int], Inherited] = {}
+        self._last_results = deque[Result]()  # that follow those in the ring, once it has halted
         self._recovering: Recovered | None = None  # a result that is not fully acted on yet
         self._waiting_bells: dict[Bell, bool] = {}  # True once rung
         self._spare_bells: list[Bell] = []
@@ -363,10 +360,12 @@ class OpenCalls:
 
     def _end_process(self) -> None:
         self._process.kill()
-        self.halted = True
-        if stay_ms := self.words[OWES_VERDICTS]:
-            self.words[OWES_VERDICTS] = 0
-            self._process.start_courier(stay_ms / 1000)
+        if not self.halted:
+            shared = self._process.shared
+            self._last_results = deque(last_results(shared, self.channel))
+            self.halted = True
+            if stay_ms := shared.words[OWES_VERDICTS]:
+                self._process.start_courier(stay_ms / 1000)
 
     def _write_after_last(self, request: Request) -> None:
         requests = self.channel.requests
@@ -421,8 +420,11 @@ class OpenCalls:
             elif found := channel.results.read(self._read):
                 self._on_result(_decode(found[0]))
                 self._read = found[1]
-            elif self.halted and self.undecided:
-                self._decide(next(iter(self.undecided)), codes.whole(codes.UNDECIDED))
+            elif self._last_results:
+                self._on_result(self._last_results[0])
+                self._last_results.popleft()
+            elif self.halted and self.undecided:  # a signal handler halted it during a submit
+                self._decide(next(iter(self.undecided)), codes.whole(codes.EXECUTOR_DOWN))
             else:
                 break
             count += 1
@@ -444,14 +446,6 @@ class OpenCalls:
     def _on_result(self, result: Result) -> None:
         if isinstance(result, Done):
             self._decide(result.handle, result.codes, result.plan, result.stamps)
-        elif isinstance(result, Stamps):
-            if submission := self.undecided.get(result.handle):
-                submission._stamps = result.stamps
-        elif isinstance(result, Named):
-            if submission := self.undecided.get(result.handle):
-                submission._operation = result.operation
-        elif isinstance(result, Inherited):
-            self._learned[result.operation] = result
         else:
             self._recovering = result
 
@@ -459,14 +453,7 @@ class OpenCalls:
         """End the oldest call that a dead executor had taken."""
         submission = next(iter(self.undecided.values()), None)
         if submission is None or submission._handle > recovered.handle:
-            self._learned.clear()
             self._recovering = None
-            return
-        operation = submission._operation
-        if operation is None and submission.op_id is not None:
-            operation = (0, _KIND_INDEX[submission.kind], agreed_id(submission.op_id))
-        if operation and (learned := self._learned.get(operation)):
-            self._decide(submission._handle, learned.codes, learned.plan, learned.stamps)
         else:
             self._decide(submission._handle, codes.whole(recovered.code))
 
@@ -487,7 +474,7 @@ class OpenCalls:
             submission._retry_after_s = self._retry_after_s(Pressure.OVERLOADED)
         if codes.RETIRED in verdict:
             self.words[GENERATION_RETIRED] = 1
-        submission._stamps = stamps or submission._stamps
+        submission._stamps = stamps
         submission._codes = verdict if len(verdict) == count else verdict[:1] * count
         self._make_ready(submission)
 

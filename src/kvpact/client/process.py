@@ -25,6 +25,7 @@ from kvpact.ipc.bells import Bell, EventBell, wait_readable
 from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_bytes
 from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.ipc.records import Config
+from kvpact.ipc.shared import SHARED_BYTES, Shared
 from kvpact.linux import memfd_create
 from kvpact.memory import memory_file
 from kvpact.net.address import listen_for_scrapes
@@ -113,7 +114,9 @@ class ExecutorProcess:
             held.callback(os.close, rank_lifeline)
             held.callback(os.close, rank_end)
             self._fds = [rank_lifeline, channel_fd, request_bell.fileno(), result_bell.fileno()]
-            self._fds += [pool_fd, listener.fileno()]
+            held.callback(os.close, shared_fd := memory_file("kvpact-shared", SHARED_BYTES))
+            self.shared = Shared(memoryview(mmap.mmap(shared_fd, 0)))
+            self._fds += [shared_fd, pool_fd, listener.fileno()]
             if options.metrics is not None:
                 with forks.no_fork:
                     scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
@@ -125,7 +128,7 @@ class ExecutorProcess:
             self.channel.config.put(msgpack.encode(config))
             self._epoll = held.enter_context(select.epoll())
             self._epoll.register(result_bell, select.EPOLLIN)
-            self._cpus, self._channel_fd = options.cpus, channel_fd
+            self._cpus, self._shared_fd = options.cpus, shared_fd
             self._start_keeper()
             self._held = held.pop_all()
         self._reviver: threading.Thread | None = None
@@ -160,7 +163,7 @@ class ExecutorProcess:
 
     def start_courier(self, stay_s: float) -> None:
         try:
-            _put_off_exit(start_courier(self._channel_fd, self._launcher), stay_s)
+            _put_off_exit(start_courier(self._shared_fd, self._launcher), stay_s)
         except OSError as error:
             log.warning("some store nodes will not get their verdicts: %s", error)
 
@@ -253,13 +256,13 @@ class _Keeper:
         os.close(self._output)
 
 
-def start_courier(channel_fd: int, launcher: Launcher) -> "subprocess.Popen[bytes]":
+def start_courier(shared_fd: int, launcher: Launcher) -> "subprocess.Popen[bytes]":
     """It holds no port, pool or output of the rank, so nothing that follows need wait for it."""
     with forks.no_fork:
         fill_standard_streams()
         silent = subprocess.DEVNULL
-        code = _RUN_COURIER.format(channel_fd)
-        return launcher.start(code, stdout=silent, stderr=silent, pass_fds=[channel_fd])
+        code = _RUN_COURIER.format(shared_fd)
+        return launcher.start(code, stdout=silent, stderr=silent, pass_fds=[shared_fd])
 
 
 def _put_off_exit(courier: "subprocess.Popen[bytes]", timeout_s: float) -> None:

@@ -269,7 +269,6 @@ class Submission:
         "_handle",
         "_keys",
         "_name",
-        "_operation",
         "_packed_slots",
         "_plan",
         "_retry_after_s",
@@ -305,7 +304,6 @@ class Submission:
         self._cancelled = False
         self._handed_out = False  # a switch or `close` has returned its completion
         self._packed_slots = b""
-        self._operation: tuple[int, int, int] | None = None  # as `Named` gave it
         self._codes = b""  # one a block, once there is a verdict
         self._stamps = b""  # of the write that each positive code speaks of
         self._after: Cursor | None = None  # the end of the chain that a match continues

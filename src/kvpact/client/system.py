@@ -8,6 +8,7 @@ from kvpact.client.pool import HostPool
 from kvpact.ipc.bells import Bell
 from kvpact.ipc.channel import Channel
 from kvpact.ipc.records import Config
+from kvpact.ipc.shared import Shared
 
 
 class Options(NamedTuple):
@@ -24,6 +25,7 @@ class Process(Protocol):
     """A rank's executor process and all its successors."""
 
     channel: Channel
+    shared: Shared
     metrics_address: str | None
 
     def revive(self) -> None:

@@ -20,8 +20,9 @@ from kvpact.executor.process import STOP_SIGNALS, Inheritance, serve
 from kvpact.inherited import start_afresh
 from kvpact.ipc import records
 from kvpact.ipc.bells import EventBell, wait_readable
-from kvpact.ipc.channel import HEARTBEAT_NS, OWES_VERDICTS, STATE, Channel
+from kvpact.ipc.channel import HEARTBEAT_NS, STATE, Channel
 from kvpact.ipc.failure import report_exit
+from kvpact.ipc.shared import OWES_VERDICTS, Shared
 from kvpact.net.loop import spare_the_collector
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, SWEEP_S
 
@@ -100,8 +101,9 @@ def main() -> None:
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     spare_the_collector()
     keep(channel, config, Inheritance(*fds), rank_pid, rank_fd)
-    if channel.words[OWES_VERDICTS] and not rank_lives(rank_pid, rank_fd):
-        start_courier(memory, Launcher())
+    shared = Shared(memoryview(mmap.mmap(fds[0], 0)))
+    if shared.words[OWES_VERDICTS] and not rank_lives(rank_pid, rank_fd):
+        start_courier(fds[0], Launcher())
     logs.drain()
     os._exit(0)
 

@@ -1,14 +1,18 @@
-"""Gives the nodes the verdicts that a rank's last executor still owed them when it ended.
+"""Gives the nodes the verdicts that the last executor still owed them when it ended.
 
 Without its verdict a complete write is found by no match. Like `service.py`, this has no loop,
 clock or socket of its own.
 """
 
+from msgspec import msgpack
+
 from kvpact.backends.base import Slots
+from kvpact.executor.recovery import Recovery
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
-from kvpact.ipc.channel import Channel
+from kvpact.ipc.outcomes import Outcomes
 from kvpact.ipc.records import Config
+from kvpact.ipc.shared import NAME, Shared
 from kvpact.ipc.table import Table
 from kvpact.memory import Region
 from kvpact.net.links import Network
@@ -19,12 +23,12 @@ class Courier:
     def __init__(
         self,
         network: Network,
-        channel: Channel,
-        config: Config,
+        shared: Shared,
         spare: Region,
         log_copy: LogCopy | None = None,
     ) -> None:
         """`spare` stands in for the pool, since no slice moves."""
+        config = msgpack.decode(shared.config.get() or b"", type=Config)
         self._loop = network.loop
         self._until_s = self._loop.now + COURIER_S
         self._transfers = Transfers(
@@ -35,11 +39,12 @@ class Courier:
             on_done=_ignore,
             on_health=_ignore,
             on_told=_ignore,
-            offloads=Table(channel.offloads),
-            scheduler=config.scheduler,
+            offloads=Table(shared.offloads),
+            scheduler=shared.words[NAME],
             log_copy=log_copy,
         )
         self._transfers.verdicts.abstainer = config.rank, len(config.ranks)
+        Recovery(Outcomes(shared), self._transfers.verdicts, ()).pass_on()
         self._transfers.verdicts.abstain()
 
     def turn(self) -> float | None:

@@ -12,12 +12,12 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from kvpact.executor.courier import Courier
-from kvpact.executor.service import Service
+from kvpact.executor.service import Rank, Service
 from kvpact.executor.transfer.log_file import LogFile
 from kvpact.inherited import start_afresh
-from kvpact.ipc.bells import EventBell
 from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
+from kvpact.ipc.shared import Shared
 from kvpact.lifetime import STORE_OWNER
 from kvpact.memory import Region
 from kvpact.net import cores
@@ -39,6 +39,7 @@ STARVED_SHARE = 0.5
 class Inheritance(NamedTuple):
     """The descriptors that the rank hands to each of its executor processes."""
 
+    shared: int
     pool: int
     listener: int
     metrics: int | None = None
@@ -52,18 +53,20 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     listener = socket.socket(fileno=fds.listener)
     new_region = partial(Region.create, "kvpact-copies")
     pool, log_file = Region(fds.pool), LogFile(config.store, loop.call_from_thread)
-    service = Service(
-        network, channel, config, pool, listener, time.monotonic_ns, new_region, log_file
+    shared, ranks = (
+        Shared(memoryview(mmap.mmap(fds.shared, 0))),
+        [Rank(config, channel, pool, listener)],
     )
+    service = Service(network, shared, ranks, time.monotonic_ns, new_region, log_file)
     if fds.metrics is not None:
         from kvpact.metrics.executor import ExecutorMetrics
         from kvpact.metrics.server import serve_scrapes
 
-        service.observer = metrics = ExecutorMetrics(
-            config, channel, lambda: service.scheduler.readiness
+        service.schedulers.links[0].observer = metrics = ExecutorMetrics(
+            config, channel, lambda: service.schedulers.readiness
         )
         serve_scrapes(socket.socket(fileno=fds.metrics), metrics)
-    loop.watch(rank_fd, EPOLLIN | EPOLLET, lambda _: service.rank_ended())
+    loop.watch(rank_fd, EPOLLIN | EPOLLET, lambda _: service.rank_ended(config.rank))
     # Each ring is an event of its own, which saves the system call that would clear the bell.
     loop.watch(channel.request_bell.fileno(), EPOLLIN | EPOLLET, lambda _: None)
     words[EXECUTOR_PID] = os.getpid()
@@ -86,16 +89,16 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     log_file.drain()
 
 
-def serve_as_courier(channel_fd: int) -> None:
+def serve_as_courier(shared_fd: int) -> None:
     for number in STOP_SIGNALS:  # which its keeper ignores, and its rank may
         signal.signal(number, signal.SIG_DFL)
     start_afresh()
-    channel = Channel(memoryview(mmap.mmap(channel_fd, 0)), EventBell(), EventBell())
-    config, loop = msgpack.decode(channel.config.get() or b"", type=Config), Loop()
+    shared = Shared(memoryview(mmap.mmap(shared_fd, 0)))
+    config, loop = msgpack.decode(shared.config.get() or b"", type=Config), Loop()
     network = TcpNetwork(loop, Pump(loop, 1), config.secret)
     spare = Region.create("kvpact-spare", mmap.PAGESIZE)
     log_file = LogFile(config.store, loop.call_from_thread)
-    courier = Courier(network, channel, config, spare, log_file)
+    courier = Courier(network, shared, spare, log_file)
     # A program that runs a store of its own names itself, since its nodes will never return.
     owner = os.environ.get(STORE_OWNER, str(os.getpid()))
     while (sleep_s := courier.turn()) is not None and os.path.exists(f"/proc/{owner}"):
@@ -112,7 +115,7 @@ def _watch(loop: Loop, service: Service, words: memoryview, until_s: float) -> b
     """
     while True:
         watching = time.monotonic_ns() < words[WATCHING_NS]
-        sleep_s = 0 if service.scheduler.has_requests else until_s - loop.now
+        sleep_s = 0 if service.schedulers.has_requests else until_s - loop.now
         if loop.run_once(min(sleep_s, SUBMIT_S) if watching else sleep_s):
             return watching
         if not watching or sleep_s <= SUBMIT_S:

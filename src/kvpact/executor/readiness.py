@@ -35,7 +35,7 @@ def assess(member: Member, peers: Peers, nodes: Nodes) -> tuple[int, Readiness]:
         ]
     if member.phase is not Phase.RUNNING:
         state = records.INCOMPLETE
-        causes += [_why_away(peers, peer) for peer in peers.missing] or [
+        causes += [_why_away(peers, peer) for peer in sorted(peers.missing)] or [
             (False, "the replica has not formed")
         ]
     causes.sort(key=lambda cause: not cause[0])

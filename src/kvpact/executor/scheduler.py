@@ -1,66 +1,79 @@
-"""The executor's end of the rings to its scheduler."""
+"""The executor's ends of the rings to its ranks' schedulers."""
 
-from collections.abc import Iterator
+from collections.abc import Sequence
+from typing import Protocol
 
 from msgspec import msgpack
 
+from kvpact import crashpoints
+from kvpact.executor.gathering import Call
 from kvpact.ipc.channel import REQUESTS_READ, RESULTS_READ, STATE, Channel
-from kvpact.ipc.records import Named, Readiness, Recovered, Repeated, Request, Result, Stamps
-
-MAX_REQUESTS_A_TURN = 256
+from kvpact.ipc.records import Done, Readiness, Result
+from kvpact.ipc.unpaired import UnpairedNames
+from kvpact.protocol import codes
 
 _encode = msgpack.Encoder().encode
-_decode = msgpack.Decoder(Request).decode
+
+
+class Observer(Protocol):
+    """Is told of one scheduler's calls."""
+
+    def taken(self, handle: int, kind: int) -> None: ...
+    def done(self, handle: int) -> None: ...
 
 
 class SchedulerLink:
-    def __init__(self, channel: Channel) -> None:
-        self.readiness = msgpack.decode(
-            channel.readiness.get() or _encode(Readiness()), type=Readiness
-        )
-        self._channel, self._words = channel, channel.words
-        self._read_request = channel.requests.read
-        # A predecessor took the calls up to here, and may have left some without a result.
-        self._read = self._inherited_calls = self._words[REQUESTS_READ]
-        self._written = channel.results.end(self._words[RESULTS_READ])
-        self._must_ring = True
+    def __init__(self, index: int, rank: int, channel: Channel) -> None:
+        self.index, self.rank = index, rank  # among the executor's ranks, and in the replica
+        self.channel, self.words = channel, channel.words
+        self.observer: Observer | None = None
+        self.open: dict[int, Call] = {}  # that this executor took, by handle
+        self.unpaired = UnpairedNames(channel.unpaired)
+        self.read_request = channel.requests.read
+        self.read_to = self.words[REQUESTS_READ]
+        self.must_ring = True
+        self._write_result = channel.results.write
+        self._written = channel.results.end(self.words[RESULTS_READ])
+
+    def write(self, result: Result) -> None:
+        end = self._write_result(self._written, _encode(result), self.words[RESULTS_READ])
+        assert end is not None, "the ring has room for the results of every open call"
+        self._written, self.must_ring = end, True
+        if self.open.pop(result.handle, None) and self.observer:
+            self.observer.done(result.handle)
+
+
+class Schedulers:
+    def __init__(self, channels: dict[int, Channel]) -> None:
+        """By rank, and rising."""
+        self.links = [SchedulerLink(n, *each) for n, each in enumerate(channels.items())]
+        self.readiness = Readiness()
 
     @property
     def has_requests(self) -> bool:
-        return self._read_request(self._read) is not None
+        return any(link.read_request(link.read_to) for link in self.links)
 
-    def requests(self) -> Iterator[tuple[int, Request]]:
-        """Some of the records that wait, with their handles. A successor ends the calls that this
-        executor took, but knows nothing of a repeat. So that counts as read once it is acted on."""
-        for _ in range(MAX_REQUESTS_A_TURN):
-            if not (found := self._read_request(self._read)):
-                return
-            request, self._read = _decode(found[0]), found[1]
-            if not isinstance(request, Repeated):
-                self._words[REQUESTS_READ] = self._read
-            yield self._read, request
-            self._words[REQUESTS_READ] = self._read
-        self._channel.request_bell.ring()
+    def deliver(self, handles: Sequence[int], done: Done) -> None:
+        """Give each rank the same result, under its own handle."""
+        for link in self.links:
+            done.handle = handles[link.index]
+            link.write(done)
+            if crashpoints.armed and codes.any_yes(done.codes):
+                crashpoints.reach("reported")
 
-    def deliver(self, result: Result) -> None:
-        end = self._channel.results.write(self._written, _encode(result), self._words[RESULTS_READ])
-        assert end is not None, "the ring has room for the results of every open call"
-        self._written = end
-        self._must_ring |= not isinstance(result, Named | Stamps)
-
-    def recover(self, code: int) -> None:
-        """End the calls that a predecessor took."""
-        if self._inherited_calls:
-            self.deliver(Recovered(self._inherited_calls, code))
-            self._inherited_calls = 0
+    def set(self, word: int, value: int) -> None:
+        for link in self.links:
+            link.words[word] = value
 
     def publish(self, state: int, readiness: Readiness) -> None:
-        if readiness != self.readiness or state != self._words[STATE]:
-            self.readiness, self._must_ring = readiness, True
-            self._channel.readiness.put(_encode(readiness))
-            self._words[STATE] = state
+        is_news, self.readiness = readiness != self.readiness, readiness
+        for link in self.links:
+            if is_news or state != link.words[STATE]:
+                link.channel.readiness.put(_encode(readiness))
+                link.words[STATE], link.must_ring = state, True
 
     def flush(self) -> None:
-        if self._must_ring:
-            self._must_ring = False
-            self._channel.result_bell.ring()
+        for link in self.links:
+            if link.must_ring:
+                link.must_ring = False
+                link.channel.result_bell.ring()

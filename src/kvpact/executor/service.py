@@ -1,12 +1,15 @@
-"""An executor. It joins the scheduler's rings, the peers, the agreement and the store.
+"""An executor. It joins its ranks' rings, the peers, the agreement and the store.
+
+It serves the same ranks for as long as it lives. When one comes or goes, a successor takes over as
+it does after a crash.
 
 It has no loop, clock or socket of its own. `process.py` runs it on Linux, and the simulation runs
 the same code.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from math import inf
-from typing import Any, Protocol
+from typing import Any, NamedTuple
 
 from msgspec import msgpack, structs
 
@@ -25,51 +28,44 @@ from kvpact.agreement.messages import (
     Joined,
     Learned,
     Message,
-    Offer,
     Report,
-    Roster,
     Settled,
     Started,
     Tagged,
 )
 from kvpact.backends.base import Slots
+from kvpact.executor.intake import Intake
 from kvpact.executor.operations.layout import ShardLayout
-from kvpact.executor.operations.life import Operations
+from kvpact.executor.operations.life import Operations, match_result
 from kvpact.executor.readiness import assess
+from kvpact.executor.recovery import Recovery
 from kvpact.executor.replica.break_log import BreakLog
 from kvpact.executor.replica.health import SharedHealth
-from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers
+from kvpact.executor.replica.peers import Greeting, Leaving, PeerMessage, Peers, Served
 from kvpact.executor.replica.repeats import RepeatCount
 from kvpact.executor.replica.roll_call import Present, RollCall
 from kvpact.executor.replica.shortage import LoopUse
 from kvpact.executor.replica.welcome import LoadNews
-from kvpact.executor.scheduler import SchedulerLink
+from kvpact.executor.scheduler import Schedulers
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.undecided import Comparison, Undecided
 from kvpact.health.tracker import HealthMessage
 from kvpact.ipc.channel import (
-    APPLIED,
+    EPOCH,
     HEARTBEAT_NS,
     LOAD,
-    OWES_VERDICTS,
     RETRY_AFTER_US,
     SHARES,
     TURNED_AWAY,
     Channel,
 )
+from kvpact.ipc.outcomes import Epoch, Outcomes
 from kvpact.ipc.records import (
     OFFLOAD,
-    Cancel,
     Config,
-    Done,
-    Refused,
-    Repeated,
-    Request,
-    Result,
-    Stop,
-    Submit,
 )
+from kvpact.ipc.shared import CLOSED_RANKS, JOINED_NS, NAME, OWES_VERDICTS, Shared
 from kvpact.ipc.table import Table
 from kvpact.ipc.writes import Writes
 from kvpact.keys.identity import digest
@@ -78,81 +74,78 @@ from kvpact.net.links import Network, ProtocolError
 from kvpact.protocol import codes
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
 
-_encode = msgpack.Encoder().encode
 
-
-class Observer(Protocol):
-    """Is told of the scheduler's calls."""
-
-    def taken(self, handle: int, kind: int) -> None: ...
-    def done(self, handle: int) -> None: ...
+class Rank(NamedTuple):
+    config: Config
+    channel: Channel
+    pool: Region
+    listener: Any
 
 
 class Service:
     def __init__(
         self,
         network: Network,
-        channel: Channel,
-        config: Config,
-        pool: Region,
-        listener: Any,
+        shared: Shared,
+        ranks: Sequence[Rank],
         now_ns: Callable[[], int],
         new_region: Callable[[int], Region],
         log_copy: LogCopy | None = None,
     ) -> None:
-        """`now_ns` is the scheduler's clock. `new_region` gives that many bytes of memory."""
-        self.scheduler = SchedulerLink(channel)
-        self.observer: Observer | None = None
+        """`ranks` rise. `now_ns` is their clock. `new_region` gives that many bytes of memory."""
+        self.schedulers = Schedulers({rank.config.rank: rank.channel for rank in ranks})
         self.starved = False  # set by the caller, while this process has to wait for a core
         # Set by the caller: for how long the loop has run, and has waited for a core.
         self.core_use: Callable[[], tuple[float, float]] = lambda: (0.0, 0.0)
         self._turns = 0
-        self._channel, self._words = channel, channel.words
+        self._words = shared.words
         self._loop = network.loop
         self._now_ns = now_ns
         self._readiness_stale = True
         self._tick_s = self._frozen_s = 0.0
-        self._stop_by_s: float | None = None
-        self._abandoned = False  # the rank has ended without closing
+        self._stop_by_s = inf
+        self._abandoned = False  # a rank has ended without closing
 
-        rank, size = config.rank, len(config.ranks)
-        roster = msgpack.decode(channel.roster.get() or _encode(()), type=Roster)
-        applied = self._words[APPLIED] if roster else 0
-        self.member = Member(rank, size, config.peer_timeout_s, network.rng, roster, applied)
-        slots = Slots(pool, config.spans)
-        own = Greeting(
-            rank,
+        configs = [rank.config for rank in ranks]
+        config, numbers = configs[0], tuple(each.rank for each in configs)
+        size, generation = len(config.ranks), ranks[0].channel.generation
+        shared.config.put(msgpack.encode(config))
+        shared.words[NAME] = shared.words[NAME] or config.scheduler
+        self._outcomes = Outcomes(shared)
+        last = self._outcomes.epoch
+        is_heir = any(each.scheduler in last.schedulers for each in configs)
+        saved = Table(shared.agreement), last.id if is_heir else 0
+        self.member = Member(numbers, size, config.peer_timeout_s, network.rng, *saved)
+        pools = [Slots(rank.pool, rank.config.spans) for rank in ranks]
+        self._own = Greeting(
+            [Served(each.rank, each.scheduler, each.shard, each.seat) for each in configs],
             config.ranks,
             config.namespace,
             digest(config.store),
             self.member.incarnation,
-            config.scheduler,
-            slots.slice_bytes,
-            config.shard,
-            config.seat,
+            width := pools[0].slice_bytes,
         )
-        self._greetings = {rank: own}
-        self._peers = Peers(network, listener, own, self)
+        self._greetings = {config.rank: self._own}  # each peer's latest
+        self._peers = Peers(network, [rank.listener for rank in ranks], self._own, self)
         self._transfers: Transfers = Transfers(
             config.store,
-            rank,
+            config.rank,  # ONE RANK: numbers, size
             network,
-            slots,
+            pools[0],  # ONE RANK: pools
             on_done=lambda task: self.operations.transferred(task),
             on_health=lambda report: self._health.report(report),
             on_told=lambda handle: self.operations.stop_waiting_for_nodes(handle),
-            offloads=Table(channel.offloads),
-            scheduler=config.scheduler,
+            offloads=Table(shared.offloads),
+            scheduler=shared.words[NAME],
             log_copy=log_copy,
         )
         self._nodes, self._verdicts = self._transfers.nodes, self._transfers.verdicts
-        self._health: SharedHealth = SharedHealth(rank, size, self._peers, self._nodes)
-        self._undecided = Comparison(rank, size, self._verdicts, self._peers.send)
-        self._roll_call = RollCall(rank, size, self._peers.send)
-        self._announce(LoadNews())  # clear what a dead executor told the scheduler
+        self._health: SharedHealth = SharedHealth(config.rank, size, self._peers, self._nodes)
+        self._undecided = Comparison(config.rank, size, self._verdicts, self._peers.send)
+        self._roll_call = RollCall(config.rank, self._peers.send)
+        self._announce(LoadNews())  # clear what a dead executor told the schedulers
 
-        def new_buffer(count: int) -> Slots:
-            width = slots.slice_bytes
+        def new_buffer(count: int) -> Slots:  # ONE RANK: one for each of `pools`
             return Slots(new_region(count * width), [(0, width, width)])
 
         self.operations: Operations = Operations(
@@ -161,27 +154,37 @@ class Service:
             self._roll_call,
             self._loop,
             config,
-            Writes(channel.writes),
+            Writes(shared.writes),
+            self._outcomes,
             self._peers.send,
-            slots,
+            pools,
             new_buffer,
-            self._deliver,
-            lambda: (channel.generation.get() or b"").decode(),
+            self.schedulers,
+            lambda: (generation.get() or b"").decode(),
         )
-        has_joined = bool(self.scheduler.readiness.epoch)
-        self._break_log = BreakLog(rank, self._peers, has_joined)
-        if not roster:
-            self._verdicts.end_inherited(codes.EXECUTOR_DOWN)
-            self.scheduler.recover(codes.EXECUTOR_DOWN)
+        self._intake = Intake(
+            self.schedulers,
+            self.member,
+            self.operations,
+            config.peer_timeout_s,
+            now_ns,
+            self._close,
+        )
+        self._break_log = BreakLog(numbers, self._peers, has_joined=is_heir)
+        for rank in sorted(set(last.ranks) - set(numbers), reverse=True) if is_heir else ():
+            self._break_log.broken(f"rank {rank} has ended")
+        for rank in range(size):
+            if self._words[CLOSED_RANKS] >> rank & 1:
+                self._break_log.closing(rank)
+        self._recovery = Recovery(self._outcomes, self._verdicts, self.schedulers.links)
+        self._recovery.pass_on()
 
     def turn(self) -> float | None:
         """Act on all input so far. Returns how long the caller may wait for more, or None once
         the executor has ended."""
-        now, operations = self._loop.now, self.operations
+        now, operations, gathering = self._loop.now, self.operations, self._intake.gathering
         self._turns += 1
-        for handle, request in self.scheduler.requests():
-            if not self._abandoned or isinstance(request, Repeated):
-                self._on_request(handle, request)
+        self._intake.read(now)
         if now >= self._tick_s:
             self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
             self._tick()
@@ -189,28 +192,42 @@ class Service:
             self._act()  # so that a call whose deadline has passed already still gets its keys
             operations.work()
         self._advance()
-        self._note_debts()
-        stays = operations.repeats.is_needed(now) and not self._abandoned
-        if self._stop_by_s is not None and not stays:
-            # If all ranks end together, nobody else would decide the offloads that are open.
-            in_doubt = any(operation.call.kind == OFFLOAD for operation in operations.open.values())
-            if now >= self._stop_by_s or not (
-                in_doubt or self.member.is_needed or self._nodes.owes
-            ):
-                return None
-        ticks = not self._spares_cores and (operations.open or not self._idle())
-        return min(self._tick_s if ticks else self.member.heartbeat_s, operations.due_s) - now
+        self._words[OWES_VERDICTS] = self._verdicts.stay_ms
+        if self._stop_by_s < inf and self._may_end(now):
+            return None
+        busy = operations.open or gathering.waiting or not self._idle()
+        wake_s = self._tick_s if busy and not self._spares_cores else self.member.heartbeat_s
+        return min(wake_s, operations.due_s, gathering.due_s) - now
 
-    def rank_ended(self) -> None:
-        """The executor then ends as it does at a close."""
-        if not self._abandoned:
-            self._abandoned, self._stop_by_s = True, self._loop.now + GOSSIP_S
-            self.operations.repeats.stop_asking(inf)
-            self._on_request(0, Cancel(None))
+    def stop(self, within_s: float = NODE_SILENCE_S / 2) -> None:
+        """Seal the epoch, give the nodes their verdicts if that is quick, and end."""
+        self._stop_by_s = min(self._stop_by_s, self._loop.now + within_s)
+        self.member.leave(self._loop.now)
+
+    def rank_ended(self, rank: int) -> None:
+        """Without closing. The executor then ends as it does at a close."""
+        self._abandoned = True
+        self.operations.repeats.stop_asking(inf)
+        self.operations.cancel_all()
+        self.stop(GOSSIP_S)
+
+    def _close(self, rank: int) -> None:
+        self._words[CLOSED_RANKS] |= 1 << rank
+        self._peers.send(list(self._peers.links), Leaving(rank))
+        self.stop()
+
+    def _may_end(self, now: float) -> bool:
+        operations = self.operations
+        if operations.repeats.is_needed(now) and not self._abandoned:
+            return False
+        # If all ranks end together, nobody else would decide the offloads that are open.
+        in_doubt = any(operation.call.kind == OFFLOAD for operation in operations.open.values())
+        return now >= self._stop_by_s or not (in_doubt or self.member.is_needed or self._nodes.owes)
 
     def link_up(self, greeting: Greeting) -> None:
         self._greetings[greeting.rank] = greeting
-        self.member.link_up(greeting.rank, greeting.incarnation, greeting.seat, self._loop.now)
+        seats = {each.rank: each.seat for each in greeting.served}
+        self.member.link_up(seats, greeting.incarnation, self._loop.now)
         self._health.link_up(greeting.rank)
         self._undecided.link_up(greeting.rank)
         self.operations.repeats.link_up(greeting.rank)
@@ -239,16 +256,17 @@ class Service:
         elif isinstance(message, LoadNews):
             self._announce(message)
         elif isinstance(message, Leaving):
-            self._break_log.closing(peer)
+            self._break_log.closing(message.rank)
 
     def _idle(self) -> bool:
         settled = self.member.idle and not self.operations.repeats.open
-        return self._transfers.idle and settled and self._peers.complete
+        return self._transfers.idle and settled and not self._peers.missing
 
     def _tick(self) -> None:
         now, member = self._loop.now, self.member
-        self._words[HEARTBEAT_NS] = self._now_ns()
+        self.schedulers.set(HEARTBEAT_NS, self._now_ns())
         member.starved = self.starved or self._load_news.short_of_cores
+        self._intake.tick(now)
         member.tick(now)
         self._peers.tick()
         self._undecided.tick(now)
@@ -266,8 +284,8 @@ class Service:
         self._peers.note_settled(member.phase is SETTLED)
 
     def _advance(self) -> None:
-        """Send what the agreement has to say. The log's position goes to shared memory first, so
-        that no peer knows more of this rank than its successor would after a crash."""
+        """Send what the agreement has to say. Its events are acted on first, so that no peer knows
+        more of this executor than its successor would after a crash."""
         member, loop = self.member, self._loop
         if member.events:
             self._act()
@@ -275,16 +293,15 @@ class Service:
             member.flush(loop.now)
             if more := bool(member.events):
                 self._act()
-            self._words[APPLIED] = member.applied
             if self._readiness_stale or self._nodes.changed:
                 self._readiness_stale = self._nodes.changed = False
-                self.scheduler.publish(*assess(member, self._peers, self._nodes))
+                self.schedulers.publish(*assess(member, self._peers, self._nodes))
             outbox, member.outbox = member.outbox, []
             for peers, message in outbox:
                 self._peers.send(peers, message)
             if loop.before_sleep:
                 loop.flush()
-            self.scheduler.flush()
+            self.schedulers.flush()
             if crashpoints.armed:
                 for _, message in outbox:
                     _reach_crash_points(message)
@@ -308,61 +325,34 @@ class Service:
             case Due():
                 self.operations.meet_deadline(event.handle)
             case Learned():
-                self.operations.learn(event)
+                entry = event.entry
+                plan = match_result(entry).plan if entry.plan else None
+                self._recovery.learn(entry.operation, entry.codes, plan, entry.stamps)
             case Joined():
-                self._join(event.roster)
+                self._join()
             case Frozen():
+                self._intake.end_epoch()
                 self._break_log.broken(event.cause)
                 self._announce(structs.replace(self._load_news, short_of_cores=False))
                 self._frozen_s, self._readiness_stale = self._loop.now, True
             case Settled():
-                self._verdicts.end_inherited(event.code)
-                self._note_debts()
-                self.scheduler.recover(event.code)
-                self._channel.roster.put(_encode(()))
+                self._recovery.end(event.code)
 
-    def _join(self, roster: Roster) -> None:
-        self._words[APPLIED] = 0
-        self._channel.roster.put(_encode(roster))
-        greetings = [greeting for _, greeting in sorted(self._greetings.items())]
-        shards, sizes = [g.shard for g in greetings], [g.slice_bytes for g in greetings]
-        self._roll_call.join(self.member.epoch)
-        self.operations.join(ShardLayout(self.member.rank, shards, sizes))
+    def _join(self) -> None:
+        member, own = self.member, self._own.schedulers
+        greetings = [self._greetings[peer] for peer in member.members]
+        by_rank = {each.rank: (each, g.slice_bytes) for g in greetings for each in g.served}
+        served, sizes = zip(*map(by_rank.__getitem__, range(member.size)), strict=True)
+        shards = [each.shard for each in served]
+        self.operations.join(ShardLayout(member.rank, shards, sizes))  # ONE RANK: member.ranks
+        self._recovery.end(codes.UNDECIDED)  # what is left is of ranks that have all gone
+        self.schedulers.set(EPOCH, 0)
+        self._words[JOINED_NS], self._words[CLOSED_RANKS] = self._now_ns(), 0
+        self._outcomes.begin(Epoch(member.epoch, tuple(own), tuple(own.values())))
+        self.schedulers.set(EPOCH, member.epoch)
+        self._roll_call.join(member.epoch, member.members)
         self._readiness_stale = True
-        schedulers = [greeting.scheduler for greeting in greetings]
-        self._break_log.joined(self.member.epoch, schedulers)
-
-    def _on_request(self, handle: int, request: Request) -> None:
-        match request:
-            case Submit():
-                if not (request.pieces or request.after):
-                    self.operations.welcome.offered()
-                if self.observer:
-                    self.observer.taken(handle, request.kind)
-                left_s = (
-                    (request.deadline_ns - self._now_ns()) / 1e9 if request.deadline_ns else inf
-                )
-                self.operations.take(handle, request, self._loop.now + left_s)
-            case Refused(kind, op_id, by_all=turned_away):
-                if turned_away:
-                    self.operations.welcome.offered()
-                if op_id is None:
-                    self.member.decline(Offer(kind, request.name))
-                elif turned_away:
-                    self.member.skip((kind, op_id))
-                else:
-                    self.member.decline((kind, op_id))
-            case Repeated():
-                self.operations.repeat(handle, request.call)
-                self._note_debts()
-            case Cancel():
-                for call in [*self.operations.open] if request.handle is None else [request.handle]:
-                    self.operations.cancel(call)
-            case Stop():
-                self._stop_by_s = self._loop.now + NODE_SILENCE_S / 2
-                self._peers.send(list(self._peers.links), Leaving())
-                self.member.leave(self._loop.now)
-                self._advance()
+        self._break_log.joined(member.epoch, [each.scheduler for each in served])
 
     def _review_load(self, now: float) -> None:
         use = LoopUse(*self.core_use(), self._turns)
@@ -378,19 +368,9 @@ class Service:
         # While cores are short, followers tick less often: each wake-up finds cold caches, and
         # costs as much as real work. The leader keeps its pace, since it measures the load.
         self._spares_cores = news.short_of_cores and self.member.rank != LEADER
-        self._words[LOAD] = int(1000 * news.pressure)
-        self._words[RETRY_AFTER_US] = int(1e6 * news.retry_after_s)
-        self._words[TURNED_AWAY] = int(SHARES * news.turned_away)
-
-    def _note_debts(self) -> None:
-        """Before a result too, since the scheduler may close as soon as it has that."""
-        self._words[OWES_VERDICTS] = self._verdicts.stay_ms
-
-    def _deliver(self, result: Result) -> None:
-        self._note_debts()
-        self.scheduler.deliver(result)
-        if self.observer and isinstance(result, Done):
-            self.observer.done(result.handle)
+        self.schedulers.set(LOAD, int(1000 * news.pressure))
+        self.schedulers.set(RETRY_AFTER_US, int(1e6 * news.retry_after_s))
+        self.schedulers.set(TURNED_AWAY, int(SHARES * news.turned_away))
 
 
 def _reach_crash_points(sent: Message) -> None:

@@ -1,21 +1,23 @@
-"""The layout of the shared memory, and its two doorbells. It outlives any executor process."""
+"""One rank's shared memory, and its two doorbells. It outlives any executor process."""
 
 import mmap
 
 from kvpact.ipc.bells import Bell
 from kvpact.ipc.records import DOWN
 from kvpact.ipc.ring import Cell, Ring
-from kvpact.ipc.writes import WRITES_BYTES
+from kvpact.ipc.unpaired import UNPAIRED_BYTES
+from kvpact.ipc.writes import REPEATS_BYTES
 from kvpact.sizes import MAX_KEY_BYTES, MAX_KEYS
 
 # Words of 8 bytes. The executor's side writes these:
-REQUESTS_READ, STATE, HEARTBEAT_NS, APPLIED, EXECUTOR_PID, RESTARTS = range(6)
+REQUESTS_READ, STATE, HEARTBEAT_NS, KEEPER_PID, EXECUTOR_PID, RESTARTS = range(6)
 WATCHING_NS = 6  # until this time the executor reads the request ring without being rung
 LOAD = 7  # in thousandths: how near the replica is to shedding work
 RETRY_AFTER_US = 8  # for an operation that was shed
 TURNED_AWAY = 9  # of SHARES: how many new requests every rank is to refuse
 SHARES = 1 << 16
-OWES_VERDICTS = 10  # 0 if it owes the nodes none, or else the ms that the rank's exit may wait
+EPOCH = 10  # in which the rank's open calls may have been voted for, or 0
+STOPPED = 23  # 1 once an executor has read the rank's `Stop`
 # The scheduler's side writes these:
 SWITCHING = 11  # 1 from the start of a switch of generation until one has succeeded
 RESULTS_READ, REQUEST_BYTES = 12, 13
@@ -29,15 +31,14 @@ MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 24)
 _WORDS_BYTES = 4 << 10
 _SMALL_CELL_BYTES = 4 << 10
 _LARGE_CELL_BYTES = 512 << 10
-OFFLOADS_BYTES = 32 << 20  # of which only the pages in use take memory
-_CELLS = (*[_SMALL_CELL_BYTES] * 2, *[_LARGE_CELL_BYTES] * 2)
-_WRITES_BYTES = -(-WRITES_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE  # likewise
-_PARTS = (_WORDS_BYTES, *_CELLS, OFFLOADS_BYTES, _WRITES_BYTES)
+_CELLS = (_SMALL_CELL_BYTES, _LARGE_CELL_BYTES, _LARGE_CELL_BYTES)
+_UNPAIRED_BYTES = -(-UNPAIRED_BYTES // mmap.PAGESIZE) * mmap.PAGESIZE
+_PARTS = (_WORDS_BYTES, *_CELLS, REPEATS_BYTES, _UNPAIRED_BYTES)  # only pages in use take memory
 RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
 _MATCH_REQUEST_BYTES = 1200  # for the sixteen hashes that matches have for a block of the limit
-# Three kinds can each have a call open for every block of the limit, and a call has up to four
-# results. So can matches, whose plans and stamps take the rest.
+# Three kinds can each have a call open for every block of the limit, and crashes may repeat a
+# call's result. So can matches, whose plans and stamps take the rest.
 _RESULT_BYTES_A_BLOCK = 4 * 176 + 768
 _MIN_RESULT_BYTES = 128 * MAX_KEYS
 
@@ -63,14 +64,13 @@ class Channel:
         for size in _PARTS:
             parts.append(memory[:size])
             memory = memory[size:]
-        words, roster, generation, config, readiness, offloads, writes = parts
-        self.writes = writes  # the executor's `Writes`
-        self.offloads = offloads  # the executor's `Table` of those whose nodes lack the verdict
+        words, generation, config, readiness, repeats, unpaired = parts
+        self.repeats = repeats  # see `writes.py`
+        self.unpaired = unpaired  # see `unpaired.py`
         self.words = words.cast("Q")
         self.config = Cell(config)
         self.generation = Cell(generation)  # the start of its name, for logs
         self.readiness = Cell(readiness)
-        self.roster = Cell(roster)  # of this rank's epoch, until its last verdict is known
         if queue_blocks:
             self.words[REQUEST_BYTES] = _request_bytes(queue_blocks)
         self.requests = Ring(memory[: self.words[REQUEST_BYTES]])

@@ -73,39 +73,15 @@ class Done(RingRecord, tag=10):
     stamps: bytes = b""  # array("Q"): the agreed write of each block whose code is positive
 
 
-class Named(RingRecord, tag=11):
-    """The epoch, series and id that the replica gave a call without an id."""
-
-    handle: int
-    operation: tuple[int, int, int]
-
-
-class Inherited(RingRecord, tag=12):
-    """A positive verdict of a dead executor, which its successor has from the peers."""
-
-    operation: tuple[int, int, int]  # as in `Named`; the epoch is 0 for a scheduler's own id
-    codes: bytes
-    plan: Plan | None
-    stamps: bytes
-
-
 class Recovered(RingRecord, tag=13):
-    """Follows the last `Inherited`. Every other call up to `handle` ends with `code`."""
+    """A dead executor took the calls up to `handle`. Those without a result end with `code`."""
 
     handle: int
     code: int
 
 
-class Stamps(RingRecord, tag=14):
-    """An offload's `Done.stamps`. They go ahead, since its `Done` may wait for the nodes, and then
-    come from a successor that has only the codes."""
-
-    handle: int
-    stamps: bytes
-
-
 Request = Submit | Refused | Cancel | Stop | Repeated
-Result = Done | Stamps | Named | Inherited | Recovered
+Result = Done | Recovered
 
 
 class Config(Struct):

@@ -1,13 +1,14 @@
-"""Which write each of a rank's latest offloads made, and how often the call was repeated. It is in
-shared memory, and outlives any executor process. It has one user at a time."""
+"""Which write each of the latest offloads made, and how often each rank has repeated the call. Both
+are in shared memory, and outlive any executor process. Each has one user at a time."""
 
 from kvpact.keys.identity import ID_BYTES
 
 MAX_WRITES = 1 << 15  # twice the names that a scheduler remembers
 _WORD_BYTES = 8
 _ATTEMPTS_BYTES = MAX_WRITES * ID_BYTES
-_REPEATS_AT = _WORD_BYTES + 2 * _ATTEMPTS_BYTES
-WRITES_BYTES = _REPEATS_AT + MAX_WRITES * _WORD_BYTES
+WRITES_BYTES = _WORD_BYTES + 2 * _ATTEMPTS_BYTES
+REPEATS_BYTES = MAX_WRITES * _WORD_BYTES
+_MAX_REPEATS = 1 << 24
 _NONE = bytes(ID_BYTES)
 
 
@@ -16,8 +17,7 @@ class Writes:
         """`memory` is all zeroes, or as an earlier user left it."""
         self._count = memory[:_WORD_BYTES].cast("Q")
         self._attempts = memory[_WORD_BYTES:][:_ATTEMPTS_BYTES]
-        self._tags = memory[_WORD_BYTES + _ATTEMPTS_BYTES : _REPEATS_AT]
-        self._repeats = memory[_REPEATS_AT:WRITES_BYTES].cast("Q")
+        self._tags = memory[_WORD_BYTES + _ATTEMPTS_BYTES : WRITES_BYTES]
 
     def add(self, attempt: bytes, tag: bytes) -> int:
         """In place of the oldest. Returns a number for `forget`."""
@@ -25,18 +25,8 @@ class Writes:
         at = number % MAX_WRITES * ID_BYTES
         self._attempts[at : at + ID_BYTES] = attempt
         self._tags[at : at + ID_BYTES] = tag
-        self._repeats[number % MAX_WRITES] = 0
         self._count[0] = number + 1
         return number
-
-    def count_repeat(self, number: int) -> int:
-        """Returns how many there have been. `number` is fresh from `latest`."""
-        self._repeats[number % MAX_WRITES] += 1
-        return self._repeats[number % MAX_WRITES]
-
-    def repeats(self, number: int) -> int:
-        """Likewise."""
-        return self._repeats[number % MAX_WRITES]
 
     def forget(self, number: int) -> None:
         if self._count[0] - number <= MAX_WRITES:
@@ -54,3 +44,21 @@ class Writes:
             return None
         age = (count - 1 - at // ID_BYTES) % MAX_WRITES
         return count - 1 - age, self._tags[at : at + ID_BYTES].tobytes()
+
+
+class RepeatCounts:
+    """One rank's. Each word has a part of the write's tag above its count, so an offload that takes
+    another's place need not clear it. Numbers are fresh from `Writes.latest`."""
+
+    def __init__(self, memory: memoryview) -> None:
+        self._words = memory.cast("Q")
+
+    def get(self, number: int, tag: bytes) -> int:
+        mark, count = divmod(self._words[number % MAX_WRITES], _MAX_REPEATS)
+        return count if mark == int.from_bytes(tag[:5]) else 0
+
+    def add(self, number: int, tag: bytes) -> int:
+        """Returns how many there have been."""
+        count = min(self.get(number, tag) + 1, _MAX_REPEATS - 1)
+        self._words[number % MAX_WRITES] = int.from_bytes(tag[:5]) * _MAX_REPEATS + count
+        return count

@@ -1,15 +1,15 @@
-"""An operation's whole life on one rank.
+"""An operation's whole life in one executor, from when all its ranks have made the call.
 
 | Stage   | It waits for                                  | Then                              |
 |---------|-----------------------------------------------|-----------------------------------|
 | WAITING | a repeat of its keys to be settled; for an    | its I/O begins                    |
 |         | offload also its id, and any roll call        |                                   |
-| WORKING | the nodes, and the checksums of shared slices | the rank has its vote             |
-| VOTED   | its id, to send the vote; then the verdict;   | the result goes to the scheduler  |
+| WORKING | the nodes, and the checksums of shared slices | the executor has its vote         |
+| VOTED   | its id, to send the vote; then the verdict;   | the result goes to the schedulers |
 |         | for `stored`, the nodes' word that they have  |                                   |
 |         | it too, unless they are away                  |                                   |
 
-A verdict can come at any stage, since another rank may have voted no. The result still waits until
+A verdict can come at any stage, since a peer may have voted no. The result still waits until
 no I/O can write to the slots.
 
 Until it has voted, an operation has one deadline. It is the earlier of:
@@ -18,7 +18,7 @@ Until it has voted, an operation has one deadline. It is the earlier of:
 - STILL_S after the last progress. Moving bytes is progress, and so is waiting in the queue of a
   node that still answers.
 
-At the deadline the rank votes for what it has. After the vote, only the agreement ends it.
+At the deadline it votes for what it has. After the vote, only the agreement ends it.
 """
 
 import itertools
@@ -38,6 +38,7 @@ from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
 from kvpact.backends.base import Slots, Step, Task
+from kvpact.executor.gathering import Call
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
@@ -47,20 +48,11 @@ from kvpact.executor.operations.tasks import Tasks, checksums
 from kvpact.executor.replica.repeats import RepeatCount, Repeats
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.replica.welcome import Welcome
+from kvpact.executor.scheduler import Schedulers
 from kvpact.executor.transfer.transfers import Transfers
-from kvpact.ipc.records import (
-    MATCH,
-    OFFLOAD,
-    RELOAD,
-    Config,
-    Done,
-    Inherited,
-    Named,
-    Result,
-    Stamps,
-    Submit,
-)
-from kvpact.ipc.writes import Writes
+from kvpact.ipc.outcomes import Outcome, Outcomes
+from kvpact.ipc.records import MATCH, OFFLOAD, RELOAD, Config, Done, Submit
+from kvpact.ipc.writes import RepeatCounts, Writes
 from kvpact.keys.chains import Plan
 from kvpact.net.links import EventLoop
 from kvpact.protocol import codes
@@ -90,8 +82,10 @@ WAITING, WORKING, VOTED = Stage
 class _Operation(Struct, gc=False):
     """The garbage collector does not track it, so it must never be part of a cycle."""
 
-    handle: int  # the copier's are negative
+    handle: int  # that of its first rank's call. The copier's are negative
     call: Submit | CopyStep
+    handles: Sequence[int]  # by rank, like `slots`. The copier's have neither
+    slots: Sequence[bytes]
     digest: bytes  # of all that the ranks' calls must have in common
     epoch: int
     taken_s: float
@@ -102,7 +96,8 @@ class _Operation(Struct, gc=False):
     roll_call: bool = False  # some rank has asked for one
     task: Task | None = None
     step: Step | None = None  # with which its task begins, if this rank is to move anything
-    sums: "array[int] | None" = None  # of its slices, where other ranks hold the same ones
+    sums: "Sequence[tuple[int, array[int]]]" = ()  # as in `Vote.checksums`
+    is_saved: bool = False  # among the outcomes
     delayed: bool = False  # the leader has been told that the vote waits for others
     cancelled: bool = False
     vote: Vote | None = None  # that waits for the id
@@ -118,23 +113,27 @@ class Operations:
         loop: EventLoop,
         config: Config,
         writes: Writes,
+        outcomes: Outcomes,
         tell_peers: Callable[[Sequence[int], RepeatCount], None],
-        pool: Slots,
+        pools: Sequence[Slots],
         new_buffer: Callable[[int], Slots],
-        deliver: Callable[[Result], None],
+        schedulers: Schedulers,
         generation_name: Callable[[], str],
     ) -> None:
         self.open: dict[int, _Operation] = {}  # by handle, the oldest first
         self.longest_bytes = 0  # that one call moves, since the caller last cleared this
         self.welcome = Welcome()
-        peers = [rank for rank in range(member.size) if rank != member.rank]
-        self.repeats = Repeats(peers, tell_peers, writes, transfers.verdicts, self._resume)
+        counts = {link.rank: RepeatCounts(link.channel.repeats) for link in schedulers.links}
+        self.repeats = Repeats(
+            counts, member.size, tell_peers, writes, transfers.verdicts, self._resume
+        )
         self._member = member
         self._transfers, self._verdicts = transfers, transfers.verdicts
         self._roll_call = roll_call
         self._loop = loop
-        self._pool = pool
-        self._deliver = deliver
+        self._pools = pools
+        self._outcomes = outcomes
+        self._deliver = schedulers.deliver
         self._peer_timeout_s = config.peer_timeout_s
         self._tasks = Tasks(config, transfers, generation_name)
         self._copier = Copier(new_buffer, self._take_copy)
@@ -145,18 +144,24 @@ class Operations:
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
         self._unacknowledged: dict[int, float] = {}  # until when each result waits for the nodes
         self._review_s = 0.0
-        self._verdicts.report_inherited(lambda handle, verdict: deliver(Done(handle, verdict)))
+        self._verdicts.report_inherited(lambda *_: None)  # ONE RANK: goes
 
     def join(self, layout: ShardLayout) -> None:
+        """The outcomes are about to be those of another epoch, so no result may wait any longer."""
+        for handle in list(self._unacknowledged):
+            self.stop_waiting_for_nodes(handle)
         self._tasks.join(layout)
 
     # From the call to the I/O.
 
-    def take(self, handle: int, submit: Submit, deadline_s: float) -> None:
-        operation = self._add(handle, submit, _digest(submit))
-        if deadline_s < inf:
-            self._set_deadline(operation, deadline_s)
-        moved_bytes = len(submit.slots) // 4 * self._pool.slice_bytes
+    def take(self, call: Call) -> None:
+        submit, handle = call.submit, call.handles[0]
+        assert submit
+        submit.draw = call.draw
+        operation = self._add(handle, submit, call.handles, call.slots, _digest(submit))
+        if call.deadline_s < inf:
+            self._set_deadline(operation, call.deadline_s)
+        moved_bytes = len(call.slots[0]) // 4 * self._pools[0].slice_bytes
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         self.welcome.arrived()
         if submit.op_id is not None:
@@ -176,7 +181,6 @@ class Operations:
         crashpoints.reach("taken")
         if operation.id[0] > COPY_SERIES:
             operation.moved_s = self._loop.now
-            self._deliver(Named(operation.handle, (operation.epoch, *operation.id)))
         if operation.vote:
             self._cast(operation, operation.vote)
         elif call.kind == OFFLOAD:
@@ -184,23 +188,31 @@ class Operations:
         elif operation.stage is WAITING:
             self._read(operation)
 
-    def _add(self, handle: int, call: Submit | CopyStep, digest: bytes) -> _Operation:
+    def _add(
+        self,
+        handle: int,
+        call: Submit | CopyStep,
+        handles: Sequence[int],
+        slots: Sequence[bytes],
+        digest: bytes,
+    ) -> _Operation:
         now = self._loop.now
-        self.open[handle] = _Operation(handle, call, digest, self._member.epoch, now, now)
-        return self.open[handle]
+        operation = _Operation(handle, call, handles, slots, digest, self._member.epoch, now, now)
+        self.open[handle] = operation
+        return operation
 
     def _take_copy(self, step: CopyStep) -> None:
         digest = xxh3_128_digest(_encode((step.kind, step.generation, step.places, step.names)))
-        operation = self._add(next(self._copy_handles), step, digest)
+        operation = self._add(next(self._copy_handles), step, (), (), digest)
         self._member.open(operation.handle, (COPY_SERIES, step.op_id), self._loop.now)
 
     def _read(self, operation: _Operation) -> None:
-        """Begin a reload, a lookup or a match. For the last two, one rank asks for all."""
+        """Begin a reload, a lookup or a match. For the last two, one executor asks for all."""
         call, member = operation.call, self._member
         if isinstance(call, Submit) and self.repeats.holds_up(operation.handle, call):
             return
         operation.stage = WORKING
-        if call.kind != RELOAD and operation.digest[0] % member.size != member.rank:
+        if call.kind != RELOAD and operation.digest[0] % member.size not in member.ranks:
             assert isinstance(call, Submit)
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
             self._cast(operation, Vote(operation.id, operation.digest, yes))
@@ -219,7 +231,7 @@ class Operations:
         call, layout = operation.call, self._tasks.layout
         roll_call = operation.roll_call or layout.shared
         if isinstance(call, Submit) and self.repeats.holds_up(operation.handle, call):
-            if not roll_call:  # its peers have begun
+            if not (roll_call or self._member.is_sole):  # its peers have begun
                 self._member.cancel(operation.handle, codes.REPEATED)
             return
         task, operation.step = self._build(operation, operation.id)
@@ -231,13 +243,23 @@ class Operations:
                 operation.step = None
                 self._transfers.route(task)
             if len(layout.twins) > 1:
-                operation.sums = array("Q")
-                steps = checksums(task.pool or self._pool, task.slots, operation.sums)
-                self._summing[operation.handle] = steps
+                self._sum(operation, [(0, layout.part.rank)])  # ONE RANK: layout.twinned
         if roll_call:
             self._roll_call.answer(operation.id, partial(self._all_present, operation))
         else:
             self._offload_if_ready(operation)
+
+    def _sum(self, operation: _Operation, twinned: Sequence[tuple[int, int]]) -> None:
+        """Begin on the checksums of those ranks, each given by its index and its shard."""
+        call, steps = operation.call, []
+        operation.sums = [(shard, array("Q")) for _, shard in twinned]
+        for (index, _), (_, sums) in zip(twinned, operation.sums, strict=True):
+            if isinstance(call, CopyStep):
+                steps.append(checksums(call.buffer, call.slots, sums))  # ONE RANK: buffer[index]
+            else:
+                slots = array("I", operation.slots[index])
+                steps.append(checksums(self._pools[index], slots, sums))
+        self._summing[operation.handle] = itertools.chain(*steps)
 
     def _all_present(self, operation: _Operation) -> None:
         operation.moved_s = self._loop.now
@@ -256,6 +278,8 @@ class Operations:
 
     def _build(self, operation: _Operation, shared_id: object) -> tuple[Task, Step]:
         name = _encode((operation.epoch, shared_id, operation.digest))
+        if isinstance(operation.call, Submit):  # ONE RANK: pass operation.slots
+            operation.call.slots = operation.slots[0]
         task, step = self._tasks.build(operation.handle, operation.call, name)
         task.deadline_s, task.moved_s = operation.deadline_s, operation.moved_s
         task.epoch, task.taken_s, operation.task = operation.epoch, operation.taken_s, task
@@ -263,8 +287,8 @@ class Operations:
 
     # An offload whose id or name is used again.
 
-    def repeat(self, handle: int, submit: Submit) -> None:
-        self.repeats.add(handle, submit, self._loop.now)
+    def repeat(self, index: int, submit: Submit) -> None:
+        self.repeats.add(self._member.ranks[index], submit, self._loop.now)
 
     def _resume(self, handle: int) -> None:
         if (operation := self.open.get(handle)) and operation.stage is WAITING:
@@ -278,7 +302,7 @@ class Operations:
         if first.task:
             self._verdicts.reported(first.task)
         del self.open[handle]
-        operation = self._add(handle, first.call, first.digest)
+        operation = self._add(handle, first.call, first.handles, first.slots, first.digest)
         if first.deadline_s < inf:
             self._set_deadline(operation, first.deadline_s)
         self._member.open(handle, Offer(OFFLOAD, name, roll_call=True), self._loop.now)
@@ -321,7 +345,7 @@ class Operations:
             task.fail(range(late, len(task.codes)), codes.DEADLINE)
         vote = Vote(operation.id, operation.digest, bytes(task.codes), task.stamps.tobytes())
         if operation.sums:
-            vote.shard, vote.checksums = task.part.rank, operation.sums.tobytes()
+            vote.checksums = tuple((shard, sums.tobytes()) for shard, sums in operation.sums)
         self._cast(operation, vote)
 
     def _walked(self, operation: _Operation, result: MatchResult) -> None:
@@ -335,8 +359,16 @@ class Operations:
             vote.draw = call.draw
         if operation.id == _NO_ID:
             operation.vote = vote
-        else:
-            self._member.vote(operation.handle, vote)
+            return
+        if not self._outcomes.has_room:
+            vote = Vote(operation.id, b"", codes.whole(codes.OVERLOADED))
+        elif not self._member.is_sole and codes.any_yes(vote.codes):
+            self._save(operation, Outcome(operation.id, operation.handles))
+        self._member.vote(operation.handle, vote)
+
+    def _save(self, operation: _Operation, outcome: Outcome) -> None:
+        operation.is_saved = True
+        self._outcomes.put(operation.handle, outcome)
 
     # Cancels and the deadline.
 
@@ -345,6 +377,10 @@ class Operations:
             operation.cancelled = True
             self._member.cancel(handle)
             self.stop_waiting_for_nodes(handle)
+
+    def cancel_all(self) -> None:
+        for handle in list(self.open):
+            self.cancel(handle)
 
     def meet_deadline(self, handle: int) -> None:
         if not self.stop_waiting_for_nodes(handle) and (operation := self.open.get(handle)):
@@ -425,28 +461,23 @@ class Operations:
         else:
             self._finish(operation, verdict)
 
-    def learn(self, learned: messages.Learned) -> None:
-        """Pass on a verdict that this rank's dead executor may not have delivered."""
-        entry = learned.entry
-        series, op_id = entry.operation
-        self._verdicts.learn((learned.epoch, series, op_id), entry.codes)
-        if series != COPY_SERIES:
-            epoch = learned.epoch if series > COPY_SERIES else 0
-            plan = _match_result(entry).plan if entry.plan else None
-            self._deliver(Inherited((epoch, series, op_id), entry.codes, plan, entry.stamps))
-
     def _finish(self, operation: _Operation, verdict: Decided) -> None:
         call, task = operation.call, operation.task
         if again := codes.REPEATED in verdict.codes:
             verdict.codes = codes.whole(codes.RIVAL_WRITE)
-        result = _match_result(verdict) if verdict.plan else None
-        if isinstance(call, Submit) and codes.any_yes(verdict.codes):
-            crashpoints.reach("committed")
+        result = match_result(verdict) if verdict.plan else None
+        plan, is_yes = result.plan if result else None, codes.any_yes(verdict.codes)
+        if is_yes or verdict.codes[0] == codes.UNDECIDED:
+            outcome = Outcome(operation.id, operation.handles, verdict.codes, plan, verdict.stamps)
+            self._save(operation, outcome)
+            if is_yes and operation.handles:
+                crashpoints.reach("committed")
+        elif operation.is_saved:
+            operation.is_saved = False
+            self._outcomes.remove(operation.handle)
         if result and isinstance(call, Submit):
             self._tasks.lineages.note(result.plan, call.after, call.lengths, call.keys)
         if task and task.offload:
-            if verdict.stamps and isinstance(call, Submit):
-                self._deliver(Stamps(verdict.handle, verdict.stamps))
             self._transfers.settle(task, verdict.codes)
         if again and call.kind == OFFLOAD:
             self.repeats.ended(verdict.handle, verdict.codes)
@@ -454,7 +485,7 @@ class Operations:
         if (until_s := self._wait_for_nodes_until_s(operation, verdict)) > self._loop.now:
             self._unacknowledged[verdict.handle] = until_s
         else:
-            self._report(operation, verdict, result.plan if result else None)
+            self._report(operation, verdict, plan)
         self.repeats.ended(verdict.handle, verdict.codes)
         same_epoch = operation.epoch == self._member.epoch
         if isinstance(call, CopyStep):
@@ -487,16 +518,15 @@ class Operations:
         del self.open[verdict.handle]
         if not self.open:
             self._deadlines.clear()
-        if isinstance(operation.call, Submit):
-            stamps = b"" if operation.call.kind == OFFLOAD else verdict.stamps
-            self._deliver(Done(verdict.handle, verdict.codes, plan, stamps))
-            if codes.any_yes(verdict.codes):
-                crashpoints.reach("reported")
+        if operation.handles:
+            self._deliver(operation.handles, Done(0, verdict.codes, plan, verdict.stamps))
+        if operation.is_saved:
+            self._outcomes.remove(operation.handle)
         if operation.task and operation.task.offload:
             self._verdicts.reported(operation.task)
 
 
-def _match_result(verdict: Decided | messages.Entry) -> MatchResult:
+def match_result(verdict: Decided | messages.Entry) -> MatchResult:
     result = decode_match_result(verdict.plan)
     result.plan.visit = verdict.visit
     return result

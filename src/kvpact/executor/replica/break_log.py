@@ -16,8 +16,8 @@ log = logging.getLogger(__name__)
 
 
 class BreakLog:
-    def __init__(self, rank: int, peers: Peers, has_joined: bool) -> None:
-        self._rank = rank
+    def __init__(self, ranks: Sequence[int], peers: Peers, has_joined: bool) -> None:
+        self._ranks, self._rank = ranks, ranks[0]
         self._peers = peers
         self._has_joined = has_joined  # in this executor process or an earlier one
         self._schedulers: Sequence[int] = ()
@@ -36,9 +36,10 @@ class BreakLog:
         if now - self._broken_s < (OPENING_S if self._closed else GOSSIP_S):
             return
         since_s = now - GOSSIP_S + HEARTBEAT_S  # a last word from before the break does not count
-        heard = {peer for peer, link in self._peers.links.items() if link.heard_s > since_s}
+        links = self._peers.links.values()
+        heard = {rank for link in links if link.heard_s > since_s for rank in link.schedulers}
         if all(peer > self._rank for peer in heard):
-            away = sorted(set(range(self._peers.size)) - heard - {self._rank})
+            away = sorted(set(range(self._peers.size)) - heard - set(self._ranks))
             waiting = f"; waiting for rank {', '.join(map(str, away))}" if away else ""
             log.warning("the replica is incomplete and refuses work (%s%s)", self._why(), waiting)
         self._cause, self._broken_s = "", inf

@@ -1,4 +1,5 @@
-"""The links between a replica's ranks. Each rank dials those below it.
+"""The links between a replica's executors. Each is named by its lowest rank, and dials those below
+it at that rank's address. At its other ranks' addresses it only says who it is.
 
 Two live processes may claim one rank, as when it has been replaced, or another replica has the same
 list of ranks. The rank belongs to the one that answers at its address.
@@ -9,9 +10,9 @@ import os
 from array import array
 from collections.abc import Sequence
 from functools import partial
-from typing import Any, Protocol
+from typing import Annotated, Any, Protocol
 
-from msgspec import Struct, msgpack, structs
+from msgspec import Meta, Struct, msgpack, structs
 
 from kvpact.agreement.messages import Message
 from kvpact.executor.replica.repeats import RepeatCount
@@ -23,6 +24,7 @@ from kvpact.health.pace import Crawled
 from kvpact.health.tracker import Healed, Trouble, View
 from kvpact.keys.identity import digest
 from kvpact.net.links import Attempt, Link, Network, ProtocolError, Refusal
+from kvpact.sizes import MAX_RANKS
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, TICK_S
 
 PURPOSE = "rank"
@@ -33,7 +35,9 @@ MAX_TEXT_BYTES = 160  # of each address and field in a greeting, which must fit 
 
 
 class Leaving(Struct, array_like=True, tag=30):
-    """This rank is being closed. It matters only to the logs."""
+    """A rank is being closed. It matters only to the logs."""
+
+    rank: int
 
 
 HealthNews = Trouble | Healed | View | Crawled
@@ -42,16 +46,35 @@ _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(PeerMessage).decode
 
 
+class Served(Struct, array_like=True):
+    """One of an executor's ranks."""
+
+    rank: Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
+    scheduler: int
+    shard: int
+    seat: bytes
+
+
 class Greeting(Struct):
-    rank: int
+    served: Annotated[list[Served], Meta(min_length=1)]
     ranks: list[str]
     namespace: tuple[str, str, str, str]
     store: bytes  # a digest
     incarnation: int
-    scheduler: int
     slice_bytes: int
-    shard: int
-    seat: bytes
+
+    def __post_init__(self) -> None:
+        if [each.rank for each in self.served] != sorted(self.schedulers):
+            raise ValueError("an executor's ranks must rise")
+
+    @property
+    def rank(self) -> int:
+        return self.served[0].rank
+
+    @property
+    def schedulers(self) -> dict[int, int]:
+        """By rank."""
+        return {each.rank: each.scheduler for each in self.served}
 
 
 def _abridged(text: str) -> str:
@@ -70,7 +93,7 @@ class PeerListener(Protocol):
 class _PeerLink:
     def __init__(self, peers: "Peers", greeting: Greeting, connection: Link) -> None:
         self.connection = connection
-        self.scheduler = greeting.scheduler
+        self.schedulers = greeting.schedulers
         self.heard_s = peers.loop.now
         self._peers = peers
         self._peer = greeting.rank
@@ -79,23 +102,28 @@ class _PeerLink:
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
         self.heard_s = self._peers.loop.now
         decoded = _decode(message)
-        if not is_valid(decoded, self._peers.size):
+        if not is_valid(decoded):
             raise ProtocolError("a message that makes no sense")
         self._peers.listener.receive(self._peer, decoded)
 
     def on_close(self, cause: str) -> None:
         del self._peers.links[self._peer]
-        self._peers.troubles[self._peer] = Refusal(cause, final=False)
+        self._peers.missing.update(self.schedulers)
+        self._peers.troubles |= dict.fromkeys(self.schedulers, Refusal(cause, final=False))
         self._peers.listener.link_down(self._peer)
 
 
 class Peers:
-    def __init__(self, network: Network, sock: Any, own: Greeting, listener: PeerListener) -> None:
+    def __init__(
+        self, network: Network, sockets: Sequence[Any], own: Greeting, listener: PeerListener
+    ) -> None:
+        """`sockets` has the one at which each of its ranks listens."""
         self.loop = network.loop
         self.listener = listener
         self.size = len(own.ranks)
         self.links: dict[int, _PeerLink] = {}
-        self.troubles: dict[int, Refusal] = {}  # why a peer has no link
+        self.missing = set(range(self.size)) - set(own.schedulers)  # ranks that no link leads to
+        self.troubles: dict[int, Refusal] = {}  # why
         self._network = network
         self._addresses = own.ranks
         ranks, namespace = list(map(_abridged, own.ranks)), tuple(map(_abridged, own.namespace))
@@ -103,23 +131,18 @@ class Peers:
         self._greeting = _encode(self._own)
         self._dials: dict[int, Attempt] = {}
         self._redial_s = [0.0] * own.rank
-        self._found: dict[int, int] = {}  # the `scheduler` that last answered at a peer's address
+        self._found: dict[int, int] = {}  # the `scheduler` that last answered at a rank's address
         self._sought: dict[int, int] = {}  # the incarnation that a dial there is looking for
-        self._checked: set[int] = set()  # incarnations that were looked for, with a clear answer
+        self._checked: set[tuple[int, int]] = set()  # such searches that had a clear answer
         self._stuck_s = self.loop.now  # since when all are linked, and yet no epoch forms
         self._rng = network.rng
-        network.accept(sock, PURPOSE, self._admit, self._called, [own.ranks[own.rank]])
-        for peer in range(own.rank + 1, self.size):  # so that its first call need not be refused
-            self._dial(peer, b"")
-
-    @property
-    def missing(self) -> list[int]:
-        own = self._own
-        return [r for r in range(len(own.ranks)) if r != own.rank and r not in self.links]
-
-    @property
-    def complete(self) -> bool:
-        return len(self.links) == self.size - 1
+        for rank, sock in zip(own.schedulers, sockets, strict=True):
+            network.accept(
+                sock, PURPOSE, self._admit, partial(self._called, rank), [own.ranks[rank]]
+            )
+        for rank in sorted(self.missing):
+            if rank > own.rank:  # so that its first call need not be refused
+                self._dial(rank, b"")
 
     def send(self, peers: Sequence[int], message: PeerMessage) -> None:
         data = _encode(message)
@@ -136,15 +159,15 @@ class Peers:
         """If no epoch forms though all are linked, a link may lead to a process whose address has
         gone to another. Such a link is closed."""
         now = self.loop.now
-        if not (settled and self.complete):
+        if self.missing or not settled:
             self._stuck_s = now
         elif now - self._stuck_s > SUSPECT_S:
             self._stuck_s = now
-            for peer in self.links:
-                self._dial(peer, b"")
+            for rank in [rank for link in self.links.values() for rank in link.schedulers]:
+                self._dial(rank, b"")
 
     def tick(self) -> None:
-        if self.complete and not self._dials:
+        if not (self.missing or self._dials):
             return
         now = self.loop.now
         for peer, dial in list(self._dials.items()):
@@ -154,7 +177,7 @@ class Peers:
                 dial.abandon()
                 self._failed(peer, Refusal("no answer", final=False))
         for peer, redial_s in enumerate(self._redial_s):
-            if peer not in self.links and now >= redial_s:
+            if peer in self.missing and now >= redial_s:
                 self._dial(peer, self._greeting)
 
     def _dial(self, peer: int, greeting: bytes) -> None:
@@ -165,21 +188,31 @@ class Peers:
             self._dials[peer] = self._network.dial(address, PURPOSE, greeting, opened, failed)
 
     def _answered(self, peer: int, connection: Link, data: bytes) -> None:
-        found = self._found[peer] = msgpack.decode(data, type=Greeting).scheduler
+        found = self._found[peer] = msgpack.decode(data, type=Greeting).schedulers.get(peer, -1)
         self._dials.pop(peer).abandon()
         self._end_search(peer, answered=True)
-        link = self.links.get(peer)
-        if link and link.scheduler != found:
-            link.connection.close("replaced")
+        for link in list(self.links.values()):
+            if link.schedulers.get(peer, found) != found:
+                link.connection.close("replaced")
 
     def _opened(self, peer: int, connection: Link, data: bytes) -> None:
         greeting = msgpack.decode(data, type=Greeting)
-        if greeting.rank == peer:
-            del self._dials[peer]
-            self._link(greeting, connection)
+        if peer not in greeting.schedulers:
+            refusal = Refusal(f"another rank, {greeting.rank}, listens at its address")
+        elif peer != greeting.rank:
+            refusal = Refusal(f"it shares rank {greeting.rank}'s executor", final=False)
+        elif not self._may_serve(greeting):
+            refusal = Refusal("its executor claims a rank that it cannot have", final=False)
         else:
-            self._dials[peer].abandon()
-            self._failed(peer, Refusal(f"another rank, {greeting.rank}, listens at its address"))
+            del self._dials[peer]
+            return self._link(greeting, connection)
+        self._dials[peer].abandon()
+        self._failed(peer, refusal)
+
+    def _may_serve(self, other: Greeting) -> bool:
+        return other.served[-1].rank < self.size and set(other.schedulers).isdisjoint(
+            self._own.schedulers
+        )
 
     def _failed(self, peer: int, refusal: Refusal) -> None:
         self._dials.pop(peer, None)
@@ -193,13 +226,17 @@ class Peers:
         if (incarnation := self._sought.pop(peer, None)) and answered:
             if len(self._checked) > MAX_CHECKED:
                 self._checked.clear()
-            self._checked.add(incarnation)
+            self._checked.add((peer, incarnation))
 
     def _link(self, greeting: Greeting, connection: Link) -> None:
-        if old := self.links.get(greeting.rank):
-            old.connection.close("replaced")
+        ranks = set(greeting.schedulers)
+        for old in list(self.links.values()):
+            if not ranks.isdisjoint(old.schedulers):
+                old.connection.close("replaced")
         self.links[greeting.rank] = _PeerLink(self, greeting, connection)
-        self.troubles.pop(greeting.rank, None)
+        self.missing -= ranks
+        for rank in ranks:
+            self.troubles.pop(rank, None)
         self.listener.link_up(greeting)
 
     def _admit(self, data: bytes) -> bytes | Refusal:
@@ -207,13 +244,14 @@ class Peers:
             return self._greeting
         greeting = msgpack.decode(data, type=Greeting)
         if refusal := self._mismatch(greeting) or self._vouch(greeting):
-            if self._own.rank < greeting.rank < len(self._own.ranks):
-                self.troubles[greeting.rank] = Refusal(f"turned away: {refusal.reason}", False)
+            if self._own.rank < greeting.rank:
+                trouble = Refusal(f"turned away: {refusal.reason}", False)
+                self.troubles |= dict.fromkeys(greeting.schedulers, trouble)
             return refusal
         return self._greeting
 
-    def _called(self, connection: Link, data: bytes) -> None:
-        if data:
+    def _called(self, rank: int, connection: Link, data: bytes) -> None:
+        if data and rank == self._own.rank:
             self._link(msgpack.decode(data, type=Greeting), connection)
         else:
             connection.flush()
@@ -230,24 +268,30 @@ class Peers:
                 return Refusal(f"another {what}: {has}")
         if own.store != other.store:
             return Refusal(f"another store: ranks {own.rank} and {other.rank} differ in store=")
-        if own.shard == other.shard and own.slice_bytes != other.slice_bytes:
-            ranks = f"ranks {own.rank} and {other.rank}"
-            return Refusal(f"{ranks} give the same shard, but their slices differ in size")
+        shards = {each.shard: each.rank for each in own.served}
+        for each in other.served if own.slice_bytes != other.slice_bytes else ():
+            if each.shard in shards:
+                ranks = f"ranks {shards[each.shard]} and {each.rank}"
+                return Refusal(f"{ranks} give the same shard, but their slices differ in size")
         if not own.rank < other.rank < len(own.ranks):
             return Refusal(f"another replica or order of ranks: rank {own.rank} listens there")
+        if not self._may_serve(other):
+            return Refusal(f"rank {own.rank}'s executor serves one of the same ranks", final=False)
         return None
 
     def _vouch(self, other: Greeting) -> Refusal | None:
-        """A caller is admitted once we have dialled our own address for its rank and found it
-        there. Ranks may know each other by different names, so their lists of ranks may differ."""
-        if self._found.get(other.rank) == other.scheduler:
+        """A caller is admitted once we have dialled our own address for each of its ranks and found
+        it there. Ranks may know each other by different names, so their lists may differ."""
+        unseen = [rank for rank, name in other.schedulers.items() if self._found.get(rank) != name]
+        if not unseen:
             return None
-        checked = other.incarnation in self._checked
-        if other.rank not in self._dials:  # an earlier dial may have begun before the caller did
-            self._sought[other.rank] = other.incarnation
-        self._dial(other.rank, b"")
+        checked = (unseen[0], other.incarnation) in self._checked
+        for rank in unseen:
+            if rank not in self._dials:  # an earlier dial may have begun before the caller did
+                self._sought[rank] = other.incarnation
+            self._dial(rank, b"")
         own = self._own
-        expects = f"rank {own.rank} expects its rank {other.rank} at {own.ranks[other.rank]}"
+        expects = f"rank {own.rank} expects its rank {unseen[0]} at {own.ranks[unseen[0]]}"
         if other.ranks == own.ranks:  # the address may be about to lead to it
             return Refusal(f"{expects}, and has not found this process there", final=False)
         return Refusal(f"another replica: {expects}", final=checked)

@@ -12,8 +12,8 @@ Any rank may withdraw them by itself, so this needs no agreement. It thus works 
 and while a rank closes. The withdrawal is prepared first, so it takes place if this executor dies.
 """
 
-from collections.abc import Callable, Iterable, Sequence
-from itertools import accumulate, pairwise
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import accumulate, count, pairwise
 from math import inf
 
 from msgspec import Struct, msgpack
@@ -21,23 +21,24 @@ from xxhash import xxh3_128_digest
 
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.records import OFFLOAD, RELOAD, Submit
-from kvpact.ipc.writes import Writes
+from kvpact.ipc.writes import RepeatCounts, Writes
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Id
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S, PEER_TIMEOUT_S
 
-MAX_OPEN = 256  # beyond that, blocks are withdrawn without asking
+MAX_OPEN = 256  # for each rank. Beyond that, blocks are withdrawn without asking
 
 _encode = msgpack.Encoder().encode
 
 
 class RepeatCount(Struct, array_like=True, gc=False, tag=40):
-    """The sender has repeated the call that made this write, at least so many times."""
+    """Some ranks have repeated the call that made this write, at least so many times."""
 
     attempt: Id
     tag: Id
     count: int
-    asks: bool  # a peer that has done so too says that
+    ranks: list[int]  # of the sender
+    asks: bool  # a peer with such ranks says so too
 
 
 class _Repeat(Struct):
@@ -45,22 +46,24 @@ class _Repeat(Struct):
     keys: set[bytes]  # that are in doubt
     asked_s: float
     number: int  # of the first attempt's write
-    awaited: set[int]  # the peers that have yet to repeat it
+    awaited: set[int]  # the ranks that have yet to repeat it
     given_up: bool = False
 
 
 class Repeats:
     def __init__(
         self,
-        peers: Sequence[int],
+        counts: Mapping[int, RepeatCounts],
+        size: int,
         send: Callable[[Sequence[int], RepeatCount], None],
         writes: Writes,
         verdicts: Verdicts,
         resume: Callable[[int], None],
     ) -> None:
-        """`resume` is given the handle of a call that was held up."""
-        self.open: dict[int, _Repeat] = {}  # by handle, the oldest first
-        self._peers, self._send = peers, send
+        """`counts` are by rank, of `size` in all. `resume` is given a call that was held up."""
+        self.open: dict[int, _Repeat] = {}  # the oldest first
+        self._serials = count()
+        self._counts, self._size, self._send = counts, size, send
         self._writes = writes
         self._verdicts = verdicts
         self._resume = resume
@@ -80,23 +83,25 @@ class Repeats:
             return
         if failed := codes.STORED not in verdict and verdict[0] != codes.UNDECIDED:
             self._writes.forget(number)
-        for repeat_handle, repeat in list(self.open.items()):
+        for serial, repeat in list(self.open.items()):
             if repeat.number == number:
                 if failed:
                     self._verdicts.spare(repeat.question.tag)
                     repeat.given_up = True
-                self._settle(repeat_handle)
+                self._settle(serial)
 
-    def add(self, handle: int, call: Submit, now: float) -> None:
+    def add(self, rank: int, call: Submit, now: float) -> None:
         if (first := self._writes.latest(attempt := _attempt(call))) is None:
             return  # so this rank has voted for no write of it
         number, tag = first
         self._verdicts.prepare_withdrawal(tag, len(call.lengths))
-        question = RepeatCount(attempt, tag, self._writes.count_repeat(number), asks=True)
-        repeat = self.open[handle] = _Repeat(question, _keys(call), now, number, set(self._peers))
-        repeat.given_up = len(self.open) > MAX_OPEN
-        self._send(self._peers, question)
-        self._settle(handle)
+        times = self._counts[rank].add(number, tag)
+        question = RepeatCount(attempt, tag, times, self._repeaters(number, tag, times), asks=True)
+        repeat = _Repeat(question, _keys(call), now, number, set(range(self._size)))
+        self.open[next(self._serials)] = repeat
+        repeat.given_up = len(self.open) > MAX_OPEN * len(self._counts)
+        self._send(range(self._size), question)
+        self._note(question)
 
     def link_up(self, peer: int) -> None:
         for repeat in self.open.values():
@@ -105,13 +110,19 @@ class Repeats:
     def receive(self, peer: int, heard: RepeatCount, now: float) -> None:
         if heard.asks and (first := self._writes.latest(heard.attempt)):
             number, tag = first
-            if tag == heard.tag and self._writes.repeats(number) >= heard.count:
-                self._send([peer], RepeatCount(heard.attempt, heard.tag, heard.count, asks=False))
+            if tag == heard.tag and (ranks := self._repeaters(number, tag, heard.count)):
+                self._send([peer], RepeatCount(heard.attempt, tag, heard.count, ranks, asks=False))
                 self._answered_s = now
-        for handle, repeat in list(self.open.items()):
-            if repeat.question.tag == heard.tag and repeat.question.count <= heard.count:
-                repeat.awaited.discard(peer)
-                self._settle(handle)
+        self._note(heard)
+
+    def _repeaters(self, number: int, tag: bytes, times: int) -> list[int]:
+        return [rank for rank, counts in self._counts.items() if counts.get(number, tag) >= times]
+
+    def _note(self, news: RepeatCount) -> None:
+        for serial, repeat in list(self.open.items()):
+            if repeat.question.tag == news.tag and repeat.question.count <= news.count:
+                repeat.awaited.difference_update(news.ranks)
+                self._settle(serial)
 
     def is_needed(self, now: float) -> bool:
         """Whether a rank that closes should stay. Its last answer could go down with the link."""
@@ -139,18 +150,18 @@ class Repeats:
         self.stop_asking(now - PEER_TIMEOUT_S)
 
     def stop_asking(self, asked_before_s: float) -> None:
-        for handle, repeat in list(self.open.items()):
+        for serial, repeat in list(self.open.items()):
             if repeat.asked_s <= asked_before_s:
                 repeat.given_up = True
-                self._settle(handle)
+                self._settle(serial)
 
-    def _settle(self, handle: int) -> None:
-        repeat = self.open.get(handle)
+    def _settle(self, serial: int) -> None:
+        repeat = self.open.get(serial)
         if repeat is None or repeat.number in self._unended.values():
             return
         if repeat.awaited and not repeat.given_up:
             return
-        del self.open[handle]
+        del self.open[serial]
         tag = repeat.question.tag
         if repeat.awaited:
             self._verdicts.withdraw(tag)

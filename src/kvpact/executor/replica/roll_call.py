@@ -19,25 +19,23 @@ MAX_COUNTED = 1 << 16  # a rank may answer for an operation that the leader neve
 
 
 class Present(Struct, array_like=True, gc=False, tag=33):
-    """To the leader: this rank has taken the offload. From the leader: all have."""
+    """To the leader: this executor has taken the offload. From the leader: all have."""
 
     epoch: int
     operation: Operation
 
 
 class RollCall:
-    def __init__(
-        self, rank: int, size: int, send: Callable[[Sequence[int], Present], None]
-    ) -> None:
+    def __init__(self, rank: int, send: Callable[[Sequence[int], Present], None]) -> None:
         self._rank = rank
-        self._size = size
+        self._members: Sequence[int] = ()
         self._send = send
         self._epoch = 0
         self._waiting: dict[Operation, Callable[[], None]] = {}
         self._counts: OrderedDict[Operation, int] = OrderedDict()  # on the leader
 
-    def join(self, epoch: int) -> None:
-        self._epoch = epoch
+    def join(self, epoch: int, members: Sequence[int]) -> None:
+        self._epoch, self._members = epoch, members
         self._counts.clear()
 
     def answer(self, operation: Operation, all_present: Callable[[], None]) -> None:
@@ -58,11 +56,11 @@ class RollCall:
             return
         if self._rank == LEADER:
             count = self._counts.pop(present.operation, 0) + 1
-            if count < self._size:
+            if count < len(self._members):
                 self._counts[present.operation] = count
                 if len(self._counts) > MAX_COUNTED:
                     self._counts.popitem(last=False)
                 return
-            self._send(range(1, self._size), present)
+            self._send(self._members[1:], present)
         if all_present := self._waiting.pop(present.operation, None):
             all_present()

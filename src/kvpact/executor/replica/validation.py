@@ -26,13 +26,10 @@ _VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + _LATER_CODES
 _VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + _LATER_CODES
 
 
-def is_valid(message: object, size: int) -> bool:
+def is_valid(message: object) -> bool:
     match message:
         case Append():
-            for pairing in message.pairings:
-                if len(pairing.handles) != size or not _names_or_fails(pairing):
-                    return False
-            if message.echoes_s and len(message.echoes_s) != size - 1:
+            if not all(map(_names_or_fails, message.pairings)):
                 return False
             return not message.entries or _coded(message.entries, _VERDICTS)
         case Held():
