@@ -17,12 +17,14 @@ from typing import NamedTuple
 from benchmarks.chains.model import BLOCK_BYTES, Nodes, lru_hits, play
 from kvpact.keys.identity import split_ids
 from kvpact.node.disk.budget import Allowance
-from kvpact.node.disk.layout import ENTRY, SECTOR_BYTES
+from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES
 from kvpact.node.disk.seam import Disks, Port
 from kvpact.node.disk.tier import Tier
 
 # So small a block takes far more than its size on a drive. Drives and budgets get as much more.
 OVERHEAD = (BLOCK_BYTES + SECTOR_BYTES + ENTRY.size) / BLOCK_BYTES
+FIXED_BYTES = 100 * PAGE_BYTES  # for labels, headers, and the ends of summaries
+SPEED = 1000  # or commits would take most of the budget
 NODES, MEMORY_BLOCKS = 4, 400  # of each: 31 s of the public trace
 REQUESTS = 12_000
 
@@ -65,7 +67,7 @@ class NodesWithDisks(Nodes):
         memory_bytes, self._calls = MEMORY_BLOCKS * BLOCK_BYTES, []
         allowance = Allowance(share=share * OVERHEAD) if share < 1 else Allowance()
         port = Port("memory", MemoryDevice, lambda *job: self._calls.append(job))
-        disks = Disks(bytes(16), int(memory_bytes * times * OVERHEAD), allowance, [port])
+        disks = Disks(bytes(16), int(memory_bytes * times * OVERHEAD) + FIXED_BYTES, allowance, [port])
         self.tiers = [
             Tier(disks, index, memoryview(bytearray(memory_bytes)), random.Random(0), list, list)
             for index in self.indexes
@@ -89,7 +91,7 @@ class NodesWithDisks(Nodes):
         self._settle()
 
     def _settle(self):
-        while sum(tier.turn(self.now) for tier in self.tiers) or self._calls:
+        while sum(tier.turn(self.now / SPEED) for tier in self.tiers) or self._calls:
             while self._calls:
                 call, done = self._calls.pop(0)
                 done(call())

@@ -137,6 +137,18 @@ class Bay:
         """From 0 for the newest, to nearly 1 for the next to be overwritten."""
         return (self._newest.stop - region.stop) % self.label.cells / self.label.cells
 
+    def goes_soon(self, region: Region, coming_bytes: int) -> bool:
+        """Whether it will be among the next two to be overwritten, after so much more."""
+        newest, label = self._newest, self.label
+        cells = (region.first - newest.stop) % label.cells - coming_bytes / label.cell_bytes
+        return cells < 2 * (newest.stop - newest.first)
+
+    def forget(self, region: Region, entry: Entry) -> bool:
+        """A block that could not be read. False if it has gone, or has moved meanwhile."""
+        if is_there := [*self.index.find([entry.id], [entry.stamp])] == [(0, region, entry)]:
+            self.index.discard(entry.id, entry.stamp)
+        return is_there
+
     def turn(self, now: float) -> bool:
         """True if the next should follow at once."""
         self._now = now
@@ -172,18 +184,19 @@ class Bay:
 
     def write(
         self,
-        blocks: list[Block],
+        old: dict[Region, list[Entry]],
+        new: list[Block],
         wear: Wear,
         commits: bool,
         done: Callable[[Exception | None], None],
     ) -> None:
-        """One call at a time."""
+        """One call at a time. The `old` blocks are copied from the drive itself."""
         drive = self.drive
         assert drive and not self._writes.calls
 
         def call() -> None:
             drive.wear = wear
-            drive.append(blocks)
+            drive.append([block for each in old.items() for block in drive.load(*each)] + new)
             if commits:
                 drive.commit()
 
@@ -252,12 +265,14 @@ class Spot(NamedTuple):
 
 
 def find(
-    bays: list[Bay], blocks: list[bytes], stamps: "Numbers | None", among: range
+    bays: list[Bay], blocks: list[bytes], stamps: "Numbers | None", among: range, mark: int = 0
 ) -> Iterator[tuple[int, Spot]]:
-    """As `Below.find`."""
+    """As `Below.find`, with a `mark` as in `DriveIndex.find`."""
     first, last = among.start, -1
     blocks, stamps = blocks[first : among.stop], stamps and stamps[first : among.stop]
-    each = [zip(bay.index.find(blocks, stamps), repeat(bay)) for bay in bays if bay.is_readable]
+    each = [
+        zip(bay.index.find(blocks, stamps, mark), repeat(bay)) for bay in bays if bay.is_readable
+    ]
     for (at, region, entry), bay in each[0] if len(each) == 1 else merge(*each, key=itemgetter(0)):
         if at > last:
             yield first + (last := at), Spot(bay, region, entry)

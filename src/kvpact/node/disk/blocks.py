@@ -14,7 +14,7 @@ def views(memory: memoryview, arena: Arena, start: int, size: int) -> list[memor
     if start not in arena.scattered:
         return [memory[start : start + footprint(size)]]
     extents = [memory[at : at + length] for at, length in arena.slices([start], 0, size)]
-    return [*extents, memoryview(bytes(footprint(size) - size))]
+    return [*extents, memoryview(bytearray(footprint(size) - size))]
 
 
 def blocks_of(

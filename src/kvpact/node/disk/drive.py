@@ -129,6 +129,21 @@ class Drive:
             for (entry, into), packed in zip(blocks, trailers, strict=True)
         ]
 
+    def load(self, region: Region, entries: Sequence[Entry]) -> list[Block]:
+        """Those that can be read, in buffers of their own, to be appended again."""
+        room, at = _aligned(sum([entry.size for entry in entries])), 0
+        rows: list[list[tuple[Entry, list[memoryview]]]] = []
+        for entry in entries:
+            if not rows or rows[-1][-1][0].end != entry.sector * SECTOR_BYTES:
+                rows.append([])
+            rows[-1].append((entry, [room[at : (at := at + entry.size)]]))
+        blocks: list[Block] = []
+        for row in rows:
+            with suppress(OSError):
+                read = zip(row, self.read(region, row), strict=True)
+                blocks += [(entry, trailer, data) for (entry, data), trailer in read if trailer]
+        return blocks
+
     def _append_in_a_row(self, blocks: Sequence[Block]) -> int:
         """With one write, as many of the first as the newest region takes without a gap."""
         if self._end is None:

@@ -5,7 +5,7 @@ times the memory. Every search consults the log, so no revoked block is found, w
 """
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.disk.layout import ENTRY, WRITE, Change, Entry, Region
@@ -19,6 +19,7 @@ GROUP_BYTES = 128 * ENTRY.size  # a search goes through one group
 class _Group:
     region: Region
     entries: bytes = b""  # the newest first
+    marks: bytearray = field(default_factory=bytearray)  # one for each, as in `DriveIndex.find`
 
     def offsets(self, prefix: bytes) -> Iterator[int]:
         """Of the entries that begin so."""
@@ -38,6 +39,7 @@ class DriveIndex:
         self.evicted = 0  # blocks, so far
         self._revoked = revoked
         self._groups: dict[Region, list[_Group]] = {}
+        self.marked: dict[Region, dict[_Group, None]] = {}  # those that may have a mark
         self._newest: IdTable[_Group] = IdTable()
         self._earlier: dict[bytes, list[_Group]] = {}  # an item for each further write of a block
 
@@ -50,6 +52,7 @@ class DriveIndex:
                 self._empty(group)
                 yield
             self._groups.pop(region, None)
+            self.marked.pop(region, None)
             return
         groups, stop = self._groups.setdefault(region, []), len(entries)
         while stop:
@@ -65,10 +68,10 @@ class DriveIndex:
         return self._newest.first(blocks) is not None
 
     def find(
-        self, blocks: list[bytes], stamps: Sequence[int] | None = None
+        self, blocks: list[bytes], stamps: Sequence[int] | None = None, mark: int = 0
     ) -> Iterator[tuple[int, Region, Entry]]:
         """Those writes, each with its place in `blocks`. A stamp of 0 stands for the one that the
-        drive got last."""
+        drive got last. A `mark` of 1 to 255 stays on each that is found, for `take_marked`."""
         at, last_group, offset = -1, None, 0
         while found := self._newest.first(blocks, at + 1):
             at, group = found
@@ -76,19 +79,31 @@ class DriveIndex:
             offset -= ENTRY.size  # a chain's blocks mostly lie in a row
             if group is not last_group or offset < 0 or not group.entries.startswith(block, offset):
                 last_group, offset = group, next(group.offsets(block))
-            if entry := self._entry_if(group, offset, stamp):
-                yield at, group.region, entry
-            elif block in self._earlier:
-                for other, start in self._places(block):
-                    if entry := self._entry_if(other, start, stamp):
-                        yield at, other.region, entry
-                        break
+            for own, start in self._places(block) if block in self._earlier else [(group, offset)]:
+                entry = Entry._make(ENTRY.unpack_from(own.entries, start))
+                if stamp in (0, entry.stamp) and not self._is_revoked(entry):
+                    if mark:
+                        own.marks[start // ENTRY.size] = mark
+                        self.marked.setdefault(own.region, {})[own] = None
+                    yield at, own.region, entry
+                    break
+
+    def take_marked(self, region: Region) -> Iterator[tuple[Entry, int]]:
+        """Each with its mark, which it loses."""
+        for group in filter(self.marked[region].__contains__, self._groups[region]):
+            while (at := len(group.marks.rstrip(b"\0")) - 1) >= 0:
+                entry = Entry._make(ENTRY.unpack_from(group.entries, at * ENTRY.size))
+                mark, group.marks[at] = group.marks[at], 0
+                if not self._is_revoked(entry):
+                    yield entry, mark
+        del self.marked[region]
 
     def discard(self, block: bytes, stamp: int) -> None:
         """Forgets that write, if it is listed."""
         if place := next(self._places(WRITE.pack(block, stamp)), None):
             group, at = place
             group.entries = group.entries[:at] + group.entries[at + ENTRY.size :]
+            del group.marks[at // ENTRY.size]
             self._unlist(block, group)
 
     def scan(self) -> Iterator[list[Entry]]:
@@ -111,10 +126,6 @@ class DriveIndex:
             for group in dict.fromkeys([newest, *reversed(self._earlier.get(block, []))]):
                 yield from ((group, at) for at in group.offsets(prefix))
 
-    def _entry_if(self, group: _Group, at: int, stamp: int) -> Entry | None:
-        entry = Entry._make(ENTRY.unpack_from(group.entries, at))
-        return entry if stamp in (0, entry.stamp) and not self._is_revoked(entry) else None
-
     def _is_revoked(self, entry: Entry) -> bool:
         log = self._revoked
         return entry.generation in log.retired or (
@@ -126,17 +137,20 @@ class DriveIndex:
         self.blocks += len(ids)
         if not self.holds_any(ids) and len(set(ids)) == len(ids):  # the usual case, at less cost
             group.entries = entries + group.entries
+            group.marks = bytearray(len(ids)) + group.marks
             return self._newest.put(b"".join(ids), group)
         for at in reversed(range(0, len(entries), ENTRY.size)):
             block, stamp = WRITE.unpack_from(entries, at)
             self.discard(block, stamp)
             group.entries = entries[at : at + ENTRY.size] + group.entries
+            group.marks.insert(0, 0)
             if held := self._newest.get(block):
                 self._earlier.setdefault(block, []).append(held)
             self._newest.put(block, group)
 
     def _empty(self, group: _Group) -> None:
         ids, group.entries = _ids(group.entries), b""
+        group.marks.clear()
         self.evicted += len(ids)
         if self._earlier.keys().isdisjoint(ids):
             self.blocks -= len(ids)

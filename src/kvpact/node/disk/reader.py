@@ -67,17 +67,11 @@ class Reader:
     def fetch_of(self, entry: Entry) -> _Fetch | None:
         return self._fetches.get(entry[:2])
 
-    def prefetch(self, blocks: list[bytes], stamps: "Numbers | None", least_age: float = 0) -> None:
-        """Only those that have got so far through their drive's ring."""
-        self.want(blocks, stamps, True, self.prefetch_bytes, least_age)
+    def prefetch(self, blocks: list[bytes], stamps: "Numbers | None") -> None:
+        self.want(blocks, stamps, True, self.prefetch_bytes)
 
     def want(
-        self,
-        blocks: list[bytes],
-        stamps: "Numbers | None",
-        is_use: bool,
-        most_bytes: int,
-        least_age: float = 0,
+        self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool, most_bytes: int
     ) -> None:
         """Line up the first of these that are only on a disk."""
         fetch, most_wanted = None, min(len(self._fetches) + AHEAD_BLOCKS, MOST_WANTED)
@@ -85,10 +79,9 @@ class Reader:
             for _, spot in find(self.bays, blocks, stamps, gap):
                 if most_bytes <= 0 or len(self._fetches) >= most_wanted:
                     return
-                if not least_age or spot.bay.age(spot.region) >= least_age:
-                    most_bytes -= spot.entry.size
-                    if spot.entry[:2] not in self._fetches:
-                        fetch = self._add(spot, is_use, fetch)
+                most_bytes -= spot.entry.size
+                if spot.entry[:2] not in self._fetches:
+                    fetch = self._add(spot, is_use, fetch)
 
     def hurry(self, spot: Spot, is_use: bool) -> _Fetch:
         """A request waits for this block."""
@@ -170,9 +163,8 @@ class Reader:
                 self.published.bring_back(segment, forks, fetch.is_use)
                 continue
             for entry, _, start in same:  # or offloads would go on finding it, and never mend it
-                fetch.bay.index.discard(*entry[:2])
                 index.arena.give(array("Q", [start]), entry.size)
-                index.stats.disk_damaged += 1
+                index.stats.disk_damaged += fetch.bay.forget(fetch.region, entry)
         self._end(fetch)
 
     def _end(self, fetch: _Fetch) -> None:

@@ -14,7 +14,7 @@ from kvpact.node.disk.gains import Gains
 from kvpact.node.disk.layout import Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
 from kvpact.node.disk.seam import Disks, Record
-from kvpact.node.disk.writer import RENEWAL_AGE, Writer
+from kvpact.node.disk.writer import Writer
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
@@ -117,7 +117,7 @@ class Tier:
             self._gains.count_new(segment.packed_ids)
 
     def keep(self, blocks: list[bytes]) -> None:
-        self.reader.prefetch(blocks, None, RENEWAL_AGE)
+        self.writer.keep(blocks)
 
     def discard(self, blocks: list[bytes], stamps: Numbers) -> None:
         for bay in self._bays:

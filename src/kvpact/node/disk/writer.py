@@ -7,6 +7,9 @@ An offer has a *merit*, which rises with how often its blocks have been wanted. 
 more of the budget must be spare. So savings settle where they keep out just what the drive cannot
 afford, and with enough of them every block is written. journal/disk-tier.md has the trials.
 
+A drive overwrites its oldest blocks. Those that were offered again meanwhile are *carried*: copied
+forward just before. So it keeps about what an LRU would.
+
 Nothing waits for a write, and a block that leaves memory before its turn is skipped.
 """
 
@@ -15,6 +18,7 @@ from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from heapq import nsmallest
 from math import inf
 from typing import NamedTuple
 
@@ -23,7 +27,7 @@ from kvpact.node.disk.blocks import blocks_of
 from kvpact.node.disk.budget import Allowance, Budget
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
-from kvpact.node.disk.layout import Wear
+from kvpact.node.disk.layout import Entry, Region, Wear
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import PLACE_BYTES, Loan
 from kvpact.node.memory.arena import Numbers
@@ -33,7 +37,12 @@ from kvpact.timing import COMMIT_S, SWEEP_S
 BATCH_BYTES, BATCH_BLOCKS = 32 << 20, 256  # in one call, unless one block is larger
 BATCH_SHARE = 1 / 8  # of memory is lent to all the drives' writes, at most
 MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
-RENEWAL_AGE = 0.5  # a block that is used when it is so far through the ring is written again
+CARRIED_BATCHES = 3  # at most, for each of new blocks
+MARKED_AGE = (
+    0.25  # an earlier use earns no second round of the ring, since most of the first is left
+)
+MARKS_A_MERIT = 15  # so that any fits a byte
+CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
 PROMPT_DISCOUNT = 1.5  # of merit: memory keeps the blocks that come back promptly
 MERIT_STEP = 0.5  # between any two, before the lot
 RETURNED_MERIT, HANDED_MERIT = 1 + MERIT_STEP, 16.0
@@ -81,7 +90,9 @@ class Writer:
         self._published, self._stats = index.published, index.stats
         self._allowance, self._gains = allowance, gains
         self._each_bytes = index.arena.capacity_bytes / len(bays)  # of memory, for each drive
-        self._batch_bytes = min(BATCH_BYTES, self._each_bytes * BATCH_SHARE)
+        self._batch_bytes = min(
+            BATCH_BYTES, self._each_bytes * BATCH_SHARE, bays[0].label.cell_bytes
+        )
         self._lines: dict[Bay, _Line] = {}  # once they are open
         self._has_left_some = True  # blocks in memory that no drive has, or is about to get
         self._sweep: Iterator[list[Segment]] | None = None
@@ -106,12 +117,17 @@ class Writer:
         merit = inf
         for segment in segments:
             merit = min(merit, merit_of(segment))  # a block is of no use without those before it
-            if not (segment.on_disk and self._seems_safe(segment)):
+            if segment.checked_at != self._ring_time:
                 self._line_up(_Offer(segment.packed_ids, segment.stamps, merit))
 
     def offer_handed(self, packed_ids: bytes, stamps: Numbers) -> None:
         """Another node had these on a disk, and is about to forget them."""
         self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT))
+
+    def keep(self, blocks: list[bytes]) -> None:
+        """As `Below.keep`."""
+        for gap in self._published.gaps(blocks):
+            list(find(self._bays, blocks, None, gap, int(RETURNED_MERIT * MARKS_A_MERIT)))
 
     def turn(self, now: float, is_ending: bool) -> bool:
         """True if the next should follow at once."""
@@ -133,6 +149,13 @@ class Writer:
     def _earned(self) -> float:
         """The budgets' `now`."""
         return self._stats.stored_bytes if self._allowance.share else self._index.clock_s
+
+    @property
+    def _ring_time(self) -> int:
+        """It moves on whenever the drives may have lost much."""
+        stats = self._stats
+        losses = stats.disk_errors + stats.disk_damaged
+        return stats.disk_bytes_written * CHECKS_A_ROUND // stats.disk_capacity_bytes + losses
 
     def _budget(self, wear: Wear, bay: Bay) -> Budget:
         if share := self._allowance.share:
@@ -183,20 +206,31 @@ class Writer:
                 self.offer([segment])
         return True
 
-    def _seems_safe(self, segment: Segment) -> bool:
-        """By its first block and its last, since they were mostly written together."""
-        last = segment.count - 1
-        return not (self._unsafe(segment, 0, 1) or (last and self._unsafe(segment, last, last + 1)))
-
-    def _unsafe(self, segment: Segment, start: int, stop: int) -> list[int]:
-        """Those of its blocks that the drives lack, will soon lose, or don't know as forks."""
+    def _lacked(self, segment: Segment, start: int, stop: int, merit: float) -> list[int]:
+        """Those of its blocks that the drives lack, or don't know as forks. It marks the others."""
         fork = segment.count - 1 if segment.is_fork else -1
-        safe = {
-            at
-            for at, spot in find(self._bays, segment.ids, segment.stamps, range(start, stop))
-            if spot.bay.age(spot.region) < RENEWAL_AGE and (at != fork or spot.is_fork)
-        }
-        return [at for at in range(start, stop) if at not in safe]
+        search = partial(find, self._bays, segment.ids, segment.stamps, range(start, stop))
+        spots = list(search())
+        if any(spot.bay.age(spot.region) >= MARKED_AGE for _, spot in spots):
+            list(search(int(merit * MARKS_A_MERIT)))
+        held = {at for at, spot in spots if at != fork or spot.is_fork}
+        return [at for at in range(start, stop) if at not in held]
+
+    def _carried(self, line: _Line, new_bytes: int) -> dict[Region, list[Entry]]:
+        """The marked blocks that the ring is about to overwrite, as far as the budget allows."""
+        index, carried, count, size_bytes = line.bay.index, dict[Region, list[Entry]](), 0, 0
+        for region in nsmallest(2 * CARRIED_BATCHES, index.marked):
+            if not line.bay.goes_soon(region, new_bytes + size_bytes):
+                break
+            for entry, mark in index.take_marked(region):
+                kept_bytes = self._kept_bytes(line, mark / MARKS_A_MERIT)
+                if line.budget.take(entry.footprint, self._earned, kept_bytes):
+                    line.charged_bytes += entry.footprint
+                    carried.setdefault(region, []).append(entry)
+                count, size_bytes = count + 1, size_bytes + entry.footprint
+                if max(count / BATCH_BLOCKS, size_bytes / self._batch_bytes) >= CARRIED_BATCHES:
+                    return carried
+        return carried
 
     def _write(self, line: _Line, now: float, is_ending: bool) -> None:
         batch, looked_at = _Batch(), 0
@@ -211,7 +245,8 @@ class Writer:
         if commits or batch.blocks:
             line.commit_s = inf if commits else line.commit_s
             wear = Wear(line.budget.spare_bytes(self._earned), self._index.clock_s)
-            line.bay.write(batch.blocks, wear, commits, partial(self._written, line, batch))
+            old = self._carried(line, batch.size_bytes) if batch.blocks else {}
+            line.bay.write(old, batch.blocks, wear, commits, partial(self._written, line, batch))
         elif batch.parts:  # the drives have them already
             self._written(line, batch, None)
 
@@ -225,8 +260,9 @@ class Writer:
                 stop, cut = start + max(room, 0), at + max(room, 0)
                 rest = _Offer(b"".join(ids[cut:]), offer.stamps[cut:], offer.merit)
             dealt += stop - start
-            unsafe = blocks_of(segment, self._unsafe(segment, start, stop), self._memory, arena)
-            blocks = [block for block in unsafe if block[0][:2] not in batch.writes]
+            numbers = self._lacked(segment, start, stop, offer.merit)
+            lacked = blocks_of(segment, numbers, self._memory, arena) if numbers else []
+            blocks = [block for block in lacked if block[0][:2] not in batch.writes]
             footprints = [entry.footprint for entry, _, _ in blocks]
             if not line.bay.label.fits(max(footprints, default=0)):
                 return None
@@ -238,7 +274,7 @@ class Writer:
             batch.blocks += blocks
             batch.size_bytes += sum(footprints)
             batch.writes.update([entry[:2] for entry, _, _ in blocks])
-            batch.loan += self._published.lend([(at, segment, start, stop)])
+            batch.loan += self._published.lend([(at, segment, start, stop)] if blocks else [])
             batch.parts.append((segment.ids[start:stop], segment.stamps[start:stop]))
             if rest:
                 break
@@ -256,7 +292,7 @@ class Writer:
             self._has_left_some = True
             return
         for ids, stamps in batch.parts:
-            self._published.note_on_disk(ids, stamps)
+            self._published.note_on_disk(ids, stamps, self._ring_time)
             self._gains.count_written(b"".join(ids))
             for other in self._bays:  # or the older copy could be the one that is found
                 if other is not line.bay and other.index.holds_any(ids):

@@ -277,10 +277,12 @@ class Published:
         if is_use and self.below:
             self.below.offer([held for _, held, _, _ in self.stretches(blocks)])
 
-    def note_on_disk(self, blocks: list[bytes], stamps: Numbers) -> None:
+    def note_on_disk(self, blocks: list[bytes], stamps: Numbers, checked_at: int) -> None:
         """A disk has these writes, whose ids differ."""
         for segment in self._isolate_exactly(blocks, stamps):
-            self.policy.note_on_disk(segment)
+            segment.checked_at = checked_at
+            if not segment.on_disk:
+                self.policy.note_on_disk(segment)
 
     def claimed(self, blocks: list[bytes], clock_s: float) -> None:
         """An offload has found these blocks, and so will not write them."""
@@ -722,5 +724,7 @@ class Published:
         return False
 
     def _record_fork(self, segment: Segment) -> None:
+        if segment.is_fork:
+            segment.checked_at = -1
         if self._persistence and segment.entries and segment.is_fork:
             self._persistence.mark_fork(segment.entries[-1])

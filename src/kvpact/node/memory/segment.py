@@ -72,6 +72,7 @@ class Segment(Struct, eq=False, gc=False):
     published: bool = True  # False once it has gone
     superseded: bool = False  # the node got later writes of these, so only exact keys find them
     on_disk: bool = False  # when it was last looked for there. Only a hint
+    checked_at: int = -1  # when that was, as the disks' writer counts
     from_disk: bool = False  # it was read from there, and so has no `entries`
     unserved: bool = False  # since it was read
 

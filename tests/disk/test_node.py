@@ -1,0 +1,157 @@
+"""`kvpact store --disk`, with real replicas."""
+
+import os
+import random
+import shutil
+import subprocess
+from urllib.request import urlopen
+
+import pytest
+from cluster import eventually, together_and_apart
+from disk.nodes import Stored, await_commit, disk_flags
+from membership.blocks import refusal, stop
+from raw import GENERATION, RawClient, block_id, retire
+
+from kvpact import Reason
+from kvpact.cli import main
+from kvpact.node.disk.drive import read_label
+from kvpact.node.disk.file import NAME, DriveFile
+
+pytestmark = pytest.mark.slow
+
+
+def id_on(folder):
+    with DriveFile(folder) as file:
+        return read_label(file).node_id
+
+
+@together_and_apart
+@pytest.mark.parametrize(("slice_bytes", "count"), [(1001, 1000), (70_000, 100), (1 << 19, 24)])
+def test_one_reload_brings_back_many_times_what_memory_holds(cluster, tmp_path, slice_bytes, count):
+    memory_bytes = 2 * slice_bytes * count // 4
+    node = cluster.node(memory_bytes, *disk_flags(tmp_path / "a", tmp_path / "b", capacity="64MiB"))
+    replica = cluster.replica(2, count, slice_bytes)
+    blocks = Stored(replica, count, node, at_once=count // 12)
+    assert node.stats().blocks <= count // 4
+    for _ in range(2):
+        assert blocks.matched(replica) == blocks.hits(replica) == count
+    assert all(replica.run("lookup", blocks.exact_keys).ok)
+    assert 1.4 * count <= node.stats().disk_hits <= 2 * count
+
+
+def test_reloads_that_push_each_others_blocks_out_of_memory_all_hit(cluster, tmp_path):
+    node = cluster.node("2MiB", *disk_flags(tmp_path, capacity="128MiB"))
+    replica = cluster.replica(2, 256, 128 << 10)
+    sets = [Stored(replica, 16, node, at_once=4) for _ in range(16)]
+    calls = [
+        replica.submit("reload", each.exact_keys, range(16 * n, 16 * n + 16))
+        for n, each in enumerate(sets)
+    ]
+    assert all(all(rank.result(20).ok) for call in calls for rank in call)
+    assert all(replica.holds(at, (sets[at // 16].name, at % 16)) for at in range(256))
+
+
+def test_a_match_has_its_prefix_read_and_nothing_after_it(cluster, tmp_path):
+    node = cluster.node("64MiB", *disk_flags(tmp_path))
+    replica = cluster.replica(2, 64)
+    hashes = [b"%d" % n for n in range(40)]
+    keys = list(replica.run("match", hashes).keys)
+    assert all(replica.run("offload", keys[:20] + keys[21:], range(39)).ok)
+    stop(node)  # which commits at once
+    node.start()
+    replica = cluster.replica(2, 64)
+    assert (found := replica.run("match", hashes)).leading_hits == 20
+    eventually(lambda: node.stats().blocks >= 20)
+    assert all(replica.run("reload", found.keys[:20], range(20)).ok)
+    assert node.stats().disk_bytes_read == 20 * 2 * 4096
+
+
+def test_with_the_default_budget_blocks_outlast_a_kill_and_the_file_never_grows(cluster, tmp_path):
+    node = cluster.node("1MiB", "--disk", tmp_path, "--disk-capacity", "16MiB")
+    blocks = Stored(cluster.replica(2, 256), 256, node)
+    await_commit()
+    sizes = {path.name: path.stat().st_size for path in tmp_path.iterdir()}
+    node.kill()
+    node.start()
+    assert blocks.hits(replica := cluster.replica(2, 256)) == 256
+    Stored(replica, 64, node)
+    assert blocks.hits(replica) == 256
+    assert {path.name: path.stat().st_size for path in tmp_path.iterdir()} == sizes
+    assert len(sizes) == 2 and sizes[NAME] == 16 << 20
+
+
+def test_damage_to_the_file_costs_only_the_blocks_that_it_touches(cluster, tmp_path):
+    node = cluster.node("1MiB", *disk_flags(tmp_path))
+    blocks, rng = Stored(cluster.replica(2, 512), 512, node, at_once=32), random.Random(0)
+    stop(node)
+    with (tmp_path / NAME).open("r+b") as file:
+        for _ in range(20):
+            os.pwrite(file.fileno(), b"damage", rng.randrange(1 << 20, 4 << 20))
+    node.start()
+    done = blocks.reload(cluster.replica(2, 512))
+    assert set(done.reasons) == {None, Reason.ABSENT} and sum(done.ok) >= 400
+
+
+def test_a_retirement_holds_when_only_one_disk_is_left_of_the_node(
+    cluster, tmp_path, own_cache_folder
+):
+    folders = [tmp_path / name for name in ("a", "b", "data")]
+    node = cluster.node("1MiB", *disk_flags(*folders[:2]), "--data-dir", folders[2])
+    retired, kept = ([block_id(f"{name} {n}") for n in range(16)] for name in "ab")
+    with RawClient(node.address) as client:
+        for block in retired + kept:
+            client.store(block, block, generation=GENERATION if block in retired else bytes(16))
+    await_commit()
+    retire(node.address, GENERATION)
+    node.kill()
+    node_id = id_on(folders[0])
+    for folder in (folders[0], folders[2], own_cache_folder):
+        shutil.rmtree(folder)
+    node.start()
+    eventually(lambda: node.stats().drives_well == 2)
+    with RawClient(node.address) as client:
+        assert not any(client.get(block, 16) for block in retired)
+        assert 0 < sum(client.get(block, 16) == block for block in kept) < 16
+    stop(node)
+    assert id_on(folders[0]) == node_id and node_id.hex() in (folders[2] / "kvpact.json").read_text()
+
+
+def test_a_mix_of_nodes_folders_is_refused_and_left_alone(cluster, tmp_path):
+    for name in "ab":
+        node = cluster.node("1MiB", *disk_flags(tmp_path / name), "--data-dir", tmp_path / name)
+        assert "is in use" in refusal(cluster.add_node("1MiB", *disk_flags(tmp_path / name)))
+        stop(node)
+    before = subprocess.check_output("cksum */*", shell=True, cwd=tmp_path)
+    for other in ("--disk", "--data-dir"):
+        node = cluster.add_node("2MiB", *disk_flags(tmp_path / "a"), other, tmp_path / "b")
+        assert "belong to different nodes" in refusal(node)
+    assert subprocess.check_output("cksum */*", shell=True, cwd=tmp_path) == before
+
+
+@pytest.mark.parametrize(
+    ("flags", "message"),
+    [
+        ("--disk {0}", "needs a --disk-capacity"),
+        ("--disk-capacity 1GiB", "need a --disk"),
+        ("--disk {0} --disk-capacity 100", "76.0 KiB or more"),
+        ("--disk {0} --disk-capacity 1MiB --disk-writes 0%", "--disk-writes is '0%'"),
+        ("--disk {0} --disk-capacity 1MiB --disk-writes lots", "--disk-writes is 'lots'"),
+        ("--disk {0} --disk {0} --disk-capacity 1MiB", "give each drive its own folder"),
+        ("--disk {0}/file --disk-capacity 1MiB", "cannot use --disk"),
+    ],
+)
+def test_a_mistake_in_the_flags_is_named(cluster, tmp_path, flags, message):
+    (tmp_path / "file").touch()
+    assert message in refusal(cluster.add_node("1MiB", *flags.format(tmp_path).split()))
+
+
+def test_status_and_metrics_show_hits_by_tier_and_wear(cluster, tmp_path, capsys):
+    node = cluster.node("1MiB", *disk_flags(tmp_path), "--metrics", scraped := cluster.address())
+    assert Stored(replica := cluster.replica(2, 256), 256, node, at_once=32).hits(replica) == 256
+    with urlopen(f"http://{scraped}/metrics") as page:
+        metrics = dict(line.split() for line in page.read().decode().splitlines() if line[0] != "#")
+    assert 128 <= float(metrics["kvpact_node_disk_hits_total"]) <= 256
+    assert float(metrics["kvpact_node_disk_lifetime_bytes"]) > 256 * 8192
+    assert main(["status", "--store", cluster.store, "--interval", "0.1"]) == 0
+    shown = capsys.readouterr().out
+    assert "1/1" in shown and "WEAR" in shown and "twice the disk would add 0.0 points" in shown

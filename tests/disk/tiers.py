@@ -1,0 +1,113 @@
+"""An index with a disk tier, whose drives' calls are made when the test says so."""
+
+import random
+from array import array
+
+from disk.devices import NODE, FakeDevice
+from indexes import complete, stamps_of
+
+from kvpact.node.disk.budget import Allowance
+from kvpact.node.disk.seam import Disks, Port
+from kvpact.node.disk.tier import Tier
+from kvpact.node.index.index import Index
+from kvpact.protocol import codes
+from kvpact.timing import TICK_S
+
+SIZE = 4000
+UNLIMITED = Allowance()
+
+
+def contents(block, stamp, size):
+    return random.Random(block + stamp.to_bytes(8)).randbytes(size)
+
+
+class Rig:
+    def __init__(self, memory_blocks=32, disk_bytes=2 << 20, allowance=UNLIMITED, drives=1):
+        self.devices, self.now = [FakeDevice() for _ in range(drives)], 0.0
+        self.hung = set()  # numbers of drives
+        ports = [
+            Port(f"drive {n}", lambda d=device: d, lambda *job, n=n: self.calls.append((n, *job)))
+            for n, device in enumerate(self.devices)
+        ]
+        self.disks, self.memory_blocks = Disks(NODE, disk_bytes, allowance, ports), memory_blocks
+        self._rng = random.Random(0)
+        self.restart()
+
+    def restart(self):
+        """As after a kill."""
+        self.calls, self.index = [], Index(self.memory_blocks * 4096)
+        self.memory = memoryview(bytearray(self.index.arena.capacity_bytes))
+        self.stats, self.published = self.index.stats, self.index.published
+
+        def learn(records):
+            self.index.revoke([entry for _, entry in records])
+
+        self.tier = Tier(self.disks, self.index, self.memory, self._rng, learn, lambda: None)
+        self.settle()
+
+    def turn(self):
+        self.index.clock_s = self.now
+        return self.tier.turn(self.now)
+
+    def make(self, job):
+        self.calls.remove(job)
+        try:
+            outcome = job[1]()
+        except OSError as error:
+            outcome = error
+        job[2](outcome)
+
+    def settle(self, for_s=0.0):
+        self.now += for_s
+        while self.turn() | bool(due := [job for job in self.calls if job[0] not in self.hung]):
+            for job in due:
+                self.make(job)
+        self.tier.count()
+
+    def store(self, blocks, size=SIZE, settle=True, **names):
+        """Returns the stamp of each block that it wrote."""
+        self.index.clock_s = self.now
+        tag, outcome = complete(self.index, blocks, size, **names)
+        writes = zip(blocks, stamps_of(tag, len(blocks)), outcome, strict=True)
+        stored = {block: stamp for block, stamp, code in writes if code == codes.STORED}
+        for block, stamp in stored.items():
+            data = contents(block, stamp, size)
+            for at, length in self._extents(block, stamp)[1]:
+                self.memory[at : at + length], data = data[:length], data[length:]
+        self.index.settle(tag, outcome)
+        if settle:
+            self.settle()
+        return stored
+
+    def has(self, blocks, stamps=()):
+        outcome, _ = self.index.look_up(blocks, self.index.order, array("Q", stamps))
+        return [code == codes.HIT for code in outcome]
+
+    def in_memory(self, blocks):
+        return self.published.has(blocks, array("Q", [0] * len(blocks)))
+
+    def serves(self, block, stamp=0):
+        """From memory. A hit must be the very write."""
+        if found := self._extents(block, stamp):
+            data = b"".join(self.memory[at : at + length] for at, length in found[1])
+            assert stamp in (0, found[0]) and data == contents(block, found[0], len(data))
+        return bool(found)
+
+    def reload(self, blocks, stamps=()):
+        stamps = array("Q", stamps or [0] * len(blocks))
+        stream, hits = self.tier.stream(blocks, stamps, True), []
+        for _ in range(100 + 2 * len(blocks)):
+            at = len(hits)
+            stop = at + stream.ready(at, len(blocks) - at)
+            hits += map(self.serves, blocks[at:stop], stamps[at:stop])
+            self.published.touch(blocks[at:stop], self.now)
+            self.settle(TICK_S if at == stop else 0)
+            if stop == len(blocks):
+                return hits
+        raise AssertionError("the reload gets no further")
+
+    def _extents(self, block, stamp):
+        for _, segment, at, _ in self.index.find([block], self.index.order, array("Q", [stamp]))[1]:
+            extents = self.index.arena.slices([segment.starts[at]], 0, segment.origin.size)
+            return segment.stamps[at], extents
+        return None
