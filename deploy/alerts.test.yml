@@ -32,6 +32,20 @@ tests:
           - exp_labels: {severity: warning, instance: cut}
             exp_annotations: {summary: "Store node cut serves, but cannot reach etcd."}
 
+  - name: a sick drive, but not one that is being indexed
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_node_drives{instance="sick"}', values: 8x7}
+      - {series: 'kvpact_node_drives_well{instance="sick"}', values: 8 7x6}
+      - {series: 'kvpact_node_drives{instance="restarted"}', values: 8x7}
+      - {series: 'kvpact_node_drives_well{instance="restarted"}', values: 8x6 0}
+    alert_rule_test:
+      - alertname: KvpactDriveSick
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: sick}
+            exp_annotations: {summary: "A drive of store node sick is full, hangs or fails."}
+
   - name: a node that flaps, counted once a replica, but not one that healed
     interval: 15s
     input_series:

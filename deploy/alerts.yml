@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "Store node {{ $labels.instance }} cannot answer for over 10% of the time."
 
+      - alert: KvpactDriveSick
+        expr: kvpact_node_drives_well < kvpact_node_drives
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A drive of store node {{ $labels.instance }} is full, hangs or fails."
+
       - alert: KvpactNodeOverloaded
         expr: rate(kvpact_node_shed_jobs_total[2m]) > 0
         for: 5m

@@ -67,7 +67,9 @@ class NodesWithDisks(Nodes):
         memory_bytes, self._calls = MEMORY_BLOCKS * BLOCK_BYTES, []
         allowance = Allowance(share=share * OVERHEAD) if share < 1 else Allowance()
         port = Port("memory", MemoryDevice, lambda *job: self._calls.append(job))
-        disks = Disks(bytes(16), int(memory_bytes * times * OVERHEAD) + FIXED_BYTES, allowance, [port])
+        disks = Disks(
+            bytes(16), int(memory_bytes * times * OVERHEAD) + FIXED_BYTES, allowance, [port]
+        )
         self.tiers = [
             Tier(disks, index, memoryview(bytearray(memory_bytes)), random.Random(0), list, list)
             for index in self.indexes

@@ -73,7 +73,8 @@ def test_with_the_default_budget_blocks_outlast_a_kill_and_the_file_never_grows(
     sizes = {path.name: path.stat().st_size for path in tmp_path.iterdir()}
     node.kill()
     node.start()
-    assert blocks.hits(replica := cluster.replica(2, 256)) == 256
+    replica = cluster.replica(2, 256)
+    assert blocks.hits(replica) == 256
     Stored(replica, 64, node)
     assert blocks.hits(replica) == 256
     assert {path.name: path.stat().st_size for path in tmp_path.iterdir()} == sizes
@@ -113,7 +114,9 @@ def test_a_retirement_holds_when_only_one_disk_is_left_of_the_node(
         assert not any(client.get(block, 16) for block in retired)
         assert 0 < sum(client.get(block, 16) == block for block in kept) < 16
     stop(node)
-    assert id_on(folders[0]) == node_id and node_id.hex() in (folders[2] / "kvpact.json").read_text()
+    assert (
+        id_on(folders[0]) == node_id and node_id.hex() in (folders[2] / "kvpact.json").read_text()
+    )
 
 
 def test_a_mix_of_nodes_folders_is_refused_and_left_alone(cluster, tmp_path):

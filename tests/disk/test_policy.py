@@ -105,7 +105,13 @@ def test_a_chain_in_use_outlasts_many_rounds_of_the_ring_and_is_written_once_in_
 
 @pytest.mark.parametrize(
     ("share", "gap", "for_space", "for_budget"),
-    [(None, 60, 0, 0), (None, 260, 1, 0), (None, 600, 0, 0), (0.001, 100, 0, 1), (0.001, 400, 0, 0)],
+    [
+        (None, 60, 0, 0),
+        (None, 260, 1, 0),
+        (None, 600, 0, 0),
+        (0.001, 100, 0, 1),
+        (0.001, 400, 0, 0),
+    ],
 )
 def test_a_miss_counts_as_a_gain_only_of_what_would_have_kept_it(
     rng, share, gap, for_space, for_budget

@@ -54,7 +54,8 @@ def test_a_node_starts_and_serves_beside_a_drive_that_hangs(drive, cluster, tmp_
     with drive.sick(Sickness(hung=True)):
         time.sleep(0.2)
         node.start()
-        assert Stored(replica := cluster.replica(2, 256), 8).hits(replica) == 8
+        replica = cluster.replica(2, 256)
+        assert Stored(replica, 8).hits(replica) == 8
         assert node.stats().drives_well == 0
     eventually(lambda: blocks.hits(replica) == 256)
 
@@ -91,7 +92,8 @@ def test_blocks_and_a_confirmed_retirement_outlast_a_power_cut(drive, cluster, o
     node.start()
     assert is_retired(node.address, GENERATION)
     eventually(lambda: node.stats().drives_well)
-    assert blocks.hits(replica := cluster.replica(2, 512)) == 512
+    replica = cluster.replica(2, 512)
+    assert blocks.hits(replica) == 512
     assert set(unsynced.reload(replica).reasons) <= {None, Reason.ABSENT}
     assert not node.stats().disk_damaged
 

@@ -20,6 +20,10 @@ HEADINGS = (
     *("STORED/S", "HITS/S", "MISSES/S", "ONCE HELD", "EVICTED/S", "EVICTION AGE", "UP"),
 )
 LOAD_HEADINGS = ("NODE", "BUSY IN", "BUSY OUT", "WAIT IN", "WAIT OUT", "SHED/S", "STALLED")
+DISK_HEADINGS = (
+    *("NODE", "DRIVES", "FILL", "CAPACITY", "BLOCKS", "HITS/S", "READ/S", "WRITTEN/S"),
+    *("SKIPPED/S", "WRITES/DAY", "WEAR", "BUDGET LEFT"),
+)
 
 
 def add_parser(subparsers: Any) -> None:
@@ -139,14 +143,20 @@ def _table(status: "StoreStatus") -> str:
     lines = _aligned([HEADINGS, *map(_row, status.nodes)], left=2)
     if loads := [_load_row(node) for node in status.nodes if node.stats]:
         lines += ["", *_aligned([LOAD_HEADINGS, *loads], left=1)]
+    if tiered := [node for node in status.nodes if node.stats and node.stats["drives"]]:
+        lines += ["", *_aligned([DISK_HEADINGS, *map(_disk_row, tiered)], left=1)]
     down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
     drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
     lines += ["", *down, *drained, _summary(status)]
     if ratios := status.hit_ratios:
         lines.append(
-            f"hit ratio {ratios['1']:.1%}; it would be about {ratios['0.5']:.1%} at half the "
+            "memory's "
+            * bool(tiered)
+            + f"hit ratio {ratios['1']:.1%}; it would be about {ratios['0.5']:.1%} at half the "
             f"capacity, {ratios['2']:.1%} at twice, and {ratios['4']:.1%} at four times"
         )
+    if tiered:
+        lines.append(_tiers(tiered))
     if status.trouble:
         lines.append(f"these are the nodes last known: {status.trouble}")
     return _text(lines)
@@ -181,6 +191,37 @@ def _load_row(node: "NodeStatus") -> Sequence[str]:
     waits = [f"{1000 * (stats[f'wait_{way}_s'] or 0):,.0f} ms" for way in ("in", "out")]
     shed = f"{rates['shed_in'] + rates['shed_out']:,.1f}" if rates else "-"
     return [node.address, *busy, *waits, shed, f"{stats['stalled_share']:.0%}"]
+
+
+def _disk_row(node: "NodeStatus") -> Sequence[str]:
+    assert node.stats
+    stats, rates = {name: value or 0 for name, value in node.stats.items()}, node.rates
+    capacity, spare = stats["disk_capacity_bytes"], node.stats["disk_spare_bytes"]
+    cells = [node.address, f"{stats['drives_well']}/{stats['drives']}"]
+    cells += [f"{stats['disk_used_bytes'] / capacity:.0%}", format_size(capacity)]
+    cells += [f"{stats['disk_blocks']:,}"]
+    if rates:
+        cells += [f"{rates['disk_hits']:,.0f}", format_size(rates["disk_bytes_read"])]
+        cells += [format_size(rates["disk_bytes_written"]), f"{rates['disk_skipped']:,.0f}"]
+        cells += [f"{rates['disk_bytes_written'] * 86400 / capacity:,.1f}"]
+    else:
+        cells += ["-"] * 5
+    cells += [f"{stats['disk_lifetime_bytes'] / capacity:,.1f}"]
+    return [*cells, "unlimited" if spare is None else format_size(max(spare, 0))]
+
+
+def _tiers(nodes: Sequence["NodeStatus"]) -> str:
+    hits, from_disks, stored, for_space, for_budget = (
+        sum(node.stats[name] or 0 for node in nodes if node.stats)
+        for name in ("hits", "disk_hits", "published", "missed_for_space", "missed_for_budget")
+    )
+    wanted = max(hits + stored, 1)
+    return (
+        f"since their start, {max(hits - from_disks, 0) / wanted:.1%} hit in memory and "
+        f"{from_disks / wanted:.1%} on disk; twice the disk would add "
+        f"{100 * for_space / wanted:.1f} points, and unlimited writes up to "
+        f"{100 * for_budget / wanted:.1f}"
+    )
 
 
 def _summary(status: "StoreStatus") -> str:

@@ -33,6 +33,30 @@ _COUNTERS = {
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
     "evicted": ("evicted_blocks", "Blocks dropped to make room."),
 }
+_DISK_GAUGES = {
+    "drives": "Drives given with --disk.",
+    "drives_well": "Those that are indexed, and neither hang nor fail.",
+    "disk_capacity_bytes": "Space for blocks on all drives.",
+    "disk_used_bytes": "Space of the regions that hold blocks.",
+    "disk_blocks": "Blocks on the drives.",
+    "disk_lifetime_bytes": "Bytes written to the drives, by earlier processes too.",
+}
+_DISK_COUNTERS = {
+    "disk_hits": ("disk_hits", "Those of the hits that were read from a drive."),
+    "disk_bytes_read": ("disk_read_bytes", "Bytes read from the drives into memory."),
+    "disk_bytes_written": ("disk_written_bytes", "Bytes written to the drives."),
+    "disk_evicted": ("disk_evicted_blocks", "Blocks overwritten on the drives."),
+    "disk_declined": ("disk_declined_blocks", "Blocks not written, to keep within the budget."),
+    "disk_skipped": ("disk_skipped_blocks", "Blocks that left memory before a drive got to them."),
+    "disk_damaged": ("disk_damaged_blocks", "Blocks that could not be read back."),
+    "disk_errors": ("disk_errors", "Calls on a drive that failed."),
+    "disk_late": ("disk_late_requests", "Reloads that gave up waiting for a drive."),
+    "missed_for_space": ("missed_for_space_blocks", "Misses that twice the disk would have hit."),
+    "missed_for_budget": (
+        "missed_for_budget_blocks",
+        "Misses that unlimited writes would have hit.",
+    ),
+}
 # Each has a field of `NodeStats` for either direction of the link.
 _LINK: dict[str, tuple[type[CounterMetricFamily | GaugeMetricFamily], str, str]] = {
     "busy_{}_s": (CounterMetricFamily, "link_busy_seconds", "Time with a turn in flight."),
@@ -64,9 +88,9 @@ class NodeMetrics(Collector):
             ("revocations", "Entries in force of the log of revocations.", len(revoked.entries)),
         ):
             yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
-        for field, about in _GAUGES.items():
+        for field, about in (_GAUGES | (_DISK_GAUGES if stats.drives else {})).items():
             yield GaugeMetricFamily(f"kvpact_node_{field}", about, getattr(stats, field))
-        for field, (name, about) in _COUNTERS.items():
+        for field, (name, about) in (_COUNTERS | (_DISK_COUNTERS if stats.drives else {})).items():
             yield CounterMetricFamily(f"kvpact_node_{name}", about, getattr(stats, field))
         for field, (kind, name, about) in _LINK.items():
             family = kind(f"kvpact_node_{name}", about, labels=["direction"])
@@ -76,6 +100,9 @@ class NodeMetrics(Collector):
         if stats.eviction_age_s is not None:
             about = "How long the last evicted blocks had been stored."
             yield GaugeMetricFamily("kvpact_node_eviction_age_seconds", about, stats.eviction_age_s)
+        if stats.disk_spare_bytes is not None:
+            about = "Bytes that the drives' budgets would allow now."
+            yield GaugeMetricFamily("kvpact_node_disk_spare_bytes", about, stats.disk_spare_bytes)
         if stats.hit_ratio is not None:
             about = "Of the bytes lately wanted, those held. Estimated, unless the scale is 1."
             ratios = GaugeMetricFamily("kvpact_node_hit_ratio", about, labels=["capacity_scale"])

@@ -219,6 +219,7 @@ class Writer:
     def _carried(self, line: _Line, new_bytes: int) -> dict[Region, list[Entry]]:
         """The marked blocks that the ring is about to overwrite, as far as the budget allows."""
         index, carried, count, size_bytes = line.bay.index, dict[Region, list[Entry]](), 0, 0
+        most_bytes = min(BATCH_BYTES, line.bay.label.cell_bytes)
         for region in nsmallest(2 * CARRIED_BATCHES, index.marked):
             if not line.bay.goes_soon(region, new_bytes + size_bytes):
                 break
@@ -228,7 +229,7 @@ class Writer:
                     line.charged_bytes += entry.footprint
                     carried.setdefault(region, []).append(entry)
                 count, size_bytes = count + 1, size_bytes + entry.footprint
-                if max(count / BATCH_BLOCKS, size_bytes / self._batch_bytes) >= CARRIED_BATCHES:
+                if max(count / BATCH_BLOCKS, size_bytes / most_bytes) >= CARRIED_BATCHES:
                     return carried
         return carried
 
