@@ -88,9 +88,9 @@ class NodeMetrics(Collector):
             ("revocations", "Entries in force of the log of revocations.", len(revoked.entries)),
         ):
             yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
-        for field, about in (_GAUGES | (_DISK_GAUGES if stats.drives else {})).items():
+        for field, about in (_GAUGES | _DISK_GAUGES).items():
             yield GaugeMetricFamily(f"kvpact_node_{field}", about, getattr(stats, field))
-        for field, (name, about) in (_COUNTERS | (_DISK_COUNTERS if stats.drives else {})).items():
+        for field, (name, about) in (_COUNTERS | _DISK_COUNTERS).items():
             yield CounterMetricFamily(f"kvpact_node_{name}", about, getattr(stats, field))
         for field, (kind, name, about) in _LINK.items():
             family = kind(f"kvpact_node_{name}", about, labels=["direction"])
