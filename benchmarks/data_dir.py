@@ -62,13 +62,13 @@ def frames_of_a_request(blocks, slice_bytes, reload=True):
     ids = b"".join(place + os.urandom(12) for _ in positions)
     packed = array("H", positions).tobytes()
     offload = Offload(os.urandom(16), b"g" * 16, blocks, RANKS, RANKS * slice_bytes)
-    parts = [Part(rank, rank * slice_bytes, slice_bytes) for rank in range(RANKS)]
+    parts = [Part((rank,), (rank * slice_bytes,), slice_bytes) for rank in range(RANKS)]
     job = Job(os.urandom(16), blocks * offload.block_bytes, patience_s=1)
     requests = [
         Walk(1, ids, os.urandom(SUCCESSOR_BYTES * blocks)),
         *[Put(1, offload, part, packed, ids) for part in parts],
         Settle(offload.tag, bytes([codes.STORED]) * blocks, 1),
-        *[Get(1, job, part, ids, blocks, True, not part.rank) for part in parts if reload],
+        *[Get(1, job, part, ids, blocks, True, 0 in part.ranks) for part in parts if reload],
     ]
     return [
         (msgpack.encode(request), array("Q", positions if isinstance(request, Put) else []))

@@ -188,9 +188,9 @@ def long_offload_is_not_held():
 
 
 def verdict_is_sent_once():
-    def forget(send_verdict, nodes, state, task, verdict):
-        send_verdict(nodes, state, task, verdict)
-        nodes._loop.before_sleep.append(lambda: nodes._acknowledged(state, task))
+    def forget(send_verdict, nodes, state, notice):
+        send_verdict(nodes, state, notice)
+        nodes._loop.before_sleep.append(lambda: nodes._acknowledged(state, notice))
 
     return _wrap(Nodes, "_send_verdict", forget)
 
@@ -215,7 +215,7 @@ def only_the_sender_aborts():
     """Of ranks that share a shard, those that sent no slices keep a failure to themselves."""
 
     def reticent(give, verdicts, task, verdict):
-        if not task.sent_by_twin or codes.any_yes(verdict):
+        if task.step or codes.any_yes(verdict):
             give(verdicts, task, verdict)
 
     return _wrap(Verdicts, "give", reticent)

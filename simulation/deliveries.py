@@ -103,7 +103,7 @@ class Deliveries:
             delivery = self._delivery(link.process, put.offload.tag)
             delivery.began_s = min(delivery.began_s, self._clock.now)
             for position in _positions(put):
-                delivery.shards[position].add(put.part.rank)
+                delivery.shards[position].update(put.part.ranks)
         elif frame.tag == SETTLE_TAG:
             tag = msgpack.decode(frame.message, type=Settle).tag
             if tag in self._shipments:

@@ -31,7 +31,7 @@ def node_of(key, operation):
     else:
         key = hash_of(key)
         shards = [setup.shard_of(rank) for rank in range(setup.ranks)]
-        layout = ShardLayout(0, shards, [setup.slice_sizes[shard] for shard in shards])
+        layout = ShardLayout([0], shards, [setup.slice_sizes[shard] for shard in shards])
         generation = generation_id(operation.first.completion.generation)
         scope = layout.scope(NAMESPACE.fields(), generation, ",".join(n.address for n in nodes))
         place = block_ids(scope, bytes([len(key)]), key, b"")[:8]

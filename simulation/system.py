@@ -224,7 +224,9 @@ class ExecutorProcess(Process):
         for handle, operation in self._service.operations.open.items():
             if (task := operation.task) and task.offload and task.offload.tag == tag:
                 calls = self.rank.calls.values() if handle >= 0 else ()
-                call = next((call for call in calls if call.slots == list(task.slots)), None)
+                call = next(
+                    (call for call in calls if call.slots == list(task.slices.slots[0])), None
+                )
                 return self._knowers(operation), call
         raise AssertionError("slices are sent for an offload that is over")
 

@@ -67,7 +67,7 @@ def encode_frame(message, slices=(), link_hash=None):
 def get_request(request_id, blocks, size, stamps=()):
     count = len(blocks) // ID_BYTES
     job = Job(os.urandom(ID_BYTES), count * size, patience_s=60)
-    part, wanted = Part(0, 0, size), array("Q", stamps).tobytes()
+    part, wanted = Part((0,), (0,), size), array("Q", stamps).tobytes()
     return Get(request_id, job, part, blocks, count, patient=False, counts=True, wanted=wanted)
 
 
@@ -152,7 +152,7 @@ class RawClient(RawLink):
     def put(self, block, data, ranks=1, generation=GENERATION):
         """Stage rank 0's slice, and return the offload's tag."""
         offload = Offload(os.urandom(16), generation, 1, ranks, ranks * len(data))
-        self.ask(Put(1, offload, Part(0, 0, len(data)), bytes(2), block), [data])
+        self.ask(Put(1, offload, Part((0,), (0,), len(data)), bytes(2), block), [data])
         return offload.tag
 
     def settle(self, tag, code=codes.STORED):

@@ -64,6 +64,8 @@ RAMP_S: Final = 3.0
 """A node that is back gets its whole share again over this time."""
 IDLE_LINK_S: Final = 120.0
 """An unused link in a large store is then closed. At the peak a rank uses each within 20 s."""
+IDLE_STRIPE_S: Final = 25.0
+"""A further connection to a node is closed sooner, but outlasts that gap too."""
 ADDRESS_CHECK_S: Final = 8.0
 """An executor checks this often that an address of a fixed list still leads where its link does."""
 LOG_POLL_S: Final = 2.0

@@ -93,7 +93,7 @@ def test_a_sender_that_never_gives_its_trickle_up_is_overtaken(cluster):
     """As when it is paused, and its kernel goes on sending."""
     address, block = cluster.node().address, block_id("a")
     slow, rival = (Offload(os.urandom(16), GENERATION, 1, 1, SLICE_BYTES) for _ in range(2))
-    put = Put(2, slow, Part(0, 0, SLICE_BYTES), bytes(2), block)
+    put = Put(2, slow, Part((0,), (0,), SLICE_BYTES), bytes(2), block)
     frame, began_s = io.BytesIO(encode_frame(put, [bytes(SLICE_BYTES)])), time.monotonic()
     with RawClient(address) as sender, RawClient(address) as other:
         assert sender.ask(Claim(1, slow, bytes(2), block, 60)).codes == bytes([codes.STAGED])

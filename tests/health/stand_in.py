@@ -9,12 +9,13 @@ from random import Random
 from types import SimpleNamespace
 from unittest import mock
 
-from kvpact.backends.base import CLAIM, GET, OFFER, PUT, Slots, Task
+from kvpact.backends.slices import Slots
+from kvpact.backends.task import CLAIM, GET, OFFER, PUT, Task
 from kvpact.executor.transfer import transfers
 from kvpact.health.tracker import Healed, Tracker
 from kvpact.ipc.table import Table
 from kvpact.protocol import codes
-from kvpact.protocol.messages import LogPage, Offload, Part
+from kvpact.protocol.messages import LogPage, Offload
 from kvpact.protocol.revocations import Log
 
 STEP_S = 0.005
@@ -49,7 +50,7 @@ class Backend:
         self.models, self._context = nodes, context
 
     def places(self, task):
-        return task.hashes
+        return array("Q", task.ids)[::2]
 
     def client(self, node):
         return Client(node, self, self._context)
@@ -76,10 +77,10 @@ class Client:
 
     def __init__(self, node, backend, context):
         self._node, self._backend, self._model = node, backend, backend.models[node]
-        self._listener, self._slice_bytes = context.listener, context.slots.slice_bytes
+        self._listener, self._slice_bytes = context.listener, context.slice_bytes
 
-    def takes_offer(self, slices):
-        return self._backend.grants_turns and slices * self._slice_bytes <= 1 << 20
+    def takes_offer(self, batch):
+        return self._backend.grants_turns and len(batch.positions) * self._slice_bytes <= 1 << 20
 
     def probe(self):
         model = self._model
@@ -99,8 +100,8 @@ class Client:
         answer = batch, bytes([code]) * count, [1] * count
         self._queue(size, batch, lambda: self._listener.finished(*answer), writes)
 
-    def settle(self, task, verdict, done):
-        self._queue(0, None, lambda: (self._backend.settled.append(task.offload), done()))
+    def settle(self, notice, done):
+        self._queue(0, None, lambda: (self._backend.settled.append(notice.offload), done()))
 
     def read_log(self, known_sum, skip, done):
         self._queue(0, None, lambda: done(LogPage(0, self.log_sum, 0, b"")))
@@ -141,22 +142,19 @@ class Rank:
         ):
             table = Table(memoryview(bytearray(4 << 20)))
             told = self._done, self._report, lambda handle: None
-            self.transfers = transfers.Transfers("", 0, network, slots, *told, table)
+            self.transfers = transfers.Transfers("", (0,), 1, network, [slots], *told, table)
         self.backend = self.transfers.backend
         self.run(0.1)
 
-    def start(self, step, *runs, placed=False):
+    def start(self, step, *runs, placed=True):
         """Each run is a place and a number of blocks."""
         stops = list(itertools.accumulate((count for _, count in runs), initial=0))
         count = stops[-1]
         blocks = [next(self._names).to_bytes(16) for _ in range(count)]
         offload = Offload(blocks[0], bytes(16), count, 1, 1) if step in (PUT, CLAIM) else None
-        zeroes, unhealthy = array("Q", bytes(8 * count)), bytearray([codes.NODE_UNHEALTHY]) * count
         ids = b"".join(block.ljust(16) for block in blocks)
-        task = Task(0, Part(0, 0, 1), ids, zeroes, range(count), offload, unhealthy, zeroes[:])
-        task.stretches = [(place, stops[n], stops[n + 1]) for n, (place, _) in enumerate(runs)]
-        task.placed = placed
-        self.transfers.start(task, step)
+        stretches = [(place, stops[n], stops[n + 1]) for n, (place, _) in enumerate(runs)]
+        self.transfers.start(task := Task(0, step, ids, stretches * placed, offload=offload))
         return task
 
     def run(self, seconds):

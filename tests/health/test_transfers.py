@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 from health.stand_in import Client, Rank
 
-from kvpact.backends.base import CLAIM, GET, OFFER, PUT
+from kvpact.backends.task import CLAIM, GET, OFFER, PUT
 from kvpact.protocol import codes
 from kvpact.timing import IDLE_LINK_S, LONGEST_WAIT_S, NODE_SILENCE_S, STILL_S, TICK_S
 

@@ -69,7 +69,8 @@ def nonsense_frame(requests):
     slices = []
     if isinstance(request, Put) and rng.random() < 0.95:
         size, count = rng.choice([1, 700, 40_000]), rng.randint(1, 3)
-        request.part.slice_bytes, slices = size, [bytes(size)] * count
+        request.part = Part(request.part.ranks, request.part.offsets, size)
+        slices = [bytes(size)] * count * len(request.part.ranks)
         request.positions = array("H", rng.choices([0, 1, 2, 4095], k=count)).tobytes()
         request.blocks = b"".join(bytes([rng.randrange(6)]) * 16 for _ in range(count))
         request.stamps = rng.choice([b"", b"", rng.randbytes(8 * count)])
@@ -130,7 +131,7 @@ def test_requests_that_mean_nothing(cluster, seed):
 def test_packed_lists_that_do_not_match_close_only_their_link(cluster, positions, blocks):
     node, offload = cluster.node("1MiB"), Offload(bytes(16), b"g" * 16, 2, 1, 1)
     with RawClient(node.address) as client, pytest.raises(ConnectionError):
-        client.ask(Put(1, offload, Part(0, 0, 1), positions, blocks), [b"x"])
+        client.ask(Put(1, offload, Part((0,), (0,), 1), positions, blocks), [b"x"])
     assert serves(node)
 
 
@@ -197,7 +198,7 @@ def test_a_shortage_of_descriptors_costs_only_the_clients_that_do_not_fit(cluste
 
 def half_a_put(client, size):
     offload = Offload(os.urandom(16), b"g" * 16, 1, 1, size)
-    frame = encode_frame(Put(1, offload, Part(0, 0, size), bytes(2), A), [bytes(size)])
+    frame = encode_frame(Put(1, offload, Part((0,), (0,), size), bytes(2), A), [bytes(size)])
     client.sock.sendall(frame[: size // 2])
 
 

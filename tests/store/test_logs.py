@@ -45,7 +45,7 @@ def put(client, block, stamp=0, ranks=1, rank=0, tag=None):
     """With a `stamp` it makes a copy. Returns the offload's tag."""
     offload = Offload(tag or os.urandom(16), GENERATION, 1, ranks, 4 * ranks)
     originals = array("Q", [stamp] * bool(stamp)).tobytes()
-    part = Part(rank, 4 * rank, 4)
+    part = Part((rank,), (4 * rank,), 4)
     client.ask(Put(1, offload, part, bytes(2), block, stamps=originals), [b"data"])
     return offload.tag
 

@@ -49,7 +49,7 @@ def test_a_node_lists_the_identities_that_it_holds_and_those_in_use(cluster):
 
 def test_a_node_says_that_it_works_while_a_frame_arrives_slowly(cluster):
     offload = Offload(os.urandom(16), GENERATION, 1, 1, 3000)
-    frame = encode_frame(Put(7, offload, Part(0, 0, 3000), bytes(2), A), [bytes(3000)])
+    frame = encode_frame(Put(7, offload, Part((0,), (0,), 3000), bytes(2), A), [bytes(3000)])
     with RawClient(cluster.node("1MiB").address) as client:
         client.send(Identify(b"i" * 16, GENERATION, ""))
         client.sock.sendall(frame[:1000])
@@ -71,7 +71,7 @@ def test_the_last_slice_of_an_overtaken_write_waits_for_its_rivals_verdict(
     cluster, verdict, answer
 ):
     offload = Offload(b"o" * 16, GENERATION, 1, 2, 2)
-    first, last = (Put(7, offload, Part(n, n, 1), bytes(2), A) for n in range(2))
+    first, last = (Put(7, offload, Part((n,), (n,), 1), bytes(2), A) for n in range(2))
     with RawClient(cluster.node("1MiB").address) as client:
         assert client.ask(first, [b"x"]).codes == bytes([codes.STAGED])
         time.sleep(QUIET_S)  # so that a rival may overtake it

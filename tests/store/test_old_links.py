@@ -46,7 +46,7 @@ def arrives_late(link, request, slices=()):
 def test_a_late_duplicate_neither_hides_nor_replaces_a_newer_write(link, size, with_verdict):
     first, second = b"1" * size, b"2" * size
     offload = Offload(os.urandom(16), GENERATION, 1, 1, size)
-    put = Put(1, offload, Part(0, 0, size), bytes(2), BLOCK)
+    put = Put(1, offload, Part((0,), (0,), size), bytes(2), BLOCK)
     stuck_with_slices, stuck_with_verdict, latest = link(1), link(2), link(3)
     assert latest.ask(put, [first]).codes == bytes([codes.STORED])
     latest.settle(offload.tag)

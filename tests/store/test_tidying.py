@@ -246,7 +246,7 @@ def test_a_node_grants_no_turn_for_a_large_block_until_it_has_made_most_of_the_r
     link.send = lambda message, payload: sent.append(message)
     node = Node(network, None, None, index, lambda: 0.0)
     opened[0](link, b"")
-    ask = Ask(1, Job(b"j" * 16, size, 10), Part(0, 0, size), 1, 1)
+    ask = Ask(1, Job(b"j" * 16, size, 10), Part((0,), (0,), size), 1, 1)
     link.handler.on_frame(msgpack.encode(ask), array("Q"), 0)
     assert node.turn() == 0 and not sent
     for _ in range(MANY // TURN_WORK):

@@ -12,13 +12,14 @@ from random import Random
 from types import SimpleNamespace
 from unittest import mock
 
-from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Slots, Task, own_stamps
+from kvpact.backends.slices import Slots
+from kvpact.backends.task import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Task
 from kvpact.executor.transfer import transfers
 from kvpact.ipc.table import Table
 from kvpact.keys.chains import Groups
 from kvpact.keys.identity import split_ids
 from kvpact.protocol import codes
-from kvpact.protocol.messages import STARTING, LogPage, Offload, Part, Reach
+from kvpact.protocol.messages import STARTING, LogPage, Offload, Reach
 from kvpact.protocol.revocations import Log, split_entries
 from kvpact.timing import TICK_S
 
@@ -137,7 +138,7 @@ class Backend:
             self.learn(self._wanted)
 
     def places(self, task):
-        return task.hashes
+        return array("Q", task.ids)[::2]
 
     def client(self, node):
         self.clients[node] = Client(node, self.store, self.listener)
@@ -175,8 +176,8 @@ class Client:
     def revoke(self, entries, done):
         self.inbox.append(lambda: (self.node.log.merge(split_entries(entries)), done()))
 
-    def settle(self, task, verdict, done):
-        self.inbox.append(lambda: (self.node.verdicts.append(task.offload.tag), done()))
+    def settle(self, notice, done):
+        self.inbox.append(lambda: (self.node.verdicts.append(notice.offload.tag), done()))
 
     def hold(self, tasks, done):
         self.inbox.append(lambda: done([True] * len(tasks)))
@@ -208,10 +209,10 @@ class Client:
         staged = node.staged[task.offload.tag]
         if not owns and block not in staged:
             return codes.MOVED
-        staged[block] = own_stamps(task, [position])[0]
+        staged[block] = task.own_stamps([position])[0]
         return codes.STORED if batch.step in (PUT, OFFER) else codes.STAGED
 
-    def takes_offer(self, slices):
+    def takes_offer(self, batch):
         return self.store.takes_offers
 
     def progress(self, writes):
@@ -236,9 +237,10 @@ class Rank:
         with mock.patch.object(transfers, "open_backend", lambda _, c: Backend(store, c)):
             self.transfers = transfers.Transfers(
                 "",
-                0,
+                (0,),
+                1,
                 network,
-                Slots(None, [(0, 1, 1)]),
+                [Slots(None, [(0, 1, 1)])],
                 *told,
                 Table(self.memory),
                 log_copy=log_copy,
@@ -249,15 +251,9 @@ class Rank:
     def start(self, step, blocks, wanted=(), tag=b"t" * 16, placed=True):
         count, ids = len(blocks), b"".join(blocks)
         offload = Offload(tag, bytes(16), count, 1, 1) if step is CLAIM else None
-        unhealthy, stamps = bytearray([codes.NODE_UNHEALTHY]) * count, array("Q", [0] * count)
-        hashes = array("Q", ids)[::2]
-        task = Task(0, Part(0, 0, 1), ids, hashes, range(count), offload, unhealthy, stamps)
-        task.wanted = array("Q", wanted)
-        if placed:
-            task.stretches = [(place_of(block), at, at + 1) for at, block in enumerate(blocks)]
-        if offload:
-            task.stamps = own_stamps(task, range(count))
-        self.transfers.start(task, step)
+        stretches = [(place_of(block), at, at + 1) for at, block in enumerate(blocks) if placed]
+        task = Task(0, step, ids, stretches, array("Q", wanted), offload=offload)
+        self.transfers.start(task)
         return task
 
     def finish(self, task):

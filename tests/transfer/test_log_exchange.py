@@ -7,7 +7,7 @@ import pytest
 from cluster import eventually
 from transfer.moving_store import Backend, Rank, Store, block_id
 
-from kvpact.backends.base import GET
+from kvpact.backends.task import GET
 from kvpact.executor.transfer.log_file import LogFile
 from kvpact.protocol.revocations import PAGE_ENTRIES, Log, retirement
 from kvpact.timing import LOG_POLL_S, NODE_SILENCE_S

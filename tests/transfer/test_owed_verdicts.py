@@ -3,7 +3,7 @@
 import pytest
 from transfer.moving_store import Backend, Client, Map, Rank, Store, block_id
 
-from kvpact.backends.base import CLAIM
+from kvpact.backends.task import CLAIM
 from kvpact.protocol.stamps import first_stamp
 from kvpact.timing import EXPIRY_S
 
@@ -130,8 +130,8 @@ def test_a_verdict_that_names_its_blocks_follows_them_to_their_new_server(monkey
     store, told = Store("abab"), {}
     unheard(store, rank := Rank(store), "b")
 
-    def settle(client, task, verdict, done):
-        told[client.name] = list(task.nodes[client.name])
+    def settle(client, notice, done):
+        told[client.name] = list(notice.nodes[client.name])
         client.inbox.append(done)
 
     monkeypatch.setattr(Client, "settle", settle)

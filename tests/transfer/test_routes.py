@@ -6,7 +6,7 @@ from collections import deque
 import pytest
 from transfer.moving_store import RANGES, Map, Rank, Store, block_id
 
-from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT
+from kvpact.backends.task import CLAIM, GET, LOOKUP, OFFER, PUT
 from kvpact.executor.matching.answers import PartialReach
 from kvpact.executor.transfer import transfers
 from kvpact.protocol import codes

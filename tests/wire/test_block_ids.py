@@ -6,7 +6,7 @@ from hashlib import blake2b
 
 import pytest
 
-from kvpact.backends._blocks import block_ids, mix_salts
+from kvpact.backends._blocks import block_ids, pick_ids, salts
 from kvpact.keys.chains import PIECE
 from kvpact.sizes import MAX_KEY_BYTES
 
@@ -46,9 +46,18 @@ def test_keys_that_do_not_add_up_are_refused(lengths, keys, runs):
 
 
 def test_a_salt_has_the_hash_the_stamp_and_the_rank():
-    hashes, first = [RNG.getrandbits(64) for _ in range(9)], (1 << 62) + 0xFFFF_FFFC
-    salts = array("Q", hashes)
-    mix_salts(salts, array("Q", range(9)), first, 63)
-    assert list(salts) == [each ^ (first + n) ^ 63 << 32 for n, each in enumerate(hashes)]
+    ids, stamps = RNG.randbytes(9 * 16), array("Q", RNG.randbytes(9 * 8))
+    assert list(array("Q", salts(ids, stamps, bytes([63, 0])))) == [
+        each ^ stamp ^ rank << 32
+        for each, stamp in zip(array("Q", ids)[::2], stamps, strict=True)
+        for rank in (63, 0)
+    ]
     with pytest.raises(ValueError, match="stamp"):
-        mix_salts(salts, array("Q", range(8)), 0, 0)
+        salts(ids, stamps[:8], b"0")
+
+
+def test_ids_are_picked_by_their_positions():
+    ids = [RNG.randbytes(16) for _ in range(5)]
+    assert pick_ids(b"".join(ids), array("H", [0, 3, 4])) == ids[0] + ids[3] + ids[4]
+    with pytest.raises(ValueError, match="beyond"):
+        pick_ids(b"".join(ids), array("H", [5]))

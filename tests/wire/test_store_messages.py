@@ -9,9 +9,10 @@ import pytest
 from msgspec import DecodeError, msgpack
 from raw import RawClient
 
-from kvpact.backends.base import CLAIM, LOOKUP, WALK, Batch, Context, Slots, Task
+from kvpact.backends.base import Context
 from kvpact.backends.native.addresses import Occupants
 from kvpact.backends.native.client import NativeClient
+from kvpact.backends.task import CLAIM, LOOKUP, WALK, Batch, Task
 from kvpact.net.links import ProtocolError
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
@@ -41,7 +42,7 @@ from kvpact.sizes import MAX_KEYS, MAX_RANKS
 
 ID, STAMPS = b"i" * 16, array("Q", [5, 6]).tobytes()
 ENTRIES = retirement(ID) + withdrawal(5, 2)
-OFFLOAD, PART, JOB = Offload(ID, ID, 2, 1, 1), Part(0, 0, 1), Job(ID, 1, 1.0)
+OFFLOAD, PART, JOB = Offload(ID, ID, 2, 1, 1), Part((0,), (0,), 1), Job(ID, 1, 1.0)
 REQUESTS = [
     Revoke(1, ENTRIES),
     AskLog(1, ID, 3),
@@ -120,13 +121,13 @@ def open_client():
     """Its link is a stand-in. Requests 1 to 4 are a lookup, a claim, a walk and one for the log."""
     network = SimpleNamespace(loop=SimpleNamespace(now=0.0), dial=Mock())
     listener, pages = Mock(), []
-    context = Context(network, Slots(None, [(0, 1, 1)]), listener, None)
-    client = NativeClient("n", b"", context, Occupants())
+    context = Context(network, 1, 1, listener, None, None)
+    client = NativeClient("n", b"", context, Occupants(), {}, checks_address=False)
     client.probe()
     network.dial.call_args.args[3](Mock(), msgpack.encode(NodeGreeting(ID, ID)))
     for step in (LOOKUP, CLAIM, WALK):
         offload = OFFLOAD if step is CLAIM else None
-        task = Task(0, PART, ID * 2, array("Q"), (), offload, bytearray(2), array("Q"))
+        task = Task(0, step, ID * 2, offload=offload)
         client.send(Batch(task, "n", step, range(2)))
     client.read_log(ID, 0, pages.append)
     return client, listener, pages

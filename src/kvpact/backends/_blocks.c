@@ -89,23 +89,53 @@ static PyObject *block_ids(PyObject *module, PyObject *args) {
     return ids;
 }
 
-static PyObject *mix_salts(PyObject *module, PyObject *args) {
-    Py_buffer salts, stamps;
-    unsigned long long first_stamp, rank;
-    if (!PyArg_ParseTuple(args, "w*y*KK", &salts, &stamps, &first_stamp, &rank)) return NULL;
-    int equal = salts.len == stamps.len;
-    for (Py_ssize_t at = 0; equal && at + 8 <= salts.len; at += 8) {
-        uint64_t salt, stamp;
-        memcpy(&salt, (char *)salts.buf + at, 8), memcpy(&stamp, (char *)stamps.buf + at, 8);
-        salt ^= (first_stamp + stamp) ^ rank << 32;
-        memcpy((char *)salts.buf + at, &salt, 8);
+static PyObject *salts(PyObject *module, PyObject *args) {
+    const char *ids;
+    const unsigned char *ranks;
+    Py_ssize_t ids_bytes, rank_count;
+    Py_buffer stamps;
+    if (!PyArg_ParseTuple(args, "y#y*y#", &ids, &ids_bytes, &stamps, &ranks, &rank_count)) return NULL;
+    Py_ssize_t count = ids_bytes / ID_BYTES;
+    PyObject *salted = stamps.len == count * 8 ? PyBytes_FromStringAndSize(NULL, count * rank_count * 8)
+                                               : fail("each block needs one stamp");
+    char *out = salted ? PyBytes_AsString(salted) : NULL;
+    for (Py_ssize_t i = 0; out && i < count; i++) {
+        uint64_t hash, stamp;
+        memcpy(&hash, ids + i * ID_BYTES, 8), memcpy(&stamp, (char *)stamps.buf + i * 8, 8);
+        for (Py_ssize_t at = 0; at < rank_count; at++, out += 8) {
+            uint64_t salt = hash ^ stamp ^ (uint64_t)ranks[at] << 32;
+            memcpy(out, &salt, 8);
+        }
     }
-    PyBuffer_Release(&salts), PyBuffer_Release(&stamps);
-    return equal ? Py_NewRef(Py_None) : fail("each block needs one stamp");
+    PyBuffer_Release(&stamps);
+    return salted;
+}
+
+static PyObject *pick_ids(PyObject *module, PyObject *args) {
+    const char *ids;
+    Py_ssize_t ids_bytes;
+    Py_buffer positions;
+    if (!PyArg_ParseTuple(args, "y#y*", &ids, &ids_bytes, &positions)) return NULL;
+    PyObject *picked = PyBytes_FromStringAndSize(NULL, positions.len / 2 * ID_BYTES);
+    for (Py_ssize_t i = 0; picked && i < positions.len / 2; i++) {
+        uint16_t position;
+        memcpy(&position, (char *)positions.buf + i * 2, 2);
+        if (position < ids_bytes / ID_BYTES)
+            memcpy(PyBytes_AsString(picked) + i * ID_BYTES, ids + position * ID_BYTES, ID_BYTES);
+        else {
+            Py_DECREF(picked);
+            picked = fail("a position beyond the ids");
+        }
+    }
+    PyBuffer_Release(&positions);
+    return picked;
 }
 
 static PyMethodDef functions[] = {
-    {"block_ids", block_ids, METH_VARARGS}, {"mix_salts", mix_salts, METH_VARARGS}, {0}};
+    {"block_ids", block_ids, METH_VARARGS},
+    {"salts", salts, METH_VARARGS},
+    {"pick_ids", pick_ids, METH_VARARGS},
+    {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvpact.backends._blocks", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__blocks(void) { return PyModule_Create(&definition); }

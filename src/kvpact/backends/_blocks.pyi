@@ -6,5 +6,8 @@ def block_ids(scope: bytes, lengths: bytes, keys: bytes, pieces: bytes, /) -> by
     With no `pieces`, an id is the 16-byte BLAKE2b of the scope and the key. Otherwise it is the
     place of its packed `chains.PIECE`, and then the 12-byte BLAKE2b: the block's *name*."""
 
-def mix_salts(hashes: array[int], stamps: array[int], first_stamp: int, rank: int, /) -> None:
-    """XOR `(first_stamp + stamp) ^ rank << 32` into each hash."""
+def salts(ids: bytes, stamps: array[int], ranks: bytes, /) -> bytes:
+    """For each block, and in it for each rank, 64 bits: the id's first ^ stamp ^ rank << 32."""
+
+def pick_ids(ids: bytes, positions: array[int], /) -> bytes:
+    """The ids at these positions, which are an array("H")."""

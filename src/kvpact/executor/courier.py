@@ -6,7 +6,7 @@ clock or socket of its own.
 
 from msgspec import msgpack
 
-from kvpact.backends.base import Slots
+from kvpact.backends.slices import Slots
 from kvpact.executor.recovery import Recovery
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
@@ -33,9 +33,10 @@ class Courier:
         self._until_s = self._loop.now + COURIER_S
         self._transfers = Transfers(
             config.store,
-            config.rank,
+            (config.rank,),
+            len(config.ranks),
             network,
-            Slots(spare, [(0, 1, 1)]),
+            [Slots(spare, [(0, 1, 1)])],
             on_done=_ignore,
             on_health=_ignore,
             on_told=_ignore,
@@ -43,7 +44,6 @@ class Courier:
             scheduler=shared.words[NAME],
             log_copy=log_copy,
         )
-        self._transfers.verdicts.abstainer = config.rank, len(config.ranks)
         Recovery(Outcomes(shared), self._transfers.verdicts, ()).pass_on()
         self._transfers.verdicts.abstain()
 

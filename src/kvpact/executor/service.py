@@ -33,7 +33,7 @@ from kvpact.agreement.messages import (
     Started,
     Tagged,
 )
-from kvpact.backends.base import Slots
+from kvpact.backends.slices import Slots
 from kvpact.executor.intake import Intake
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.life import Operations, match_result
@@ -129,9 +129,10 @@ class Service:
         self._peers = Peers(network, [rank.listener for rank in ranks], self._own, self)
         self._transfers: Transfers = Transfers(
             config.store,
-            config.rank,  # ONE RANK: numbers, size
+            numbers,
+            size,
             network,
-            pools[0],  # ONE RANK: pools
+            pools,
             on_done=lambda task: self.operations.transferred(task),
             on_health=lambda report: self._health.report(report),
             on_told=lambda handle: self.operations.stop_waiting_for_nodes(handle),
@@ -141,12 +142,12 @@ class Service:
         )
         self._nodes, self._verdicts = self._transfers.nodes, self._transfers.verdicts
         self._health: SharedHealth = SharedHealth(config.rank, size, self._peers, self._nodes)
-        self._undecided = Comparison(config.rank, size, self._verdicts, self._peers.send)
+        self._undecided = Comparison(size, self._verdicts, self._peers.send)
         self._roll_call = RollCall(config.rank, self._peers.send)
         self._announce(LoadNews())  # clear what a dead executor told the schedulers
 
-        def new_buffer(count: int) -> Slots:  # ONE RANK: one for each of `pools`
-            return Slots(new_region(count * width), [(0, width, width)])
+        def new_buffer(count: int) -> list[Slots]:
+            return [Slots(new_region(count * width), [(0, width, width)]) for _ in pools]
 
         self.operations: Operations = Operations(
             self.member,
@@ -344,7 +345,7 @@ class Service:
         by_rank = {each.rank: (each, g.slice_bytes) for g in greetings for each in g.served}
         served, sizes = zip(*map(by_rank.__getitem__, range(member.size)), strict=True)
         shards = [each.shard for each in served]
-        self.operations.join(ShardLayout(member.rank, shards, sizes))  # ONE RANK: member.ranks
+        self.operations.join(ShardLayout(member.ranks, shards, sizes))
         self._recovery.end(codes.UNDECIDED)  # what is left is of ranks that have all gone
         self.schedulers.set(EPOCH, 0)
         self._words[JOINED_NS], self._words[CLOSED_RANKS] = self._now_ns(), 0

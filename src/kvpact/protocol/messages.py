@@ -35,6 +35,9 @@ Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 # What a message has for each block is packed end to end, so that no side makes an object for each.
 Blocks = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_BATCH_BLOCKS * ID_BYTES)]
 Positions = Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * 2)]  # array("H")
+Ranks = Annotated[
+    tuple[Annotated[int, Meta(ge=0, lt=MAX_RANKS)], ...], Meta(min_length=1, max_length=MAX_RANKS)
+]
 Stamps = bytes  # array("Q")
 Places = Annotated[bytes, Meta(max_length=4096)]  # array("I")
 # Under overload the highest are shed first. A conversation's offloads all have the same.
@@ -47,12 +50,21 @@ class Plain(Struct, array_like=True, gc=False):
     pass
 
 
-class Part(Plain):
-    """Where one rank's slice lies in a block."""
+class Part(Struct, array_like=True, gc=False, frozen=True):
+    """Some equal slices of a block. A frame has them block by block, in this order. Where a request
+    or a grant counts `slices`, all that its part has of one block count as one."""
 
-    rank: Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
-    offset: Annotated[int, Meta(ge=0)]
+    ranks: Ranks  # a read may name one twice, for ranks that share a shard
+    offsets: tuple[Annotated[int, Meta(ge=0, le=MAX_RANKS * MAX_SLICE_BYTES)], ...]
     slice_bytes: Annotated[int, Meta(ge=1, le=MAX_SLICE_BYTES)]
+
+    def __post_init__(self) -> None:
+        if len(self.ranks) != len(self.offsets):
+            raise ValueError("each rank needs one offset")
+
+    @property
+    def size(self) -> int:
+        return len(self.ranks) * self.slice_bytes
 
 
 class Offload(Plain):
@@ -208,13 +220,13 @@ class Settle(Tagged, tag=3):
 
 
 class Abstain(Tagged, tag=32):
-    """This rank has ended without the offload's verdict. Once all have, none has reported `stored`,
-    and the node aborts it."""
+    """These ranks have ended without the offload's verdict. Once all have, none has reported
+    `stored`, and the node aborts it."""
 
     id: int
     tag: Id
-    rank: Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
-    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]  # of the replica, however they share shards
+    ranks: Ranks
+    size: Annotated[int, Meta(ge=1, le=MAX_RANKS)]  # of the replica, however they share shards
 
 
 class Release(Tagged, tag=4):

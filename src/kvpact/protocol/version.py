@@ -1,3 +1,3 @@
 """Both ends of a link must speak the same version."""
 
-PROTOCOL_VERSION = 9
+PROTOCOL_VERSION = 10

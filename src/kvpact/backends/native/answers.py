@@ -1,6 +1,6 @@
 """Whether a node's answer fits the batch that it speaks of. One that does not costs its link."""
 
-from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch
+from kvpact.backends.task import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, Answer, Reach
 

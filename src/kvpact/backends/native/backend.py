@@ -1,16 +1,17 @@
 """Which nodes a store has, and a client for each."""
 
+from array import array
 from collections.abc import Sequence
 
-from kvpact.backends.base import Context, Task
-from kvpact.backends.native.addresses import AddressCheck, Occupants
+from kvpact.backends.base import Context
+from kvpact.backends.native.addresses import Occupants
 from kvpact.backends.native.client import NativeClient
 from kvpact.backends.placement import FixedList, Maps, Placement
+from kvpact.backends.task import Task
 from kvpact.keys.chains import WIDTH, Groups
 from kvpact.protocol.messages import ExecutorGreeting
 from kvpact.protocol.revocations import store_id
 from kvpact.sizes import MIN_RANGES
-from kvpact.timing import HEARTBEAT_S
 
 
 class NativeBackend:
@@ -24,9 +25,7 @@ class NativeBackend:
         self.groups = Groups(entries, min(WIDTH, entries))
         self._store_id = store_id(placement.scope)
         self._occupants = Occupants()
-        # A map says where its nodes are. Only a fixed list needs these.
-        self._checks: dict[str, AddressCheck] | None = None if placement.maps else {}
-        self._check_s = 0.0
+        self._ticking: dict[NativeClient, None] = {}
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -49,17 +48,17 @@ class NativeBackend:
         return self._placement.scope
 
     def places(self, task: Task) -> Sequence[int]:
-        return task.hashes
+        return array("Q", task.ids)[::2]
 
     def client(self, node: str) -> NativeClient:
         origin = self.maps.origin if self.maps else 0
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin)
-        return NativeClient(node, greeting.encode(), self._context, self._occupants, self._checks)
+        shared = self._context, self._occupants, self._ticking
+        return NativeClient(node, greeting.encode(), *shared, checks_address=not self.maps)
 
     def tick(self) -> None:
         if self.maps:
             self.maps.tick()
-        if self._checks and (now := self._context.network.loop.now) >= self._check_s:
-            self._check_s = now + HEARTBEAT_S
-            for check in self._checks.values():
-                check.tick()
+        for client in list(self._ticking):
+            if client in self._ticking:
+                client.tick()

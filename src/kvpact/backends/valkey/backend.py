@@ -4,7 +4,8 @@ import logging
 import random
 from collections.abc import Callable, Sequence
 
-from kvpact.backends.base import Context, Task
+from kvpact.backends.base import Context
+from kvpact.backends.task import Task
 from kvpact.backends.valkey.client import ValkeyClient
 from kvpact.backends.valkey.follower import TopologyFollower
 from kvpact.backends.valkey.forwarder import Forwarder, Verdict
@@ -14,6 +15,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.topology import Topology
 from kvpact.keys.chains import Groups
+from kvpact.keys.identity import split_ids
 
 log = logging.getLogger(__name__)
 
@@ -45,8 +47,8 @@ class ValkeyBackend:
 
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:
-            return [0] * len(task.blocks)
-        return [hash_slot(block) for block in task.blocks]
+            return [0] * task.count
+        return [hash_slot(block) for block in split_ids(task.ids)]
 
     def tick(self) -> None:
         pass

@@ -3,11 +3,13 @@
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from functools import cache, partial
+from functools import lru_cache, partial
 from math import inf
 from typing import Protocol
 
-from kvpact.backends.base import Batch, Context, Step, Task
+from kvpact.backends.base import Context, Notice
+from kvpact.backends.slices import Pools
+from kvpact.backends.task import Batch, Step, Task
 from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
     JOBS,
@@ -64,7 +66,7 @@ class ValkeyClient:
         self._context = context
         self._listener = context.listener
         self._cluster = cluster
-        self._slices = cache(SliceFields)  # by pool and rank
+        self._slices = lru_cache(64)(_fields)
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
 
@@ -74,7 +76,7 @@ class ValkeyClient:
 
     def probe(self) -> None:
         if not self._links:
-            count = 1 + (self._context.slots.slice_bytes >= SEPARATE_LINK_BYTES)
+            count = 1 + (self._context.slice_bytes >= SEPARATE_LINK_BYTES)
             loop = self._context.network.loop
             assert isinstance(loop, Loop), "links use real sockets"
             self._links = [ValkeyLink(self._location, self.node, loop, self) for _ in range(count)]
@@ -89,24 +91,25 @@ class ValkeyClient:
         job = Revoke(entries, partial(Server, self._location, self.node))
         self._links[0].add(job, lambda: done() if job.is_saved else None)
 
-    def takes_offer(self, slices: int) -> bool:
+    def takes_offer(self, batch: Batch) -> bool:
         return False
 
     def send(self, batch: Batch) -> None:
         task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
-        slices = self._slices(task.pool or self._context.slots, task.part.rank)
+        slices = self._slices(task.slices.pools) if task.slices else ()
         job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self._serial)
         self._links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
 
-    def settle(self, task: Task, verdict: bytes, done: Callable[[], None]) -> None:
+    def settle(self, notice: Notice, done: Callable[[], None]) -> None:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
-        for position in task.nodes[self.node]:
-            code = verdict[min(position, len(verdict) - 1)]
+        for position in notice.nodes[self.node]:
+            code = notice.verdict[min(position, len(notice.verdict) - 1)]
             if code == codes.UNDECIDED:
-                steps[b"abstain %d %d" % task.abstainer].append(position)
+                for rank in notice.ranks:
+                    steps[b"abstain %d %d" % (rank, notice.size)].append(position)
             elif code != codes.HIT:
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
-        calls = [(step, keys_at(task, at), tickets_at(task, at)) for step, at in steps.items()]
+        calls = [(step, keys_at(notice, at), tickets_at(notice, at)) for step, at in steps.items()]
         job = WriteSteps(calls)
         self._links[0].add(job, partial(self._settled, job, done))
 
@@ -185,6 +188,10 @@ class ValkeyClient:
 
     def broke(self, cause: str, final: bool) -> None:
         self._listener.failed(self.node, cause, final)
+
+
+def _fields(pools: Pools) -> Sequence[SliceFields]:
+    return list(map(SliceFields, pools.each, pools.part.ranks))
 
 
 def _is_held(task: Task, positions: list[int], answer: bytes) -> bool:

@@ -11,7 +11,9 @@ from array import array
 from binascii import hexlify, unhexlify
 from collections.abc import Callable, Mapping, Sequence
 
-from kvpact.backends.base import Batch, Step, Task, own_stamps, pick, salts
+from kvpact.backends.base import Notice
+from kvpact.backends.positions import pick
+from kvpact.backends.task import Batch, Step, Task
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import FULL, ServerError
 from kvpact.backends.valkey.keys import block_keys, write_key
@@ -19,7 +21,7 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
-from kvpact.keys.identity import ID_BYTES
+from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
@@ -147,14 +149,14 @@ class WriteSteps(LinkJob):
 
 class BatchJob(LinkJob):
     def __init__(
-        self, batch: Batch, slices: SliceFields, queued_for_s: float, serial: Serial
+        self, batch: Batch, slices: Sequence[SliceFields], queued_for_s: float, serial: Serial
     ) -> None:
         self.batch, self._serial = batch, serial
         self.codes = bytearray(codes.whole(codes.RIVAL_WRITE) * len(batch.positions))
         self.stamps = [0] * len(batch.positions)
         self._task, self._slices = batch.task, slices
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
-        patience_s = self._patience_s(queued_for_s) * batch.task.patient
+        patience_s = self._patience_s(queued_for_s) * batch.task.progress.patient
         self._patient_until_s = time.monotonic() + patience_s
         self._loan = Loan()
 
@@ -173,6 +175,16 @@ class BatchJob(LinkJob):
         self._asked_s = time.monotonic()
         positions = [self.batch.positions[i] for i in self._open]
         return positions, keys_at(self._task, positions)
+
+    def _each_slice(
+        self, positions: list[int], stamps: Sequence[int]
+    ) -> list[list[tuple[SliceFields, int, int]]]:
+        """For each block, the fields, the slot and the salt of each of its slices."""
+        task = self._task
+        assert task.slices
+        ranks = list(zip(self._slices, task.slices.slots, strict=True))
+        salts = iter(task.salts(task.ids_at(positions), stamps))
+        return [[(fields, slots[at], next(salts)) for fields, slots in ranks] for at in positions]
 
     def _read_answer(self, stream: Stream) -> dict[int, bytes]:
         """Returns the key of each hit that is not under its block's, by index."""
@@ -246,32 +258,32 @@ class GetJob(_Read):
         self._abandoned = self._loan.has_ended
         if not self._abandoned:
             sources = map(self._elsewhere.get, self._open, keys) if self._elsewhere else keys
-            stream.send([self._question(positions, keys), *map(self._slices.fetch, sources)])
+            fetches = [fields.fetch(key) for key in sources for fields in self._slices]
+            stream.send([self._question(positions, keys), *fetches])
 
     def receive(self, stream: Stream) -> bool:
         if self._abandoned:
             self.codes[:] = codes.whole(codes.CANCELLED) * len(self.codes)
             return True
         fetched, self._elsewhere = self._elsewhere, self._read_answer(stream)
-        positions, slots = [self.batch.positions[i] for i in self._open], self._task.slots
-        salted = salts(self._task, positions, [self.stamps[i] for i in self._open])
+        positions = [self.batch.positions[i] for i in self._open]
+        blocks = self._each_slice(positions, [self.stamps[i] for i in self._open])
         is_astray = False
-        for i, position, salt in zip(self._open, positions, salted, strict=True):
-            try:
-                if self.codes[i] != codes.HIT:
-                    stream.skip_reply()
-                elif fetched.get(i) != self._elsewhere.get(i):
-                    self.codes[i], is_astray = codes.RIVAL_WRITE, True
-                    stream.skip_reply()
-                else:
-                    code = self._slices.read(
-                        stream, self._loan, slots[position], self.stamps[i], salt
-                    )
-                    if code == codes.ABSENT and i in fetched:  # its verdict may have renamed it
-                        code, is_astray = codes.RIVAL_WRITE, True
-                    self.codes[i] = code
-            except RedirectError:
-                self.codes[i] = MOVED
+        for i, slices in zip(self._open, blocks, strict=True):
+            is_hit = self.codes[i] == codes.HIT
+            if is_hit and fetched.get(i) != self._elsewhere.get(i):
+                self.codes[i], is_astray = codes.RIVAL_WRITE, True
+            for fields, slot, salt in slices:
+                try:
+                    if self.codes[i] == codes.HIT:
+                        self.codes[i] = fields.read(stream, self._loan, slot, self.stamps[i], salt)
+                    else:
+                        stream.skip_reply()
+                except RedirectError:
+                    self.codes[i] = MOVED
+            # Its verdict may have renamed it.
+            if is_hit and self.codes[i] == codes.ABSENT and i in fetched:
+                self.codes[i], is_astray = codes.RIVAL_WRITE, True
         if is_astray and self._detours < MAX_DETOURS and codes.RIVAL_WRITE in self.codes:
             self._detours += 1
             self._open = [i for i in self._open if self.codes[i] == codes.RIVAL_WRITE]
@@ -289,13 +301,14 @@ class PutJob(BatchJob):
         assert task.offload
         positions, keys = self._asked()
         tickets = tickets_at(task, positions)
-        stamps = own_stamps(task, positions) if task.wanted else tickets
+        stamps = task.own_stamps(positions) if task.wanted else tickets
         self._sending = not (self._sent or self._loan.has_ended)
         if self._sending:
-            self._sent, salted = True, salts(task, positions, stamps)
-            writes = zip(positions, map(write_key, keys, tickets), stamps, salted, strict=True)
-            for position, key, stamp, salt in writes:
-                self._slices.write(stream, key, task.slots[position], stamp, salt)
+            self._sent, blocks = True, self._each_slice(positions, stamps)
+            writes = zip(map(write_key, keys, tickets), stamps, blocks, strict=True)
+            for key, stamp, slices in writes:
+                for each, slot, salt in slices:
+                    each.write(stream, key, slot, stamp, salt)
         if self._sent:
             fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
             details = task.offload.generation, fields, _hex(stamps if task.wanted else ())
@@ -308,7 +321,7 @@ class PutJob(BatchJob):
             return True
         refused = {}
         if self._sending:
-            for i in self._open:
+            for i in [i for i in self._open for _ in self._slices]:
                 line = stream.line()
                 stream.line()  # about its life
                 if line.startswith(b"-OOM"):
@@ -317,7 +330,7 @@ class PutJob(BatchJob):
                     refused[i] = MOVED
                 elif not line.startswith(b":"):
                     raise stream.unexpected(line)
-            self._patient_until_s = time.monotonic() + PATIENCE_S * self._task.patient
+            self._patient_until_s = time.monotonic() + PATIENCE_S * self._task.progress.patient
         self._read_answer(stream)
         for i, code in refused.items():
             self.codes[i] = code
@@ -328,7 +341,7 @@ class WalkJob(_Read):
     reach: Reach | None = None  # none if the hash slot is elsewhere
 
     def send(self, stream: Stream) -> None:
-        keys = b" ".join(block_keys(self._task.blocks, placed=True))
+        keys = b" ".join(block_keys(split_ids(self._task.ids), placed=True))
         patient = time.monotonic() < self._patient_until_s
         stream.send([_on_link(self._serial, b"walk", keys, b"wait" if patient else b"go")])
 
@@ -355,14 +368,15 @@ JOBS: dict[Step, type[BatchJob]] = {
 }
 
 
-def tickets_at(task: Task, positions: Sequence[int]) -> "array[int]":
+def tickets_at(task: Task | Notice, positions: Sequence[int]) -> "array[int]":
     """See rivals.lua."""
     assert task.offload
     return stamps_from(first_stamp(task.offload.tag), positions)
 
 
-def keys_at(task: Task, positions: Sequence[int]) -> list[bytes]:
-    return block_keys([task.blocks[position] for position in positions], task.placed)
+def keys_at(task: Task | Notice, positions: Sequence[int]) -> list[bytes]:
+    blocks = [task.ids[at * ID_BYTES : (at + 1) * ID_BYTES] for at in positions]
+    return block_keys(blocks, task.placed)
 
 
 def _call(*arguments: bytes) -> bytes:

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
-from kvpact.backends.base import Slots
+from kvpact.backends.slices import Slots
 from kvpact.backends.valkey.stream import PIECE_BYTES, Stream, command
 from kvpact.protocol import codes
 

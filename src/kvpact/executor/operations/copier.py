@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
-from kvpact.backends.base import Slots
+from kvpact.backends.slices import Slots
 from kvpact.executor.matching.placing import Copy
 from kvpact.ipc.records import OFFLOAD, RELOAD
 from kvpact.protocol import codes
@@ -37,7 +37,7 @@ class CopyStep:
     names: list[bytes]
     slots: list[int]
     stamps: list[int]
-    buffer: Slots
+    buffer: Sequence[Slots]  # for each of the executor's ranks
 
 
 @dataclass(slots=True)
@@ -53,11 +53,13 @@ class _CopyJob:
 
 
 class Copier:
-    def __init__(self, new_buffer: Callable[[int], Slots], run: Callable[[CopyStep], None]) -> None:
+    def __init__(
+        self, new_buffer: Callable[[int], Sequence[Slots]], run: Callable[[CopyStep], None]
+    ) -> None:
         """`new_buffer` is given a count of slots. `run` must lead to one call of `ended`."""
         self._new_buffer = new_buffer
         self._run = run
-        self._buffers: dict[int, Slots] = {}  # at most one, by its slots
+        self._buffers: dict[int, Sequence[Slots]] = {}  # at most one, by its slots
         self._job: _CopyJob | None = None
 
     def start(

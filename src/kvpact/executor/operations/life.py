@@ -37,7 +37,8 @@ from kvpact import crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
-from kvpact.backends.base import Slots, Step, Task
+from kvpact.backends.slices import Slots
+from kvpact.backends.task import Task
 from kvpact.executor.gathering import Call
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
@@ -95,7 +96,6 @@ class _Operation(Struct, gc=False):
     id: Operation = _NO_ID  # a call with a name gets its id from the leader
     roll_call: bool = False  # some rank has asked for one
     task: Task | None = None
-    step: Step | None = None  # with which its task begins, if this rank is to move anything
     sums: "Sequence[tuple[int, array[int]]]" = ()  # as in `Vote.checksums`
     is_saved: bool = False  # among the outcomes
     delayed: bool = False  # the leader has been told that the vote waits for others
@@ -116,7 +116,7 @@ class Operations:
         outcomes: Outcomes,
         tell_peers: Callable[[Sequence[int], RepeatCount], None],
         pools: Sequence[Slots],
-        new_buffer: Callable[[int], Slots],
+        new_buffer: Callable[[int], Sequence[Slots]],
         schedulers: Schedulers,
         generation_name: Callable[[], str],
     ) -> None:
@@ -144,7 +144,6 @@ class Operations:
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
         self._unacknowledged: dict[int, float] = {}  # until when each result waits for the nodes
         self._review_s = 0.0
-        self._verdicts.report_inherited(lambda *_: None)  # ONE RANK: goes
 
     def join(self, layout: ShardLayout) -> None:
         """The outcomes are about to be those of another epoch, so no result may wait any longer."""
@@ -217,7 +216,7 @@ class Operations:
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
             self._cast(operation, Vote(operation.id, operation.digest, yes))
         elif call.kind != MATCH:
-            self._transfers.start(*self._build(operation, call.op_id))
+            self._transfers.start(self._build(operation, call.op_id))
         elif self._transfers.backend.owners:
             assert isinstance(call, Submit)
             after, done = call.after.tail if call.after else None, partial(self._walked, operation)
@@ -234,16 +233,13 @@ class Operations:
             if not (roll_call or self._member.is_sole):  # its peers have begun
                 self._member.cancel(operation.handle, codes.REPEATED)
             return
-        task, operation.step = self._build(operation, operation.id)
-        task.operation = (operation.epoch, *operation.id)
+        task = self._build(operation, operation.id)
         if isinstance(call, Submit) and task.offload and self._member.size > 1:
             self.repeats.begun(operation.handle, call, task.offload.tag)
-        if layout.shared:
-            if layout.sender(layout.part.rank, operation.digest[0]) != layout.rank:
-                operation.step = None
-                self._transfers.route(task)
-            if len(layout.twins) > 1:
-                self._sum(operation, [(0, layout.part.rank)])  # ONE RANK: layout.twinned
+        if layout.twinned:
+            self._sum(operation, layout.twinned)
+        if not task.step:  # it must owe the nodes a verdict before its twins send anything
+            self._offload_if_ready(operation)
         if roll_call:
             self._roll_call.answer(operation.id, partial(self._all_present, operation))
         else:
@@ -255,7 +251,7 @@ class Operations:
         operation.sums = [(shard, array("Q")) for _, shard in twinned]
         for (index, _), (_, sums) in zip(twinned, operation.sums, strict=True):
             if isinstance(call, CopyStep):
-                steps.append(checksums(call.buffer, call.slots, sums))  # ONE RANK: buffer[index]
+                steps.append(checksums(call.buffer[index], call.slots, sums))
             else:
                 slots = array("I", operation.slots[index])
                 steps.append(checksums(self._pools[index], slots, sums))
@@ -267,23 +263,19 @@ class Operations:
 
     def _offload_if_ready(self, operation: _Operation) -> None:
         task = operation.task
-        if not task or (operation.step and self._roll_call.awaits(operation.id)):
+        if not task or (task.step and self._roll_call.awaits(operation.id)):
             return
         if operation.stage is WAITING:
-            operation.stage, task.moved_s = WORKING, operation.moved_s
-            if operation.step:
-                return self._transfers.start(task, operation.step)
-            task.codes[:], task.stamps = codes.whole(codes.STAGED) * len(task.codes), array("Q")
-            self.transferred(task)
+            operation.stage = WORKING
+            self._transfers.start(task)
 
-    def _build(self, operation: _Operation, shared_id: object) -> tuple[Task, Step]:
+    def _build(self, operation: _Operation, shared_id: object) -> Task:
         name = _encode((operation.epoch, shared_id, operation.digest))
-        if isinstance(operation.call, Submit):  # ONE RANK: pass operation.slots
-            operation.call.slots = operation.slots[0]
-        task, step = self._tasks.build(operation.handle, operation.call, name)
-        task.deadline_s, task.moved_s = operation.deadline_s, operation.moved_s
-        task.epoch, task.taken_s, operation.task = operation.epoch, operation.taken_s, task
-        return task, step
+        call, where = operation.call, (operation.epoch, *operation.id)
+        slots, draw = operation.slots, operation.digest[0]
+        times = operation.taken_s, operation.deadline_s
+        operation.task = self._tasks.build(operation.handle, call, slots, name, draw, where, *times)
+        return operation.task
 
     # An offload whose id or name is used again.
 
@@ -427,7 +419,7 @@ class Operations:
             return max(operation.moved_s, walk.moved_s())
         if (task := operation.task) is None:
             return operation.moved_s
-        return max(operation.moved_s, self._transfers.moved_s(task), task.answered_s)
+        return max(operation.moved_s, self._transfers.moved_s(task))
 
     def _give_up(self, operation: _Operation, code: int) -> None:
         """Vote now, for what the rank has."""
@@ -502,7 +494,7 @@ class Operations:
             return -inf
         # A fault that has held the verdict up has left little of the promised time.
         calm = self._member.phase is RUNNING and max(verdict.codes) <= codes.HIT
-        wait_s = LONGEST_WAIT_S if calm and not task.troubled else BRIEF_WAIT_S
+        wait_s = LONGEST_WAIT_S if calm and not task.progress.troubled else BRIEF_WAIT_S
         return now + wait_s if now < operation.deadline_s else -inf
 
     def stop_waiting_for_nodes(self, handle: int) -> bool:

@@ -8,7 +8,9 @@ from hashlib import blake2b
 from itertools import accumulate, groupby, pairwise
 
 from kvpact.backends._blocks import block_ids
-from kvpact.backends.base import CLAIM, GET, LOOKUP, Slots, Step, Task, own_stamps
+from kvpact.backends.progress import Progress
+from kvpact.backends.slices import Pools, Slices, Slots
+from kvpact.backends.task import CLAIM, GET, LOOKUP, Step, Task
 from kvpact.executor.matching.lineages import Lineages
 from kvpact.executor.operations.copier import CopyStep
 from kvpact.executor.operations.layout import ShardLayout
@@ -16,8 +18,7 @@ from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
 from kvpact.keys.chains import PIECE
 from kvpact.keys.identity import ID_BYTES
-from kvpact.protocol import codes
-from kvpact.protocol.messages import Offload
+from kvpact.protocol.messages import Job, Offload
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20
@@ -29,15 +30,16 @@ class Tasks:
     def __init__(
         self, config: Config, transfers: Transfers, generation_name: Callable[[], str]
     ) -> None:
-        self.layout = ShardLayout(0, [0], [1])  # until the replica has formed
+        self.layout = ShardLayout([0], [0], [1])  # until the replica has formed
         self.lineages = Lineages()
         self._config = config
         self._generation_name = generation_name
         self._transfers = transfers
         self._scopes: dict[tuple[bytes, str], bytes] = {}  # the last one used
+        self._pools: dict[tuple[Slots, tuple[int, ...]], Pools] = {}
 
     def join(self, layout: ShardLayout) -> None:
-        self.layout, self._scopes = layout, {}
+        self.layout, self._scopes, self._pools = layout, {}, {}
 
     def chain(self, match: Submit) -> tuple[list[bytes], list[bytes]]:
         """The hashes that a match walks, from a boundary on, and their blocks' names."""
@@ -49,54 +51,70 @@ class Tasks:
         ids = block_ids(self.scope(match.generation), lengths, keys, PIECE.pack(0, len(lengths)))
         return hashes, list(struct.unpack(_NAME_IN_ID * len(lengths), ids))
 
-    def build(self, handle: int, call: Submit | CopyStep, name: bytes) -> tuple[Task, Step]:
-        """`name` is the same on all ranks, and belongs to no other operation."""
-        layout, pool, scope = self.layout, None, self.scope(call.generation)
+    def build(
+        self,
+        handle: int,
+        call: Submit | CopyStep,
+        slots: Sequence[bytes],
+        name: bytes,
+        draw: int,
+        operation: tuple[int, int, int],
+        taken_s: float,
+        deadline_s: float,
+    ) -> Task:
+        """`slots` are those of each rank's call. `name` and `draw` are the same for all executors,
+        and `name` belongs to no other operation."""
+        layout, transfers, scope = self.layout, self._transfers, self.scope(call.generation)
         if isinstance(call, CopyStep):
             pieces = [(place, len(list(same))) for place, same in groupby(call.places)]
             places = [place.to_bytes(4, "little") for place in call.places]
             ids = b"".join(map(bytes.__add__, places, call.names))
-            pool, wanted = call.buffer, array("Q", call.stamps)
+            pools, chain, wanted = call.buffer, b"", array("Q", call.stamps)
+            slots = [array("I", call.slots).tobytes()] * len(pools)
         else:
             pieces = list(PIECE.iter_unpack(call.pieces))
             ids = block_ids(scope, call.lengths, call.keys, call.pieces)
+            pools, chain = transfers.pools, self._earlier(call, pieces)
             wanted = array("Q", b"" if call.kind == OFFLOAD else call.wanted)
-        stretches, start, count = [], 0, len(ids) // ID_BYTES
+        stretches, start = [], 0
         for place, length in pieces:
             stretches.append((place, start, start := start + length))
-        offload, step = None, GET if call.kind == RELOAD else LOOKUP
+        step: Step | None = LOOKUP
+        offload = slices = None
         tag, moved_bytes = blake2b(name, digest_size=ID_BYTES).digest(), layout.reloaded_bytes
         if call.kind == OFFLOAD:
-            moved_bytes = layout.block_bytes
-            offload = Offload(tag, call.generation, count, len(layout.sizes), layout.block_bytes)
-            step = CLAIM
-        task = Task(
-            handle,
-            layout.part,
-            ids,
-            hashes=array("Q", ids)[::2],
-            slots=array("I", call.slots),
-            offload=offload,
-            codes=bytearray(codes.whole(codes.NODE_UNHEALTHY) * count),
-            stamps=array("Q", bytes(8 * count)),
-            stretches=stretches,
-            placed=bool(stretches),
-            wanted=wanted,
-            job=tag,
-            moved_bytes=moved_bytes,
-            pool=pool,
-            counts=layout.rank == 0 and pool is None,
-        )
-        if offload:
-            task.stamps = own_stamps(task, range(count))
-            if pieces and pool is None:
-                task.earlier = self.lineages.leading_to(pieces[-1][0])
-        if not pieces and isinstance(call, Submit):
-            if offload:
-                task.earlier = self.lineages.leading_to_key(call.keys[: call.lengths[0]])
-            elif step is LOOKUP:
-                self.lineages.note_lookup(call.lengths, call.keys)
-        return task, step
+            count, moved_bytes = len(ids) // ID_BYTES, layout.block_bytes
+            offload = Offload(tag, call.generation, count, len(layout.sizes), moved_bytes)
+            slices = self._slices(pools, slots, layout.senders(draw))
+            step = CLAIM if slices else None
+        elif call.kind == RELOAD:
+            step, slices = GET, self._slices(pools, slots, layout.indexes)
+        job = Job(tag, moved_bytes, 0.0, flooded=transfers.is_flooded, replica=operation[0])
+        blocks = ids, stretches, wanted, chain, transfers.walks.identity
+        progress = Progress(taken_s, deadline_s)
+        return Task(handle, step, *blocks, offload, slices, job, operation, progress=progress)
+
+    def _earlier(self, call: Submit, pieces: Sequence[tuple[int, int]]) -> bytes:
+        """As `Put.earlier`. The order of plain keys is learned from lookups."""
+        if call.kind == OFFLOAD and pieces:
+            return self.lineages.leading_to(pieces[-1][0])
+        if call.kind == OFFLOAD:
+            return self.lineages.leading_to_key(call.keys[: call.lengths[0]])
+        if call.kind != RELOAD and not pieces:
+            self.lineages.note_lookup(call.lengths, call.keys)
+        return b""
+
+    def _slices(
+        self, pools: Sequence[Slots], slots: Sequence[bytes], indexes: tuple[int, ...]
+    ) -> Slices | None:
+        """Of those of the executor's ranks."""
+        if not indexes:
+            return None
+        if (chosen := self._pools.get(key := (pools[0], indexes))) is None:
+            counts = 0 in self.layout.ranks and pools is self._transfers.pools
+            some = [pools[at] for at in indexes]
+            chosen = self._pools[key] = Pools(self.layout.part(indexes), some, counts)
+        return Slices(chosen, [array("I", slots[at]) for at in indexes])
 
     def scope(self, generation: bytes) -> bytes:
         """A digest of the identity. The nodes and the log are told what a new one stands for."""
@@ -110,7 +128,7 @@ class Tasks:
             )
             self._scopes = {key: scope}
             self._transfers.identify(scope, generation, parts, self._config.layout_parts)
-            if not self.layout.rank:
+            if 0 in self.layout.ranks:
                 log.info("blocks have identity %s: %s, store %.300s", scope.hex(), parts, key[1])
         return self._scopes[key]
 

@@ -12,7 +12,7 @@ from bisect import insort
 from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
-from kvpact.backends.base import CLAIM, Batch, Task
+from kvpact.backends.task import CLAIM, Batch, Task
 from kvpact.timing import OVERDUE_S
 
 _order = attrgetter("hop", "node")

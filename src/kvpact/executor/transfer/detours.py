@@ -18,7 +18,9 @@ from collections.abc import Callable, Sequence
 from itertools import compress
 from math import inf
 
-from kvpact.backends.base import CLAIM, GET, LOOKUP, OFFER, PUT, Backend, Batch, Trip, pick
+from kvpact.backends.base import Backend
+from kvpact.backends.positions import pick
+from kvpact.backends.task import CLAIM, GET, LOOKUP, OFFER, PUT, Batch, Trip
 from kvpact.executor.transfer.routes import is_outdated, place_at, routes_of
 from kvpact.keys.chains import owner
 from kvpact.net.links import EventLoop

@@ -10,7 +10,7 @@ All times here are on the network's clock: the node's time goes on while this ra
 from collections.abc import Callable, Sequence
 from math import inf
 
-from kvpact.backends.base import Task
+from kvpact.backends.task import Task
 from kvpact.protocol import codes
 from kvpact.timing import DOUBT_S, HEARTBEAT_S, ORPHANED_S, OVERDUE_S
 
@@ -43,9 +43,9 @@ class Holds:
     def to_tell_of_progress(self, task: Task) -> Sequence[str]:
         """This offload waits for a rival that has got further. The nodes on which it has staged
         writes should hear so, or offloads that wait for it there would stop waiting."""
-        if task.moved_s <= self._told_s.get(task, 0.0) + HEARTBEAT_S / 2:
+        if task.progress.moved_s <= self._told_s.get(task, 0.0) + HEARTBEAT_S / 2:
             return ()
-        self._told_s[task] = task.moved_s
+        self._told_s[task] = task.progress.moved_s
         return list(self._held_s.get(task, ()))
 
     def due(self) -> dict[str, list[Task]]:

@@ -4,7 +4,8 @@ from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 from math import inf
 
-from kvpact.backends.base import GET, OFFER, PUT, Batch, NodeClient, Task
+from kvpact.backends.base import NodeClient, Notice
+from kvpact.backends.task import GET, OFFER, PUT, Batch, Task
 from kvpact.health.contact import Contact
 from kvpact.health.pace import Pace
 from kvpact.timing import NODE_SILENCE_S, PEERS_WORD_S, STILL_S
@@ -60,7 +61,7 @@ class NodeState:
     questions: Line = field(default_factory=Line)
     reloads: Line = field(default_factory=Line)
     offloads: Line = field(default_factory=Line)
-    owed: dict[Task, bytes] = field(default_factory=dict)  # verdicts
+    owed: dict[Notice, None] = field(default_factory=dict)
     # Batches that should have left their slots: since when, and the grace that each has.
     unwanted: dict[Batch, tuple[float, float]] = field(default_factory=dict)
     linked: bool = False  # a probe has succeeded since a link last closed, so batches may go

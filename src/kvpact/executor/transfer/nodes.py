@@ -16,8 +16,9 @@ from functools import partial
 from math import inf
 from typing import NamedTuple, Protocol
 
-from kvpact.backends.base import Backend, Batch, Context, Slots, Task
+from kvpact.backends.base import Backend, Context, Notice
 from kvpact.backends.serials import Serials
+from kvpact.backends.task import Batch, Task
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
@@ -71,22 +72,22 @@ class Owner(Protocol):
     def next_claims(self, task: Task) -> Sequence[Batch]:
         """Those that the offload has yet to submit."""
 
-    def settled(self, node: str, task: Task) -> None:
-        """The node has acknowledged the task's verdict, or has left the store."""
+    def settled(self, node: str, notice: Notice) -> None:
+        """The node has acknowledged the verdict, or has left the store."""
 
     def replaced(self, node: str) -> None:
         """Another node than before has answered at that address."""
 
-    def passed_on(self, node: str, task: Task, map_version: int) -> None: ...
+    def passed_on(self, node: str, notice: Notice, map_version: int) -> None: ...
 
 
 class Nodes:
     def __init__(
         self,
         open_backend: Callable[[Context], Backend],
-        rank: int,
+        ranks: Sequence[int],
         network: Network,
-        slots: Slots,
+        slice_bytes: int,
         scheduler: int,
         log_copy: LogCopy | None,
         owner: Owner,
@@ -99,7 +100,7 @@ class Nodes:
         self.slow_frames = SlowFrames()  # of the whole replica
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
         self.clock = network.clock  # which goes on while this process is paused
-        self._rank = rank
+        self._rank = ranks[0]
         self._loop, self._rng = network.loop, network.rng
         self._owner = owner
         self._report = report
@@ -110,8 +111,9 @@ class Nodes:
             log_copy, lambda: self._loop.now, self.written_to, self._call_others
         )
         serials = Serials(scheduler, network.clock)
-        self.backend = open_backend(Context(network, slots, self, serials))
-        self.window_blocks = max(2, WINDOW_BYTES // slots.slice_bytes)
+        context = Context(network, len(ranks), slice_bytes, self, serials, self.slow_frames)
+        self.backend = open_backend(context)
+        self.window_blocks = max(2, WINDOW_BYTES // slice_bytes)
         self.nodes_changed()
 
     @property
@@ -199,7 +201,7 @@ class Nodes:
         node = self.in_use.get(batch.node)
         if node is None or self._loop.now - node.heard_s > RECOVERY_S:  # see `_may_be_dead`
             return False
-        return node.client.takes_offer(len(batch.positions))
+        return node.client.takes_offer(batch)
 
     def is_crowded_out(self, batch: Batch) -> bool:
         """Whether it has long had no answer because other slices fill its link."""
@@ -227,7 +229,7 @@ class Nodes:
         node = self.in_use.get(address)
         return node.unwatched_s if node and node.waiting else 0.0
 
-    def settle(self, address: str, task: Task, verdict: bytes) -> None:
+    def settle(self, address: str, notice: Notice) -> None:
         """The verdict is sent again on each new link, until the node acknowledges it.
 
         A node that cannot be reached stages nothing new, so what it is owed is bounded by the
@@ -236,16 +238,16 @@ class Nodes:
         if address in self.members:
             node = self._use(address)
             self._expect_answer(node)
-            node.owed[task] = verdict
+            node.owed[notice] = None
             if node.linked:
-                self._send_verdict(node, task, verdict)
+                self._send_verdict(node, notice)
             else:
                 self._feed(node)
 
-    def take_back(self, task: Task) -> None:
+    def take_back(self, notice: Notice) -> None:
         """Its nodes are no longer owed what `settle` was given."""
-        for address in self.in_use.keys() & task.nodes:
-            self.in_use[address].owed.pop(task, None)
+        for address in self.in_use.keys() & notice.nodes:
+            self.in_use[address].owed.pop(notice, None)
 
     def hold(self, address: str, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         if address in self.members:
@@ -336,8 +338,8 @@ class Nodes:
         log.info("%s leads to another store node now", address)
         self._dial_again(self.in_use[address])
 
-    def passed_on(self, address: str, task: Task, map_version: int) -> None:
-        self._owner.passed_on(address, task, map_version)
+    def passed_on(self, address: str, notice: Notice, map_version: int) -> None:
+        self._owner.passed_on(address, notice, map_version)
 
     def written_to(self, address: str) -> None:
         node = self._watched[address] = self.in_use[address]
@@ -358,8 +360,8 @@ class Nodes:
         if not node.linked:
             node.linked, node.greeting, node.cause, node.turned_away = True, False, "", False
             self._note_standing(node)
-            for task, verdict in node.owed.items():
-                self._send_verdict(node, task, verdict)
+            for notice in node.owed:
+                self._send_verdict(node, notice)
         self._feed(node)
 
     def failed(self, address: str, cause: str, final: bool) -> None:
@@ -494,18 +496,18 @@ class Nodes:
         few = len(line.flying) < MAX_FLYING and node.withdrawn < MAX_FLYING
         return fits and few and not node.unwanted
 
-    def _send_verdict(self, node: NodeState, task: Task, verdict: bytes) -> None:
-        done = partial(self._acknowledged, node, task)
-        if verdict[0] == codes.WITHDRAWN:
-            assert task.offload
-            node.client.revoke(withdrawal_entry(task.offload), done)
+    def _send_verdict(self, node: NodeState, notice: Notice) -> None:
+        done = partial(self._acknowledged, node, notice)
+        if notice.verdict[0] == codes.WITHDRAWN:
+            node.client.revoke(withdrawal_entry(notice.offload), done)
         else:
-            node.client.settle(task, verdict, done)
+            node.client.settle(notice, done)
 
-    def _acknowledged(self, node: NodeState, task: Task) -> None:
+    def _acknowledged(self, node: NodeState, notice: Notice) -> None:
         node.heard_s = self._loop.now
-        if node.owed.pop(task, None):
-            self._owner.settled(node.address, task)
+        if notice in node.owed:
+            del node.owed[notice]
+            self._owner.settled(node.address, notice)
 
     def _probe(self, node: NodeState) -> None:
         self._expect_answer(node)

@@ -8,11 +8,13 @@ A write takes the same route, and stays at the first node that does not answer M
 decides by its own map, so all ranks write to the same node, whichever maps they have.
 """
 
+from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import compress
 
-from kvpact.backends.base import Backend, Task
+from kvpact.backends.base import Backend
+from kvpact.backends.task import Task
 from kvpact.executor.matching.answers import PartialReach
 from kvpact.health.tracker import admits
 from kvpact.keys.chains import owner
@@ -43,7 +45,8 @@ def first_nodes(backend: Backend, task: Task, shares: Shares) -> dict[str, Seque
             lists[owners[place % count]].append(position)
         for node, positions in lists.items():
             if share := shares.get(node):
-                positions = [p for p in positions if admits(share[offload], task.hashes[p])]
+                hashes = array("Q", task.ids)[::2]
+                positions = [p for p in positions if admits(share[offload], hashes[p])]
             if positions:
                 groups[node] = positions
     for place, start, stop in task.stretches:
@@ -80,13 +83,15 @@ def is_outdated(backend: Backend, place: int, nodes: Sequence[str], map_version:
 
 def place_at(task: Task, position: int) -> int:
     """In a store with a map, where an id begins with its place."""
-    return int.from_bytes(task.packed_ids[position * ID_BYTES : position * ID_BYTES + 4], "little")
+    return int.from_bytes(task.ids[position * ID_BYTES : position * ID_BYTES + 4], "little")
 
 
 def _first_nodes_while_moving(
     backend: Backend, task: Task, shares: Shares
 ) -> dict[str, Sequence[int]]:
-    stretches = task.stretches or [(place, at, at + 1) for at, place in enumerate(task.hashes)]
+    stretches = task.stretches or [
+        (place, at, at + 1) for at, place in enumerate(backend.places(task))
+    ]
     groups = defaultdict[str, list[int]](list)
     for place, start, stop in stretches:
         nodes = route(backend, place)

@@ -11,22 +11,13 @@ from array import array
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from itertools import compress
+from math import inf
 
-from kvpact.backends.base import (
-    CLAIM,
-    GET,
-    LOOKUP,
-    OFFER,
-    PUT,
-    WALK,
-    Batch,
-    Slots,
-    Step,
-    Task,
-    Trip,
-    pick,
-    put_at,
-)
+from kvpact.backends.base import Notice
+from kvpact.backends.positions import pick, put_at
+from kvpact.backends.progress import Progress
+from kvpact.backends.slices import Slots
+from kvpact.backends.task import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch, Step, Task, Trip
 from kvpact.executor.transfer.claims import Claims
 from kvpact.executor.transfer.detours import NO_NODE, Detours
 from kvpact.executor.transfer.holds import Holds
@@ -48,11 +39,8 @@ from kvpact.protocol.messages import (
 from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.opener import open_backend
 from kvpact.timing import (
-    HEARTBEAT_S,
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
-    QUIET_S,
-    SHORT_WAIT_S,
     STILL_S,
     TICK_S,
 )
@@ -60,16 +48,17 @@ from kvpact.timing import (
 WINS_BEFORE_OFFERS = 32  # so at most one offload in 33 sends slices that are not wanted
 RECENT_OFFLOADS, FLOODED_SHARE = 16, 1 / 3  # if nodes shed more, the whole store is overloaded
 
-_MOVED = codes.whole(codes.MOVED)
+_MOVED, _UNSENT = codes.whole(codes.MOVED), codes.whole(codes.NODE_UNHEALTHY)
 
 
 class Transfers:
     def __init__(
         self,
         store: str,
-        rank: int,
+        ranks: tuple[int, ...],
+        size: int,
         network: Network,
-        slots: Slots,
+        pools: Sequence[Slots],
         on_done: Callable[[Task], None],
         on_health: Callable[[Trouble | Healed], None],
         on_told: Callable[[int], object],
@@ -77,25 +66,31 @@ class Transfers:
         scheduler: int = 0,
         log_copy: LogCopy | None = None,
     ) -> None:
+        """For so many `ranks` of a replica of `size`, each with its pool."""
         self._loop, self._clock = network.loop, network.clock
-        self._pool = slots
+        self.pools = pools
         self._on_done = on_done
         self._holds = Holds(network.clock)
         self.claims = Claims()
         self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
-        opener = partial(open_backend, store)
-        self.nodes = Nodes(opener, rank, network, slots, scheduler, log_copy, self, on_health)
+        opener, width = partial(open_backend, store), pools[0].slice_bytes
+        self.nodes = Nodes(opener, ranks, network, width, scheduler, log_copy, self, on_health)
         self.walks = Walks(self.nodes)
         self.backend = self.nodes.backend
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
-        self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told)
+        self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told, ranks, size)
 
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
         routed = self.walks.idle and self._detours.idle
         return self.nodes.idle and self.verdicts.idle and self._holds.idle and routed
+
+    @property
+    def is_flooded(self) -> bool:
+        """As `Job.flooded`."""
+        return self._shed_share > FLOODED_SHARE
 
     def tick(self, verdicts_can_come: bool) -> None:
         """A replica that cannot reach verdicts holds no writes, so that others may write them."""
@@ -119,29 +114,26 @@ class Transfers:
 
     # A task's life.
 
-    def route(self, task: Task) -> None:
-        """For an offload that another rank sends, so that this one can give the verdict too."""
-        backend, maps = self.backend, self.backend.maps
-        task.nodes, task.sent_by_twin = first_nodes(backend, task, shares={}), True
-        if maps and maps.is_moving:
-            for nodes in routes_of(backend, task, range(len(task.codes))).values():
-                task.nodes = dict.fromkeys(nodes, ()) | task.nodes
-        if task.nodes:
-            self.verdicts.enter(task)
-
-    def start(self, task: Task, step: Step) -> None:
-        """Ends in `on_done`, with a code for each block, once nothing writes to its slots."""
-        task.pool, task.identity = task.pool or self._pool, self.walks.identity
-        task.flooded = self._shed_share > FLOODED_SHARE
-        if task.wanted:
-            task.stamps = array("Q", task.wanted)
-        unrouted = Batch(task, NO_NODE, step, range(len(task.codes)))  # until it has all batches
+    def start(self, task: Task) -> None:
+        """Ends in `on_done`, with a code for each block, once nothing writes to its slots. Where
+        nothing is sent, that is NODE_UNHEALTHY."""
+        positions = range(task.count)
+        task.progress.moved(self._loop.now)
+        if (step := task.step) is None:
+            return self._only_route(task)
+        task.codes[:] = _UNSENT * len(positions)
+        if task.offload:
+            task.stamps[:] = task.own_stamps(positions)
+        else:
+            task.stamps[:] = array("Q", task.wanted or bytes(8 * len(positions)))
+        unrouted = Batch(task, NO_NODE, step, positions)  # until it has all batches
         task.batches[unrouted] = None
         groups, maps = first_nodes(self.backend, task, self.nodes.shares), self.backend.maps
         if task.offload:
             self._shed_share *= 1 - 1 / RECENT_OFFLOADS
-            task.nodes = dict(groups)
-            task.troubled = sum(map(len, groups.values())) < len(task.codes)
+            task.nodes.update(groups)
+            if sum(map(len, groups.values())) < len(positions):
+                task.progress.lost_blocks()
             if not self.verdicts.enter(task):
                 return self.stop(task, codes.OVERLOADED)
         routes = (
@@ -150,27 +142,36 @@ class Transfers:
         self._ask(task, step, groups, 0, Trip(maps.version, routes) if maps else None)
         self._end(unrouted)
 
+    def _only_route(self, task: Task) -> None:
+        """For an offload that other executors send, so that this one can give the verdict too."""
+        backend, maps = self.backend, self.backend.maps
+        task.codes[:] = codes.whole(codes.STAGED) * task.count
+        if maps and maps.is_moving:
+            for nodes in routes_of(backend, task, range(task.count)).values():
+                task.nodes.update(dict.fromkeys(nodes, ()))
+        task.nodes.update(first_nodes(backend, task, shares={}))
+        if task.nodes:
+            self.verdicts.enter(task)
+        self._on_done(task)
+
     def moved_s(self, task: Task) -> float:
         """When the task last got further, or a node last said that it will."""
-        task.moved_s = max([task.moved_s, *map(self.nodes.moved_s, task.batches)])
-        long_from_s = task.moved_s - SHORT_WAIT_S
-        if any(batch.step is PUT and 0 < batch.queued_s < long_from_s for batch in task.batches):
-            task.long_transfer_s = task.moved_s
-        return task.moved_s
+        progress, batches = task.progress, task.batches
+        sent_s = [batch.queued_s for batch in batches if batch.step is PUT and batch.queued_s]
+        progress.moved(
+            max(map(self.nodes.moved_s, batches), default=-inf), min(sent_s, default=inf)
+        )
+        return max(progress.moved_s, progress.answered_s)
 
     def longest_still_s(self, task: Task | None) -> float:
-        """For a task, or with None for a walk. A starved rank is slow to find a node silent, and
-        must not give up first: it would blame the node, and never get to those that are well.
-
-        A claim may queue for as long as its slices could, since no request waits for it."""
+        """For a task, or with None for a walk. A claim may queue for as long as its slices could,
+        since no request waits for it."""
         claim = self.claims.current(task)
-        if claim and not claim.task.troubled and self.nodes.is_behind_a_slice(claim):
+        if claim and not claim.task.progress.troubled and self.nodes.is_behind_a_slice(claim):
             return STILL_S + LONGEST_WAIT_S
         batches = task.batches if task else self.walks.batches
         late_s = max([self.nodes.unwatched_s(batch.node) for batch in batches], default=0.0)
-        if task:
-            late_s = task.unwatched_s = max(task.unwatched_s, late_s)
-        return STILL_S + max(late_s - HEARTBEAT_S, 0.0)
+        return (task.progress if task else Progress()).longest_still_s(late_s)
 
     def why_still(self, task: Task | None) -> int:
         """The code for a task that gets no further, or with None for a walk."""
@@ -183,7 +184,7 @@ class Transfers:
         """Hasten `on_done`. The blocks that have no answer yet get the code. No node is blamed."""
         if code == codes.OVERLOADED and task.offload and not task.stopped:
             self._shed_share += 1 / RECENT_OFFLOADS
-        task.stopped = task.stopped or code
+        task.progress.stop(code)
         for batch in self.claims.give_up(task):
             task.fail(batch.positions, task.stopped)
         grace_s = TICK_S if code == codes.DEADLINE else NODE_SILENCE_S / 4
@@ -199,14 +200,14 @@ class Transfers:
     def next_claims(self, task: Task) -> Sequence[Batch]:
         return self.claims.waiting(task)
 
-    def settled(self, node: str, task: Task) -> None:
-        self.verdicts.acknowledged(node, task)
+    def settled(self, node: str, notice: Notice) -> None:
+        self.verdicts.acknowledged(node, notice)
 
     def replaced(self, node: str) -> None:
         self.verdicts.replaced(node)
 
-    def passed_on(self, node: str, task: Task, map_version: int) -> None:
-        self.verdicts.passed_on(node, task, map_version)
+    def passed_on(self, node: str, notice: Notice, map_version: int) -> None:
+        self.verdicts.passed_on(node, notice, map_version)
 
     # What becomes of batches. One that is not among its task's has been given up already.
 
@@ -216,7 +217,7 @@ class Transfers:
             return
         positions = batch.positions[start : start + len(block_codes)]
         if not batch.trip:  # there is nowhere else to ask
-            block_codes = block_codes.replace(_MOVED, codes.whole(codes.NODE_UNHEALTHY))
+            block_codes = block_codes.replace(_MOVED, _UNSENT)
         put_at(task.codes, positions, block_codes)
         if codes.HIT in block_codes:
             _note_hits(task, positions, block_codes, array("Q", stamps))
@@ -227,15 +228,15 @@ class Transfers:
             # If this rank has been paused meanwhile, the answer may have lain unread that long.
             self._holds.staged(task, batch.node, now + batch.clock_lead_s)
         contested = codes.RIVAL_WRITE in block_codes
-        task.troubled |= batch.final or now - task.moved_s > QUIET_S
-        task.moved_s = max(task.moved_s, now - batch.rival_still_s if contested else now)
-        task.answered_s = now
+        task.progress.answered(now, batch.rival_still_s if contested else 0.0)
+        if batch.final:
+            task.progress.lost_blocks()
         if claims and contested:
-            task.long_transfer_s = max(task.long_transfer_s, now - batch.rival_long_s)
+            task.progress.follow_long_transfer(now - batch.rival_long_s)
             for node in self._holds.to_tell_of_progress(task):
                 self._hold(node, [task])
         if contested and not claims:
-            task.patient = False  # one wait for each operation, not one for each batch
+            task.progress.waited_in_vain()
         if batch.answered == len(batch.positions) and not (
             claims and self._detours.holds_up(batch)
         ):
@@ -264,7 +265,7 @@ class Transfers:
         """A reload keeps what has come. An offload's answers may come in any order, and a node must
         be sure that none of a batch counts before all of it has arrived."""
         batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
-        batch.task.troubled = True
+        batch.task.progress.lost_blocks()
         self._detours.follow(batch)
         self._end(batch)
 
@@ -335,7 +336,7 @@ class Transfers:
         expected = self._claims_won >= WINS_BEFORE_OFFERS
         fresh = batch.task.codes[batch.positions[0]] != codes.RIVAL_WRITE
         # Only a claim tells the node how little patience is left.
-        fresh = fresh and self._loop.now < batch.task.patient_until_s
+        fresh = fresh and self._loop.now < batch.task.progress.patient_until_s
         return expected and fresh and self.nodes.takes_offer(batch)
 
     def _after_claim(self, batch: Batch) -> None:
@@ -351,7 +352,7 @@ class Transfers:
         won = not contested and codes.HIT not in block_codes
         self._claims_won = self._claims_won + 1 if won else 0
         # An offer overtakes nobody, so even an offload that is out of time makes one claim.
-        out_of_time = batch.step is CLAIM and batch.queued_s > task.patient_until_s
+        out_of_time = batch.step is CLAIM and batch.queued_s > task.progress.patient_until_s
         # A node that keeps lines knows how long the offload can wait, and says when that is over.
         was_last = batch.final or (out_of_time and not self.backend.grants_turns)
         if contested and not (was_last or task.stopped):
@@ -365,7 +366,7 @@ class Transfers:
                 batch.step = OFFER if self._worth_offering(batch) else CLAIM
                 return self._submit(batch)
             task.fail(batch.positions, codes.NODE_UNHEALTHY)
-            task.troubled = True
+            task.progress.lost_blocks()
             self._detours.follow(batch)
             self.claims.ended(batch)
 

@@ -23,15 +23,12 @@ class Undecided(Struct, array_like=True, gc=False, tag=35):
 class Comparison:
     def __init__(
         self,
-        rank: int,
         size: int,
         verdicts: Verdicts,
         send: Callable[[Sequence[int], Undecided], None],
     ) -> None:
         self._verdicts = verdicts
-        verdicts.abstainer = rank, size
         self._send = send
-        self._rank = rank  # ONE RANK: goes, with the line above but one
         self._ranks = range(size)
         self._heard: dict[int, Undecided] = {}  # each peer's latest
         self._told: list[bytes] = []
@@ -57,4 +54,4 @@ class Comparison:
 
     def _news(self, tags: list[bytes]) -> Undecided:
         known = filter(self._verdicts.undecided.__contains__, tags)
-        return Undecided(dict.fromkeys(known, (self._rank,)))  # ONE RANK: verdicts.abstainers(tag)
+        return Undecided({tag: self._verdicts.abstainers(tag) for tag in known})

@@ -4,13 +4,13 @@ A node serves a complete write only once it has the verdict. So every rank gives
 nodes itself, and owes it until they acknowledge it, with no time limit.
 
 An offload is entered in a table in shared memory before its first slice is sent, and its verdict
-before anybody hears of that from this rank. A successor finds there what it has yet to report to
-the scheduler, and to tell the nodes. After the last executor, a courier does the telling.
+before anybody hears of that from this rank. A successor finds there what it has yet to tell the
+nodes. After the last executor, a courier does the telling.
 
 In a store with a map, the writes may no longer be at the addresses that they were sent to. Whenever
 that cannot be ruled out, `stored` is owed to all nodes. It names only its offload, so it harms no
-other. That is so if a node has left or changed its address, if it says that it has passed the writes
-on, and if the offload is a predecessor's, who alone knew which nodes had those addresses.
+other. That is so if a node has left or changed its address, if it says that it has passed the
+writes on, and if the offload is a predecessor's, who alone knew which nodes had those addresses.
 
 A withdrawal is owed in the same way, but to all nodes, since nothing notes where copies are.
 """
@@ -22,7 +22,8 @@ from math import inf
 
 from msgspec import Struct, field, msgpack
 
-from kvpact.backends.base import Task
+from kvpact.backends.base import Notice
+from kvpact.backends.task import Task
 from kvpact.executor.transfer.log_exchange import withdrawal_entry
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.ipc.table import Table
@@ -30,7 +31,7 @@ from kvpact.keys.chains import owner
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import EventLoop
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Offload, Part
+from kvpact.protocol.messages import Offload
 from kvpact.timing import CLOSING_S, COURIER_S
 
 _SOME_NODE = ""  # stands for those of a map that only a predecessor has seen
@@ -43,29 +44,29 @@ class _Entry(Struct, array_like=True, gc=False):
     offload: Offload
     operation: tuple[int, int, int]  # its epoch, series and id
     handle: int  # of the call, until that has its result; 0 or less if there is nothing to report
-    part: Part
+    ranks: tuple[int, ...]  # whose call it is
+    size: int  # of their replica
     placed: bool
     map_version: int  # that its nodes come from
-    # These three are filled in only if the backend's verdicts name the blocks.
+    # These two are filled in only if the backend's verdicts name the blocks.
     ids: bytes
-    stamps: bytes  # of a copy
     nodes: dict[str, bytes]  # always has the nodes; with the packed positions on each
     verdict: bytes  # zeroes until it is known
 
-    def task(self) -> Task:
-        """Only what `NodeClient.settle` needs. A whole task would take far more memory."""
-        none = array("Q")
-        task = Task(0, self.part, self.ids, none, (), self.offload, bytearray(), none)
-        task.placed, task.wanted = self.placed, array("Q", self.stamps)
-        task.nodes = {node: array("H", positions) for node, positions in self.nodes.items()}
-        return task
+    def notice(self) -> Notice:
+        notice = Notice(
+            self.offload, self.verdict, self.ranks, self.size, {}, self.ids, self.placed
+        )
+        for node, positions in self.nodes.items():
+            notice.nodes[node] = array("H", positions)
+        return notice
 
 
 class _Debt(Struct, gc=False):
     """A verdict that some nodes have yet to acknowledge."""
 
     since_s: float
-    task: Task | None = None  # once it has been sent
+    notice: Notice | None = None  # once it has been sent
     nodes: set[str] = field(default_factory=set)
     members: frozenset[str] = frozenset()  # of the store, then
     givers: tuple[tuple[int, str], ...] = ()  # that have passed its writes on, and by which map
@@ -77,7 +78,13 @@ _decode = msgpack.Decoder(_Entry).decode
 
 class Verdicts:
     def __init__(
-        self, table: Table, nodes: Nodes, loop: EventLoop, on_told: Callable[[int], object]
+        self,
+        table: Table,
+        nodes: Nodes,
+        loop: EventLoop,
+        on_told: Callable[[int], object],
+        ranks: tuple[int, ...],
+        size: int,
     ) -> None:
         """`on_told` is given a call's handle once all its nodes have acknowledged its verdict."""
         self._table = table
@@ -94,12 +101,13 @@ class Verdicts:
         self._knows_nodes = False
         self._members = nodes.members
         self._displaced = set(self._entries)  # whose writes may be at any node
-        self._undelivered = deque[tuple[float, Task, bytes]](maxlen=MAX_UNDELIVERED)
-        self.abstainer = (0, 1)  # this rank, and how many there are
-        self._abstentions: dict[bytes, Task] = {}  # of those in `undecided` that have been sent
+        self._undelivered = deque[tuple[float, Notice]](maxlen=MAX_UNDELIVERED)
+        self._voters = ranks, size
+        self._abstentions: dict[bytes, Notice] = {}  # of those in `undecided` that have been sent
         # The tags of a predecessor's offloads that have no verdict, by operation.
         self._inherited = {e.operation: t for t, e in self._entries.items() if not e.verdict[0]}
         for tag, entry in self._entries.items():
+            entry.handle = 0  # its ranks find their results among the outcomes
             if entry.verdict[0] == codes.UNDECIDED:
                 self.undecided[tag] = loop.now
             elif entry.verdict[0]:
@@ -145,20 +153,20 @@ class Verdicts:
         # Some peers may have ended, and told only the nodes that they have no verdict.
         for tag in self.undecided if self._has_to_abstain and self._knows_nodes else ():
             if tag not in self._abstentions:
-                task = self._abstentions[tag] = self._routed(self._entries[tag])
-                for node in task.nodes:
-                    self._nodes.settle(node, task, codes.whole(codes.UNDECIDED))
+                notice = self._abstentions[tag] = self._routed(self._entries[tag])
+                for node in notice.nodes:
+                    self._nodes.settle(node, notice)
 
     # This executor's offloads.
 
     def enter(self, task: Task) -> bool:
         """Before it is sent to a further node. False if there is no room, and it may not be."""
         assert task.offload
-        ids, stamps, nodes = b"", b"", dict.fromkeys(task.nodes, b"")
+        ids, nodes = b"", dict.fromkeys(task.nodes, b"")
         if self._nodes.backend.settles_by_id:
-            ids, stamps = task.packed_ids, array("Q", task.wanted).tobytes()
+            ids = task.ids
             nodes = {node: array("H", at).tobytes() for node, at in task.nodes.items()}
-        what = task.part, task.placed, self._map_version, ids, stamps, nodes
+        what = *self._voters, task.placed, self._map_version, ids, nodes
         entry = _Entry(task.offload, task.operation, task.handle, *what, bytes(len(task.codes)))
         if has_room := self._put(entry):
             self._entries[task.offload.tag] = entry
@@ -174,7 +182,7 @@ class Verdicts:
         self._save(entry, verdict)
         self._debts[tag] = _Debt(self._loop.now)
         # A twin's sender had the leader's view before the roll call ended, and left sick nodes out.
-        self._send(tag, unless_sick_s=task.taken_s if task.sent_by_twin else -inf)
+        self._send(tag, unless_sick_s=-inf if task.step else task.progress.taken_s)
 
     def awaits(self, task: Task) -> bool:
         """Whether a node that is up has yet to acknowledge the task's verdict."""
@@ -187,10 +195,9 @@ class Verdicts:
         if entry := self._entries.get(task.offload.tag):
             self._note_reported(entry)
 
-    def acknowledged(self, node: str, task: Task) -> None:
-        assert task.offload
-        debt = self._debts.get(tag := task.offload.tag)
-        if debt is None or debt.task is not task:
+    def acknowledged(self, node: str, notice: Notice) -> None:
+        debt = self._debts.get(tag := notice.offload.tag)
+        if debt is None or debt.notice is not notice:
             return
         members = self._nodes.members
         is_for_all = self._entries[tag].verdict[0] == codes.WITHDRAWN
@@ -211,20 +218,23 @@ class Verdicts:
         self._welcome(node)
         for tag, entry in self._entries.items():
             debt = self._debts.get(tag)
-            is_sent = debt is not None and debt.task is not None
+            is_sent = debt is not None and debt.notice is not None
             if node in (debt.nodes if debt and is_sent else entry.nodes):
                 self._displaced.add(tag)
                 if is_sent:
                     self._send_again(tag)
 
-    def passed_on(self, node: str, task: Task, map_version: int) -> None:
+    def passed_on(self, node: str, notice: Notice, map_version: int) -> None:
         """Nodes that were told before may have got their copies since, so all are told again."""
-        assert task.offload
-        debt = self._debts.get(tag := task.offload.tag)
-        if debt and debt.task is task and (map_version, node) not in debt.givers:
+        debt = self._debts.get(tag := notice.offload.tag)
+        if debt and debt.notice is notice and (map_version, node) not in debt.givers:
             debt.givers += ((map_version, node),)
             self._displaced.add(tag)
             self._send_again(tag)
+
+    def abstainers(self, tag: bytes) -> tuple[int, ...]:
+        """The ranks that have reported this offload `undecided`."""
+        return self._entries[tag].ranks
 
     def end_undecided(self, tag: bytes, verdict: bytes | None) -> None:
         """With what its nodes are to be told, if anything."""
@@ -245,7 +255,7 @@ class Verdicts:
             return
         offload, verdict = Offload(tag, bytes(ID_BYTES), count, 1, 1), codes.whole(codes.WITHDRAWN)
         entry = _Entry(
-            offload, (0, 0, 0), 0, Part(0, 0, 1), False, self._map_version, b"", b"", {}, verdict
+            offload, (0, 0, 0), 0, *self._voters, False, self._map_version, b"", {}, verdict
         )
         self._put(entry)
         self._entries[tag], self._debts[tag] = entry, _Debt(self._loop.now)
@@ -264,13 +274,6 @@ class Verdicts:
             self._remove(tag)
 
     # A predecessor's offloads.
-
-    def report_inherited(self, report: Callable[[int, bytes], None]) -> None:
-        """Give `report` each handle and verdict that the scheduler may not have had."""
-        for entry in self._entries.values():
-            if entry.verdict[0] and entry.handle > 0:
-                report(entry.handle, entry.verdict)
-                self._note_reported(entry)
 
     def learn(self, operation: tuple[int, int, int], verdict: bytes) -> None:
         """The peers say how an operation ended. The scheduler is told separately."""
@@ -295,7 +298,6 @@ class Verdicts:
                 self._owe_later(tag)
 
     def _leave_undecided(self, tag: bytes) -> None:
-        """The entry keeps its handle, so that no successor reports anything else."""
         self._save(self._entries[tag], codes.whole(codes.UNDECIDED))
         self.undecided[tag] = self._loop.now
 
@@ -329,48 +331,47 @@ class Verdicts:
 
     def _welcome(self, node: str) -> None:
         """A node that has left may return under any address."""
-        for since_s, task, verdict in self._undelivered:
+        for since_s, notice in self._undelivered:
             if self._loop.now - since_s < COURIER_S:
-                self._nodes.settle(node, task, verdict)
+                self._nodes.settle(node, notice)
 
     def _has_map_for(self, tag: bytes) -> bool:
         """Whether its map is late enough to name every node that may have the writes."""
         givers_version, _ = max(self._debts[tag].givers, default=(0, ""))
         return self._map_version >= max(self._entries[tag].map_version, givers_version)
 
-    def _routed(self, entry: _Entry) -> Task:
+    def _routed(self, entry: _Entry) -> Notice:
         """Its nodes are those that are to be told now. Others stand in for any that has left."""
-        task, backend, members = entry.task(), self._nodes.backend, self._nodes.members
-        task.abstainer = self.abstainer
+        notice, backend, members = entry.notice(), self._nodes.backend, self._nodes.members
         if entry.verdict[0] == codes.WITHDRAWN:
-            task.nodes = dict.fromkeys(sorted(members), ())
-        gone = [node for node in task.nodes if node not in members]
+            notice.nodes = dict.fromkeys(sorted(members), ())
+        gone = [node for node in notice.nodes if node not in members]
         if not (gone or entry.offload.tag in self._displaced):
-            return task
-        homeless = [position for node in gone for position in task.nodes.pop(node)]
+            return notice
+        homeless = [position for node in gone for position in notice.nodes.pop(node)]
         if entry.ids and backend.owners:
-            task.hashes = array("Q", entry.ids)[::2]
-            places = array("I", entry.ids)[::4] if task.placed else backend.places(task)
-            nodes = {node: list(positions) for node, positions in task.nodes.items()}
+            plain = Task(0, None, entry.ids)
+            places = array("I", entry.ids)[::4] if entry.placed else backend.places(plain)
+            nodes = {node: list(positions) for node, positions in notice.nodes.items()}
             for position in homeless:
                 nodes.setdefault(owner(backend.owners, places[position]), []).append(position)
-            task.nodes = {node: sorted(positions) for node, positions in nodes.items()}
+            notice.nodes = {node: sorted(positions) for node, positions in nodes.items()}
         elif backend.maps and codes.STORED in entry.verdict:
             self._note_members()
-            task.nodes = dict.fromkeys(sorted(members), ())
-            self._undelivered.append((self._loop.now, entry.task(), entry.verdict))
-        return task
+            notice.nodes = dict.fromkeys(sorted(members), ())
+            self._undelivered.append((self._loop.now, entry.notice()))
+        return notice
 
     def _send(self, tag: bytes, unless_sick_s: float = -inf) -> None:
         entry, debt = self._entries[tag], self._debts[tag]
-        task = self._routed(entry)
-        nodes = [node for node in task.nodes if not self._nodes.is_sick(node, unless_sick_s)]
-        debt.task, debt.nodes, debt.members = task, set(nodes), self._nodes.members
+        notice = self._routed(entry)
+        nodes = [node for node in notice.nodes if not self._nodes.is_sick(node, unless_sick_s)]
+        debt.notice, debt.nodes, debt.members = notice, set(nodes), self._nodes.members
         if not self._has_map_for(tag):
             debt.nodes.add(_SOME_NODE)
             self._awaiting_map.add(tag)
         for node in nodes:
-            self._nodes.settle(node, task, entry.verdict)
+            self._nodes.settle(node, notice)
         if not debt.nodes:
             del self._debts[tag]
             if entry.handle <= 0:
@@ -379,10 +380,10 @@ class Verdicts:
     def _send_again(self, tag: bytes) -> None:
         """The store has other nodes than those that it was sent to."""
         debt = self._debts[tag]
-        assert debt.task
-        self._nodes.take_back(debt.task)
+        assert debt.notice
+        self._nodes.take_back(debt.notice)
         self._awaiting_map.discard(tag)
-        debt.task = None
+        debt.notice = None
         self._unsent.append(tag)
 
     def _note_reported(self, entry: _Entry) -> None:

@@ -1,23 +1,20 @@
 """The store as a walk sees it. Each question goes along its place's route, by the rules for a read
 in `detours.py`."""
 
-from array import array
 from collections.abc import Callable, Iterable, Sequence
 from math import inf
 
 from msgspec import Struct, field
 
-from kvpact.backends.base import WALK, Batch, Task
+from kvpact.backends.task import WALK, Batch, Task
 from kvpact.executor.matching.past_homes import FixedHomes, PastHomes
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
 from kvpact.keys.chains import Groups, owner
-from kvpact.keys.identity import ID_BYTES
-from kvpact.protocol.messages import HELD, Identify, Part, Reach
+from kvpact.protocol.messages import HELD, Identify, Reach
 
 MAX_AWAY = 8  # nodes that a match names to its scheduler
 
-_NO_PART = Part(0, 0, 1)
 Answered = Callable[[Reach | None], None]
 
 
@@ -102,8 +99,7 @@ class Walks:
 
     def walk(self, place: int, ids: bytes, successors: bytes, answered: Answered) -> None:
         """Ask which of the blocks are stored at the place. None means that nobody can say."""
-        task = Task(0, _NO_PART, ids, array("Q"), (), None, bytearray(), array("Q"), placed=True)
-        task.successors, task.identity = successors, self.identity
+        task = Task(0, WALK, ids, (), (), successors, self.identity)
         question = self._questions[answered] = _Question(place, task, answered)
         backend, maps = self._backend, self._backend.maps
         if self._nodes.shares or not (owners := backend.owners) or (maps and maps.is_moving):
@@ -182,9 +178,7 @@ class Walks:
             if self._nodes.is_up(node := question.route[hop]):
                 return self._ask_next(question)
             # A holder that has left the store had nothing left.
-            none = Reach(
-                0, bytes(len(task.packed_ids) // ID_BYTES), map_version=question.map_version
-            )
+            none = Reach(0, bytes(task.count), map_version=question.map_version)
             reaches.append(None if node in self._nodes.members else none)
         reach = reaches[0] if len(reaches) == 1 else merge(reaches)
         if maps and reach and reach.held.count(HELD) < len(reach.held):
@@ -200,7 +194,7 @@ class Walks:
 
     def _ask_next(self, question: _Question) -> None:
         task, hop = question.task, len(question.reaches)
-        batch = Batch(task, question.route[hop], WALK, range(len(task.packed_ids) // ID_BYTES), hop)
+        batch = Batch(task, question.route[hop], WALK, range(task.count), hop)
         self._by_batch[batch] = question
         question.batches.append(batch)
         self._nodes.submit(batch)

@@ -9,8 +9,8 @@ from kvpact.protocol.messages import Part
 
 def slice_extents(arena: Arena, starts: Numbers, part: Part) -> Extents:
     if arena.scattered:
-        return arena.slices(starts, part.offset, part.slice_bytes)
-    return _spans(part.offset, part.slice_bytes), starts
+        return arena.slices(starts, part.offsets[0], part.slice_bytes)
+    return _spans(part.offsets[0], part.slice_bytes), starts
 
 
 @lru_cache(1024)

@@ -112,15 +112,15 @@ class Offloads:
         if not (
             count == len(sums)
             and part.slice_bytes == slice_bytes
-            and part.rank < put.offload.ranks
-            and part.offset + slice_bytes <= put.offload.block_bytes
+            and part.ranks[0] < put.offload.ranks
+            and part.offsets[0] + slice_bytes <= put.offload.block_bytes
             and (transfer is None or (transfer.turns and transfer.turns[0].slices == count))
         ):
             raise ProtocolError("a put that does not match its frame or its turn")
         if (originals := unpack_stamps(put.stamps, count)) and 0 in originals:
             raise ProtocolError("a copy of no write")
         now = node.loop.now
-        answer, batch = Answer(put.id, start=put.start), (positions, blocks, part.rank, now)
+        answer, batch = Answer(put.id, start=put.start), (positions, blocks, part.ranks[0], now)
         if arrival := None if node.stopping else index.join(put.offload, *batch):
             extents = slice_extents(index.arena, arrival.starts, part)
         elif isinstance(staging := self._begin(put), int):
@@ -130,7 +130,7 @@ class Offloads:
             arrival = index.stage(staging, *batch, originals)
             extents = self._targets(arrival, part)
         if arrival:
-            arrival.staging.senders[part.rank] = self._channel
+            arrival.staging.senders[part.ranks[0]] = self._channel
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
         self._arriving_tag, self._paces = put.offload.tag, None
@@ -209,7 +209,7 @@ class Offloads:
         starts, extents = iter(arrival.starts), []
         for code in arrival.outcome:
             if code == codes.STAGED:
-                extents += arena.slices([next(starts)], part.offset, size)
+                extents += arena.slices([next(starts)], part.offsets[0], size)
             else:
                 extents.append((DISCARD, size))
         return extents

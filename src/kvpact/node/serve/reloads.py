@@ -288,11 +288,11 @@ class Reloads:
         return payload is not None
 
     def _slices(self, part: Part, stretches: list[Stretch]) -> Payload | None:
-        index, rank, size = self._index, part.rank, part.slice_bytes
+        index, rank, size = self._index, part.ranks[0], part.slice_bytes
         starts, sums = array("Q"), array("Q")
         for _, segment, start, stop in stretches:
             ranks = segment.origin.ranks
-            if part.offset + size > segment.origin.size or rank >= ranks:
+            if part.offsets[0] + size > segment.origin.size or rank >= ranks:
                 self._channel.link.close("a slice outside its block")
                 return None
             starts += segment.starts[start:stop]

@@ -109,7 +109,8 @@ class Session(Channel):
                     is_moved = node.member and node.member.has_passed_on(request.tag)
                     self.answer(Answer(request.id, codes.whole(codes.MOVED) if is_moved else b""))
             case Abstain():
-                node.settled |= index.abstain(request.tag, request.rank, request.ranks)
+                for rank in request.ranks:
+                    node.settled |= index.abstain(request.tag, rank, request.size)
                 node.abstained = True
                 self.answer(Answer(request.id))
             case Lookup():

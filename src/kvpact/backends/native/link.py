@@ -1,0 +1,398 @@
+"""One connection to a store node, and the batches on it."""
+
+from abc import ABC, abstractmethod
+from array import array
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import compress, count
+from math import inf
+
+from msgspec import DecodeError, msgpack
+
+from kvpact.backends.base import Context, Receiver
+from kvpact.backends.native import requests
+from kvpact.backends.native.answers import answer_fits, reach_fits
+from kvpact.backends.positions import pick
+from kvpact.backends.task import CLAIM, GET, OFFER, PUT, WALK, Batch
+from kvpact.net.links import Attempt, Link, ProtocolError, Refusal
+from kvpact.net.transfer import ZERO_COPY_BYTES, Payload, Regions
+from kvpact.protocol import codes
+from kvpact.protocol.messages import (
+    ANNOUNCEMENT_ID,
+    MAX_MESSAGE_BYTES,
+    PURPOSE,
+    Answer,
+    Busy,
+    Drop,
+    Echo,
+    Grant,
+    Identify,
+    LogPage,
+    NodeGreeting,
+    Ping,
+    Reach,
+    Release,
+    Request,
+    Shed,
+    Unsupported,
+    Withdraw,
+    Working,
+)
+from kvpact.protocol.revocations import ENTRY, split_entries
+from kvpact.timing import HEARTBEAT_S, TICK_S
+
+MAX_IGNORED = 64  # they count towards the node's limit on open requests
+
+_NOWHERE = Regions(())
+_encode = msgpack.Encoder().encode
+_decode = msgpack.Decoder(
+    Answer | Grant | Echo | Shed | Reach | Working | Busy | LogPage | Unsupported
+).decode
+_decode_greeting = msgpack.Decoder(NodeGreeting).decode
+
+
+class NodeLink(ABC):
+    def __init__(self, node: str, introduction: bytes, context: Context) -> None:
+        """`introduction` is what it greets the node with."""
+        self.node = node
+        self.busy_s = -inf
+        self.requests: dict[Batch, int] = {}  # their ids, until they end or are abandoned
+        self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
+        self._network, self._listener = context.network, context.listener
+        self._slice_bytes = context.slice_bytes
+        self._introduction = introduction
+        self._attempts: list[Attempt] = []  # once one has opened, that one alone
+        self._link: Link | None = None
+        self._identity: Identify | None = None  # the last one sent
+
+        self._ids = count(1)
+        self._batches: dict[int, tuple[Batch, Receiver]] = {}  # the reverse of `requests`
+        self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
+        self._log_readers: dict[int, Callable[[LogPage], None]] = {}
+        self._sent_blocks: dict[int, int] = {}  # by the request that asked for turns
+        self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
+        # For each abandoned batch: the id that came next, and its bytes to get and to put.
+        self._abandoned: deque[tuple[int, int, int]] = deque()
+        # When each frame of several blocks began: puts by request and start, and answers by None.
+        self._frames_s: dict[tuple[int, int] | None, float] = {}
+        self._receiving: Batch | None = None  # its slices are on their way into its slots
+        self._reported_bytes: int | None = None  # that the node has, during a slow put
+        self._unasked_bytes = 0  # that the node lets this link have in flight without a turn
+        self._answers = [0, 0]  # so far: with slices, and without
+
+        self._received = 0  # bytes, as `take_progress` last saw them
+        self._unprompted = False  # an echo or a `Busy` has come since then
+        self._watched = 0, 0.0  # bytes received and the time, as `silent_s` last saw them
+        self._silent_s = 0.0
+
+    @abstractmethod
+    def _greeted(self, greeting: NodeGreeting) -> None:
+        """The link has opened."""
+
+    @abstractmethod
+    def _failed(self, refusal: Refusal) -> None:
+        """It could not be opened, or has broken."""
+
+    # Opening and closing.
+
+    def dial(self) -> None:
+        """It may be called again while an attempt is under way."""
+        attempts = self._attempts
+        if not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
+            opened = partial(self._opened, len(attempts))
+            attempts.append(
+                self._network.dial(self.node, PURPOSE, self._introduction, opened, self._failed)
+            )
+
+    def close(self) -> None:
+        attempts, self._attempts, self._link = self._attempts, [], None
+        self._batches.clear()
+        for attempt in attempts:
+            attempt.abandon()
+
+    def on_close(self, cause: str) -> None:
+        if self._link:  # or else we closed it
+            self._failed(Refusal(cause, final=False))
+
+    def _seems_lost(self, attempt: Attempt) -> bool:
+        """TCP itself waits a whole second before it repeats a lost first packet. But an attempt
+        that has connected waits for a busy node, which a second one would only make busier."""
+        connected = attempt.heard_s > attempt.started_s
+        return not connected and self._network.loop.now - attempt.started_s > HEARTBEAT_S / 2
+
+    def _opened(self, index: int, link: Link, greeting: bytes) -> None:
+        try:
+            said = _decode_greeting(greeting)
+        except DecodeError:
+            return self._failed(Refusal("protocol error: a greeting that is no node's", False))
+        link.handler, link.max_message = self, MAX_MESSAGE_BYTES
+        winner = self._attempts.pop(index)
+        for attempt in self._attempts:
+            attempt.abandon()
+        self._attempts, self._link = [winner], link
+        self._greeted(said)
+
+    # Signs of life.
+
+    @property
+    def oldest_frame_s(self) -> float:
+        return next(iter(self._frames_s.values()), inf)
+
+    def arrived_bytes(self, writes: bool) -> int | None:
+        if writes:
+            return self._reported_bytes
+        return self._link.received if self._link and self._receiving else None
+
+    def take_progress(self) -> int:
+        """The bytes that have come since the last call. Only the node's own word counts, since a
+        paused node's kernel goes on taking bytes."""
+        received = self._link.received if self._link else self._received
+        # What a node sends of its own accord does not show that it hears this executor.
+        progress = 0 if self._unprompted else received - self._received
+        self._received, self._unprompted = received, False
+        return progress
+
+    def silent_s(self) -> float:
+        """For how long the link has owed an answer and said nothing. Call it at every tick. Each
+        call counts for no more than a tick, since the executor may have waited for a core."""
+        assert self._link
+        (seen, looked_s), now = self._watched, self._network.loop.now
+        self._watched = self._link.received, now
+        if seen != self._watched[0] or not (self._batches or self._callbacks or self._abandoned):
+            self._silent_s = 0.0
+        else:
+            self._silent_s += min(now - looked_s, TICK_S)
+        if self._silent_s > HEARTBEAT_S and not self._callbacks:  # it may only wait for a turn
+            self.tell(Ping(self.expect(lambda _: None)))
+        return self._silent_s
+
+    # Requests.
+
+    def tell(self, request: Request) -> None:
+        assert self._link
+        self._link.send(_encode(request))
+
+    def expect(self, callback: Callable[[Answer], None]) -> int:
+        """Returns the id for a request."""
+        request_id = next(self._ids)
+        self._callbacks[request_id] = callback
+        return request_id
+
+    def takes_unasked(self, batch: Batch) -> bool:
+        """Whether its slices could go now, in one frame and without a turn."""
+        fits = self.put_bytes + requests.size_bytes(batch) <= self._unasked_bytes
+        return fits and len(batch.positions) <= requests.most_blocks(batch.task)
+
+    def request(self, batch: Batch, receiver: Receiver) -> None:
+        task, step, request_id = batch.task, batch.step, next(self._ids)
+        self._batches[request_id], self.requests[batch] = (batch, receiver), request_id
+        if task.identity is not self._identity and task.identity:
+            self._identity = task.identity
+            self.tell(task.identity)
+        now = self._network.loop.now
+        if step is GET:
+            self.tell(requests.get(request_id, batch, now, self.get_bytes))
+            self.get_bytes += requests.size_bytes(batch)
+        elif step is PUT or step is OFFER:
+            if step is OFFER or self.takes_unasked(batch):
+                self._put(request_id, batch, 0, len(batch.positions))
+            else:
+                self._sent_blocks[request_id] = 0
+                self.tell(requests.ask(request_id, batch, now))
+            self.put_bytes += requests.size_bytes(batch)
+        else:
+            self.tell(requests.question(request_id, batch, now))
+
+    def withdraw(self, batch: Batch) -> None:
+        """The kernel may still read slices that it was lent. That is harmless: this executor will
+        not vote for their write, so the node never serves it."""
+        assert self._link
+        request_id = self.requests[batch]
+        # A node sends a few small slices more cheaply than it is told not to.
+        few = self.get_bytes < ZERO_COPY_BYTES
+        unanswered = not batch.answered and batch is not self._receiving
+        if batch.step is GET and few and unanswered and len(self._ignored) < MAX_IGNORED:
+            self._ignored.add(request_id)
+        elif batch.step is GET or request_id in self._sent_blocks:
+            self.tell(Withdraw(request_id))
+        if batch is self._receiving:
+            self._link.discard_slices()
+        self._forget(batch, on_link=True)
+
+    def _put(self, request_id: int, batch: Batch, start: int, blocks: int) -> None:
+        assert self._link
+        put, payload = requests.put(request_id, batch, start, blocks)
+        self._link.send(_encode(put), payload)
+        if blocks > 1:
+            self._frames_s[request_id, start] = self._network.loop.now
+
+    def _forget(self, batch: Batch, on_link: bool = False) -> None:
+        """Slices that may be `on_link` count until the node has answered a later request.
+        Otherwise more and more would go without a turn, and the node would see no queue."""
+        request_id, step = self.requests.pop(batch), batch.step
+        del self._batches[request_id]
+        if step is GET or step is PUT or step is OFFER:
+            self._sent_blocks.pop(request_id, None)
+            size = requests.size_bytes(batch)
+            sizes = (size, 0) if step is GET else (0, size)
+            if on_link:
+                self._abandoned.append((next(self._ids), *sizes))
+            else:
+                self._uncount(*sizes)
+
+    def _uncount(self, get_bytes: int, put_bytes: int) -> None:
+        self.get_bytes -= get_bytes
+        self.put_bytes -= put_bytes
+
+    # Replies.
+
+    def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> Payload | None:
+        reply = _decode(message)
+        if (self._ignored or self._abandoned) and isinstance(reply, Answer | Shed):
+            self._ignored.discard(reply.id)
+            while self._abandoned and self._abandoned[0][0] < reply.id:
+                self._uncount(*self._abandoned.popleft()[1:])
+        if isinstance(reply, Answer):
+            return self._on_answer(reply, sums, slice_bytes)
+        if isinstance(reply, (Reach, Grant, Shed)):
+            if found := self._batches.get(reply.id):
+                self._on_reply(*found, reply)
+        elif isinstance(reply, Echo):
+            assert self._link
+            self._unprompted = True
+            self.tell(Echo())
+            self._link.flush()
+        elif isinstance(reply, Busy):
+            self._unprompted, self.busy_s = True, self._network.loop.now
+        elif isinstance(reply, LogPage):
+            self._on_log_page(reply)
+        elif isinstance(reply, Working):
+            self._reported_bytes = reply.received
+            if reply.put:
+                self._frames_s.pop(reply.put, None)
+        else:
+            raise ProtocolError(reply.reason)  # this release sends only what all nodes must know
+        return None
+
+    def _on_reply(self, batch: Batch, receiver: Receiver, reply: Reach | Grant | Shed) -> None:
+        if isinstance(reply, Reach) and reach_fits(batch, reply):
+            if not reply.pending:
+                self._forget(batch)
+            self._listener.reached(batch, reply)
+        elif isinstance(reply, Grant) and self._grant_fits(batch, reply):
+            self._put(reply.id, batch, self._sent_blocks[reply.id], reply.slices)
+            self._sent_blocks[reply.id] += reply.slices
+        elif isinstance(reply, Shed) and batch.step in (GET, PUT, OFFER, CLAIM):
+            self._forget(batch)
+            receiver.shed(batch, codes.DEADLINE if reply.for_deadline else codes.OVERLOADED)
+        else:
+            raise ProtocolError("an answer that does not match its request")
+
+    def _on_log_page(self, page: LogPage) -> None:
+        if len(page.entries) % ENTRY.size:
+            raise ProtocolError("a page with a part of a revocation")
+        if page.id == ANNOUNCEMENT_ID:
+            self._unprompted = True
+            self._listener.revoked(self.node, split_entries(page.entries))
+        elif done := self._log_readers.pop(page.id, None):
+            done(page)
+
+    def _grant_fits(self, batch: Batch, grant: Grant) -> bool:
+        left = len(batch.positions) - self._sent_blocks.get(grant.id, len(batch.positions))
+        return 0 < grant.slices <= left and grant.slices <= requests.most_blocks(batch.task)
+
+    def _on_answer(self, answer: Answer, sums: "array[int]", slice_bytes: int) -> Payload | None:
+        self._unasked_bytes = answer.unasked_bytes
+        self._answers[not sums] += 1
+        if not sums:
+            self._frames_s.pop((answer.id, answer.start), None)
+            self._reported_bytes = None
+        elif slice_bytes != self._slice_bytes:
+            raise ProtocolError("an answer with the wrong slices")
+        elif answer.codes.count(codes.HIT) > 1:
+            self._frames_s[None] = self._network.loop.now
+        if (found := self._batches.get(answer.id)) is None:
+            if callback := self._callbacks.pop(answer.id, None):
+                callback(answer)
+            return self._discard(answer, sums) if sums else None
+        batch, receiver = found
+        if batch.step is WALK:
+            self._forget(batch)
+            self._listener.reached(batch, None)
+        elif not answer_fits(batch, answer):
+            raise ProtocolError("an answer that does not match its request")
+        elif batch.step is GET:
+            return self._on_slices(batch, receiver, answer, sums)
+        else:
+            batch.final, batch.rival_still_s = answer.final, answer.rival_still_s
+            batch.rival_long_s = inf if answer.rival_long_s is None else answer.rival_long_s
+            self._finish(batch, receiver, answer)
+        return None
+
+    def _finish(self, batch: Batch, receiver: Receiver, answer: Answer) -> None:
+        batch.map_version = max(batch.map_version, answer.map_version)
+        if batch.answered + len(answer.codes) == len(batch.positions):
+            self._forget(batch)
+        receiver.finished(batch, answer.codes, array("Q", answer.stamps), answer.start)
+
+    # The slices of a reload.
+
+    def _discard(self, answer: Answer, sums: "array[int]") -> Payload | None:
+        """For a batch that was abandoned."""
+        if self._link is None:
+            return None
+        payload = Payload(_NOWHERE, [], self._slice_bytes, sums, sizes=self._link.sizes)
+        payload.discard()
+        payload.arrived = lambda whole: self._release(answer) if whole else None
+        return payload
+
+    def _release(self, answer: Answer) -> None:
+        self._frames_s.pop(None, None)
+        if answer.receipt:
+            self.tell(Release(answer.receipt))
+
+    def _on_slices(
+        self, batch: Batch, receiver: Receiver, answer: Answer, sums: "array[int]"
+    ) -> Payload | None:
+        hits: Sequence[int] = range(len(answer.codes))  # indexes into the answer
+        if answer.codes.count(codes.HIT) < len(hits):
+            hits = list(compress(hits, map(codes.HIT.__eq__, answer.codes)))
+        slices = batch.task.slices
+        assert slices
+        if len(hits) * len(slices.slots) != len(sums):
+            raise ProtocolError("an answer with the wrong slices")
+        if not hits:
+            self._finish(batch, receiver, answer)
+            return None
+        positions = pick(batch.positions[answer.start : answer.start + len(answer.codes)], hits)
+        self._receiving = batch
+        payload = slices.payload(positions, sums)
+        payload.arrived = partial(self._verify, answer, hits, positions, sums)
+        return payload
+
+    def _verify(
+        self,
+        answer: Answer,
+        hits: Sequence[int],
+        positions: Sequence[int],
+        sums: "array[int]",
+        whole: bool,
+    ) -> None:
+        """With each slice's checksum mixed into it again, a sum is its writer's salt."""
+        self._receiving = None
+        if not whole:
+            return
+        self._release(answer)
+        if (found := self._batches.get(answer.id)) is None:
+            return
+        task, stamps = found[0].task, pick(array("Q", answer.stamps), hits)
+        if sums != (expected := task.salts(task.ids_at(positions), stamps)):
+            assert task.slices
+            marked, pools = bytearray(answer.codes), task.slices.pools
+            for at in compress(count(), map(int.__ne__, sums, expected)):
+                n, entry = divmod(at, len(pools.each))
+                marked[hits[n]], part = codes.CHECKSUM, pools.section(entry, entry + 1).part
+                self.tell(Drop(task.ids_at(positions[n : n + 1]), stamps[n], part, expected[at]))
+            answer.codes = bytes(marked)
+        self._finish(*found, answer)

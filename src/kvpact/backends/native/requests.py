@@ -1,0 +1,106 @@
+"""A batch as a request to a node. Pure: no I/O and no clock."""
+
+from array import array
+from collections.abc import Sequence
+
+from kvpact.backends.positions import pick
+from kvpact.backends.task import GET, WALK, Batch, Task
+from kvpact.keys.chains import PLACES
+from kvpact.keys.identity import ID_BYTES
+from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.protocol.messages import (
+    MAX_BATCH_BLOCKS,
+    TICKETS,
+    Ask,
+    Claim,
+    Get,
+    Job,
+    Lookup,
+    Put,
+    Walk,
+)
+from kvpact.sizes import MAX_KEYS
+from kvpact.timing import OVERDUE_S
+
+FRAME_BYTES = 64 << 20
+COPIED_FRAME_BYTES = 1 << 20  # a node's loop copies small slices, while its other clients wait
+MAX_FRAME_EXTENTS = 1 << 16
+MAX_FRAME_SLICES = 1024  # as in framer.c
+
+# A stretch of these is copied in one step, where a range would make an object for each number.
+_NUMBERS = array("H", range(MAX_KEYS))
+
+
+def size_bytes(batch: Batch) -> int:
+    """Of its slices."""
+    assert batch.task.slices
+    return len(batch.positions) * batch.task.slices.pools.part.size
+
+
+def most_blocks(task: Task) -> int:
+    """In one frame."""
+    assert task.slices
+    pools = task.slices.pools
+    frame_bytes = COPIED_FRAME_BYTES if pools.part.slice_bytes < ZERO_COPY_BYTES else FRAME_BYTES
+    by_count = min(MAX_FRAME_EXTENTS // pools.span_count, MAX_FRAME_SLICES // len(pools.each))
+    return max(1, min(frame_bytes // pools.part.size, by_count, MAX_BATCH_BLOCKS))
+
+
+def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim:
+    task, positions = batch.task, batch.positions
+    blocks = task.ids_at(positions)
+    if batch.step is WALK:
+        return Walk(request_id, blocks, task.chain)
+    if task.offload is None:
+        return Lookup(request_id, blocks, task.progress.patient, _wanted(task, positions))
+    patience_s = max(task.progress.patient_until_s + OVERDUE_S - now, 0.0)
+    where = task.offload, _packed(positions), blocks
+    return Claim(request_id, *where, patience_s, _ticket(batch), task.chain, batch.beside_rivals)
+
+
+def get(request_id: int, batch: Batch, now: float, awaited_bytes: int) -> Get:
+    task, positions = batch.task, batch.positions
+    assert task.slices
+    pools = task.slices.pools
+    what = _job(batch, now), pools.part, task.ids_at(positions), most_blocks(task)
+    how = task.progress.patient, pools.counts, awaited_bytes
+    return Get(request_id, *what, *how, _wanted(task, positions))
+
+
+def ask(request_id: int, batch: Batch, now: float) -> Ask:
+    assert batch.task.slices
+    part, blocks = batch.task.slices.pools.part, len(batch.positions)
+    return Ask(request_id, _job(batch, now), part, blocks, most_blocks(batch.task))
+
+
+def put(request_id: int, batch: Batch, start: int, blocks: int) -> tuple[Put, Payload]:
+    task, positions = batch.task, batch.positions[start : start + blocks]
+    assert task.slices and task.offload
+    ids = task.ids_at(positions)
+    payload = task.slices.payload(positions, task.salts(ids, task.own_stamps(positions)))
+    where = task.offload, task.slices.pools.part, _packed(positions), ids
+    return Put(request_id, *where, start, _wanted(task, positions), task.chain), payload
+
+
+def _job(batch: Batch, now: float) -> Job:
+    task, blocks, job = batch.task, len(batch.positions), batch.task.job
+    assert job
+    patience_s = min(max(task.progress.deadline_s - now, 0.0), 1e12)
+    size, width = blocks * job.size_bytes, task.count / blocks
+    return Job(job.name, size, patience_s, _ticket(batch), width, job.flooded, job.replica)
+
+
+def _ticket(batch: Batch) -> int:
+    """An id begins with its place, whose high bits are the same for all of a run. But a reload
+    that is shed breaks no conversation, so each draws anew."""
+    task = batch.task
+    lot = task.job.name if task.job and batch.step is GET else task.ids[-ID_BYTES:]
+    return int.from_bytes(lot[:4], "little") * TICKETS // PLACES + 1
+
+
+def _wanted(task: Task, positions: Sequence[int]) -> bytes:
+    return array("Q", pick(task.wanted, positions)).tobytes() if task.wanted else b""
+
+
+def _packed(positions: Sequence[int]) -> bytes:
+    return array("H", pick(_NUMBERS, positions)).tobytes()

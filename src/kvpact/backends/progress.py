@@ -1,0 +1,62 @@
+"""How far a task has got, and so how much longer it may wait. Pure: no I/O and no clock.
+
+Only these methods change it.
+"""
+
+from math import inf
+
+from msgspec import Struct
+
+from kvpact.timing import HEARTBEAT_S, QUIET_S, SHORT_WAIT_S, STILL_S
+
+
+class Progress(Struct, gc=False):
+    taken_s: float = 0.0  # when the executor took the call
+    deadline_s: float = inf  # the caller's
+    moved_s: float = 0.0  # when it, or a rival that it waits for, last got any further
+    answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
+    long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
+    troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
+    patient: bool = True  # still willing to wait for rivals' verdicts
+    stopped: int = 0  # why it was stopped early, as a code
+    _unwatched_s: float = 0.0
+
+    @property
+    def patient_until_s(self) -> float:
+        """Until when it waits for rivals: STILL_S from its call, or longer while it or a rival has
+        a long transfer under way.
+
+        After a fault it gets no extra time, or waits on one node after another would add up. A node
+        is told OVERDUE_S more than this, and spends that only on rivals that make progress.
+        """
+        return max(self.taken_s + STILL_S, 0.0 if self.troubled else self.long_transfer_s + QUIET_S)
+
+    def longest_still_s(self, unwatched_s: float) -> float:
+        """`unwatched_s` is how much of a node's silence has passed while the executor waited for a
+        core. It is then slow to find the node silent, and must not give up first: it would never
+        get to those that are well."""
+        self._unwatched_s = max(self._unwatched_s, unwatched_s)
+        return STILL_S + max(self._unwatched_s - HEARTBEAT_S, 0.0)
+
+    def moved(self, at_s: float, sending_since_s: float = inf) -> None:
+        self.moved_s = max(self.moved_s, at_s)
+        if sending_since_s < self.moved_s - SHORT_WAIT_S:
+            self.long_transfer_s = self.moved_s
+
+    def answered(self, now: float, rival_still_s: float = 0.0) -> None:
+        """If the answer is to wait for a rival, that one's progress counts as its own."""
+        self.troubled |= now - self.moved_s > QUIET_S
+        self.moved_s, self.answered_s = max(self.moved_s, now - rival_still_s), now
+
+    def follow_long_transfer(self, rivals_s: float) -> None:
+        self.long_transfer_s = max(self.long_transfer_s, rivals_s)
+
+    def waited_in_vain(self) -> None:
+        """There is one wait for each operation, and not one for each batch."""
+        self.patient = False
+
+    def lost_blocks(self) -> None:
+        self.troubled = True
+
+    def stop(self, code: int) -> None:
+        self.stopped = self.stopped or code
