@@ -400,7 +400,8 @@ class Nodes:
     ) -> None:
         batch.answered += len(block_codes)
         if node := self._heard(batch, ended=batch.answered == len(batch.positions)):
-            self._owner.finished(batch, block_codes, stamps, start)
+            if block_codes:
+                self._owner.finished(batch, block_codes, stamps, start)
             self._feed(node)
 
     def shed(self, batch: Batch, code: int) -> None:
