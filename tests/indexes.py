@@ -7,7 +7,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.memory.segment import NO_IDENTITY, Origin
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.protocol import codes
-from kvpact.protocol.messages import MAX_BATCH_BLOCKS, SUCCESSOR_BYTES, Offload
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS, SUCCESSOR_BYTES, Offload, Part
 from kvpact.protocol.revocations import retirement
 from kvpact.protocol.stamps import first_stamp
 
@@ -53,13 +53,18 @@ class Disk:
         return other
 
 
+def part_of(rank):
+    """An index looks at no more of a plain part than its ranks."""
+    return Part((rank,), (0,), 1)
+
+
 def complete(index, blocks, size=1, now=0.0, generation=b"g" * 16, identity=NO_IDENTITY):
     """Send a one-rank offload's slices. Returns its tag, and a code a block."""
     offload = Offload(next(_tags).to_bytes(7) + bytes(9), generation, len(blocks), 1, size)
     staging, outcome = index.begin(offload, now, identity), b""
     for at in range(0, len(blocks), MAX_BATCH_BLOCKS):
         batch = blocks[at : at + MAX_BATCH_BLOCKS]
-        arrival = index.stage(staging, list(range(at, at + len(batch))), batch, 0, now)
+        arrival = index.stage(staging, list(range(at, at + len(batch))), batch, part_of(0), now)
         outcome += index.staged(arrival, array("Q", [0] * len(batch)))
     return offload.tag, outcome
 

@@ -5,7 +5,7 @@ from array import array
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from indexes import BLOCKS, Disk, hand_over, retire, revoke, served, walk
+from indexes import BLOCKS, Disk, hand_over, part_of, retire, revoke, served, walk
 
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import GRAIN_BYTES
@@ -75,7 +75,7 @@ class Traffic:
         stamp = first_stamp(writer.offload.tag)
         while writer.unsent and self.rng.random() < 0.9:
             rank, batch = writer.unsent.pop()
-            sent = batch, [writer.blocks[at] for at in batch], rank, self.now
+            sent = batch, [writer.blocks[at] for at in batch], part_of(rank), self.now
             if not (arrival := index.join(writer.offload, *sent)):
                 if isinstance(staging := index.begin(writer.offload, self.now), int):
                     continue
@@ -89,7 +89,7 @@ class Traffic:
             writer.in_flight.append(arrival)
         while writer.in_flight and self.rng.random() < 0.9:
             arrival = writer.in_flight.pop()
-            sums = array("Q", [stamp + at ^ arrival.rank for at in arrival.positions])
+            sums = array("Q", [stamp + at ^ arrival.part.ranks[0] for at in arrival.positions])
             for at, code in zip(arrival.positions, index.staged(arrival, sums), strict=True):
                 if code == codes.STORED:
                     assert at not in writer.completed

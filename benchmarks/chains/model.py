@@ -27,7 +27,7 @@ from kvpact.keys.chains import WIDTH, Groups
 from kvpact.keys.identity import digest, split_ids
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Offload
+from kvpact.protocol.messages import Offload, Part
 
 from .traffic import SPLIT, new_parser, workload_for
 
@@ -94,7 +94,9 @@ class Nodes:
             for node, ids, positions in self._by_node(hashes, places):
                 index = self.indexes[node]
                 offload = Offload(digest(next(_tags)), bytes(16), len(hashes), 1, BLOCK_BYTES)
-                arrival = index.stage(index.begin(offload, 0), positions, ids, 0, 0)
+                arrival = index.stage(
+                    index.begin(offload, 0), positions, ids, Part((0,), (0,), 1), 0
+                )
                 index.staged(arrival, array("Q", [0] * len(ids)))
                 staged.append((index, offload))
                 self.moved[node] += len(arrival.starts)

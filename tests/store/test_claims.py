@@ -4,7 +4,7 @@ from array import array
 from math import inf
 
 import pytest
-from indexes import BLOCKS, complete, hand_over, served, store
+from indexes import BLOCKS, complete, hand_over, part_of, served, store
 
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import GRAIN_BYTES
@@ -96,7 +96,7 @@ def test_a_rival_that_has_stopped_is_overtaken_by_the_next_in_line_alone():
 def test_nobody_waits_for_a_rival_whose_write_found_no_room():
     index = Index(GRAIN_BYTES)
     first, second = (index.begin(Offload(bytes([n]) * 16, b"g" * 16, 2, 1, 1), 0) for n in (1, 2))
-    arrival = index.stage(first, [0, 1], BLOCKS[:2], 0, 0)
+    arrival = index.stage(first, [0, 1], BLOCKS[:2], part_of(0), 0)
     assert list(arrival.outcome) == [codes.STAGED, codes.STORE_FULL]
     assert list(index.claim(second, [0, 1], BLOCKS[:2], 0)[0]) == [codes.RIVAL_WRITE, codes.STAGED]
 
@@ -106,7 +106,7 @@ def overtaken(index, blocks):
     staging = index.begin(Offload(b"o" * 16, b"g" * 16, len(blocks), 2, GRAIN_BYTES), 0)
 
     def send(rank=1):
-        arrival = index.stage(staging, list(range(len(blocks))), blocks, rank, rank)
+        arrival = index.stage(staging, list(range(len(blocks))), blocks, part_of(rank), rank)
         index.staged(arrival, array("Q", [0] * len(blocks)))
         return arrival
 
@@ -116,7 +116,7 @@ def overtaken(index, blocks):
 
 def overtake(index, blocks, tag=b"r" * 16, now=1):
     staging = index.begin(Offload(tag, b"g" * 16, len(blocks), 1, GRAIN_BYTES), now)
-    arrival = index.stage(staging, list(range(len(blocks))), blocks, 0, now)
+    arrival = index.stage(staging, list(range(len(blocks))), blocks, part_of(0), now)
     return tag, index.staged(arrival, array("Q", [0] * len(blocks)))
 
 

@@ -15,7 +15,7 @@ from array import array
 import pytest
 from cluster import StoreNode, eventually
 from durable import durable_node, flip, opened, restart
-from indexes import served
+from indexes import part_of, served
 from raw import RawClient, block_id, is_retired, retire
 from xxhash import xxh3_64_intdigest
 
@@ -343,7 +343,9 @@ def publish(index, block):
     index.clock_s = 7.5
     staging = index.begin(offload, 0, b"i" * 16)
     for rank in range(2):
-        index.staged(index.stage(staging, [1], [block], rank, 0), array("Q", [0xA0 + rank]))
+        index.staged(
+            index.stage(staging, [1], [block], part_of(rank), 0), array("Q", [0xA0 + rank])
+        )
     index.settle(offload.tag, bytes([codes.ABSENT, codes.STORED, codes.ABSENT]))
 
 

@@ -4,7 +4,7 @@ from array import array
 from collections import OrderedDict
 
 import pytest
-from indexes import complete, held, run_of, store, walk
+from indexes import complete, held, part_of, run_of, store, walk
 from reuse import agents, agents_and_scans, chat, passing_fashions, read_twice
 
 from kvpact.node.eviction.policy import FLOOR_SHARE
@@ -216,7 +216,9 @@ def store_from(index, position, blocks):
     """As the part of an offload whose earlier blocks go to other nodes."""
     count = position + len(blocks)
     offload = Offload(random.randbytes(16), b"generation", count, 1, SIZE)
-    arrival = index.stage(index.begin(offload, 0), list(range(position, count)), blocks, 0, 0)
+    arrival = index.stage(
+        index.begin(offload, 0), list(range(position, count)), blocks, part_of(0), 0
+    )
     index.staged(arrival, array("Q", [0] * len(blocks)))
     index.settle(offload.tag, bytes([codes.STORED]) * count)
 

@@ -7,7 +7,7 @@ from array import array
 
 import pytest
 from durable import durable_node, opened
-from indexes import held
+from indexes import held, part_of
 
 from kvpact.node.volume.directory import LEDGER
 from kvpact.protocol.messages import Offload
@@ -18,7 +18,9 @@ CAPACITY_BYTES = 64 << 20
 def store(index, block, ranks, size):
     staging = index.begin(Offload(block, b"g" * 16, 1, ranks, size), 0)
     for rank in range(ranks):
-        outcome = index.staged(index.stage(staging, [0], [block], rank, 0), array("Q", [0]))
+        outcome = index.staged(
+            index.stage(staging, [0], [block], part_of(rank), 0), array("Q", [0])
+        )
     index.settle(block, outcome)
 
 

@@ -4,7 +4,7 @@ import random
 from array import array
 
 import pytest
-from indexes import BLOCKS, complete, hand_over, held, run_of
+from indexes import BLOCKS, complete, hand_over, held, part_of, run_of
 
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import GRAIN_BYTES
@@ -15,7 +15,7 @@ from kvpact.timing import VERDICT_S
 
 def half_written(index, now=0.0):
     staging = index.begin(Offload(b"h" * 16, b"g" * 16, 1, 2, 2), now)
-    index.staged(index.stage(staging, [0], BLOCKS[:1], 0, now), array("Q", [0]))
+    index.staged(index.stage(staging, [0], BLOCKS[:1], part_of(0), now), array("Q", [0]))
     return staging.offload.tag
 
 
@@ -95,7 +95,7 @@ def test_a_node_full_of_writes_without_verdicts_spares_the_newest_tenth(offloads
     index, blocks, verdicts = filled_without_verdicts(rng, offloads)
     for number in range(200):  # of two ranks, of which one never sends: so nothing is written
         offload = Offload(number.to_bytes(16), b"g" * 16, 1, 2, GRAIN_BYTES)
-        arrival = index.stage(index.begin(offload, 8), [0], run_of(rng, 1), 0, 8)
+        arrival = index.stage(index.begin(offload, 8), [0], run_of(rng, 1), part_of(0), 8)
         index.staged(arrival, array("Q", [0]))
     for tag, verdict in verdicts:
         index.settle(tag, verdict)
@@ -115,7 +115,7 @@ def test_the_incomplete_writes_of_a_silent_offload_give_way_before_its_complete_
     index, blocks = Index(100 * GRAIN_BYTES), run_of(random.Random(0), 100)
     staging = index.begin(Offload(b"t" * 16, b"g" * 16, 100, 2, GRAIN_BYTES), 0)
     for rank, count in enumerate((100, 1)):
-        arrival = index.stage(staging, list(range(count)), blocks[:count], rank, 0)
+        arrival = index.stage(staging, list(range(count)), blocks[:count], part_of(rank), 0)
         index.staged(arrival, array("Q", [0] * count))
     assert complete(index, run_of(random.Random(1), 99), now=8)[1] == bytes([codes.STORED]) * 99
     index.settle(b"t" * 16, bytes([codes.STORED] + [codes.INCOMPLETE_WRITE] * 99))

@@ -10,6 +10,7 @@ from indexes import (
     complete,
     drop,
     held,
+    part_of,
     retire,
     revoke,
     run_of,
@@ -274,7 +275,7 @@ def test_writes_in_doubt_leave_alone_what_their_offload_has_at_the_taker():
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
     offload = Offload(b"t" * 16, b"g" * 16, 2, 1, 1)
     for at, index in enumerate((giver.index, taker.index)):
-        arrival = index.stage(index.begin(offload, 0), [at], [blocks[at]], 0, 0)
+        arrival = index.stage(index.begin(offload, 0), [at], [blocks[at]], part_of(0), 0)
         index.staged(arrival, array("Q", [0]))
     giver.index.expire(2 * EXPIRY_S)
     giver.give(taker)

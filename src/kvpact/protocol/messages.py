@@ -503,6 +503,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     shed_out: int = 0
     stalled_s: float = 0.0  # in all: the time in which the node could not have answered
     stalled_share: float = 0.0  # the same, as a share of the last ten seconds or so
+    plain_bytes_in: int = 0  # what `bytes_in` would be if no slice were coded
     stored_bytes: int = 0  # that published blocks took, in all
     # The disk tier, summed over its drives.
     drives: int = 0

@@ -25,8 +25,6 @@ from itertools import compress, groupby
 from math import inf
 from operator import itemgetter
 
-from msgspec import Struct
-
 from kvpact.keys.identity import digest
 from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.eviction.ranking import depth_at
@@ -34,12 +32,13 @@ from kvpact.node.index.claims import Claims
 from kvpact.node.index.orphans import Orphans
 from kvpact.node.index.published import PLACE_BYTES, Published, Stretch, stamps_in
 from kvpact.node.index.room import Room
-from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Staging
+from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Arrival, Staging
 from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Arena, Numbers
+from kvpact.node.memory.extents import rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved, Segment
 from kvpact.protocol import codes
-from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, Unsettled
+from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, Part, Unsettled
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
@@ -55,19 +54,6 @@ _HOLDINGS = b"".join(
 _STAGED, _STORED, _HIT, _ABSENT = (
     bytes([code]) for code in (codes.STAGED, codes.STORED, codes.HIT, codes.ABSENT)
 )
-
-
-class Arrival(Struct, gc=False):
-    """One rank's slices of a batch, between `stage` and `staged`."""
-
-    staging: Staging
-    rank: int
-    positions: list[int]
-    outcome: bytearray  # STAGED for each slice that has room
-    stamps: bytes  # as from `claim`
-    starts: Numbers  # of the blocks whose slices have room
-    # Its whole writes that a rival's complete one holds back, each with its index in `outcome`.
-    held_back: tuple[tuple[int, Writes], ...] = ()
 
 
 class Index:
@@ -239,40 +225,42 @@ class Index:
         return outcome, staging.hit_stamps(positions)
 
     def join(
-        self, offload: Offload, positions: list[int], blocks: list[bytes], rank: int, now: float
+        self, offload: Offload, positions: list[int], blocks: list[bytes], part: Part, now: float
     ) -> Arrival | None:
-        """`begin` and `stage` in one step, if another rank has sent this very batch and so had
-        everything decided. That is so for all ranks but the first, most of the time."""
-        staging, bit, count = self._stagings.get(offload.tag), 1 << rank, len(positions)
+        """`begin` and `stage` in one step, for plain slices, if another sender has sent this very
+        batch and so had everything decided."""
+        staging, bits, count = self._stagings.get(offload.tag), rank_bits(part.ranks), len(blocks)
         if staging is None or (writes := staging.writes.get(positions[0])) is None:
             return None
         same = writes.ids == blocks and writes.positions == positions and staging.offload == offload
-        if writes.begun & bit or not same:
+        if writes.begun & bits or not (same and writes.starts):
             return None
         staging.heard_s = staging.progress_s = now
         self._stagings.move_to_end(offload.tag)
-        writes.begun |= bit
-        writes.arriving |= bit
+        writes.begun |= bits
+        writes.arriving |= bits
+        writes.parts += (part,)
         outcome, stamps = bytearray(_STAGED * count), bytes(8 * count)
-        return Arrival(staging, rank, positions, outcome, stamps, writes.starts)
+        return Arrival(staging, part, positions, outcome, stamps, writes.starts)
 
     def stage(
         self,
         staging: Staging,
         positions: list[int],
         blocks: list[bytes],
-        rank: int,
+        part: Part,
         now: float,
         originals: "Numbers | None" = None,
+        sizes: Numbers = ALL_PLAIN,
     ) -> Arrival:
-        """Find room for one rank's slices. It is held until `staged` or `broken_off`. Copies keep
-        the stamps of their `originals`."""
-        staging.progress_s, bit = now, 1 << rank
+        """Find room for a part of these blocks. It is held until `staged` or `broken_off`. Copies
+        keep the stamps of their `originals`. If any slice is coded, `sizes` has each one's."""
+        staging.progress_s, bits, width = now, rank_bits(part.ranks), len(part.ranks)
         wanted, stamps = self.claim(staging, positions, blocks, now)
         if originals:
             staging.originals = dict(zip(positions, originals, strict=True)) | staging.originals
         outcome = bytearray(wanted)
-        arrival = Arrival(staging, rank, positions, outcome, stamps, array("Q"))
+        arrival = Arrival(staging, part, positions, outcome, stamps, array("Q"))
         at = outcome.find(codes.STAGED)
         while at >= 0:
             stop = len(outcome) - len(outcome[at:].lstrip(_STAGED))
@@ -280,18 +268,15 @@ class Index:
             if stop - at < len(positions):
                 batch = positions[at:stop], blocks[at:stop]
             if (writes := staging.writes.get(positions[at])) is None:
-                writes = self._allocate(staging, *batch, now)
-            elif writes.begun & bit:
-                writes = None
-            else:
-                writes = staging.align(writes, *batch)
-            if writes:
-                writes.begun |= bit
-                writes.arriving |= bit
-                arrival.starts += writes.starts
+                writes = self._allocate(staging, *batch, now, None if sizes else ALL_PLAIN)
+            elif writes.begun & bits or not (writes := staging.align(writes, *batch)):
+                outcome[at] = codes.INCOMPLETE_WRITE  # sent twice, or under another id
+                at = outcome.find(codes.STAGED, at)
+                continue
+            if writes and self._give_room(arrival, writes, sizes[at * width :], now):
+                writes.begun |= bits
+                writes.arriving |= bits
                 at += len(writes.ids)
-            elif positions[at] in staging.writes:  # sent twice, or under another id
-                outcome[at] = codes.INCOMPLETE_WRITE
             else:
                 outcome[at:stop] = bytes([codes.STORE_FULL]) * (stop - at)
                 staging.answer(batch[0], codes.STORE_FULL)
@@ -301,7 +286,7 @@ class Index:
 
     def staged(self, arrival: Arrival, sums: Numbers) -> bytes:
         """The slices have arrived in full. STORED for each write that is now complete."""
-        staging, outcome, rank = arrival.staging, arrival.outcome, arrival.rank
+        staging, outcome, own = arrival.staging, arrival.outcome, arrival.part.ranks
         at = outcome.find(codes.STAGED)
         while at >= 0:
             writes = self._let_go(arrival, at)
@@ -309,10 +294,14 @@ class Index:
             if staging.closed:
                 outcome[at:stop] = bytes([codes.INCOMPLETE_WRITE]) * (stop - at)
             else:
-                writes.sums[rank :: staging.origin.ranks] = sums[at:stop]
-                writes.missing -= 1
+                width, ranks = len(own), staging.origin.ranks
+                for first, rank in enumerate(own, at * width):
+                    writes.sums[rank::ranks] = sums[first : stop * width : width]
+                writes.missing -= width
                 whole = not writes.missing
-                if whole and not self._claims.none_written(writes.ids):
+                if whole and writes.shares and not self._room.join(staging, writes):
+                    outcome[at:stop] = bytes([codes.INCOMPLETE_WRITE]) * (stop - at)
+                elif whole and not self._claims.none_written(writes.ids):
                     arrival.held_back += ((at, writes),)
                 elif whole:
                     outcome[at:stop] = bytes([self._complete(staging, writes)]) * (stop - at)
@@ -638,11 +627,22 @@ class Index:
         positions: list[int],
         blocks: list[bytes],
         now: float,
-        sizes: Numbers = ALL_PLAIN,
+        sizes: "Numbers | None",
     ) -> Writes | None:
         if writes := self._room.allocate(staging, positions, blocks, now, self.clock_s, sizes):
             self._count_in(staging, writes)
         return writes
+
+    def _give_room(self, arrival: Arrival, writes: Writes, sizes: Numbers, now: float) -> bool:
+        """As `writes.py` describes. `sizes` begin with those of these writes."""
+        part = arrival.part
+        if writes.starts and not sizes:
+            writes.parts += (part,)
+            arrival.starts += writes.starts
+            return True
+        slices = len(writes.ids) * len(part.ranks)
+        sizes = sizes[:slices] or array("I", [part.slice_bytes]) * slices
+        return self._room.share_out(arrival.staging, writes, part, sizes, now, self.clock_s)
 
     def _grant(self, staging: Staging, positions: list[int]) -> None:
         """For writes that came with no claim."""
@@ -694,7 +694,7 @@ class Index:
 
     def _let_go(self, arrival: Arrival, at: int) -> Writes:
         writes = arrival.staging.writes[arrival.positions[at]]
-        writes.arriving &= ~(1 << arrival.rank)
+        writes.arriving &= ~rank_bits(arrival.part.ranks)
         if arrival.staging.closed:
             self._room.free(arrival.staging, writes)
         return writes

@@ -16,9 +16,11 @@ from kvpact.node.eviction.policy import FLOOR_SHARE
 from kvpact.node.index.orphans import Orphans, evictable
 from kvpact.node.index.published import Published
 from kvpact.node.index.staging import Staging
-from kvpact.node.index.writes import Writes
+from kvpact.node.index.writes import Share, Writes
 from kvpact.node.memory.arena import Arena, Numbers, footprint, footprints
+from kvpact.node.memory.extents import bands_of
 from kvpact.node.memory.segment import Doubt, Persistence, block_sizes
+from kvpact.protocol.messages import Part
 from kvpact.timing import ORPHANED_S, TICK_S, VERDICT_S
 
 
@@ -51,17 +53,19 @@ class Room:
         blocks: list[bytes],
         now: float,
         clock_s: float,
-        sizes: Numbers,
+        sizes: "Numbers | None",
     ) -> Writes | None:
         """Writes for as many of the first blocks as are new, differ, and find room. `sizes` are as
-        in `Segment`."""
+        in `Segment`. With None they take no room yet."""
         origin, count = staging.origin, len(blocks)
         if not staging.writes.keys().isdisjoint(positions):
             count = next(at for at, position in enumerate(positions) if position in staging.writes)
         if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
             count = 1
         lengths = ALL_PLAIN
-        if sizes:
+        if sizes is None:
+            starts, sizes = array("Q"), ALL_PLAIN
+        elif sizes:
             lengths = footprints(block_sizes(sizes[: count * origin.ranks], origin.ranks))
             count = len(starts := self._take_each(staging, lengths, 1, now, clock_s))
             sizes, lengths = sizes[: count * origin.ranks], lengths[:count]
@@ -75,6 +79,40 @@ class Room:
         writes = Writes(tag, positions[:count], blocks[:count], starts, sums, origin.ranks)
         writes.sizes, writes.footprints = sizes, lengths
         return writes
+
+    def share_out(
+        self,
+        staging: Staging,
+        writes: Writes,
+        part: Part,
+        sizes: Numbers,
+        now: float,
+        clock_s: float,
+    ) -> bool:
+        """Give a part room of its own, for slices of these sizes. Writes for which there is none
+        are split off. False if that is so for all."""
+        bands, width = bands_of(part), len(part.ranks)
+        rows = [
+            sizes[at + band.at : at + band.at + band.slices]
+            for at in range(0, len(sizes), width)
+            for band in bands
+        ]
+        lengths, each = footprints(map(sum, rows)), len(bands)
+        if not (end := len(starts := self._take_each(staging, lengths, each, now, clock_s))):
+            return False
+        if end < len(lengths):
+            staging.split(writes, end // each)
+        for n, band in enumerate(bands):
+            own_sizes = array("I", b"".join(rows[n:end:each]))
+            writes.shares += (Share(band.rank, starts[n::each], lengths[n:end:each], own_sizes),)
+        return True
+
+    def join(self, staging: Staging, writes: Writes) -> bool:
+        """As `Writes.join`."""
+        free_bytes = self._arena.free_bytes
+        is_joined = writes.join(self._arena, staging.origin)
+        self._published.policy.taken_bytes -= self._arena.free_bytes - free_bytes
+        return is_joined
 
     def save(self, staging: Staging, writes: Writes, order: int, clock_s: float) -> bool:
         """Put writes that are about to be complete in the ledger. False if it has no room."""

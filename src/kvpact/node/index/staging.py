@@ -7,12 +7,14 @@ from typing import Any
 
 from msgspec import Struct, field
 
+from kvpact.net.transfer import DISCARD, Extents
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.writes import Writes
-from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.arena import Arena, Numbers
+from kvpact.node.memory.extents import slice_extents
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Offload
+from kvpact.protocol.messages import Offload, Part
 from kvpact.protocol.stamps import stamps_from
 
 STAGING_POSITIONS = 4  # what an offload counts for by itself
@@ -77,10 +79,10 @@ class Staging(Struct, eq=False, gc=False):
         if not count:
             return None
         if start + count < len(writes.ids):
-            self._split(writes, start + count)
-        return self._split(writes, start) if start else writes
+            self.split(writes, start + count)
+        return self.split(writes, start) if start else writes
 
-    def _split(self, head: Writes, at: int) -> Writes:
+    def split(self, head: Writes, at: int) -> Writes:
         assert not head.order
         tail = head.keep(slice(at), slice(at, None))
         self.writes.update(dict.fromkeys(tail.positions, tail))
@@ -125,3 +127,32 @@ class Staging(Struct, eq=False, gc=False):
     def positions(self) -> int:
         """What it counts for against the limits on the node's own memory."""
         return STAGING_POSITIONS + len(self.answers)
+
+
+class Arrival(Struct, gc=False):
+    """One part of a batch, between `stage` and `staged`."""
+
+    staging: Staging
+    part: Part
+    positions: list[int]
+    outcome: bytearray  # STAGED for each slice that has room
+    stamps: bytes  # as from `claim`
+    starts: Numbers  # of the plain blocks in whose room they go
+    # Its whole writes that a rival's complete one holds back, each with its index in `outcome`.
+    held_back: tuple[tuple[int, Writes], ...] = ()
+
+    def extents(self, arena: Arena, sizes: Numbers) -> Extents:
+        """Where the frame's bytes go. `sizes` are those that `stage` was given."""
+        part, at, extents = self.part, 0, []
+        if len(self.starts) == len(self.outcome):
+            return slice_extents(arena, self.starts, part)
+        while at < len(self.outcome):
+            if self.outcome[at] == codes.STAGED:
+                writes = self.staging.writes[self.positions[at]]
+                extents += writes.extents(arena, part)
+                at += len(writes.ids)
+            else:
+                own_sizes = sizes[at * len(part.ranks) : (at + 1) * len(part.ranks)]
+                extents.append((DISCARD, sum(own_sizes) or part.size))
+                at += 1
+        return extents

@@ -7,12 +7,11 @@ from kvpact import crashpoints
 from kvpact.health.pace import Pace, SlowFrames
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
-from kvpact.net.transfer import DISCARD, Extents, Payload
-from kvpact.node.index.index import Arrival
-from kvpact.node.index.staging import Staging
+from kvpact.net.transfer import Payload
+from kvpact.node.index.staging import Arrival, Staging
 from kvpact.node.link.turns import Rank, Transfer, Turn
-from kvpact.node.memory.arena import Numbers
-from kvpact.node.memory.extents import slice_extents
+from kvpact.node.memory.arena import GRAIN_BYTES, Numbers
+from kvpact.node.memory.extents import lies_within, rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY
 from kvpact.node.serve.batches import unpack_batch, unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
@@ -25,7 +24,6 @@ from kvpact.protocol.messages import (
     Grant,
     Hold,
     Job,
-    Part,
     Put,
     Working,
 )
@@ -61,7 +59,7 @@ class Offloads:
             raise ProtocolError("too many unfinished requests")
         on_turn = partial(self._grant, ask.id)
         on_shed = partial(self._channel.shed, ask.id)
-        shape = ask.slices, ask.part.slice_bytes, ask.most_slices
+        shape = ask.slices, ask.part.size, ask.most_slices
         transfer = Transfer(*shape, on_turn, on_shed, self._rank)
         self._transfers[ask.id] = transfer
         self._channel.line_up(self._node.inbound, ask.id, transfer, ask.job)
@@ -109,33 +107,35 @@ class Offloads:
         positions, blocks = unpack_batch(put.positions, put.blocks, put.offload.count)
         node, index, part, count = self._node, self._index, put.part, len(blocks)
         transfer = self._transfers.get(put.id)
+        sizes = self._channel.link.sizes
         if not (
-            count == len(sums)
+            count * len(part.ranks) == len(sums)
             and part.slice_bytes == slice_bytes
-            and part.ranks[0] < put.offload.ranks
-            and part.offsets[0] + slice_bytes <= put.offload.block_bytes
+            and rank_bits(part.ranks).bit_count() == len(part.ranks)
+            and lies_within(part, put.offload.ranks, put.offload.block_bytes)
+            and (slice_bytes >= GRAIN_BYTES or not sizes)
             and (transfer is None or (transfer.turns and transfer.turns[0].slices == count))
         ):
             raise ProtocolError("a put that does not match its frame or its turn")
         if (originals := unpack_stamps(put.stamps, count)) and 0 in originals:
             raise ProtocolError("a copy of no write")
         now = node.loop.now
-        answer, batch = Answer(put.id, start=put.start), (positions, blocks, part.ranks[0], now)
-        if arrival := None if node.stopping else index.join(put.offload, *batch):
-            extents = slice_extents(index.arena, arrival.starts, part)
-        elif isinstance(staging := self._begin(put), int):
-            answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count)
-            extents = [(DISCARD, slice_bytes)] * count
-        else:
-            arrival = index.stage(staging, *batch, originals)
-            extents = self._targets(arrival, part)
+        answer, batch = Answer(put.id, start=put.start), (positions, blocks, part, now)
+        payload = Payload(node.region, [], slice_bytes, sums, sizes=sizes)
+        if not (arrival := None if node.stopping or sizes else index.join(put.offload, *batch)):
+            if isinstance(staging := self._begin(put), int):
+                answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count)
+                payload.discard()
+            else:
+                arrival = index.stage(staging, *batch, originals, sizes)
         if arrival:
             arrival.staging.senders[part.ranks[0]] = self._channel
+            payload.extents = arrival.extents(index.arena, sizes)
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
         self._arriving_tag, self._paces = put.offload.tag, None
-        arrived = partial(self._arrived, answer, arrival, sums, slice_bytes)
-        return Payload(node.region, extents, slice_bytes, sums, False, arrived)
+        payload.arrived = partial(self._arrived, answer, arrival, sums, slice_bytes, payload.size)
+        return payload
 
     def _grant(self, request_id: int, turn: Turn) -> None:
         if turn.timed:
@@ -202,20 +202,14 @@ class Offloads:
             and index.rival_progress_s(staging, [block]) < staging.progress_s + HEARTBEAT_S
         )
 
-    def _targets(self, arrival: Arrival, part: Part) -> Extents:
-        arena, size = self._index.arena, part.slice_bytes
-        if len(arrival.starts) == len(arrival.outcome):
-            return slice_extents(arena, arrival.starts, part)
-        starts, extents = iter(arrival.starts), []
-        for code in arrival.outcome:
-            if code == codes.STAGED:
-                extents += arena.slices([next(starts)], part.offsets[0], size)
-            else:
-                extents.append((DISCARD, size))
-        return extents
-
     def _arrived(
-        self, answer: Answer, arrival: Arrival | None, sums: Numbers, slice_bytes: int, whole: bool
+        self,
+        answer: Answer,
+        arrival: Arrival | None,
+        sums: Numbers,
+        slice_bytes: int,
+        sent_bytes: int,
+        whole: bool,
     ) -> None:
         node, index = self._node, self._index
         node.receiving.pop(self, None)
@@ -236,7 +230,8 @@ class Offloads:
         if arrival:
             answer.codes, answer.stamps = index.staged(arrival, sums), arrival.stamps
         index.stats.slices_in += len(sums)
-        index.stats.bytes_in += len(sums) * slice_bytes
+        index.stats.bytes_in += sent_bytes
+        index.stats.plain_bytes_in += len(sums) * slice_bytes
         if arrival and arrival.held_back:
             now, until_s = node.loop.now, arrival.staging.patient_until_s
             if until_s == inf:  # it came with no claim

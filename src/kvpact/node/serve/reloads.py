@@ -8,11 +8,11 @@ from operator import not_
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
-from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.net.transfer import ALL_PLAIN, ZERO_COPY_BYTES, Payload
 from kvpact.node.index.published import Loan, Stretch, stamps_in
 from kvpact.node.link.turns import Rank, Transfer, Turn
 from kvpact.node.memory.arena import Numbers
-from kvpact.node.memory.extents import slice_extents
+from kvpact.node.memory.extents import lies_within, of_part, slice_extents, stored_extents
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Attempt
@@ -34,6 +34,7 @@ from kvpact.protocol.messages import (
 from kvpact.timing import RECOVERY_S, SUSPECT_S
 
 MIN_PROGRESS_BYTES = 1 << 20  # in RECOVERY_S, while one answer keeps blocks from being evicted
+MAX_COPIED_BYTES = 8 << 20  # in one answer, which takes them from the node's own memory
 EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
 
 
@@ -111,6 +112,8 @@ class Reloads:
         begun = self._paged or self._transfers
         if len(begun) + len(self._unreleased) >= MAX_OPEN_REQUESTS or get.id in begun:
             raise ProtocolError("too many unfinished requests")
+        if get.part.slice_bytes < ZERO_COPY_BYTES:
+            get.most_slices = min(get.most_slices, MAX_COPIED_BYTES // get.part.size)
         order = self._index.order
         if not self._begin(get, order, get.patient):
             self._await_verdicts(get, order, partial(self._begin, get, order))
@@ -225,7 +228,7 @@ class Reloads:
     def _serve(self, get: Get, order: int) -> bool:
         """True if it needed no turn, and so has been answered."""
         index, outbound, blocks = self._index, self._node.outbound, _asked(get)[0]
-        size_bytes = get.awaited_bytes + len(blocks) * get.part.slice_bytes
+        size_bytes = get.awaited_bytes + len(blocks) * get.part.size
         small = len(blocks) <= get.most_slices and size_bytes <= outbound.unasked_bytes
         is_owed = (paged := self._paging(get)) and paged.is_owed
         if small or is_owed or not index.may_serve_any(blocks):  # a miss needs no turn
@@ -233,7 +236,7 @@ class Reloads:
             return True
         on_turn = partial(self._take_turn, get, order)
         on_shed = partial(self._channel.shed, get.id)
-        shape = len(blocks), get.part.slice_bytes, get.most_slices
+        shape = len(blocks), get.part.size, get.most_slices
         transfer = Transfer(*shape, on_turn, on_shed, self._rank)
         self._transfers[get.id] = transfer, get
         self.cost_bytes += _cost_bytes(get)
@@ -277,7 +280,7 @@ class Reloads:
             self.cost_bytes += cost_bytes
         if payload:
             index.stats.slices_out += len(payload.sums)
-            index.stats.bytes_out += len(payload.sums) * payload.slice_bytes
+            index.stats.bytes_out += payload.size
         if get.counts:
             hits = outcome.count(codes.HIT)
             index.stats.hits += hits
@@ -288,13 +291,24 @@ class Reloads:
         return payload is not None
 
     def _slices(self, part: Part, stretches: list[Stretch]) -> Payload | None:
-        index, rank, size = self._index, part.ranks[0], part.slice_bytes
-        starts, sums = array("Q"), array("Q")
+        arena, starts, sums, any_coded = self._index.arena, array("Q"), array("Q"), False
         for _, segment, start, stop in stretches:
-            ranks = segment.origin.ranks
-            if part.offsets[0] + size > segment.origin.size or rank >= ranks:
+            if not lies_within(part, ranks := segment.origin.ranks, segment.origin.size):
                 self._channel.link.close("a slice outside its block")
                 return None
             starts += segment.starts[start:stop]
-            sums += segment.sums[start * ranks + rank : stop * ranks : ranks]
-        return Payload(self._node.region, slice_extents(index.arena, starts, part), size, sums)
+            sums += of_part(segment.sums[start * ranks : stop * ranks], ranks, part)
+            any_coded |= bool(segment.sizes)
+        if not any_coded:
+            extents = slice_extents(arena, starts, part)
+            return Payload(self._node.region, extents, part.slice_bytes, sums)
+        extents, sizes = [], array("I")
+        for _, segment, start, stop in stretches:
+            own_extents, own_sizes = stored_extents(arena, segment, start, stop, part)
+            extents += own_extents
+            sizes += own_sizes
+        if max(sizes) > part.slice_bytes:
+            self._channel.link.close("a slice of another size than the stored one")
+            return None
+        sizes = sizes if min(sizes) < part.slice_bytes else ALL_PLAIN
+        return Payload(self._node.region, extents, part.slice_bytes, sums, sizes=sizes)
