@@ -23,6 +23,7 @@ _COUNTERS = {
     "slices_in": ("received_slices", "Slices received."),
     "slices_out": ("sent_slices", "Slices sent."),
     "bytes_in": ("received_bytes", "Bytes of slices received."),
+    "plain_bytes_in": ("received_plain_bytes", "Their bytes before they were compressed."),
     "bytes_out": ("sent_bytes", "Bytes of slices sent."),
     "hits": ("hits", "Blocks that a reload found."),
     "misses": ("misses", "Blocks that a reload did not find."),

@@ -78,6 +78,7 @@ def put(request_id: int, batch: Batch, start: int, blocks: int) -> tuple[Put, Pa
     assert task.slices and task.offload
     ids = task.ids_at(positions)
     payload = task.slices.payload(positions, task.salts(ids, task.own_stamps(positions)))
+    payload.compress = True
     where = task.offload, task.slices.pools.part, _packed(positions), ids
     return Put(request_id, *where, start, _wanted(task, positions), task.chain), payload
 
