@@ -53,6 +53,7 @@ class Side:
         self.index = self.disk.open(capacity_bytes)
         self.region = SimpleNamespace(view=memoryview(bytearray(capacity_bytes)))
         self.loop, self.clock = SimpleNamespace(now=0.0), lambda: 0.0
+        self.context = SimpleNamespace(tier=None)
         self.shelf, self.ranges = Shelf(self), Ranges(VOLUMES["ab".index(name)])
         self.giver = Giver(name, self.ranges, self.shelf, self.clock)
         self.taker = Taker(self.ranges, self.shelf, self.clock)

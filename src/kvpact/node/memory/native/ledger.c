@@ -25,10 +25,11 @@ typedef struct {
 } Reader;
 
 typedef struct {
-    size_t blocks, extents;
+    size_t blocks, ranks, extents;
     uint64_t block_bytes, first_stamp, digest;
     double written_s;
     const char *shown, *ids, *starts, *scattered;
+    const char *sizes; /* NULL if all slices are plain */
 } Record;
 
 static size_t cells_in(const Py_buffer *memory) { return memory->len / (1 + CELL_BYTES); }
@@ -45,6 +46,14 @@ static uint64_t number_at(const char *at, size_t bytes) {
 
 static int is_shown(const Record *record, size_t block) {
     return record->shown[block / 8] >> block % 8 & 1;
+}
+
+static uint64_t stored_bytes(const Record *record, size_t block) {
+    if (!record->sizes) return record->block_bytes;
+    uint64_t total = 0;
+    for (size_t rank = 0; rank < record->ranks; rank++)
+        total += number_at(record->sizes + 4 * (block * record->ranks + rank), 4);
+    return total;
 }
 
 static int damaged(void) { return fail("a record is damaged"); }
@@ -95,6 +104,8 @@ static int read_record(Reader *reader, uint64_t cell, Record *record, int with_d
         .shown = data + 1 + mark % 2 * 2 * mask_bytes,
         .ids = ids, .starts = ids + blocks * ID_BYTES, .scattered = ids + blocks * block_fields,
     };
+    record->ranks = ranks;
+    record->sizes = flags & HAS_SIZES ? record->scattered - 4 * blocks * ranks : NULL;
     end = ids - data + blocks * block_fields + EXTENT_BYTES * record->extents;
     int in_doubt = mark >= FIRST_IN_DOUBT;
     if (end + in_doubt * DOUBT_BYTES > size) return damaged();
@@ -208,7 +219,7 @@ static int list_blocks(const Record *record, uint32_t number, Hints *hints, Spac
             if (shown && space_occupy(space, number_at(extent - 16, 8), number_at(extent - 8, 8)))
                 return -1;
         }
-        if (shown && whole && space_occupy(space, start, record->block_bytes)) return -1;
+        if (shown && whole && space_occupy(space, start, stored_bytes(record, block))) return -1;
     }
     for (size_t block = 0; block < record->blocks; block++) {
         if (!is_shown(record, block)) continue;
