@@ -35,7 +35,7 @@ from kvpact.executor.transfer.log_exchange import LogExchange
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.verdicts import Verdicts
-from kvpact.ipc.records import Cancel, Inherited, Named
+from kvpact.ipc.records import Cancel
 from kvpact.keys.forms import is_placed
 from kvpact.node.eviction import policy as eviction
 from kvpact.node.index.index import Index
@@ -80,8 +80,8 @@ def report_before_majority():
 def takeover_drops_accepted():
     """The proposer trusts its own log and ignores those of its peers."""
 
-    def careless(on_promise, seal, rank, promise):
-        return on_promise(seal, rank, replace(promise, tail=seal._log.tail()))
+    def careless(on_promise, seal, promise):
+        return on_promise(seal, replace(promise, tail=seal._log.tail()))
 
     return _wrap(Seal, "on_promise", careless)
 
@@ -116,7 +116,7 @@ def hit_ignores_write_ids():
 
 def successor_invents_failed():
     def guess(settle, own, tail, now):
-        settle(own, tail if own._seal or tail is None else Tail(own.applied, []), now)
+        settle(own, Tail(own.applied, []) if tail and own._is_inherited else tail, now)
 
     return _wrap(Member, "_settle", guess)
 
@@ -169,7 +169,7 @@ def ranks_keep_their_own_visit():
         result.plan.visit = next(draws)
         return result
 
-    return _wrap(life, "_match_result", unagreed)
+    return _wrap(life, "match_result", unagreed)
 
 
 def submit_sleeps():

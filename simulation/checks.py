@@ -148,11 +148,13 @@ class Checks:
             self.fail("one outcome", f"{done} does not fit {operation}")
 
     def _check_undecided(self, call):
-        rank, size = call.rank, call.operation.replica.size
+        rank, replica = call.rank, call.operation.replica
         self.require(not any(call.ok), "undecided", f"{call} is ok")
-        if not rank.closing:
-            epochs = rank.rosters[max(call.epochs_before - 1, 0) :]
-            alive = min((len(rank.replica.survivors(roster)) for roster in epochs), default=size)
+        self.require(rank.machine.size < replica.size, "undecided", f"{call} is on one machine")
+        if not rank.closing:  # a machine counts in full while any of its ranks is left
+            epochs, size = rank.rosters[max(call.epochs_before - 1, 0) :], replica.size
+            left = (replica.sharing_with(replica.survivors(roster)) for roster in epochs)
+            alive = min(map(len, left), default=size)
             self.require(alive < majority(size), "undecided", f"{alive} are alive for {call}")
 
     def _check_positive(self, call):
@@ -226,8 +228,11 @@ class Checks:
         since_s = max(self.impaired_until_s[rank], executor.started_s, executor.left_epoch_s)
         if not rank.in_epoch:
             return since_s
-        survivors = rank.replica.survivors(rank.rosters[-1])
-        well_s = sorted(self.impaired_until_s[survivor] for survivor in survivors)
+        serving = [each for each in rank.replica.survivors(rank.rosters[-1]) if each.serving]
+        well_s = sorted(
+            max(self.impaired_until_s[each], each.machine.executor.started_s)
+            for each in rank.replica.sharing_with(serving)
+        )
         needed = majority(rank.replica.size)
         return max(since_s, well_s[needed - 1]) if len(well_s) >= needed else inf
 

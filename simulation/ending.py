@@ -11,6 +11,7 @@ from simulation.world import RECOVERY_BOUND_S
 
 AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
 MOST_STORED_AGAIN = 4  # calls
+MOST_FROM_DRIVES = 64  # in a call. They may pass through a tiny memory one by one
 SWEEP_S = 1.5  # for a node to notice what has expired
 
 
@@ -36,6 +37,7 @@ def conclude(world, chains=()):
     _check_nodes_at_rest(world)  # after the audit, since a verdict that never came fails both
     world.checks.check_waiting()
     history.counts[f"runs with {setup.ranks} ranks"] += 1
+    history.counts[f"runs with ranks {world.shape}"] += 1
     return history
 
 
@@ -43,6 +45,7 @@ def _read_back(world):
     """Reload every write that was stored under a generation that some replica still has: by its
     exact key, and by the key that it was offloaded with. Returns the reloads that missed some."""
     stored, reloads = defaultdict(dict), []
+    step = MOST_FROM_DRIVES if world.setup.drives else world.setup.slots
     for operation in world.history.operations:
         for position in range(len(operation.keys)):
             if (write := Write(operation, position)).stored:
@@ -51,7 +54,7 @@ def _read_back(world):
                     stored[done.generation, is_placed(key), bool(stamp_of(key))][key] = None
     for (generation, *_), keys in stored.items():
         if readers := [r for r in world.replicas if r.ranks[0].api.generation == generation]:
-            reader, keys, step = world.clock.rng.choice(readers), list(keys), world.setup.slots
+            reader, keys = world.clock.rng.choice(readers), list(keys)
             for start in range(0, len(keys), step):
                 reloads.append(world.start(reader, Kind.RELOAD, keys[start : start + step]))
                 world.finish(reloads[-1])

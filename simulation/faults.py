@@ -6,8 +6,10 @@ from typing import get_args
 from kvpact import crashpoints
 from kvpact.agreement.messages import SealMessage
 from kvpact.protocol.messages import PURPOSE
+from kvpact.timing import SUSPECT_S
 from simulation.deliveries import PUT_TAG, SETTLE_TAG
 from simulation.history import Fault
+from simulation.machine import FROZEN_S
 from simulation.node import NodeHost
 
 DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
@@ -59,9 +61,19 @@ class Faults:
         rank.executor.pause(seconds)
         self._mark([rank], seconds, [rank])
 
+    def freeze_executor(self, rank, seconds):
+        """Unlike in a `pause`, its keepers run, and kill it if several ranks share it."""
+        if rank.machine.size > 1 and seconds > FROZEN_S and rank.executor.alive:
+            rank.executor.pause(seconds)
+            rank.machine.replace_later(FROZEN_S)
+            self._mark([rank], FROZEN_S + 0.1, [rank])
+        else:
+            self.pause(rank, seconds)
+
     def partition(self, rank, seconds):
         ranks = rank.replica.ranks
         minority = [rank, *self._rng.sample(ranks, self._rng.randint(0, (len(ranks) - 1) // 2))]
+        minority = rank.replica.sharing_with(minority)
         outward, inward = self._rng.choice(((True, True), (True, False), (False, True)))
         for inside in minority:
             for outside in ranks:
@@ -99,8 +111,41 @@ class Faults:
     def crash_rank(self, rank, seconds):
         self._doom_executor(rank, self._kill_rank)
 
+    def crash_machine(self, rank, seconds):
+        self._doom_executor(rank, self._kill_machine)
+
+    def restart_one_by_one(self, rank, seconds):
+        """Each of a machine's ranks closes or dies, often before the one ahead of it is back."""
+        ranks, gap_s = rank.replica.sharing_with([rank]), seconds / rank.machine.size
+        for number, each in enumerate(self._rng.sample(ranks, len(ranks))):
+            self._clock.after(number * gap_s, self._restart, each, gap_s * self._rng.uniform(0, 2))
+
+    def _restart(self, rank, seconds):
+        if self._armed:
+            self.strike(self._rng.choice(("close_rank", "crash_now")), rank, seconds)
+
+    def crash_successors(self, rank, seconds):
+        """The executor dies, and so do the next ones, while they recover."""
+
+        def kill(rank):
+            self._kill_executor(rank)
+            if self._armed and self._clock.chance(0.7):
+                rank.executor.doom = (self._rng.randint(1, 400), lambda: kill(rank))
+
+        self._doom_executor(rank, kill)
+
+    def close_without_executor(self, rank, seconds):
+        """The rank must find its verdicts in what the dead executor has left."""
+
+        def kill(rank):
+            self._kill_keeper(rank)
+            self.close_rank(rank, seconds)
+
+        self._doom_executor(rank, kill)
+
     def crash_now(self, rank, seconds):
-        self._kill_rank(rank)
+        if rank.up:
+            self._kill_rank(rank, alone=self._clock.chance(0.7))
 
     def crash_executor(self, rank, seconds):
         self._doom_executor(rank, self._kill_executor)
@@ -127,6 +172,7 @@ class Faults:
         """A bare majority gets the next verdicts, and then suffers."""
         leader, *followers = ranks = rank.replica.ranks
         behind = self._rng.sample(followers, (len(ranks) - 1) // 2)
+        behind = [each for each in behind if each.machine is not leader.machine]
         for follower in behind:
             self._network.cut(leader.name, follower.name, seconds)
         self._mark([leader, *behind], seconds, behind)
@@ -388,12 +434,28 @@ class Faults:
         else:
             process.doom = (self._rng.randint(1, self._rng.choice((100, 500))), kill)
 
-    def _kill_rank(self, rank):
+    def _kill_rank(self, rank, alone=False):
+        """If it dies `alone`, an executor that it shares outlives it."""
         delay_s = self._rng.choice(RESTART_DELAYS_S)
         self._clock.note("FAULT", rank.name, f"dies for {delay_s} s")
         if rank.up:
-            rank.crash(delay_s, silent=self._clock.chance(0.3))
-            self._mark([rank], delay_s, [rank])
+            others = [each for each in rank.replica.sharing_with([rank]) if each is not rank]
+            if alone and any(each.up for each in others):
+                rank.die(delay_s)
+            else:
+                rank.crash(delay_s, silent=not others and self._clock.chance(0.3))
+            self._mark([rank], delay_s + SUSPECT_S * rank.keeper.alive, [rank])
+        else:
+            self._kill_executor(rank)
+
+    def _kill_machine(self, rank):
+        delay_s, silent = self._rng.choice(RESTART_DELAYS_S), self._clock.chance(0.5)
+        self._clock.note("FAULT", rank.host, f"is lost with all its ranks for {delay_s} s")
+        rank.machine.replace_executor(silent_s=delay_s * silent)
+        for each in rank.replica.sharing_with([rank]):
+            if each.up:
+                each.crash(delay_s + self._rng.uniform(0, 0.1))
+        self._mark([rank], delay_s + 0.1, [rank])
 
     def _kill_executor(self, rank):
         self._clock.note("FAULT", rank.name, "loses its executor")
@@ -402,7 +464,9 @@ class Faults:
 
     def _kill_keeper(self, rank):
         self._clock.note("FAULT", rank.name, "loses its executor and keeper")
-        rank.keeper.kill()
+        others = [each for each in rank.machine.keepers if each is not rank.keeper]
+        for keeper in (rank.keeper, *self._rng.sample(others, self._rng.randint(0, len(others)))):
+            keeper.kill()
         self._mark([rank], 1.5)
 
     def _reset(self, link):
@@ -420,11 +484,11 @@ class Faults:
         for replica in self._world.replicas:
             if all(host in replica.ranks or host in self._world.nodes for host in hosts):
                 checks.last_fault_s[replica] = now
-        names = sorted({host.name for host in hosts})
+        names = sorted({host.host for host in hosts})
         self._clock.note("FAULT", "touches", *names, f"until {now + seconds:.4f} s")
         history.faults.append(Fault(set(names), now, now + seconds))
         self.end_s = max(self.end_s, now + seconds)
-        for rank in impaired:
+        for rank in impaired and impaired[0].replica.sharing_with(impaired):
             checks.impaired_until_s[rank] = max(checks.impaired_until_s[rank], now + seconds)
 
 
@@ -442,6 +506,12 @@ KINDS = [
     "crash_executor",
     "crash_keeper",
     "crash_many",
+    "crash_now",
+    "crash_machine",
+    "crash_successors",
+    "freeze_executor",
+    "restart_one_by_one",
+    "close_without_executor",
     "close_rank",
     "leave_behind",
     "leave_behind",

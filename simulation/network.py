@@ -5,6 +5,7 @@ the port.
 """
 
 from collections import defaultdict, deque
+from functools import partial
 from random import Random
 
 from msgspec import msgpack
@@ -70,6 +71,7 @@ class Network:
         self.clock = clock
         self.delay_s = delay_s
         self.listeners = {}  # by host
+        self.machines = {}  # by a rank's name, the host that it runs on
         self.leads_to = {}  # the hosts whose address has been given to another
         self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
         self.frozen_s = defaultdict(float)  # by host: for how long its clocks have stood still
@@ -83,28 +85,32 @@ class Network:
         self._inward, self._outward = {}, {}  # pipes, by host
         self._ports = {}  # inward and outward, by host
 
+    def host(self, name):
+        return self.machines.get(name, name)
+
     def cut(self, source, target, seconds):
         """Nothing gets from one host to the other. The way back stays open."""
-        path = (source, target)
+        path = (self.host(source), self.host(target))
         self._cut_until_s[path] = max(self._cut_until_s[path], self._trouble(seconds))
 
-    def lose(self, host, seconds):
+    def lose(self, name, seconds):
+        host = self.host(name)
         self._lossy_until_s[host] = max(self._lossy_until_s[host], self._trouble(seconds))
 
     def slow(self, host, seconds, delay_s):
-        self._slow[host] = (self._trouble(seconds), delay_s)
+        self._slow[self.host(host)] = (self._trouble(seconds), delay_s)
 
     def throttle(self, hosts, bytes_per_s, duplex=True):
         """Put the hosts behind one link. Without `duplex`, both directions share its rate."""
         inward = Pipe(self.clock, bytes_per_s)
         outward = Pipe(self.clock, bytes_per_s) if duplex else inward
-        for host in hosts:
+        for host in dict.fromkeys(map(self.host, hosts)):
             self.unthrottle(host)
             self._inward[host], self._outward[host] = inward, outward
 
     def unthrottle(self, host):
         for pipes in (self._inward, self._outward):
-            if pipe := pipes.pop(host, None):
+            if pipe := pipes.pop(self.host(host), None):
                 pipe.lifted = True
 
     def pipe(self, source, target):
@@ -152,15 +158,15 @@ class Listener:
     """A listening socket. Callers queue on it while no process accepts."""
 
     def __init__(self, network, host):
-        self.acceptor = None
+        self.process = self.answer = None  # that accepts, and how
         self.backlog = []
         self._network = network
         self._host = host
         network.listeners[host] = self
 
     def call(self, dial):
-        if self.acceptor and self.acceptor.loop.alive:
-            self.acceptor.answer(dial)
+        if self.process and self.process.alive:
+            self.answer(dial)
         else:
             self.backlog.append(dial)
 
@@ -178,7 +184,6 @@ class Endpoint:
         self.network = network
         self.loop = process
         self.rng = Random(network.clock.rng.getrandbits(64))
-        self._admit = self._opened = None
 
     def clock(self):
         return self.date() + self.network.uptimes_s[self.loop.host]
@@ -191,15 +196,15 @@ class Endpoint:
         return _Dial(self, self.network.leads_to.get(host, host), purpose, greeting, opened, failed)
 
     def accept(self, listener, purpose, admit, opened, addresses=()):
-        self._admit, self._opened = admit, opened
-        listener.acceptor, waiting, listener.backlog = self, listener.backlog, []
+        listener.process, listener.answer = self.loop, partial(self._answer, admit, opened)
+        waiting, listener.backlog = listener.backlog, []
         for dial in waiting:
-            self.answer(dial)
+            listener.answer(dial)
 
-    def answer(self, dial):
+    def _answer(self, admit, opened, dial):
         if not dial.over:
             link = Link(self.network, self.loop, dial.purpose)
-            link.handler = _Visitor(link, self._admit, self._opened)
+            link.handler = _Visitor(link, admit, opened)
             dial.connect(link)
 
 
@@ -231,6 +236,7 @@ class _Dial:
         self.purpose = purpose
         self._network, self._process = endpoint.network, endpoint.loop
         self._host = host
+        self._path = (self._process.host, self._network.host(host))
         self._greeting = greeting
         self._opened = opened
         self._failed = failed
@@ -268,11 +274,11 @@ class _Dial:
         self._fail(Refusal(cause, final=False))
 
     def _go(self):
-        arrival_s = self._network.arrival_s((self._process.host, self._host))
+        arrival_s = self._network.arrival_s(self._path)
         self._network.clock.at(arrival_s, self._arrive)
 
     def _come_back(self, *then):
-        self._network.clock.at(self._network.arrival_s((self._host, self._process.host)), *then)
+        self._network.clock.at(self._network.arrival_s(self._path[::-1]), *then)
 
     def _arrive(self):
         if self.over:

@@ -20,7 +20,7 @@ class NodeHost:
     def __init__(self, network, name, capacity_bytes, durable, drives=0, drive_bytes=0):
         """A `durable` node keeps its blocks and its ledger in memory that outlives the process.
         Any node keeps its log, as a listed one does in the cache folder."""
-        self.name = name
+        self.name = self.host = name
         self.address = address_of(name)
         self.drives = [Drive(network.clock, f"drive{n}", drive_bytes) for n in range(drives)]
         self._drive_bytes = drive_bytes

@@ -31,6 +31,26 @@ def new_region(size):
     return Region(memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE)))
 
 
+class Bell:
+    def __init__(self, on_ring=None):
+        self.rung = False
+        self.on_ring = on_ring
+        self.waiter = None  # is called at the next ring
+
+    def ring(self):
+        self.rung = True
+        if self.waiter:
+            self.waiter()
+        if self.on_ring:
+            self.on_ring()
+
+    def clear(self):
+        self.rung = False
+
+    def close(self):
+        self.on_ring = None
+
+
 class _Died(BaseException):
     """Unwinds the turn in which a process dies."""
 

@@ -9,9 +9,10 @@ from greenlet import greenlet
 
 from kvpact import Executor, Kind, Namespace
 from simulation.history import Call, Write
+from simulation.machine import deal_ranks, machines_for
 from simulation.network import address_of
 from simulation.slots import Slots
-from simulation.system import LogCopy, System
+from simulation.system import System
 
 NAMESPACE = Namespace(model="simulated", dtype="bfloat16")
 IDLE_POLL_S = 0.25  # a scheduler without an executor polls unprompted, which starts another
@@ -34,28 +35,38 @@ class Replica:
         self.ids, self.requests = count(1), count()
         self.used_names = set()  # under which a call was made while all held the same weights
         self.knowers = defaultdict(dict)  # for each offload, when each executor had its verdict
-        self.addresses = [address_of(f"{name}-{index}") for index in range(self.size)]
-        self.ranks = [Rank(self, index) for index in range(self.size)]
+        names, setup = [f"{name}-{index}" for index in range(self.size)], world.setup
+        self.addresses = list(map(address_of, names))
+        # Only ranks whose slices are of one size can share an executor.
+        numbers = deal_ranks(world.shape, self.size, world.clock.rng)
+        homes = [(n, setup.slice_sizes[setup.shard_of(rank)]) for rank, n in enumerate(numbers)]
+        machines = machines_for(world.network, names, homes)
+        self.ranks = [Rank(self, n, names[n], machines[n]) for n in range(self.size)]
+
+    def sharing_with(self, ranks):
+        """These, and all others on their machines."""
+        machines = {rank.machine for rank in ranks}
+        return [rank for rank in self.ranks if rank.machine in machines]
 
     def survivors(self, roster):
-        """The ranks whose executor in that epoch is still alive."""
-        return {
+        """The ranks whose process was in that epoch, and is still open."""
+        return [
             rank
             for rank, (incarnation, _) in zip(self.ranks, roster, strict=True)
-            if rank.serving and rank.executor.incarnation == incarnation
-        }
+            if rank.up and incarnation in rank.keeper.incarnations
+        ]
 
 
 class Rank:
-    def __init__(self, replica, index, host=None):
+    def __init__(self, replica, index, name, machine):
         self.replica = replica
         self.index = index
-        self.name = host or f"{replica.name}-{index}"
+        self.name = name
+        self.machine, self.host = machine, machine.name
         self.shard = replica.world.setup.shard_of(index)
         self._world = world = replica.world
         self._clock, self._checks, self._setup = world.clock, world.checks, world.setup
         self.poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
-        self.log_copy = LogCopy()
         self._script = deque()  # when, what and with which arguments
         self._latest_weights = self._switches = 0
         self._was_ready = False
@@ -109,6 +120,8 @@ class Rank:
         self._clock.note(self.name, "submits", operation, submission)
         if submission.accepted:
             self.calls[submission] = call
+            if operation.kind is Kind.OFFLOAD:
+                self._system.calls[submission._handle] = call
         else:
             self._world.history.counts[f"refused: {submission.pressure}"] += 1
             call.accepted = False
@@ -156,9 +169,23 @@ class Rank:
             self._catch_up()
 
     def crash(self, down_s, silent=False):
-        """With `silent` the machine goes, so no peer is told."""
+        """Its keeper and executor die too. With `silent` the machine goes, so no peer is told."""
         self._leave(down_s if silent else 0)
         self._clock.after(down_s, self._boot)
+
+    def die(self, down_s):
+        """Only its own process does. The next one starts once the port is free."""
+        if self._blocked or not self.keeper.alive:
+            self.crash(down_s)
+            return
+        boot_s = self._clock.now + down_s
+
+        def go_on():
+            self._free(0)
+            self._clock.at(max(boot_s, self._clock.now), self._boot)
+
+        self._stop()
+        self._system.die(go_on)
 
     def restart(self, down_s):
         """Close the executor, and open another after `down_s`. None stays closed."""
@@ -170,6 +197,8 @@ class Rank:
         self._script.clear()
         if self.up:
             self._leave(0)
+        elif self.keeper in self.machine.holders:
+            self._free(0)
 
     def on_results(self):
         self.results_s = self._clock.now
@@ -311,11 +340,17 @@ class Rank:
                 self._clock.after(down_s, self._boot)
 
     def _leave(self, silent_s):
+        self._stop()
+        self._free(silent_s)
+
+    def _stop(self):
         self.up = False
         self.slots.check_untouched()
         for call in self.calls.values():
             call.ended_s = self._clock.now
         self.calls = {}
+
+    def _free(self, silent_s):
         self._system.halt(silent_s)
         self.api.close()  # only frees what it holds, since its system has halted
         self.slots.close()

@@ -6,6 +6,7 @@ from math import inf
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
 from simulation.history import Fault
+from simulation.machine import Machine
 from simulation.rank import Rank
 from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
@@ -31,17 +32,23 @@ def replacements(clock, ranks):
         for _ in range(5):
             traffic.call()
         clock.run(clock.now + rng.uniform(0, 4 * setup.delay_s))
+        leading = replica.ranks[0].machine
         hosts = {rank.name for rank in replica.ranks}
         old = rng.sample(replica.ranks, clock.draw("replaced", (1, 1, 2, setup.ranks)))
-        for rank in old:
-            _disturb(world, rank, clock.draw("old_machine", ("frozen", "cut off", "well")))
-        for rank in old:
-            clock.run(clock.now + rng.uniform(0, 2 / len(old)))
-            ending.callback((new := _replace(world, rank)).abandon)
-            hosts.add(new.name)
+        old = replica.sharing_with(old)
+        by_machine = {rank.machine: replica.sharing_with([rank]) for rank in old}.values()
+        for same in by_machine:
+            _disturb(world, same, clock.draw("old_machine", ("frozen", "cut off", "well")))
+        for same in rng.sample(list(by_machine), len(by_machine)):
+            clock.run(clock.now + rng.uniform(0, 2 / len(by_machine)))
+            machine = Machine(world.network, [f"{rank.name}-new" for rank in same])
+            for rank in same:
+                ending.callback((new := _replace(world, rank, machine)).abandon)
+                hosts.add(new.name)
         clock.run(until_s + AFTERSHOCK_S)
         for rank in old:
-            if rank.index == 0:  # a leader that is well keeps its followers until it ends
+            # A leader that is well keeps its followers until it ends.
+            if rank.machine is leading:
                 rank.abandon()
         deadline_s = clock.now + RECOVERY_BOUND_S
         world.wait(world.healthy, deadline_s, "recovery", "an old process keeps the new out")
@@ -51,26 +58,28 @@ def replacements(clock, ranks):
         return conclude(world)
 
 
-def _disturb(world, rank, how):
-    seconds = world.clock.rng.uniform(1.5, 4)
+def _disturb(world, ranks, how):
+    rank, seconds = ranks[0], world.clock.rng.uniform(1.5, 4)
     if how == "frozen":
         rank.executor.pause(seconds)
     for peer in rank.replica.ranks if how == "cut off" else ():
         world.network.cut(rank.name, peer.name, seconds)
         world.network.cut(peer.name, rank.name, seconds)
     world.clock.note("FAULT", rank.name, "is", how, f"for {seconds:.3f} s")
-    _impair(world, rank, inf)
+    for each in ranks:
+        _impair(world, each, inf)
 
 
-def _replace(world, old):
+def _replace(world, old, machine):
     """The address leads to the new machine at once, or a little later."""
     replica, clock = old.replica, world.clock
-    new = Rank(replica, old.index, f"{old.name}-new")
+    new = Rank(replica, old.index, f"{old.name}-new", machine)
     replica.ranks[old.index] = world.ranks[world.ranks.index(old)] = new
     moved_s = clock.now + clock.rng.choice((0, 0, 1.5))
     clock.at(moved_s, world.network.leads_to.__setitem__, old.name, new.name)
     clock.note("FAULT", new.name, "replaces", old.name)
-    _impair(world, new, moved_s)
+    for each in replica.sharing_with([new]):
+        _impair(world, each, clock.now + 1.5 if machine.size > 1 else moved_s)
     return new
 
 

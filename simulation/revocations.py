@@ -62,7 +62,7 @@ def revocations(clock, ranks):
                 put_back()
         else:
             for rank in world.ranks:
-                rank.log_copy.entries.clear()
+                rank.machine.log_copy.entries.clear()
             _restart_ranks(world, faults, world.ranks)
             for node in world.nodes:
                 faults.restart_now(node, 0.1)

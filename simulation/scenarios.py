@@ -12,6 +12,7 @@ from simulation.deadlines import deadlines
 from simulation.disks import disks
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
+from simulation.machine import SHAPES
 from simulation.repeats import repeated_prompts, repeats
 from simulation.replacements import replacements
 from simulation.revocations import revocations
@@ -163,6 +164,7 @@ def simulate(seed, trace=None, **given):
     """
     clock = Clock(seed, trace, given)
     ranks, scenario = _draw_scenario(clock)
+    clock.prefer({"shape": clock.rng.choice(SHAPES)})
     history = scenario(clock, ranks)
     history.counts[f"runs of scenario {scenario.__name__}"] += 1
     if clock.unused:

@@ -34,6 +34,8 @@ HASTY = {
     "kvpact.keys.chains.LANE_BLOCKS": 4,
     "kvpact.executor.matching.walk.LANE_BLOCKS": 4,
     "kvpact.executor.matching.placing.LANE_BLOCKS": 4,
+    "kvpact.backends.native.stripes.SMALL_BLOCK_BYTES": 1000,
+    "kvpact.backends.native.stripes.LONGEST_BLOCK_BYTES": 4000,
     "kvpact.node.link.gauges.LEAST_TURN_BYTES": 64,
 }
 
@@ -84,6 +86,7 @@ class World:
     def __init__(self, clock, setup):
         self.clock = clock
         self.setup = setup
+        self.shape = clock.draw("shape", ["apart"])  # how a replica's ranks lie on machines
         self.history = History(Deliveries(clock, setup.durable))
         self.checks = Checks(clock, self.history)
         self.network = Network(clock, self.history.deliveries, setup.delay_s, setup.backs_off)
@@ -105,7 +108,7 @@ class World:
             self.network.cap(hosts, setup.replica_bytes_per_s, setup.buffer_s)
         self._fresh = count()
         self._judged_s = -1.0
-        clock.note("world", setup)
+        clock.note("world", setup, *(f"{r.name}@{r.host}" for r in self.ranks if r.name != r.host))
         self._watch()
 
     def processes(self):

@@ -12,6 +12,7 @@ from kvpact import Executor
 from kvpact.cluster.map.storemap import unpack_map
 from kvpact.cluster.timing import CALL_TIMEOUT_S
 from simulation.checks import Violation
+from simulation.machine import deal_ranks, machines_for
 from simulation.membership.node import NAME
 from simulation.network import address_of
 from simulation.rank import NAMESPACE
@@ -63,8 +64,10 @@ class Replica:
     def __init__(self, world, name, size, generation):
         self.world, self.generation = world, generation
         self.knowers = defaultdict(dict)  # for `System`
-        addresses = [address_of(f"{name}-{index}") for index in range(size)]
-        self.ranks = [_Rank(self, f"{name}-{index}", index, addresses) for index in range(size)]
+        names = [f"{name}-{index}" for index in range(size)]
+        addresses = list(map(address_of, names))
+        machines = machines_for(world.network, names, deal_ranks(world.shape, size, world.rng))
+        self.ranks = [_Rank(self, names[n], n, addresses, machines[n]) for n in range(size)]
         self._ids, self._scripts = count(1), []
         self._open, self._completions = [], []
 
@@ -123,11 +126,11 @@ class Replica:
 
 
 class _Rank:
-    def __init__(self, replica, name, index, addresses):
+    def __init__(self, replica, name, index, addresses, machine):
         world, checks = replica.world, SimpleNamespace(require=_require)
         self.replica, self.name, self.index = replica, name, index
         self.rosters, self.in_epoch, self.up = [], False, True  # for `System`
-        self.log_copy = None
+        self.machine, machine.log_copy = machine, None
         self.slots = Slots(checks, SLOTS, SLICE_BYTES)
         self._system = System(self, world.network, checks)
         self.api = _Executor(

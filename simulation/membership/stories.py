@@ -11,6 +11,7 @@ from kvpact.cluster.timing import RESTART_S
 from kvpact.protocol.messages import PURPOSE, Settle
 from kvpact.timing import EXPIRY_S
 from simulation.checks import Violation
+from simulation.machine import SHAPES
 from simulation.membership.etcd import Server
 from simulation.membership.replica import SLOTS
 from simulation.membership.world import World
@@ -30,7 +31,7 @@ FAULTS = (
 
 
 def simulate(seed, trace=None, story=None):
-    with World(seed, trace) as world:
+    with World(seed, trace, SHAPES[seed % 2]) as world:
         (story or list(STORIES.values())[seed % len(STORIES)])(world)
     return world.counts
 

@@ -47,8 +47,9 @@ class _ToTrace(logging.Handler):
 class World(ExitStack):
     """It begins with no node."""
 
-    def __init__(self, seed, trace=None):
+    def __init__(self, seed, trace=None, shape="apart"):
         super().__init__()
+        self.shape = shape
         self.clock = Clock(seed, trace)
         self.rng, self.etcd, self.counts = self.clock.rng, Server(self.clock), Counter()
         self.network = Network(self.clock, _NO_TAP, delay_s=0.001, backs_off=False)
