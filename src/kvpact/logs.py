@@ -108,12 +108,16 @@ def log_to_stderr(who: str, default_level: str) -> None:
     sys.stderr = _stderr
     wanted = os.environ.get("KVPACT_LOG", "").strip().upper() or default_level
     known = wanted in logging.getLevelNamesMapping()
-    logging.basicConfig(
-        level=wanted if known else default_level,
-        format=f"%(asctime)s %(levelname)s kvpact {who.replace('%', '%%')}: %(message)s",
-    )
+    logging.basicConfig(level=wanted if known else default_level)
+    speak_as(who)
     if not known:
         logging.warning("KVPACT_LOG is debug, info, warning or error, not %.40r", wanted.lower())
+
+
+def speak_as(who: str) -> None:
+    line = f"%(asctime)s %(levelname)s kvpact {who.replace('%', '%%')}: %(message)s"
+    for handler in logging.root.handlers:
+        handler.setFormatter(logging.Formatter(line))
 
 
 def announce(line: str) -> None:

@@ -56,7 +56,7 @@ from kvpact.ipc.shared import OWES_VERDICTS
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes
 from kvpact.sizes import MAX_KEYS
-from kvpact.timing import HEARTBEAT_S, RETRY_AFTER_S, SUSPECT_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, RETRY_AFTER_S, SUSPECT_S
 
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
@@ -65,6 +65,7 @@ _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Result).decode
 _KIND_INDEX = {kind: index for index, kind in enumerate(KINDS)}
 _PRESSURES = tuple(Pressure)
+_OVERDUE_NS, _SUSPECT_NS = int(OVERDUE_S * 1e9), int(SUSPECT_S * 1e9)
 _HIT = codes.whole(codes.HIT)
 
 
@@ -109,10 +110,9 @@ class OpenCalls:
         return self._lock
 
     def state(self) -> int:
-        if self._now_ns() - self.words[HEARTBEAT_NS] < SUSPECT_S * 1e9:
-            return self.words[STATE]
-        self._process.revive()
-        return records.DOWN
+        if (silent_ns := self._now_ns() - self.words[HEARTBEAT_NS]) >= _OVERDUE_NS:
+            self._process.revive()
+        return self.words[STATE] if silent_ns < _SUSPECT_NS else records.DOWN
 
     def send(self, request: Request, urgent: bool = True) -> bool:
         """False if the ring is full. A record that is not `urgent` waits until the executor is next

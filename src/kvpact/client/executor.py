@@ -61,6 +61,7 @@ from kvpact.keys.forms import NO_ORIGIN
 from kvpact.keys.identity import ID_BYTES, Namespace
 from kvpact.keys.layout_parts import pack
 from kvpact.net.address import parse_addresses, resolve_secret
+from kvpact.net.compression import compression_mode
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
 from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
@@ -129,6 +130,7 @@ class Executor:
         )
         if shard is not None and not 0 <= operator.index(shard) < MAX_RANKS:
             raise ValueError(f"shard is 0 to {MAX_RANKS - 1}, not {shard}")
+        compression_mode()  # a mistake there is best raised in the process that the user started
         self.pool, self.rank = pool, operator.index(rank)
         system = self._system
         config = Config(

@@ -1,10 +1,11 @@
-"""Starting and ending a rank's executor process on Linux."""
+"""Starting and ending a rank's keeper on Linux. `executor/keeper` has the rest."""
 
 import logging
 import mmap
 import os
 import select
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -17,19 +18,27 @@ from typing import Any
 from msgspec import msgpack
 
 from kvpact.client import forks
+from kvpact.client.descriptors import Descriptors, leaves_last
 from kvpact.client.pool import HostPool
 from kvpact.client.rendezvous import find_peers, seat_of
 from kvpact.client.system import Options
 from kvpact.inherited import fill_standard_streams
 from kvpact.ipc.bells import Bell, EventBell, wait_readable
-from kvpact.ipc.channel import MAX_RECORD_BYTES, RINGS_AT, Channel, channel_bytes
+from kvpact.ipc.channel import (
+    KEEPER_PID,
+    MAX_RECORD_BYTES,
+    RINGS_AT,
+    STOPPED,
+    Channel,
+    channel_bytes,
+)
 from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.ipc.records import Config
 from kvpact.ipc.shared import SHARED_BYTES, Shared
 from kvpact.linux import memfd_create
 from kvpact.memory import memory_file
 from kvpact.net.address import listen_for_scrapes
-from kvpact.timing import SUSPECT_S
+from kvpact.timing import OVERDUE_S, SUSPECT_S, TICK_S
 
 # Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
 # The alarm ends a keeper whose traceback nobody reads.
@@ -110,28 +119,32 @@ class ExecutorProcess:
             held.callback((request_bell := EventBell()).close)
             held.callback((result_bell := EventBell()).close)
             # The keeper and the executor end when this pipe closes, as it does with this process.
-            rank_lifeline, rank_end = os.pipe()
-            held.callback(os.close, rank_lifeline)
+            rank_alive, rank_end = os.pipe()
+            held.callback(os.close, rank_alive)
             held.callback(os.close, rank_end)
-            self._fds = [rank_lifeline, channel_fd, request_bell.fileno(), result_bell.fileno()]
-            held.callback(os.close, shared_fd := memory_file("kvpact-shared", SHARED_BYTES))
-            self.shared = Shared(memoryview(mmap.mmap(shared_fd, 0)))
-            self._fds += [shared_fd, pool_fd, listener.fileno()]
+            pair = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+            bells = request_bell.fileno(), result_bell.fileno()
+            way_in, way_out = (held.enter_context(end).fileno() for end in pair)
+            # Each keeper gets a lifeline of its own.
+            self._fds = Descriptors(
+                -1, rank_alive, channel_fd, *bells, pool_fd, listener.fileno(), way_in, way_out
+            )
             if options.metrics is not None:
                 with forks.no_fork:
                     scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
                     forks.listeners.add(scrapes)
-                self._fds.append(held.enter_context(scrapes).fileno())
+                self._fds = self._fds._replace(metrics=held.enter_context(scrapes).fileno())
             os.posix_fallocate(channel_fd, RINGS_AT, channel_bytes(limit) - RINGS_AT)
             memory = memoryview(mmap.mmap(channel_fd, 0))
             self.channel = Channel(memory, request_bell, result_bell, limit)
             self.channel.config.put(msgpack.encode(config))
             self._epoll = held.enter_context(select.epoll())
             self._epoll.register(result_bell, select.EPOLLIN)
-            self._cpus, self._shared_fd = options.cpus, shared_fd
+            self._cpus = options.cpus
             self._start_keeper()
             self._held = held.pop_all()
         self._reviver: threading.Thread | None = None
+        self._left_to_us: int | None = None  # the file of `shared`, if no other rank has it
         self._revive_s = time.monotonic() + SUSPECT_S
         self.channel.touch_pages()
         # glibc gives each large allocation fresh pages, at one page fault each, until it has freed
@@ -139,8 +152,17 @@ class ExecutorProcess:
         for _ in range(2):
             bytearray(4 * MAX_RECORD_BYTES)
 
+    @property
+    def shared(self) -> Shared:
+        fill_standard_streams()
+        if (fd := self._fds.locker.get()) is None:
+            return Shared(memoryview(mmap.mmap(-1, SHARED_BYTES)))
+        self._held.callback(os.close, fd)
+        self._left_to_us = fd if leaves_last(fd) else None
+        return Shared(memoryview(mmap.mmap(fd, 0)))
+
     def revive(self) -> None:
-        """Start a new keeper if it was killed together with its executor.
+        """Start a new keeper if it was killed, and no executor serves the rank any more.
 
         Starting a process takes longer than a submit may, so a short-lived thread does it.
         """
@@ -159,11 +181,16 @@ class ExecutorProcess:
 
     def kill(self) -> None:
         self._stop_reviving()
+        if self.channel.words[KEEPER_PID]:  # another rank's, which is spared if it lets go in time
+            self.channel.words[STOPPED] = 1
+            self._keeper.gone(SUSPECT_S + OVERDUE_S)
         self._keeper.kill()
 
     def start_courier(self, stay_s: float) -> None:
+        if self._left_to_us is None:
+            return
         try:
-            _put_off_exit(start_courier(self._shared_fd, self._launcher), stay_s)
+            _put_off_exit(start_courier(self._left_to_us, self._launcher), stay_s)
         except OSError as error:
             log.warning("some store nodes will not get their verdicts: %s", error)
 
@@ -175,7 +202,8 @@ class ExecutorProcess:
         self._held.close()
 
     def _start_keeper(self) -> None:
-        self._keeper = _Keeper(self._launcher, self._fds, self._cpus)
+        self.channel.words[KEEPER_PID] = 0
+        self._keeper = _Keeper(self._launcher, self._fds, self.channel, self._cpus)
         self._epoll.register(self._keeper.lifeline, select.EPOLLIN)
 
     def _replace_keeper(self) -> None:
@@ -196,10 +224,12 @@ class ExecutorProcess:
 
 
 class _Keeper:
-    """The keeper and the executor that it forks. They form a process group, out of Ctrl-C's way."""
+    """The keeper and any executor that it forks. They form a process group, out of Ctrl-C's way."""
 
-    def __init__(self, launcher: Launcher, fds: Sequence[int], cpus: set[int] | None) -> None:
-        self._closed = False
+    def __init__(
+        self, launcher: Launcher, fds: Descriptors, channel: Channel, cpus: set[int] | None
+    ) -> None:
+        self._closed, self._words = False, channel.words
         with forks.no_fork:  # a child would hold the pipes open, as if it were the keeper
             self._start(launcher, fds)
         if cpus is not None:
@@ -209,16 +239,18 @@ class _Keeper:
                 self.kill()
                 raise OSError(error.errno, f"cannot run on cpus {sorted(cpus)}") from error
 
-    def _start(self, launcher: Launcher, fds: Sequence[int]) -> None:
+    def _start(self, launcher: Launcher, fds: Descriptors) -> None:
         fill_standard_streams()
         self.lifeline, held = os.pipe()
-        """Readable once both processes are gone."""
+        """Readable once no keeper or executor has the rank's memory, or can still get it."""
         self._output = memfd_create("kvpact-keeper-output")
-        arguments = map(str, (os.getpid(), *fds))
+        numbers = fds._replace(lifeline=held).numbers
+        arguments = map(str, (os.getpid(), *numbers))
         try:
             self._process = launcher.start(
-                _RUN_KEEPER, *arguments, stdout=self._output, pass_fds=[*fds, held]
+                _RUN_KEEPER, *arguments, stdout=self._output, pass_fds=numbers
             )
+            self.pid = self._process.pid
         except OSError:
             self._close()
             raise
@@ -230,9 +262,12 @@ class _Keeper:
 
     def kill(self) -> None:
         if not self.gone(0):
-            with suppress(ProcessLookupError):
-                os.killpg(self._process.pid, signal.SIGKILL)
-            self.gone(None)
+            _kill_group(self.pid)
+            while not self.gone(TICK_S):
+                # Only the acting keeper's group can still hold the lifeline. So it exists, and no
+                # other can have got its id.
+                if self._words[KEEPER_PID] and self._has_exited() and not self.gone(0):
+                    _kill_group(self._words[KEEPER_PID])
         if not self._closed:
             self._closed = True
             self._process.wait()
@@ -251,9 +286,20 @@ class _Keeper:
                 self._process.returncode = 1 if output else -signal.SIGKILL
         return self._process.wait(), output
 
+    def _has_exited(self) -> bool:
+        try:
+            return bool(os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG))
+        except ChildProcessError:
+            return True
+
     def _close(self) -> None:
         os.close(self.lifeline)
         os.close(self._output)
+
+
+def _kill_group(leader: int) -> None:
+    with suppress(ProcessLookupError):
+        os.killpg(leader, signal.SIGKILL)
 
 
 def start_courier(shared_fd: int, launcher: Launcher) -> "subprocess.Popen[bytes]":

@@ -12,7 +12,7 @@ from kvpact.client import forks
 from kvpact.keys.identity import digest
 from kvpact.net import address
 from kvpact.sizes import MAX_RANKS
-from kvpact.timing import SUSPECT_S, TICK_S
+from kvpact.timing import TICK_S, VERDICT_S
 
 
 def find_peers(
@@ -45,8 +45,8 @@ def seat_of(listener: socket.socket) -> bytes:
 
 
 def _listen(own_address: str, secret: bytes) -> socket.socket:
-    """A rank that was killed leaves its port to its executor, until that has run and noticed."""
-    until_s = time.monotonic() + SUSPECT_S
+    """A rank that was killed leaves its port to its executor, until that has ended."""
+    until_s = time.monotonic() + VERDICT_S
     while True:
         try:
             return _bind(own_address, secret)

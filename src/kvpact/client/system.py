@@ -25,8 +25,11 @@ class Process(Protocol):
     """A rank's executor process and all its successors."""
 
     channel: Channel
-    shared: Shared
     metrics_address: str | None
+
+    @property
+    def shared(self) -> Shared:
+        """After `kill`: the memory of the last executor that served the rank."""
 
     def revive(self) -> None:
         """Called when the heartbeat has stopped. Starts a new keeper if needed; never waits."""
@@ -38,7 +41,8 @@ class Process(Protocol):
         """Once this returns, nothing of it touches the pool or the channel."""
 
     def start_courier(self, stay_s: float) -> None:
-        """After `kill`: have the owed verdicts delivered. An exit waits `stay_s` for that."""
+        """After `kill`: have the owed verdicts delivered, unless another rank is left to do that.
+        An exit waits `stay_s` for it."""
 
     def watch(self, bell: Bell) -> int:
         """A descriptor that is readable when `bell` or the result bell is, or `revive` is due."""

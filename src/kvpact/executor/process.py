@@ -5,12 +5,13 @@ import os
 import signal
 import socket
 import time
+from collections.abc import Sequence
 from functools import partial
 from select import EPOLLET, EPOLLIN
-from typing import NamedTuple
 
 from msgspec import msgpack
 
+from kvpact.client.descriptors import Descriptors
 from kvpact.executor.courier import Courier
 from kvpact.executor.service import Rank, Service
 from kvpact.executor.transfer.log_file import LogFile
@@ -27,7 +28,7 @@ from kvpact.net.tcp import TcpNetwork
 from kvpact.timing import SUBMIT_S, TICK_S
 
 STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
-WORKER_THREADS = 2
+THREADS_A_RANK = 2
 # Waking an idle core can stall the scheduler for a millisecond on a virtual machine. So after a
 # call that is slow anyway, the executor looks for requests by itself for one tick, and submits
 # need not ring. A starved executor does not: its core is not idle, and each look costs a wake-up.
@@ -36,40 +37,27 @@ WATCH_BYTES = 1 << 20
 STARVED_SHARE = 0.5
 
 
-class Inheritance(NamedTuple):
-    """The descriptors that the rank hands to each of its executor processes."""
-
-    shared: int
-    pool: int
-    listener: int
-    metrics: int | None = None
-
-
-def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> None:
-    """Until the scheduler asks it to stop, or `rank_fd` says that the rank has ended."""
-    loop, words = Loop(), channel.words
-    channel.touch_pages()
-    network = TcpNetwork(loop, Pump(loop, WORKER_THREADS, sends_offloads=True), config.secret)
-    listener = socket.socket(fileno=fds.listener)
+def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]]) -> None:
+    """Until one of the ranks, which are in order, asks it to stop or has ended."""
+    loop, first = Loop(), served[0][0]
+    threads = max(min(THREADS_A_RANK * len(served), len(os.sched_getaffinity(0))), THREADS_A_RANK)
+    network = TcpNetwork(loop, Pump(loop, threads, sends_offloads=True), first.secret)
     new_region = partial(Region.create, "kvpact-copies")
-    pool, log_file = Region(fds.pool), LogFile(config.store, loop.call_from_thread)
-    shared, ranks = (
-        Shared(memoryview(mmap.mmap(fds.shared, 0))),
-        [Rank(config, channel, pool, listener)],
-    )
+    log_file = LogFile(first.store, loop.call_from_thread)
+    ranks = [
+        Rank(config, channel, Region(fds.pool), socket.socket(fileno=fds.listener))
+        for config, channel, fds in served
+    ]
     service = Service(network, shared, ranks, time.monotonic_ns, new_region, log_file)
-    if fds.metrics is not None:
-        from kvpact.metrics.executor import ExecutorMetrics
-        from kvpact.metrics.server import serve_scrapes
+    for config, channel, fds in served:
+        _attend(loop, service, config, channel, fds)
+    for link, (config, channel, fds) in zip(service.schedulers.links, served, strict=True):
+        if fds.metrics is not None:
+            from kvpact.metrics.executor import ExecutorMetrics
+            from kvpact.metrics.server import serve_scrapes
 
-        service.schedulers.links[0].observer = metrics = ExecutorMetrics(
-            config, channel, lambda: service.schedulers.readiness
-        )
-        serve_scrapes(socket.socket(fileno=fds.metrics), metrics)
-    loop.watch(rank_fd, EPOLLIN | EPOLLET, lambda _: service.rank_ended(config.rank))
-    # Each ring is an event of its own, which saves the system call that would clear the bell.
-    loop.watch(channel.request_bell.fileno(), EPOLLIN | EPOLLET, lambda _: None)
-    words[EXECUTOR_PID] = os.getpid()
+            link.observer = ExecutorMetrics(config, channel, lambda: service.schedulers.readiness)
+            serve_scrapes(socket.socket(fileno=fds.metrics), link.observer)
 
     def note(use: cores.CoreUse) -> None:
         service.starved = use.wanted > STARVED_SHARE
@@ -77,16 +65,28 @@ def serve(channel: Channel, config: Config, fds: Inheritance, rank_fd: int) -> N
     cores.watch(loop, cores.loop_use, note)
     service.core_use = cores.loop_use
     operations = service.operations
-    watching = True  # a predecessor may have been
+    watching_ns = max(rank.channel.words[WATCHING_NS] for rank in ranks)  # a predecessor's
     while (sleep_s := service.turn()) is not None:
         if operations.longest_bytes >= WATCH_BYTES and not service.starved:
-            words[WATCHING_NS], watching = time.monotonic_ns() + int(TICK_S * 1e9), True
+            watching_ns = time.monotonic_ns() + int(TICK_S * 1e9)
+            for rank in ranks:
+                rank.channel.words[WATCHING_NS] = watching_ns
         operations.longest_bytes = 0
-        if watching:
-            watching = _watch(loop, service, words, loop.now + sleep_s)
-        else:
+        if not watching_ns:
             loop.run_once(sleep_s)
+        elif not _watch(loop, service, watching_ns, loop.now + sleep_s):
+            watching_ns = 0
     log_file.drain()
+
+
+def _attend(
+    loop: Loop, service: Service, config: Config, channel: Channel, fds: Descriptors
+) -> None:
+    channel.touch_pages()
+    loop.watch(fds.rank_alive, EPOLLIN | EPOLLET, lambda _: service.rank_ended(config.rank))
+    # Each ring is an event of its own, which saves the system call that would clear the bell.
+    loop.watch(fds.request_bell, EPOLLIN | EPOLLET, lambda _: None)
+    channel.words[EXECUTOR_PID] = os.getpid()
 
 
 def serve_as_courier(shared_fd: int) -> None:
@@ -107,14 +107,14 @@ def serve_as_courier(shared_fd: int) -> None:
     os._exit(0)
 
 
-def _watch(loop: Loop, service: Service, words: memoryview, until_s: float) -> bool:
+def _watch(loop: Loop, service: Service, watching_ns: int, until_s: float) -> bool:
     """Run the loop until something has happened. Returns whether submits still need not ring.
 
-    WATCHING_NS is read before the ring, never after. So a request that was written without a ring,
+    The clock is read before the ring, never after. So a request that was written without a ring,
     just before that time ran out, is still seen.
     """
     while True:
-        watching = time.monotonic_ns() < words[WATCHING_NS]
+        watching = time.monotonic_ns() < watching_ns
         sleep_s = 0 if service.schedulers.has_requests else until_s - loop.now
         if loop.run_once(min(sleep_s, SUBMIT_S) if watching else sleep_s):
             return watching

@@ -35,13 +35,13 @@ def refuse_other_users(sock: socket.socket) -> Refusal | None:
         return Refusal(f"the other side has gone, or is not on this machine: {_ADVICE}", False)
     if user != os.geteuid():
         return Refusal(f"wrong user: {_ADVICE}")
-    if user == _stand_in_user():
+    if user == stand_in_user():
         return Refusal(f"cannot tell users apart in this user namespace: {_ADVICE}")
     return None
 
 
 @cache
-def _stand_in_user() -> int | None:
+def stand_in_user() -> int | None:
     """The id that the kernel gives for all users who have none in our user namespace."""
     ranges = Path("/proc/self/uid_map")  # a kernel without user namespaces has none
     if not ranges.exists() or sum(map(int, ranges.read_text().split()[2::3])) == _ALL_USERS:

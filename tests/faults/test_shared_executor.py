@@ -1,0 +1,322 @@
+"""The ranks of one machine share an executor process, which outlasts the loss of any part."""
+
+import os
+import random
+import select
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+import urllib.request
+from contextlib import suppress
+
+import psutil
+import pytest
+from cluster import NAMESPACE, agreed, eventually, together
+from proxy import DOWN, Proxy
+from writes import new_keys
+
+from kvpact import Namespace, ReplicaError
+from kvpact.client.descriptors import Locker, leaves_last
+from kvpact.executor.keeper import meeting
+from kvpact.linux import memfd_create
+from kvpact.timing import SUSPECT_S, VERDICT_S
+
+pytestmark = together
+RANK = """
+import sys
+from kvpact import *
+store, ranks, rank = sys.argv[1:]
+executor = Executor(HostPool(16, 4096), store=store, ranks=ranks, rank=int(rank), generation="g1",
+                    namespace=Namespace("test-model", "bfloat16"))
+while not executor.stats().executor_pid:
+    executor.poll(0.01)
+print(flush=True)
+sys.stdin.read()
+executor.close()
+"""
+
+
+def executor_of(*ranks):
+    """Once they are ready, and all have the same."""
+
+    def common():
+        seen = {(stats.ready, stats.executor_pid) for stats in [rank.stats() for rank in ranks]}
+        return len(seen) == 1 and all(one := seen.pop()) and is_alive(one[1]) and one[1]
+
+    return eventually(common)
+
+
+def keeper_of(rank):
+    return rank._calls._process._keeper.pid
+
+
+def is_alive(pid):
+    with suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def round_trip(replica):
+    replica.fill(0, label := os.urandom(8))
+    keys = replica.run("offload", new_keys(1), [0]).exact_keys
+    assert replica.run("reload", keys, [1]).ok == (True,) and replica.holds(1, label)
+
+
+def reopen(replica, rank, **options):
+    replica.ranks[rank].close()
+    replica.ranks[rank] = replica.open_rank(rank, **options)
+
+
+def first_rank_apart(cluster, **options):
+    """A replica whose rank 0 is another process, and has the acting keeper."""
+    replica = cluster.replica(3)
+    replica.close()
+    command = [sys.executable, "-c", RANK, cluster.store, ",".join(replica.addresses), "0"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    first = cluster.enter_context(subprocess.Popen(command, **pipes, **options))
+    cluster.callback(first.kill)
+    first.stdout.readline()
+    for rank in (1, 2):
+        reopen(replica, rank)
+    assert psutil.Process(executor_of(*replica.ranks[1:])).parent().ppid() == first.pid
+    return replica, first
+
+
+@pytest.mark.parametrize("machines", [1, 2, 4])
+def test_each_machine_has_one_executor_and_no_scheduler_gets_a_thread(cluster, machines):
+    threads = threading.active_count()
+    replica = cluster.replica(4, machines=machines)
+    round_trip(replica)
+    stats = [rank.stats() for rank in replica.ranks]
+    assert len({each.executor_pid for each in stats}) == machines
+    assert not any(each.executor_restarts for each in stats)
+    assert threading.active_count() <= threads
+
+
+def test_ranks_with_other_slices_share_with_their_like(cluster):
+    replica = cluster.replica(3, slice_bytes=[64, 128, 64])
+    round_trip(replica)
+    assert executor_of(*replica.ranks[::2]) != executor_of(replica.ranks[1])
+
+
+@pytest.mark.parametrize(
+    ("option", "word"),
+    [
+        ({"namespace": Namespace("other", NAMESPACE.dtype)}, "model"),
+        ({"secret": "s" * 32}, "secret"),
+    ],
+)
+def test_a_rank_that_disagrees_is_told_why(cluster, option, word):
+    replica = cluster.replica(3)
+    reopen(replica, 2, **option)
+    with pytest.raises(ReplicaError, match=f"(?i){word}"):
+        replica.ranks[2].wait_ready(20)
+    reopen(replica, 2)
+    round_trip(replica.wait_ready())
+
+
+def test_ranks_restart_one_by_one_and_leave_no_process_or_descriptor(cluster):
+    cluster.node()
+    descriptors = psutil.Process().num_fds()
+    replica, pids = cluster.replica(3), set()
+    for rank in (0, 1, 2, 0):
+        pids |= {executor_of(*replica.ranks), *map(keeper_of, replica.ranks)}
+        round_trip(replica)
+        reopen(replica, rank)
+    assert not any(rank.stats().executor_restarts for rank in replica.ranks)
+    replica.close()
+    assert not any(map(is_alive, pids))
+    for pool in replica.pools:
+        pool.close()
+    replica.ranks.clear()
+    assert psutil.Process().num_fds() <= descriptors + len(replica.addresses)
+
+
+FAULTS = {
+    "the executor dies": lambda pid: os.kill(pid, signal.SIGKILL),
+    "the executor freezes": lambda pid: os.kill(pid, signal.SIGSTOP),
+    "both die": lambda pid: os.killpg(os.getpgid(pid), signal.SIGKILL),
+    "both freeze": lambda pid: os.killpg(os.getpgid(pid), signal.SIGSTOP),
+    "it dies, its keeper frozen": lambda pid: (
+        os.kill(os.getpgid(pid), signal.SIGSTOP),
+        os.kill(pid, signal.SIGKILL),
+    ),
+    "it freezes, its keeper dead": lambda pid: (
+        os.kill(keeper := os.getpgid(pid), signal.SIGKILL),
+        eventually(lambda: not is_alive(keeper)),  # or the kernel would wake the orphan
+        os.kill(pid, signal.SIGSTOP),
+    ),
+}
+
+
+@pytest.mark.cores(2)
+@pytest.mark.parametrize("fault", FAULTS)
+def test_calls_end_in_time_and_no_slot_is_touched_afterwards_when(cluster, fault):
+    proxy = cluster.enter_context(Proxy(cluster.node().address))
+    replica = cluster.replica(3, store=proxy.address)
+    replica.fill(0, "stored")
+    keys = replica.run("offload", new_keys(1), [0]).exact_keys
+    pid = executor_of(*replica.ranks)
+    proxy.hold(DOWN)
+    calls = replica.submit("reload", keys, [1])
+    time.sleep(0.05)
+    FAULTS[fault](pid)
+    due_s = time.monotonic() + VERDICT_S
+    proxy.release()  # so the slices wait for a frozen executor
+    eventually(lambda: sum(call.done() for call in calls) == 3)  # every rank polls
+    assert time.monotonic() < due_s and not is_alive(pid)
+    assert not agreed(calls).undecided
+    replica.fill(1, "reused")
+    executor_of(*replica.ranks)
+    assert replica.holds(1, "reused")
+    assert [rank.stats().executor_restarts for rank in replica.ranks] == [1] * 3
+    round_trip(replica)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_no_keeper_is_needed_while_the_executor_is_well(cluster, number):
+    replica = cluster.replica(3)
+    pids = [executor_of(*replica.ranks), *map(keeper_of, replica.ranks)]
+    for keeper in pids[1:]:
+        os.kill(keeper, number)
+    time.sleep(1.5 * SUSPECT_S)
+    round_trip(replica)
+    assert executor_of(*replica.ranks) == pids[0]
+    replica.close()
+    assert not any(map(is_alive, pids))
+
+
+@pytest.mark.cores(1)
+def test_a_machine_that_was_frozen_whole_keeps_its_executor(cluster):
+    replica = cluster.replica(3)
+    pid, keepers = executor_of(*replica.ranks), list(map(keeper_of, replica.ranks))
+    for each in (*keepers, pid):
+        os.kill(each, signal.SIGSTOP)
+    calls = replica.submit("offload", new_keys(1), [0])
+    time.sleep(2 * SUSPECT_S)
+    for each in (*keepers, pid):
+        os.kill(each, signal.SIGCONT)
+        time.sleep(0.05)
+    assert agreed(calls).ok == (True,) and executor_of(*replica.ranks) == pid
+
+
+def test_a_rank_closes_though_every_process_of_the_machine_is_frozen(cluster):
+    replica = cluster.replica(3)
+    pid = executor_of(*replica.ranks)
+    standby = next(rank for rank in replica.ranks if keeper_of(rank) != os.getpgid(pid))
+    for each in (*map(keeper_of, replica.ranks), pid):
+        os.kill(each, signal.SIGSTOP)
+    replica.submit("reload", new_keys(1), [0])
+    (done,) = standby.close()
+    assert not done.undecided and not is_alive(pid)
+
+
+@pytest.mark.parametrize("killed", ["the rank", "its process tree"])
+def test_the_rank_that_started_the_executor_dies_while_the_others_make_no_call(cluster, killed):
+    replica, first = first_rank_apart(cluster)
+    tree = psutil.Process(first.pid).children(recursive=True)
+    for process in (*tree, first) if killed == "its process tree" else (first,):
+        process.kill()
+    reopen(replica, 0)
+    replica.ranks[0].wait_ready(20)
+    round_trip(replica.wait_ready())
+    eventually(lambda: not any(is_alive(process.pid) for process in tree))
+
+
+def test_a_rank_that_has_left_has_its_output_held_open_by_nobody(cluster):
+    _, first = first_rank_apart(cluster, stderr=subprocess.PIPE)
+    first.communicate(timeout=20)
+    assert first.returncode == 0
+
+
+def test_the_executor_runs_on_the_cores_of_all_its_ranks(cluster):
+    cores = sorted(os.sched_getaffinity(0))
+    replica = cluster.replica(2, cpus=cores[:1])
+    reopen(replica, 1, cpus=cores[-1:])
+    assert os.sched_getaffinity(executor_of(*replica.ranks)) == {cores[0], cores[-1]}
+
+
+def test_each_rank_has_its_own_metrics(cluster):
+    replica = cluster.replica(2, metrics=0)
+    round_trip(replica)
+    for number, rank in enumerate(replica.ranks):
+        with urllib.request.urlopen(f"http://{rank.metrics_address}/metrics") as page:
+            lines = [line for line in page.read().decode().splitlines() if "kvpact_rank_" in line]
+        samples = [line for line in lines if not line.startswith("#")]
+        assert all(f'rank="{number}"' in line for line in samples)
+        (count,) = (line for line in samples if 'seconds_count{kind="reload"' in line)
+        assert count.endswith(" 1.0")
+
+
+def meeting_name(replica):
+    sockets = psutil.Process(executor_of(*replica.ranks)).net_connections("unix")
+    return b"\0" + next(one.laddr for one in sockets if "kvpact-" in one.laddr)[1:].encode()
+
+
+def as_nobody(cluster, act):
+    """A socket that is another user's, as its peers see it."""
+    sock = cluster.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+    os.seteuid(65534)
+    try:
+        act(sock)
+    finally:
+        os.seteuid(0)
+    return sock
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a second user")
+def test_another_user_neither_joins_the_ranks_nor_gets_their_descriptors(cluster):
+    replica = cluster.replica(2)
+    name = meeting_name(replica)
+    caller = as_nobody(cluster, lambda sock: sock.connect(name))
+    assert select.select([caller], [], [], 10)[0] and caller.recv(16) == b""
+    replica.close()
+    squatter = as_nobody(cluster, lambda sock: (sock.bind(name), sock.listen()))
+    for rank in (0, 1):
+        reopen(replica, rank)
+    round_trip(replica.wait_ready())
+    with squatter.accept()[0] as link:
+        assert socket.recv_fds(link, 16, 16)[:2] == (b"", [])
+    assert meeting.bind(name) is None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(3))
+def test_ranks_agree_through_random_kills_of_executors_and_keepers(cluster, seed):
+    rng, replica, stored = random.Random(seed), cluster.replica(4), {}
+    for turn in range(12):
+        pid = executor_of(*replica.ranks)
+        replica.fill(0, turn)
+        victims = rng.sample([pid, *map(keeper_of, replica.ranks)], rng.randint(0, 3))
+        calls = [replica.submit("offload", new_keys(1), [0]) for _ in range(16)]
+        time.sleep(rng.random() / 200)
+        for victim in (*victims, pid):
+            with suppress(ProcessLookupError):
+                os.kill(victim, signal.SIGKILL)
+        if rng.random() < 0.5:
+            reopen(replica, rng.randrange(4))
+        for done in map(agreed, calls):
+            assert not done.undecided
+            stored |= {key: turn for key in done.exact_keys if key}
+    executor_of(*replica.ranks)
+    round_trip(replica)
+    for key, turn in stored.items():
+        assert replica.run("reload", [key], [1]).ok == (True,) and replica.holds(1, turn)
+
+
+def test_the_last_locker_with_a_file_knows_that_it_is(cluster):
+    pairs = [socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) for _ in range(3)]
+    lockers = [Locker(*(cluster.enter_context(end).fileno() for end in pair)) for pair in pairs]
+    assert lockers[0].get() is None
+    old, new = memfd_create("old"), memfd_create("new")
+    for locker in lockers:
+        locker.put(old)
+    lockers[2].put(new)
+    held = [locker.get() for locker in lockers]
+    for fd in (old, new, *held):
+        cluster.callback(os.close, fd)
+    assert os.path.sameopenfile(held[2], new)
+    assert [leaves_last(fd) for fd in held] == [False, True, True]
