@@ -63,7 +63,7 @@ class Link:
 class Rig:
     def __init__(self, slice_bytes=LARGE):
         self.links, self.listener, self.slice_bytes = [], Mock(), slice_bytes
-        self.loop = SimpleNamespace(now=0.0)
+        self.loop, self.rng = SimpleNamespace(now=0.0), Random(0)
         serials = Serials(1, lambda: self.loop.now)
         context = Context(self, RANKS, slice_bytes, self.listener, serials, SlowFrames())
         self.backend = NativeBackend(FixedList(["n"]), context)

@@ -36,7 +36,8 @@ class AddressCheck:
     ) -> None:
         """`process` is the one at the other end of the link."""
         self._network, self._address, self._process, self._moved = network, address, process, moved
-        self._due_s = network.loop.now + ADDRESS_CHECK_S
+        # A fleet's links open together, when a node is back.
+        self._due_s = network.loop.now + ADDRESS_CHECK_S * network.rng.uniform(0.5, 1)
         self._attempt: Attempt | None = None
 
     def tick(self) -> None:

@@ -14,9 +14,10 @@ from kvpact.backends.base import Context, Receiver
 from kvpact.backends.native import requests
 from kvpact.backends.native.answers import answer_fits, reach_fits
 from kvpact.backends.positions import pick
+from kvpact.backends.slices import Slots
 from kvpact.backends.task import CLAIM, GET, OFFER, PUT, WALK, Batch
 from kvpact.net.links import Attempt, Link, ProtocolError, Refusal
-from kvpact.net.transfer import ZERO_COPY_BYTES, Payload, Regions
+from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
     ANNOUNCEMENT_ID,
@@ -44,7 +45,6 @@ from kvpact.timing import HEARTBEAT_S, TICK_S
 
 MAX_IGNORED = 64  # they count towards the node's limit on open requests
 
-_NOWHERE = Regions(())
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(
     Answer | Grant | Echo | Shed | Reach | Working | Busy | LogPage | Unsupported
@@ -74,6 +74,7 @@ class NodeLink(ABC):
         self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
         # For each abandoned batch: the id that came next, and its bytes to get and to put.
         self._abandoned: deque[tuple[int, int, int]] = deque()
+        self._abandoned_pool: Slots | None = None  # even a payload that is discarded needs one
         # When each frame of several blocks began: puts by request and start, and answers by None.
         self._frames_s: dict[tuple[int, int] | None, float] = {}
         self._receiving: Batch | None = None  # its slices are on their way into its slots
@@ -216,6 +217,8 @@ class NodeLink(ABC):
             self._ignored.add(request_id)
         elif batch.step is GET or request_id in self._sent_blocks:
             self.tell(Withdraw(request_id))
+        if batch.task.slices:
+            self._abandoned_pool = batch.task.slices.pools.each[0]
         if batch is self._receiving:
             self._link.discard_slices()
         self._forget(batch, on_link=True)
@@ -340,9 +343,10 @@ class NodeLink(ABC):
 
     def _discard(self, answer: Answer, sums: "array[int]") -> Payload | None:
         """For a batch that was abandoned."""
-        if self._link is None:
-            return None
-        payload = Payload(_NOWHERE, [], self._slice_bytes, sums, sizes=self._link.sizes)
+        if not (self._link and self._abandoned_pool):
+            raise ProtocolError("slices that nobody has asked for")
+        payload = self._abandoned_pool.payload((), sums)
+        payload.sizes = self._link.sizes
         payload.discard()
         payload.arrived = lambda whole: self._release(answer) if whole else None
         return payload
