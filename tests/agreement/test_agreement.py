@@ -20,17 +20,25 @@ from kvpact.agreement.messages import (
     Vote,
 )
 from kvpact.agreement.tally import Tally, combine
+from kvpact.ipc.table import Table
 from kvpact.protocol import codes
 
 NAMES = {value: name.lower() for name, value in vars(codes).items() if isinstance(value, int)}
 
 
-class Replica:
-    """Members joined by links that deliver at once, except where the test blocks a path."""
+def new_memory():
+    return memoryview(bytearray(1 << 16))
 
-    def __init__(self, size):
+
+class Replica:
+    """Members joined by links that deliver at once, except where the test blocks a path.
+    Each is named by its lowest rank."""
+
+    def __init__(self, layout):
+        """`layout` has each member's ranks, or is the number of members with one rank each."""
+        layout = [[rank] for rank in range(layout)] if isinstance(layout, int) else layout
         self.now = 0.0
-        self.size = size
+        self.size = size = sum(map(len, layout))
         self.blocked = set()
         self.lost = ()  # kinds of message that never arrive
         self.members = {}
@@ -39,8 +47,9 @@ class Replica:
         self._queues = {}
         self._said = []
         self._started = {}
-        for rank in range(size):
-            self.start(rank)
+        self._memories = {}
+        for ranks in layout:
+            self.start(*ranks)
         self.wait(0.05)
         assert self.running
 
@@ -48,14 +57,21 @@ class Replica:
     def running(self):
         return all(member.phase is Phase.RUNNING for member in self.members.values())
 
-    def start(self, rank, elsewhere=False, **inheritance):
-        member = Member(rank, self.size, 1.0, self._rng, **inheritance)
-        self.seats[rank] += b"'" * elsewhere
-        for peer, other in self.members.items():
-            self._queues[rank, peer], self._queues[peer, rank] = deque(), deque()
-            member.link_up(peer, other.incarnation, self.seats[peer], self.now)
-            other.link_up(rank, member.incarnation, self.seats[rank], self.now)
-        self.members[rank] = member
+    def start(self, *ranks, elsewhere=False, after=None):
+        """`after` is a dead predecessor, whose memory and epoch it inherits."""
+        memory, epoch = (self._memories[after], after.epoch) if after else (new_memory(), 0)
+        member = Member(ranks, self.size, 1.0, self._rng, Table(memory), epoch)
+        self._memories[member] = memory
+        for rank in ranks:
+            self.seats[rank] += b"'" * elsewhere
+        self.link(member)
+
+    def link(self, member):
+        for other in self.members.values():
+            for own, peer in ((member, other), (other, member)):
+                self._queues[own.rank, peer.rank] = deque()
+                own.link_up({r: self.seats[r] for r in peer.ranks}, peer.incarnation, self.now)
+        self.members[member.rank] = member
 
     def kill(self, rank):
         dead = self.members.pop(rank)
@@ -134,11 +150,11 @@ class Replica:
         member.outbox.clear()
 
 
-def all_voted(size, blocked=()):
-    replica = Replica(size)
+def all_voted(layout, blocked=()):
+    replica = Replica(layout)
     replica.blocked.update(blocked)
-    replica.open(range(size), 1)
-    replica.vote(range(size), 1)
+    replica.open(replica.members, 1)
+    replica.vote(replica.members, 1)
     return replica
 
 
@@ -276,17 +292,15 @@ def test_a_successor_learns_its_dead_executors_verdict(size):
     replica = Replica(size)
     replica.open(range(size), 1)
     replica.vote(range(size), 1)
-    roster = replica.members[1].roster
     replica.wait()
-    replica.kill(1)  # before it had recorded the verdict
-    replica.start(1, inherited=roster, applied=0)
+    replica.start(1, after=replica.kill(1))  # before it had recorded the verdict
     assert replica.wait(0.3) == ["1: learned stored"]
     assert replica.running
 
 
 def test_a_lone_ranks_successor_has_nothing_to_doubt():
     replica = Replica(1)
-    replica.start(0, inherited=replica.kill(0).roster)
+    replica.start(0, after=replica.kill(0))
     assert replica.wait(0.1) == []
     assert replica.running
 

@@ -2,8 +2,11 @@
 
 from random import Random
 
+from agreement.test_agreement import new_memory
+
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Decided, Vote
+from kvpact.ipc.table import Table
 from kvpact.protocol import codes
 from kvpact.timing import PEER_TIMEOUT_S, TICK_S
 
@@ -11,7 +14,9 @@ LONG, SKIPPED, LATER = (0, 1), (0, 2), (0, 3)
 
 
 def test_a_skip_is_found_although_an_older_call_has_yet_to_vote():
-    members = [Member(rank, 2, PEER_TIMEOUT_S, Random(rank)) for rank in range(2)]
+    members = [
+        Member([rank], 2, PEER_TIMEOUT_S, Random(rank), Table(new_memory())) for rank in range(2)
+    ]
     now = 0.0
 
     def run(seconds):
@@ -26,7 +31,7 @@ def test_a_skip_is_found_although_an_older_call_has_yet_to_vote():
                     members[1 - member.rank].receive(member.rank, message, now)
 
     for member in members:
-        member.link_up(1 - member.rank, members[1 - member.rank].incarnation, b"seat", now)
+        member.link_up({1 - member.rank: b"seat"}, members[1 - member.rank].incarnation, now)
     run(1)
     for member, calls in zip(members, ([LONG, SKIPPED, LATER], [LONG, LATER]), strict=True):
         for call in calls:

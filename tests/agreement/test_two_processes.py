@@ -1,7 +1,5 @@
 """A rank has two live processes, and its peers hear one and then the other."""
 
-from collections import deque
-
 import pytest
 from agreement.test_agreement import all_voted
 
@@ -17,11 +15,7 @@ def bring_back(replica, seat, member):
     rank = member.rank
     replica.kill(rank)
     replica.seats[rank] = seat
-    for peer, other in replica.members.items():
-        replica._queues[rank, peer], replica._queues[peer, rank] = deque(), deque()
-        member.link_up(peer, other.incarnation, replica.seats[peer], replica.now)
-        other.link_up(rank, member.incarnation, seat, replica.now)
-    replica.members[rank] = member
+    replica.link(member)
 
 
 @pytest.mark.parametrize(
@@ -69,6 +63,10 @@ def test_half_of_the_ranks_decide_only_if_the_others_are_known_to_be_dead(size, 
 def test_a_successor_does_not_wait_for_a_peer_that_has_given_the_epoch_up():
     replica = all_voted(2, blocked=[(0, 1)])
     assert replica.wait() == []
-    replica.start(1, elsewhere=True, inherited=replica.kill(1).roster)
+    dead = replica.kill(1)
+    replica.start(1, elsewhere=True)
+    assert "0: gives the epoch up" in replica.wait(1)
+    replica.kill(1)
+    replica.start(1, after=dead)
     assert "1: gives the epoch up" in replica.wait(1)
     assert replica.running

@@ -37,3 +37,19 @@ def test_a_change_is_kept_whole_or_not_at_all(seed, size, monkeypatch):
         assert table.entries == model
         copies.add(bytes(memory[:8]))
     assert len(copies) > 5
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_reader_beside_the_writer_misses_no_entry(seed, monkeypatch):
+    rng, memory, read = Random(seed), memoryview(bytearray(4_000)), ring.read_record
+    writer, keys = Table(memory), [bytes([n]) * 16 for n in range(1, 9)]
+    for key in keys:
+        writer.put(key, b"first")
+
+    def read_after_a_pause(*arguments):
+        for _ in range(rng.randrange(200) if rng.random() < 0.05 else 0):
+            writer.put(rng.choice(keys), rng.randbytes(5))
+        return read(*arguments)
+
+    monkeypatch.setattr(ring, "read_record", read_after_a_pause)
+    assert sorted(Table(memory).entries) == keys

@@ -2,7 +2,7 @@
 
 from random import Random
 
-from kvpact.ipc.writes import MAX_WRITES, WRITES_BYTES, Writes
+from kvpact.ipc.writes import MAX_WRITES, REPEATS_BYTES, WRITES_BYTES, RepeatCounts, Writes
 
 
 def test_it_finds_the_latest_write_of_an_attempt_until_that_is_forgotten_or_too_old():
@@ -20,3 +20,9 @@ def test_it_finds_the_latest_write_of_an_attempt_until_that_is_forgotten_or_too_
     latest = {attempt: found for attempt, found in added[-MAX_WRITES:] if found[0] not in forgotten}
     for attempt in attempts[:300]:
         assert Writes(memory).latest(attempt) == latest.get(attempt)
+
+
+def test_a_write_does_not_inherit_the_repeats_of_the_one_whose_place_it_takes():
+    counts, old, new = RepeatCounts(memoryview(bytearray(REPEATS_BYTES))), b"o" * 16, b"n" * 16
+    assert [counts.add(3, old), counts.add(3, old), counts.get(3, old)] == [1, 2, 2]
+    assert [counts.get(3 + MAX_WRITES, new), counts.add(3 + MAX_WRITES, new)] == [0, 1]

@@ -10,12 +10,12 @@ import psutil
 import pytest
 from cluster import NAMESPACE, eventually
 from msgspec import msgpack, structs
-from nonsense import Nonsense, mangle
+from nonsense import INTEGERS, Nonsense, mangle
 from raw import RawLink, encode_frame
 
 from kvpact.agreement.member import epoch_id
 from kvpact.agreement.messages import NO_BALLOT, SERIES, Offer, Pairing, Phase, Status
-from kvpact.executor.replica.peers import PURPOSE, Greeting, PeerMessage
+from kvpact.executor.replica.peers import PURPOSE, Greeting, PeerMessage, Served
 from kvpact.net.address import split_address
 from kvpact.net.proofs import Challenge, Hello, Proof, prove
 
@@ -41,6 +41,7 @@ def test_garbage_and_odd_greetings_do_not_disturb_a_replica(cluster):
         namespace=lambda: real.namespace,
         store=lambda: real.store,
         ranks=lambda: ["x", "y"],
+        served=lambda: [Served(rng.randrange(3), rng.choice(INTEGERS), rng.choice(INTEGERS), b"")],
     )
     for _ in range(300):
         greeting = greetings.message()
@@ -118,6 +119,7 @@ def test_a_peer_that_talks_nonsense_never_stops_an_executor(cluster, victim, rou
         seen=lambda: [op_id] * SERIES,
         floors=lambda: [0] * SERIES,
         start=lambda: 0,
+        member=lambda: rng.randrange(2),
         node=lambda: cluster.store,
     )
     with socket.create_server(split_address(replica.addresses[1 - victim])) as listener:

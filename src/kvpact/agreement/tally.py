@@ -146,7 +146,7 @@ class Tally:
         return entries
 
     def close_skipped(self, member: int, unvoted: Container[Operation]) -> list[Entry]:
-        """Fail what the member has gone past, and will not vote on. Its votes so far are counted."""
+        """Fail what the member has gone past, and will not vote on. Its votes so far count."""
         seen = self.seen[member]
         skipped = [
             operation

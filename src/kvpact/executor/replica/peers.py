@@ -31,6 +31,7 @@ PURPOSE = "rank"
 MAX_MESSAGE_BYTES = 32 << 20
 MAX_CHECKED = 256
 NOBODY_LISTENS = os.strerror(errno.ECONNREFUSED).lower()
+CLAIMS_TOO_MUCH = "an executor claims a rank that it cannot have"
 MAX_TEXT_BYTES = 160  # of each address and field in a greeting, which must fit the handshake
 
 
@@ -62,10 +63,6 @@ class Greeting(Struct):
     store: bytes  # a digest
     incarnation: int
     slice_bytes: int
-
-    def __post_init__(self) -> None:
-        if [each.rank for each in self.served] != sorted(self.schedulers):
-            raise ValueError("an executor's ranks must rise")
 
     @property
     def rank(self) -> int:
@@ -202,7 +199,7 @@ class Peers:
         elif peer != greeting.rank:
             refusal = Refusal(f"it shares rank {greeting.rank}'s executor", final=False)
         elif not self._may_serve(greeting):
-            refusal = Refusal("its executor claims a rank that it cannot have", final=False)
+            refusal = Refusal(CLAIMS_TOO_MUCH, final=False)
         else:
             del self._dials[peer]
             return self._link(greeting, connection)
@@ -210,9 +207,9 @@ class Peers:
         self._failed(peer, refusal)
 
     def _may_serve(self, other: Greeting) -> bool:
-        return other.served[-1].rank < self.size and set(other.schedulers).isdisjoint(
-            self._own.schedulers
-        )
+        """Whether its ranks rise, and are neither ours nor beyond the replica."""
+        others = set(range(self.size)).difference(self._own.schedulers)
+        return [each.rank for each in other.served] == sorted(others & set(other.schedulers))
 
     def _failed(self, peer: int, refusal: Refusal) -> None:
         self._dials.pop(peer, None)
@@ -276,7 +273,7 @@ class Peers:
         if not own.rank < other.rank < len(own.ranks):
             return Refusal(f"another replica or order of ranks: rank {own.rank} listens there")
         if not self._may_serve(other):
-            return Refusal(f"rank {own.rank}'s executor serves one of the same ranks", final=False)
+            return Refusal(CLAIMS_TOO_MUCH, final=False)
         return None
 
     def _vouch(self, other: Greeting) -> Refusal | None:
