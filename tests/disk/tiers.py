@@ -104,7 +104,10 @@ class Rig:
             self.settle(TICK_S if at == stop else 0)
             if stop == len(blocks):
                 return hits
-        raise AssertionError("the reload gets no further")
+        arena = self.index.arena
+        usable_bytes = arena.free_bytes + self.published.policy.held_bytes
+        assert usable_bytes < arena.capacity_bytes * 0.6, "the reload gets no further"
+        return hits + [False] * (len(blocks) - len(hits))  # hung calls hold its few blocks' room
 
     def _extents(self, block, stamp):
         for _, segment, at, _ in self.index.find([block], self.index.order, array("Q", [stamp]))[1]:

@@ -29,6 +29,9 @@ from kvpact.timing import DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
 MOST_READS = 8  # at once
 MOST_CALLS = MOST_READS + 2  # with a write, and one of the log
 MOST_FAILURES = 3  # in a row, before that kind of call rests
+UNMARKED_SHARE = (
+    0.25  # of the ring. So early a use earns no second round: most of the first is left
+)
 TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
 
 _Result = TypeVar("_Result")
@@ -133,10 +136,6 @@ class Bay:
         opened is no part of the node, like one that has been unplugged."""
         return self._saved < len(self._records) and (self.is_indexed or self.is_starting)
 
-    def age(self, region: Region) -> float:
-        """From 0 for the newest, to nearly 1 for the next to be overwritten."""
-        return (self._newest.stop - region.stop) % self.label.cells / self.label.cells
-
     def goes_soon(self, region: Region, coming_bytes: int) -> bool:
         """Whether it will be among the next two to be overwritten, after so much more."""
         newest, label = self._newest, self.label
@@ -234,6 +233,8 @@ class Bay:
             if entries is not None and region not in self._regions:
                 self._regions.add(region)
                 self._newest, self.used_bytes = region, self.used_bytes + size_bytes
+                regions = self.label.capacity_bytes / size_bytes
+                self.index.last_markable = region.number - UNMARKED_SHARE * regions
             elif entries is None and region in self._regions:
                 self._regions.remove(region)
                 self.used_bytes -= size_bytes

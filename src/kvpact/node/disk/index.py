@@ -39,6 +39,7 @@ class DriveIndex:
         self.evicted = 0  # blocks, so far
         self._revoked = revoked
         self._groups: dict[Region, list[_Group]] = {}
+        self.last_markable = 0.0  # of the regions' numbers
         self.marked: dict[Region, dict[_Group, None]] = {}  # those that may have a mark
         self._newest: IdTable[_Group] = IdTable()
         self._earlier: dict[bytes, list[_Group]] = {}  # an item for each further write of a block
@@ -82,7 +83,7 @@ class DriveIndex:
             for own, start in self._places(block) if block in self._earlier else [(group, offset)]:
                 entry = Entry._make(ENTRY.unpack_from(own.entries, start))
                 if stamp in (0, entry.stamp) and not self._is_revoked(entry):
-                    if mark:
+                    if mark and own.region.number <= self.last_markable:
                         own.marks[start // ENTRY.size] = mark
                         self.marked.setdefault(own.region, {})[own] = None
                     yield at, own.region, entry

@@ -32,9 +32,9 @@ PAGED_BYTES = 256 << 10  # blocks of this size and more take whole pages, and ot
 
 LONG_HASH_BYTES = 256 << 10  # worth giving up the GIL for, and waiting to get it back
 
-ENTRY = struct.Struct("<16sQ16s16sQB?16sIddI")
+ENTRY = struct.Struct("<16sQ16s16sQB?16sIIII")
 WRITE = struct.Struct("<16sQ")  # what an entry begins with
-_EXTENT = struct.Struct("<56xQB37xI")  # its size, ranks and sector
+_EXTENT = struct.Struct("<56xQB29xI")  # its size, ranks and sector
 _LABEL = struct.Struct("<8sI16sQQQ")  # MAGIC and VERSION come first, in every version
 _HEADER = struct.Struct("<QIIIQQdd")  # as `Header`, but with the number of entries for their bytes
 _CHECK = struct.Struct("<Q")
@@ -102,8 +102,8 @@ class Entry(NamedTuple):
     is_fork: bool = False
     tenant: bytes = bytes(ID_BYTES)
     epoch: int = 0  # the tenant's
-    expires_s: float = inf  # in Unix time, like the next
-    retained_s: float = 0.0
+    expires_s: int = (1 << 32) - 1  # in Unix time, like the next
+    retained_s: int = 0
     sector: int = 0  # where it begins in its region; the drive chooses
 
     @property

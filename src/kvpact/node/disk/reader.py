@@ -196,7 +196,7 @@ class Stream:
         if spot:
             if not (self._window and reader.fetch_of(spot.entry)):
                 self._wanted = at
-            self._window = min(reader.ahead_bytes // spot.entry.size + 1, AHEAD_BLOCKS)
+            self._window = min(-(-reader.ahead_bytes // spot.entry.size), AHEAD_BLOCKS)
         stop = min(first + self._window, len(self._blocks))
         # It waits until there is much to add, so that reads stay large.
         if stop - self._wanted > (self._window // 4 if stop < len(self._blocks) else 0):

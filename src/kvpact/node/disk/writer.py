@@ -38,9 +38,6 @@ BATCH_BYTES, BATCH_BLOCKS = 32 << 20, 256  # in one call, unless one block is la
 BATCH_SHARE = 1 / 8  # of memory is lent to all the drives' writes, at most
 MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
 CARRIED_BATCHES = 3  # at most, for each of new blocks
-MARKED_AGE = (
-    0.25  # an earlier use earns no second round of the ring, since most of the first is left
-)
 MARKS_A_MERIT = 15  # so that any fits a byte
 CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
 PROMPT_DISCOUNT = 1.5  # of merit: memory keeps the blocks that come back promptly
@@ -209,10 +206,8 @@ class Writer:
     def _lacked(self, segment: Segment, start: int, stop: int, merit: float) -> list[int]:
         """Those of its blocks that the drives lack, or don't know as forks. It marks the others."""
         fork = segment.count - 1 if segment.is_fork else -1
-        search = partial(find, self._bays, segment.ids, segment.stamps, range(start, stop))
-        spots = list(search())
-        if any(spot.bay.age(spot.region) >= MARKED_AGE for _, spot in spots):
-            list(search(int(merit * MARKS_A_MERIT)))
+        mark = int(merit * MARKS_A_MERIT)
+        spots = find(self._bays, segment.ids, segment.stamps, range(start, stop), mark)
         held = {at for at, spot in spots if at != fork or spot.is_fork}
         return [at for at in range(start, stop) if at not in held]
 
