@@ -31,7 +31,7 @@ FAULTS = (
 
 
 def simulate(seed, trace=None, story=None):
-    with World(seed, trace, SHAPES[seed % 2]) as world:
+    with World(seed, trace, SHAPES[(seed + seed // len(STORIES)) % 2]) as world:
         (story or list(STORIES.values())[seed % len(STORIES)])(world)
     return world.counts
 
