@@ -426,7 +426,7 @@ class Operations:
         task = operation.task
         # A call that has no id yet is simply cancelled, unless its vote is worth waiting for the
         # id. A vote with some hit is. So is any match's, since it gives the caller its keys.
-        worth = operation.call.kind == MATCH or (task is not None and codes.any_yes(task.codes))
+        worth = operation.call.kind == MATCH or (task and task.codes and codes.any_yes(task.codes))
         no_vote = operation.stage is WAITING or operation.handle in self._summing
         if no_vote or (operation.id == _NO_ID and not worth):
             self._member.cancel(operation.handle, code)
