@@ -24,7 +24,11 @@ class Nonsense:
             case inspect.UnionType():
                 return self.value(rng.choice(kind.types))
             case inspect.StructType():
-                return kind.cls(*[self._field(field) for field in kind.fields])
+                fields = [self._field(field) for field in kind.fields]
+                try:
+                    return kind.cls(*fields)
+                except (ValueError, TypeError):  # it checks itself, as its reader must too
+                    return fields
             case inspect.ListType() | inspect.VarTupleType():
                 return [self.value(kind.item_type) for _ in range(rng.choice([0, 1, 1, 2, 6]))]
             case inspect.TupleType():

@@ -42,6 +42,7 @@ from kvpact.protocol.version import PROTOCOL_VERSION
 
 GENERATION = b"g" * 16
 PREFIX = struct.Struct("<III")  # of a frame: bytes of message, slices, bytes a slice
+HAS_SIZES = 1 << 30  # a flag among the slices
 
 _ECHO = msgpack.encode(Echo())
 
@@ -57,10 +58,14 @@ def next_mac(link_hash, head):
     return link_hash.digest()
 
 
-def encode_frame(message, slices=(), link_hash=None):
+def encode_frame(message, slices=(), link_hash=None, plain_bytes=0):
+    """With `plain_bytes`, the slices that are shorter pass for coded ones."""
     data = message if isinstance(message, bytes) else msgpack.encode(message)
     sums = array("Q", range(len(slices))).tobytes()
     prefix = PREFIX.pack(len(data), len(slices), len(slices[0]) if slices else 0)
+    if plain_bytes:
+        prefix = PREFIX.pack(len(data), len(slices) | HAS_SIZES, plain_bytes)
+        sums += array("I", map(len, slices)).tobytes()
     return b"".join([prefix, data, next_mac(link_hash, prefix + data), sums, *slices])
 
 

@@ -62,21 +62,40 @@ def test_garbage_before_the_handshake(cluster):
     eventually(lambda: psutil.Process(node.process.pid).num_fds() < 20)
 
 
+def nonsense_part(rng, size):
+    """Mostly, some ranks of a block of two."""
+    ranks = rng.choice([(0,), (0,), (0,), (1,), (1,), (0, 1), (1, 0), (0, 0)])
+    offsets = tuple(rank * size for rank in ranks)
+    if rng.random() < 0.1:
+        ranks = tuple(rng.choices([0, 1, 2, 63], k=rng.choice([0, 1, 2, 64])))
+        offsets = tuple(rng.choices([0, 1, 511, size, 1 << 32], k=len(ranks)))
+    return Part(ranks, offsets, size)
+
+
 def nonsense_frame(requests):
     rng, request = requests.rng, requests.value()
-    if rng.random() < 0.1:  # most links are closed before they come to one by chance
+    if rng.random() < 0.3:  # most links are closed before they come to one by chance
         request = requests.value(inspect.type_info(rng.choice([Get, Ask, Put])))
-    slices = []
+    slices, plain_bytes = [], 0
     if isinstance(request, Put) and rng.random() < 0.95:
         size, count = rng.choice([1, 700, 40_000]), rng.randint(1, 3)
-        request.part = Part(request.part.ranks, request.part.offsets, size)
-        slices = [bytes(size)] * count * len(request.part.ranks)
         request.positions = array("H", rng.choices([0, 1, 2, 4095], k=count)).tobytes()
         request.blocks = b"".join(bytes([rng.randrange(6)]) * 16 for _ in range(count))
         request.stamps = rng.choice([b"", b"", rng.randbytes(8 * count)])
         request.offload.block_bytes = rng.choice([size, size, 2 * size, 1 << 32])
+        if rng.random() < 0.5:  # so that several puts can make up a block
+            offload, size = request.offload, 40_000 if request.offload.tag[0] % 2 else 600
+            offload.count, offload.ranks, offload.block_bytes = 3, 2, 2 * size
+            request.positions = array("H", range(count)).tobytes()
+            request.blocks = b"".join(bytes([3 + n]) * 16 for n in range(count))
+        request.part = nonsense_part(rng, size)
+        slices = [bytes(size)] * count * len(request.part.ranks)
+        if plain_bytes := rng.choice([0, size]):
+            sizes = [1, size // 2, size - 1, size] * 10 + [0, size + 1]
+            slices = [bytes(rng.choice(sizes)) for _ in slices]
     message = msgpack.encode(request)
-    data = encode_frame(mangle(rng, message) if rng.random() < 0.03 else message, slices)
+    message = mangle(rng, message) if rng.random() < 0.03 else message
+    data = encode_frame(message, slices, plain_bytes=plain_bytes)
     return mangle(rng, data) if rng.random() < 0.03 else data
 
 
@@ -90,9 +109,7 @@ def test_requests_that_mean_nothing(cluster, seed):
         tag=lambda: rng.choice(tags),
         generation=lambda: rng.choice(generations),
         ranks=lambda: rng.choice([1, 1, 2]),
-        rank=lambda: rng.choice([0, 0, 1]),
-        offset=lambda: 0,
-        slice_bytes=lambda: rng.choice([1, 600, 40_000]),
+        part=lambda: nonsense_part(rng, rng.choice([1, 600, 40_000])),
         most_slices=lambda: rng.choice([1, 3]),
         patience_s=lambda: rng.choice([0.0, 1.0]),
         width=lambda: rng.choice([1.0, 4.0]),
@@ -111,8 +128,6 @@ def test_requests_that_mean_nothing(cluster, seed):
                 data = bytes(rng.choice([600, 50_000]))
                 client.settle(client.put(bytes([n]) * 16, data, generation=generations[0]))
                 client.send_last(b"".join(nonsense_frame(requests) for _ in range(12)))
-        with RawClient(node.address, greeting=store) as client:  # few of those reach a block
-            client.send_last(encode_frame(requests.value(inspect.type_info(Get))))
         with RawClient(node.address, greeting=store) as client:
             for tag in tags + [bytes([n]) * 16 for n in range(6)]:
                 client.settle(tag, codes.CANCELLED)
@@ -120,6 +135,7 @@ def test_requests_that_mean_nothing(cluster, seed):
                 assert not client.ask(Revoke(1, retirement(generation))).codes
     stats = node.stats()
     assert min(stats.published, stats.aborted, stats.slices_out) > 10, stats
+    assert stats.bytes_in < stats.plain_bytes_in
     eventually(lambda: node.stats().staged_writes == 0)
     assert serves(node, 200 << 10)  # no byte has leaked
 
