@@ -15,6 +15,7 @@ def test_a_member_with_most_ranks_decides_and_seals_alone():
     replica = all_voted([FIVE, THREE], blocked=[(0, 5)])
     assert replica.wait() == ["0: stored"]
     replica.open([0, 5], 2), replica.vote([0], 2)
+    assert replica.wait(0.05) == []
     replica.blocked.add((5, 0))
     assert replica.wait(30) == ["0: replica_incomplete", "5: replica_incomplete"]
     replica.blocked.clear()
