@@ -29,12 +29,13 @@ from kvpact.executor.operations import life
 from kvpact.executor.operations.tasks import Tasks
 from kvpact.executor.replica.peers import Peers
 from kvpact.executor.replica.roll_call import RollCall
-from kvpact.executor.scheduler import SchedulerLink
+from kvpact.executor.service import Service
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogExchange
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.verdicts import Verdicts
+from kvpact.ipc.outcomes import Outcome
 from kvpact.ipc.records import Cancel
 from kvpact.keys.forms import is_placed
 from kvpact.node.eviction import policy as eviction
@@ -145,12 +146,14 @@ def labels_are_ignored():
 
 
 def ids_repeat_across_epochs():
-    def forget_epoch(deliver, link, result):
-        if isinstance(result, Named | Inherited):
-            result = replace(result, operation=(0, *result.operation[1:]))
-        deliver(link, result)
+    """An operation that outlasts its epoch is entered among the next one's."""
 
-    return _wrap(SchedulerLink, "deliver", forget_epoch)
+    def careless(join, service):
+        join(service)
+        for operation in service.operations.open.values():
+            service.operations._save(operation, Outcome(operation.id, operation.handles))
+
+    return _wrap(Service, "_join", careless)
 
 
 def current_name_is_accepted():

@@ -117,7 +117,8 @@ def _check_at_rest(world):
 
 
 def _check_nodes_at_rest(world):
-    checks, deliveries = world.checks, world.history.deliveries
+    checks, deliveries, setup = world.checks, world.history.deliveries, world.setup
+    least_bytes = sum(setup.slice_sizes) // 2 if setup.is_coded else setup.block_bytes
     for node in world.nodes:
         stats = node.stats()
         # No timer drops a complete write, so one stays if nobody is left who can tell its verdict.
@@ -126,7 +127,6 @@ def _check_nodes_at_rest(world):
         )
         clean = stats.staged_writes == sum(len(w.ids) for w in lost) and not stats.connections
         clean &= bool(stats.staged_bytes) == bool(stats.staged_writes)
-        plain_bytes = (stats.blocks + stats.staged_writes) * world.setup.block_bytes
-        least_bytes = plain_bytes // 2 if deliveries.coded_slices else plain_bytes
-        clean &= least_bytes <= stats.used_bytes <= plain_bytes
+        blocks = stats.blocks + stats.staged_writes
+        clean &= blocks * least_bytes <= stats.used_bytes <= blocks * setup.block_bytes
         checks.require(clean, "bounded state", f"{node.name} is not at rest: {stats}")

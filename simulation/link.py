@@ -77,7 +77,7 @@ class Frame:
         if not self.sizes:
             return self.data[: self.slice_bytes]
         plain, stored = bytearray(self.slice_bytes), self.data[: self.sizes[0]]
-        whole = array("Q", [0, self.slice_bytes])
+        whole = [(0, self.slice_bytes)]
         decode(memoryview(plain), whole, self.slice_bytes, self.sums[:1], self.sizes[:1], stored)
         return plain
 

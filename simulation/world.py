@@ -10,7 +10,7 @@ from math import inf
 from unittest.mock import patch
 
 from kvpact import Kind
-from kvpact.node.memory.arena import footprint
+from kvpact.node.memory.arena import GRAIN_BYTES, footprint
 from simulation.audit import Audit
 from simulation.checks import Checks
 from simulation.deliveries import Deliveries
@@ -22,6 +22,7 @@ from simulation.rank import Replica
 from simulation.success import Success
 
 WATCH_S = 0.1
+LEAST_CODED_BYTES = 1024
 RECOVERY_BOUND_S = 10.0
 PROBES_A_NODE = 3  # fresh keys fall where they will, so a node may take several
 # Thresholds that a short run on a few nodes would never reach.
@@ -71,8 +72,13 @@ class Setup:
 
     @property
     def block_bytes(self):
-        """What a block takes of a node's capacity."""
-        return footprint(sum(self.slice_sizes))
+        """The most that a block takes of a node's capacity. Coded slices are rounded up apart."""
+        rounding_bytes = self.is_coded * len(self.slice_sizes) * GRAIN_BYTES
+        return footprint(sum(self.slice_sizes)) + rounding_bytes
+
+    @property
+    def is_coded(self):
+        return self.compressible > 0 and max(self.slice_sizes) >= LEAST_CODED_BYTES
 
     @property
     def capped(self):
