@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
-from cluster import NAMESPACE, agreed, eventually
+from cluster import NAMESPACE, agreed, eventually, together_and_apart
 
 from kvpact import (
     Executor,
@@ -78,6 +78,7 @@ def test_fileno_is_readable_while_completions_wait(cluster):
     assert not select.select([executor], [], [], 0)[0]
 
 
+@together_and_apart
 def test_threads_wait_for_their_own_results(cluster):
     replica = cluster.replica(2, slots=8)
 
@@ -95,6 +96,7 @@ def test_threads_wait_for_their_own_results(cluster):
         assert all(done.ok == (True,) for dones in threads.map(work, jobs) for done in dones)
 
 
+@together_and_apart
 def test_a_full_queue_refuses_and_the_peers_fail_the_operation(cluster):
     replica = cluster.replica(2, max_queued_blocks=2, peer_timeout_s=60)
     first = replica.submit("offload", [b"a", b"b"], [0, 1])
@@ -106,6 +108,7 @@ def test_a_full_queue_refuses_and_the_peers_fail_the_operation(cluster):
     assert replica.ranks[1].stats().pressure == 1
 
 
+@together_and_apart
 def test_skipped_late_and_different_calls_fail_everywhere(cluster):
     replica = cluster.replica(2, peer_timeout_s=0.3)
     a, b = replica.ranks
@@ -122,6 +125,7 @@ def test_skipped_late_and_different_calls_fail_everywhere(cluster):
     assert not any(replica.run("lookup", [b"a", b"c", b"d", b"e"]).ok)
 
 
+@together_and_apart
 def test_cancel_ends_an_operation_that_a_peer_never_joins(cluster):
     a, _ = cluster.replica(2, peer_timeout_s=60).ranks
     submission = a.offload(1, [b"a"], [0], if_absent=True)
@@ -131,6 +135,7 @@ def test_cancel_ends_an_operation_that_a_peer_never_joins(cluster):
     assert [done.reasons for done in a.poll(10)] == [(Reason.CANCELLED,)]
 
 
+@together_and_apart
 @pytest.mark.parametrize(("ranks", "name"), [(2, "g2"), (1, None)])
 def test_a_switch_leaves_the_old_generation_for_good(cluster, ranks, name):
     replica = cluster.replica(ranks)
@@ -154,6 +159,7 @@ def test_private_generations_are_not_shared(cluster):
     assert second.run("lookup", [b"a"]).ok == (False,)
 
 
+@together_and_apart
 def test_every_signed_64_bit_id_is_taken(cluster):
     replica = cluster.replica(2)
     for op_id in (-(2**63), -(2**63) + 1, -1, 0, 2**63 - 1):
@@ -187,6 +193,7 @@ def test_a_wrapped_pool_of_spans_reads_what_a_plain_one_wrote(cluster):
     assert not any(b"".join(pool.views(0) + pool.views(2)))
 
 
+@together_and_apart
 def test_strangers_are_turned_away_with_the_reason(cluster):
     replica = cluster.replica(2)
     replica.ranks[1].close()

@@ -4,13 +4,14 @@ import math
 import time
 
 import pytest
-from cluster import agreed
+from cluster import agreed, together_and_apart
 
 from kvpact import Reason
 
 CALLS = {"offload": {"slots": [0], "if_absent": True}, "reload": {"slots": [0]}, "lookup": {}}
 
 
+@together_and_apart
 @pytest.mark.parametrize("kind", CALLS)
 def test_a_call_that_cannot_be_voted_on_ends_at_its_deadline(cluster, kind):
     executor = cluster.replica(2, peer_timeout_s=60).ranks[0]  # its peer never makes the call
@@ -19,6 +20,7 @@ def test_a_call_that_cannot_be_voted_on_ends_at_its_deadline(cluster, kind):
     assert executor.stats().reasons["deadline"] == 1
 
 
+@together_and_apart
 @pytest.mark.parametrize("label", [None, "request"])
 def test_a_match_with_no_time_at_all_gives_keys_that_can_be_used(cluster, label):
     ranks = cluster.replica(2, peer_timeout_s=60).ranks
@@ -29,6 +31,7 @@ def test_a_match_with_no_time_at_all_gives_keys_that_can_be_used(cluster, label)
     assert all(all(offload.result(20).ok) for offload in offloads)
 
 
+@together_and_apart
 @pytest.mark.parametrize("deadline_s", [30, math.inf])
 def test_a_distant_deadline_changes_nothing(cluster, deadline_s):
     replica = cluster.replica(2)
@@ -43,6 +46,7 @@ def test_a_bad_deadline_raises_and_changes_nothing(cluster):
     assert executor.reload(1, [b"key"], [0]).result(20).reasons == (Reason.ABSENT,)
 
 
+@together_and_apart
 @pytest.mark.parametrize("hasty", [0, 1])
 def test_one_ranks_deadline_ends_its_peers_wait_for_a_paused_node(cluster, hasty):
     """Without it they would wait until the node is taken for silent, and blame it."""
@@ -62,6 +66,7 @@ def test_one_ranks_deadline_ends_its_peers_wait_for_a_paused_node(cluster, hasty
     assert all(min(executor.stats().nodes.values()) == 1 for executor in replica.ranks)
 
 
+@together_and_apart
 @pytest.mark.parametrize("hasty", [0, 1, 2])
 def test_a_deadline_that_comes_before_a_labelled_call_is_paired_reaches_the_peers(cluster, hasty):
     node = cluster.node()

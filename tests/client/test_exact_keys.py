@@ -6,7 +6,7 @@ import signal
 from random import Random
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 
 from kvpact import Pressure, Reason, Verdict
 from kvpact.aio import AsyncExecutor
@@ -52,6 +52,7 @@ def read(replica, keys):
     return run(replica, "reload", keys, range(8, 8 + len(keys)))
 
 
+@together_and_apart
 @forms
 def test_every_kind_of_call_names_the_write_that_was_stored(cluster, placed):
     cluster.node(), cluster.node()
@@ -72,6 +73,7 @@ def test_every_kind_of_call_names_the_write_that_was_stored(cluster, placed):
     assert holds(writer, keys[:2], "first")
 
 
+@together_and_apart
 @forms
 def test_an_exact_key_misses_a_later_write_of_its_block(cluster, placed):
     node, replica = cluster.node(), cluster.replica(2)
@@ -90,6 +92,7 @@ def test_an_exact_key_misses_a_later_write_of_its_block(cluster, placed):
     assert holds(replica, keys[:2], "second")
 
 
+@together_and_apart
 def test_ranks_that_ask_for_different_writes_fail(cluster):
     replica = cluster.replica(2)
     both = [HASHES[:1], write(replica, HASHES[:1], "first").exact_keys]
@@ -118,6 +121,7 @@ def test_an_exact_key_counts_as_the_key_that_it_came_from(cluster):
     assert all(read(replica, plain).ok)  # as a plain key would
 
 
+@together_and_apart
 def test_ranks_that_share_a_shard_get_the_same_exact_keys(cluster):
     replica = cluster.replica(3, shard=0)
     stored = run(replica, "offload", HASHES, range(3))

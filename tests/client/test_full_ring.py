@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 
 from kvpact.ipc.records import LOOKUP, Cancel, Refused
 
@@ -24,6 +24,7 @@ def full_ring(executor):
         os.kill(pid, signal.SIGCONT)
 
 
+@together_and_apart
 def test_every_cancel_gets_through(cluster):
     replica = cluster.replica(2, peer_timeout_s=60)
     first, second = replica.ranks
@@ -47,6 +48,7 @@ def test_a_private_switch_gets_through(cluster):
     eventually(lambda: all(replica.run("offload", [b"key"], [0]).ok))
 
 
+@together_and_apart
 def test_a_repeat_gets_through(cluster):
     replica = cluster.replica(2)
     assert all(

@@ -3,7 +3,7 @@
 import pickle
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 
 from kvpact import GenerationError, Pressure, Reason
 
@@ -39,6 +39,7 @@ def test_after_a_refused_switch_work_is_refused_until_one_succeeds(cluster, name
     assert replica.run("reload", [b"key"], [0]).reasons == (Reason.ABSENT,)
 
 
+@together_and_apart
 @pytest.mark.parametrize("between", [[], ["canary"], ["canary", "another"]])
 def test_a_return_finds_the_old_blocks_and_refuses_the_old_keys(cluster, between):
     replica, fleet = cluster.replica(2), cluster.replica(2)
@@ -64,6 +65,7 @@ def test_a_return_finds_the_old_blocks_and_refuses_the_old_keys(cluster, between
         assert refusals(replica, "reload", mixed, [0, 1]) == {Pressure.WRONG_GENERATION}
 
 
+@together_and_apart
 def test_ranks_that_restart_after_a_return_get_the_same_keys_as_their_peers(cluster):
     replica = cluster.replica(2)
     switch(replica, "canary")
@@ -75,6 +77,7 @@ def test_ranks_that_restart_after_a_return_get_the_same_keys_as_their_peers(clus
         assert all(replica.wait_ready().run("offload", match(replica).keys, [0, 1]).ok)
 
 
+@together_and_apart
 def test_a_replica_that_has_rolled_back_takes_the_keys_of_one_that_never_switched(cluster):
     canary, fleet = cluster.replica(2), cluster.replica(2)
     own, theirs = match(canary).keys, match(fleet).keys
@@ -85,6 +88,7 @@ def test_a_replica_that_has_rolled_back_takes_the_keys_of_one_that_never_switche
     assert all(canary.run("reload", match(fleet).exact_keys, [0, 1]).ok)
 
 
+@together_and_apart
 @pytest.mark.parametrize("restarted", [0, 1])
 def test_keys_from_before_and_after_a_restart_stay_refused_after_a_return(cluster, restarted):
     replica = cluster.replica(2)
@@ -100,6 +104,7 @@ def test_keys_from_before_and_after_a_restart_stay_refused_after_a_return(cluste
     assert not any(replica.run("offload", before, [0, 1]).ok)
 
 
+@together_and_apart
 @pytest.mark.parametrize("by_exchange", [False, True])
 def test_several_ranks_must_name_their_weights(cluster, by_exchange):
     replica = cluster.replica(2)

@@ -1,12 +1,13 @@
 """A name stands for one attempt."""
 
 import pytest
-from cluster import agreed
+from cluster import agreed, together_and_apart
 
 from kvpact import Reason
 from kvpact.client.names import NAMES_A_TABLE, TABLES, UsedNames
 
 
+@together_and_apart
 def test_with_several_ranks_a_call_needs_an_id_or_a_label(cluster):
     replica = cluster.replica(2)
     with pytest.raises(ValueError, match="op_id or a label"):
@@ -21,6 +22,7 @@ def test_a_lone_rank_needs_neither(cluster):
         assert all(executor.offload(None, [b"key"], [0], if_absent=True).result(10).ok)
 
 
+@together_and_apart
 @pytest.mark.parametrize("end", ["stored", "refused", "cancelled"])
 def test_a_name_is_used_up_however_its_call_ends(cluster, end):
     replica = cluster.replica(2)
@@ -47,6 +49,7 @@ def test_other_misuse_does_not_use_a_name_up(cluster):
     assert executor.reload(None, [b"a", b"b"], [0, 1], label=1).accepted
 
 
+@together_and_apart
 def test_a_retry_is_not_paired_with_a_first_try_that_one_rank_skipped(cluster):
     replica = cluster.replica(2)
     replica.fill(0, "first"), replica.fill(1, "second")

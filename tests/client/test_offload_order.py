@@ -5,11 +5,12 @@ import signal
 from random import Random
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 
 from kvpact import Verdict
 
 
+@together_and_apart
 @pytest.mark.parametrize("seed", range(3))
 def test_one_offload_of_a_key_is_stored_and_the_others_hit_it(cluster, seed):
     """Even calls have ids. Odd ones have labels, and each rank makes those where it likes."""
@@ -38,6 +39,7 @@ def offload(executor, key, label):
     return executor.offload(None, [key], [0], label=label, if_absent=True)
 
 
+@together_and_apart
 def test_a_label_that_a_rank_skipped_does_not_hold_up_the_next_one_after_an_id(cluster):
     replica = cluster.replica(2, peer_timeout_s=15)
     offload(replica.ranks[0], b"key", "skipped")
@@ -45,6 +47,7 @@ def test_a_label_that_a_rank_skipped_does_not_hold_up_the_next_one_after_an_id(c
     assert all(agreed([offload(rank, b"key", "next") for rank in replica.ranks], timeout_s=8).ok)
 
 
+@together_and_apart
 @pytest.mark.parametrize("restarted", ["executor", "rank"])
 def test_a_labelled_offload_waits_for_no_id_from_before_a_restart(cluster, restarted):
     replica = cluster.replica(2, peer_timeout_s=15)

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 
 from kvpact import Verdict
 
@@ -23,6 +23,7 @@ def first_attempt_on_rank_0(cluster, op_id, label):
     return replica, replica.ranks[0].offload(op_id, [b"key"], [0], label=label, if_absent=True)
 
 
+@together_and_apart
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
 def test_the_repeat_cancels_the_first_attempt(cluster, op_id, label):
     replica, first = first_attempt_on_rank_0(cluster, op_id, label)
@@ -61,6 +62,7 @@ def any_hit(replica, keys=(b"key",)):
     return any(replica.run("reload", keys, range(2, 2 + len(keys))).ok)
 
 
+@together_and_apart
 @pytest.mark.parametrize("placed", [False, True])
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
 def test_a_repeat_withdraws_what_was_stored_of_two_attempts(cluster, op_id, label, placed):
@@ -74,6 +76,7 @@ def test_a_repeat_withdraws_what_was_stored_of_two_attempts(cluster, op_id, labe
     assert all(reader.run("offload", keys, range(8), if_absent=True).ok) and any_hit(replica, keys)
 
 
+@together_and_apart
 def test_the_withdrawal_outlasts_a_rank_that_closes_at_the_error_and_a_paused_node(cluster):
     replica, reader = cluster.replica(2), cluster.replica(2)
     second_attempt = store_two_attempts(replica, 7, None)
@@ -87,6 +90,7 @@ def test_the_withdrawal_outlasts_a_rank_that_closes_at_the_error_and_a_paused_no
     assert not any_hit(reader)
 
 
+@together_and_apart
 @pytest.mark.parametrize("placed", [False, True])
 def test_a_successor_withdraws_what_its_predecessor_stored(cluster, placed):
     replica = cluster.replica(2)
@@ -97,6 +101,7 @@ def test_a_successor_withdraws_what_its_predecessor_stored(cluster, placed):
     eventually(lambda: not cluster.nodes[0].stats().blocks)
 
 
+@together_and_apart
 def test_the_withdrawal_leaves_a_later_write_of_the_key(cluster):
     replica = cluster.replica(2)
     store_two_attempts(replica, None, "request")()
@@ -105,6 +110,7 @@ def test_the_withdrawal_leaves_a_later_write_of_the_key(cluster):
     assert any_hit(replica) and replica.holds(2, "second")
 
 
+@together_and_apart
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
 def test_a_repeat_on_every_rank_changes_nothing(cluster, op_id, label):
     replica = cluster.replica(3)
@@ -116,6 +122,7 @@ def test_a_repeat_on_every_rank_changes_nothing(cluster, op_id, label):
     assert any_hit(replica) and replica.holds(2, "first")
 
 
+@together_and_apart
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
 def test_a_name_that_has_failed_is_not_stored_by_the_rank_that_skipped_it(cluster, op_id, label):
     replica = cluster.replica(2)
@@ -154,6 +161,7 @@ def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):
     eventually(lambda: not cluster.nodes[0].stats().blocks)
 
 
+@together_and_apart
 @pytest.mark.parametrize("early", [0, 1])
 def test_a_retry_with_an_id_stores_anew_what_is_being_withdrawn(cluster, early):
     """Rank 1 begins at once, and finds the block there."""
@@ -166,6 +174,7 @@ def test_a_retry_with_an_id_stores_anew_what_is_being_withdrawn(cluster, early):
     assert any_hit(replica) and replica.holds(2, "second")
 
 
+@together_and_apart
 def test_such_a_retry_can_be_cancelled(cluster):
     replica = cluster.replica(2)
     store_two_attempts(replica, 7, None)()
@@ -175,6 +184,7 @@ def test_such_a_retry_can_be_cancelled(cluster):
     eventually(lambda: not cluster.nodes[0].stats().blocks)
 
 
+@together_and_apart
 @pytest.mark.parametrize(("op_id", "label"), [(8, None), (None, "retry")])
 def test_a_retry_hits_a_first_attempt_that_every_rank_has_repeated(cluster, op_id, label):
     replica = cluster.replica(2)

@@ -1,7 +1,7 @@
 """Ranks that hold equal slices store one copy, and still all vote."""
 
 import pytest
-from cluster import slice_of
+from cluster import slice_of, together_and_apart
 
 from kvpact import Reason, ReplicaError
 
@@ -20,6 +20,7 @@ def fill(replica, slot, label):
         pool[slot][:] = slice_of(label, shard, pool.slice_bytes)
 
 
+@together_and_apart
 @pytest.mark.parametrize("slice_bytes", [132, 3 << 20])
 @pytest.mark.parametrize("placed", [False, True])
 def test_one_copy_is_stored_and_every_rank_gets_it_back(cluster, slice_bytes, placed):
@@ -37,12 +38,14 @@ def test_one_copy_is_stored_and_every_rank_gets_it_back(cluster, slice_bytes, pl
         assert (ours[0], ours[1]) == (theirs[0], theirs[1])
 
 
+@together_and_apart
 def test_other_groupings_share_no_block(cluster):
     assert sharded(cluster, 64).run("offload", [b"a"], [0]).ok == (True,)
     for other in (sharded(cluster, 64, (0, 1, 0, 1, 2)), cluster.replica(3, slice_bytes=64)):
         assert other.run("lookup", [b"a"]).ok == (False,)
 
 
+@together_and_apart
 def test_twins_with_different_slice_sizes_are_turned_away(cluster):
     with pytest.raises(ReplicaError, match="same shard"):
         sharded(cluster, [64, 128], (0, 0), ready=False).ranks[1].wait_ready()
