@@ -26,6 +26,7 @@ SETUPS = {
     "etcd": Setup(store="etcd", nodes=5),
     "valkey": Setup(store="valkey", nodes=3),
     "full": Setup(nodes=4, capacity=32 << 20, evicts=True),
+    "coded": Setup(nodes=4, slice_bytes=8192, shrinks=1.3, capacity=96 << 20, evicts=True),
     "large": Setup(nodes=4, slice_bytes=70_001, slots=3000, capacity=3 << 30, requests_per_s=6),
     "capped": Setup(slice_bytes=8192, node_mbit=100, requests_per_s=16),
     "overload": Setup(nodes=4, slice_bytes=8192, node_mbit=80, requests_per_s=8, surge=10),
@@ -77,6 +78,8 @@ def main():
         environment = os.environ | {"AUDIT_ISOLATED": "", "KVPACT_SECRET": os.urandom(16).hex()}
         environment["OPENBLAS_NUM_THREADS"] = "1"
         environment["XDG_CACHE_HOME"] = str(SCRATCH / "cache")
+        if options.setup == "coded":
+            environment["KVPACT_COMPRESSION"] = "on"
         command = [*ISOLATED, MOUNTS, "sh", sys.executable, "-m", "audit", *sys.argv[1:]]
         os.execvpe(command[0], command, environment)
     else:

@@ -21,7 +21,7 @@ class Losses:
 
     def __init__(self, record):
         self.record, setup = record, record.setup
-        size = setup["slice_bytes"] * setup["ranks"]
+        size = setup["slice_bytes"] * setup["ranks"] / setup["shrinks"]
         self.begun = {node: [] for node in range(setup["nodes"])}
         for op in record.of_kind("offload"):
             for at in range(len(op["blocks"])):

@@ -17,7 +17,7 @@ from msgspec import json
 from kvpact import Executor, HostPool, Namespace
 
 HEADER = struct.Struct("<QQB")  # the write, the block and the shard
-# Values of bfloat16. A slice that starts at an even byte compresses, and any other does not.
+# Values of bfloat16. A slice compresses only if they lie at even bytes of it.
 NOISE = numpy.random.default_rng(0).standard_normal(1 << 20, "f4").view("u2")[1::2].tobytes()
 DAMAGED = -1
 STALL_S = 0.1
@@ -25,17 +25,20 @@ KEPT_MATCHES = 4000
 KEPT_KEYS = 20  # the last of a completion, which the traffic may reload later
 
 
-def slice_of(write, block, shard, size):
-    """The header chooses the rest, so a slice made of two writes equals neither."""
+def slice_of(write, block, shard, size, shrinks=False):
+    """The header chooses the rest, so a slice made of two writes equals neither.
+
+    Unless it `shrinks` for certain, half of all slices do, so that a block has both kinds.
+    """
     header = HEADER.pack(write, block, shard)
-    start = zlib.crc32(header) % (1 << 20)
+    start = zlib.crc32(header) % (1 << 20) | shrinks  # the header's size is odd
     return header + NOISE[start : start + size - HEADER.size]
 
 
-def write_in(data, block, shard):
+def write_in(data, block, shard, shrinks=False):
     """The write that these bytes are from, if they are a whole slice of this block and shard."""
     write = HEADER.unpack_from(data)[0]
-    return write if data == slice_of(write, block, shard, len(data)) else DAMAGED
+    return write if data == slice_of(write, block, shard, len(data), shrinks) else DAMAGED
 
 
 def hashes_of(blocks):
@@ -62,7 +65,8 @@ def control():
 
 
 class Rank:
-    def __init__(self, slots, slice_bytes, **options):
+    def __init__(self, slots, slice_bytes, shrinks, **options):
+        self.shrinks = shrinks
         self.pool = HostPool(slots=slots, slice_bytes=slice_bytes)
         namespace = Namespace(model="audit", dtype="bfloat16")
         self.executor = Executor(self.pool, namespace=namespace, **options)
@@ -122,7 +126,7 @@ class Rank:
         if kind == "offload":
             options["if_absent"] = True
             for block, slot in zip(blocks, slots, strict=True):
-                self.pool[slot][:] = slice_of(op, block, self.shard, len(self.poison))
+                self.pool[slot][:] = slice_of(op, block, self.shard, len(self.poison), self.shrinks)
         arguments = (op if call["by_id"] else None, keys, *([slots] if slots else []))
         asked = names_of(keys) if kind == "reload" else None
         self.report("sent", op=op, generation=self.generation, places=places, asked=asked)
@@ -144,7 +148,7 @@ class Rank:
             extra["exact_keys"] = [key and key.hex() for key in done.exact_keys[-KEPT_KEYS:]]
         if done.kind == "reload":
             extra["writes"] = [
-                write_in(bytes(self.pool[slot]), block, self.shard) if ok else None
+                write_in(bytes(self.pool[slot]), block, self.shard, self.shrinks) if ok else None
                 for block, slot, ok in zip(call["blocks"], done.slots, done.ok, strict=True)
             ]
         if done.kind == "match":

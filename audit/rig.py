@@ -29,6 +29,7 @@ class Setup:
     machines: int = 4  # of a replica
     shared_shards: bool = False  # ranks 0 and 1 hold equal slices, as do 2 and 3
     slice_bytes: int = 2048
+    shrinks: float = 1  # every slice, by this much at least
     slots: int = 8192
     capacity: int = 1 << 30
     disk: int = 0  # each node's; it may write every block
@@ -185,6 +186,7 @@ class Rig:
         options = {
             "slots": setup.slots,
             "slice_bytes": setup.slice_bytes,
+            "shrinks": setup.shrinks > 1,
             "store": self.store,
             "ranks": [
                 f"{self.rank_ip(replica, peer)}:{7500 + peer}" for peer in range(setup.ranks)

@@ -40,8 +40,9 @@ Four converted tests hid a loss that 0.7 did not have. In each, a line had been 
 | The flapping node's ranks now send slices with their claims from the start | Accepted. Otherwise its usual load would be measured while they still send both, which would hide a storm |
 | pytest's timeout went from 120 s to 300 s | Accepted. It guards against hangs, and stands for no promise |
 
-Still without a successor: a map that is saved on a disk that stays full, a snapshot of a running member of an etcd store, and the
-import of a small ledger that is full of 64-rank blocks.
+Three faults got their successors only in 0.9, and none of those found a bug. `membership/test_volume_faults.py` has a map that cannot be
+saved because its disk stays full, and a snapshot of a running member. That one puts back the member's files and clock; it cannot
+put back a process's memory. `store/test_growing_ledger.py` imports a small ledger that is full of 64-rank blocks.
 
 ## Each bug's test
 

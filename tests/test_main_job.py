@@ -1,9 +1,11 @@
 """Offload and reload through the public API, on real processes."""
 
 import pytest
+from cluster import together_and_apart
 
 from kvpact import Reason, Verdict
 
+pytestmark = together_and_apart
 STORED, FAILED, HIT, MISS = Verdict.STORED, Verdict.FAILED, Verdict.HIT, Verdict.MISS
 
 

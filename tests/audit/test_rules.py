@@ -23,7 +23,7 @@ class Story:
     def __init__(self):
         self.events = []
         sizes = {"ranks": RANKS, "slice_bytes": 100, "capacity": 100_000, "node_mbit": 0}
-        sizes |= {"machines": RANKS, "disk": 0}
+        sizes |= {"machines": RANKS, "disk": 0, "shrinks": 1}
         self.add("setup", 0, store="list", nodes=2, addresses=["a", "b"], evicts=False, **sizes)
         self.call(WRITE, "offload", [BLOCK], "s")
         self.call(REWRITE, "offload", [BLOCK], "h", writes=[WRITE])
@@ -366,12 +366,14 @@ def test_what_was_written_before_a_prefix_does_not_excuse_its_eviction():
     assert "lost_prefix" in story.flagged()
 
 
-@pytest.mark.parametrize(("node", "excused"), [(NODE, True), (0, False)])
-def test_only_what_its_own_node_took_in_excuses_an_eviction(node, excused):
+@pytest.mark.parametrize(
+    ("node", "shrinks", "excused"), [(NODE, 1, True), (0, 1, False), (NODE, 1.4, False)]
+)
+def test_only_what_its_own_node_took_in_excuses_an_eviction(node, shrinks, excused):
     story = Story()
     story.fail(MATCH, "absent")
     story.fail(RELOAD, "absent")
-    story.change("setup", evicts=True, capacity=30_000)
+    story.change("setup", evicts=True, capacity=30_000, shrinks=shrinks)
     story.call(5.5, "offload", list(range(400, 410)), "s" * 10, source=MISS)
     story.change("sent", 5.5, places=[node] * 10)
     assert story.flagged() == (set() if excused else {"lost_block", "lost_prefix"})

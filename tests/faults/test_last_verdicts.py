@@ -7,7 +7,7 @@ import sys
 import time
 
 import pytest
-from cluster import NAMESPACE, agreed, eventually
+from cluster import NAMESPACE, agreed, eventually, together_and_apart
 from proxy import DOWN, UP, Proxy
 from writes import keys_sent_unasked
 
@@ -87,7 +87,7 @@ def heal(proxy):
 
 
 def start_replica(cluster, proxy):
-    command = [sys.executable, "-c", REPLICA, proxy.address, cluster.address(), cluster.address()]
+    command = [sys.executable, "-c", REPLICA, proxy.address, *cluster.rank_addresses(2)]
     child = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
     cluster.enter_context(child)
     cluster.callback(child.kill)
@@ -96,6 +96,7 @@ def start_replica(cluster, proxy):
     return child
 
 
+@together_and_apart
 def test_close_returns_at_once_and_frees_the_address_and_the_verdict_follows(
     cluster, proxy, reader, couriers
 ):
@@ -127,6 +128,7 @@ def test_a_courier_ends_with_the_program_that_owns_the_store(
     assert couriers[0].wait(10) == 0
 
 
+@together_and_apart
 def test_a_replica_whose_ranks_are_all_killed_leaves_no_write_in_doubt(cluster, proxy, reader):
     child = start_replica(cluster, proxy)
     child.kill()
@@ -137,6 +139,7 @@ def test_a_replica_whose_ranks_are_all_killed_leaves_no_write_in_doubt(cluster, 
 
 
 @pytest.mark.parametrize("end", ["[executor.close() for executor in executors]", "pass"])
+@together_and_apart
 def test_a_ranks_exit_waits_for_the_verdict_since_its_container_would_end_too(
     cluster, proxy, reader, end
 ):

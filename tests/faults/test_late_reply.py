@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 
 from kvpact.client import process
 
@@ -52,6 +52,7 @@ def slot_survives_a_late_reply(cluster, slice_bytes, cancel):
 
 
 @pytest.mark.parametrize(("slice_bytes", "cancel"), [(4096, True), (2 << 20, False)])
+@together_and_apart
 def test_a_late_reply_leaves_a_freed_slot_alone(cluster, slice_bytes, cancel):
     assert slot_survives_a_late_reply(cluster, slice_bytes, cancel)
 

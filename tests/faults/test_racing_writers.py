@@ -2,7 +2,7 @@
 
 from random import Random
 
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 
 from kvpact.executor.transfer.transfers import WINS_BEFORE_OFFERS
 
@@ -46,6 +46,7 @@ def test_a_writer_that_was_overtaken_ends_as_hit_and_replaces_nothing(cluster):
     assert quick.holds(1, "quick")
 
 
+@together_and_apart
 def test_an_offload_that_carries_its_claim_replaces_nothing(cluster):
     """After enough claims have been won, small offloads of placed keys no longer ask first."""
     node = cluster.node()

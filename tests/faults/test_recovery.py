@@ -12,7 +12,7 @@ from contextlib import suppress
 
 import psutil
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 from proxy import DOWN, UP, Proxy
 from writes import new_keys
 
@@ -87,6 +87,7 @@ def churn(replica, rounds):
 
 @pytest.mark.slow
 @pytest.mark.timeout(600)
+@together_and_apart
 def test_memory_and_descriptors_do_not_grow_with_operations(cluster):
     node, replica = cluster.node("1MiB"), cluster.replica(2, slice_bytes=64)
     pids = [node.process.pid, *(executor.stats().executor_pid for executor in replica.ranks)]
@@ -108,6 +109,7 @@ def test_memory_and_descriptors_do_not_grow_with_operations(cluster):
         assert rss_after - rss < 2 << 20 and fds_after <= fds  # 20 bytes an operation would show
 
 
+@together_and_apart
 def test_transfers_go_on_while_the_scheduler_holds_the_gil(cluster):
     threads = threading.active_count()
     replica = cluster.replica(2, 33, 1 << 20)
@@ -127,6 +129,7 @@ def test_transfers_go_on_while_the_scheduler_holds_the_gil(cluster):
 
 
 @pytest.mark.slow
+@together_and_apart
 def test_a_restarted_node_gets_a_ramp_and_no_backlog(cluster):
     node, other = cluster.node(), cluster.node()
     replicas = [cluster.replica(2) for _ in range(4)]

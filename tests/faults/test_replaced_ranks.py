@@ -23,7 +23,7 @@ def stores(replica):
 def test_a_replaced_rank_that_thaws_does_not_disturb_the_new_one(cluster, size):
     replica = cluster.replica(size, ready=False)
     replica.close()
-    name = cluster.enter_context(Proxy(replica.addresses[-1]))
+    name = cluster.enter_context(Proxy(replica.addresses[-1], f"127.0.0.{size}"))
     listens, replica.addresses = replica.addresses, [*replica.addresses[:-1], name.address]
     replica.ranks = [replica.open_rank(rank, listen=at) for rank, at in enumerate(listens)]
     old = cluster.enter_context(replica.wait_ready().ranks[-1])
@@ -45,7 +45,7 @@ def test_a_replaced_rank_that_thaws_does_not_disturb_the_new_one(cluster, size):
 @pytest.mark.parametrize("rightful", ["running", "paused", "yet to open"])
 def test_a_process_that_is_not_at_its_ranks_address_never_gets_in(cluster, rightful):
     cluster.node()
-    addresses = [cluster.address() for _ in range(2)]
+    addresses = cluster.rank_addresses(2)
     options = {"store": cluster.store, "ranks": addresses, "namespace": NAMESPACE}
 
     def open_rank(rank, listen=None):

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 import pytest
-from cluster import NAMESPACE, agreed, eventually, slice_of
+from cluster import NAMESPACE, agreed, eventually, slice_of, together_and_apart
 from durable import durable_node, flip, restart
 from proxy import DOWN, UP, Proxy
 from writes import new_keys
@@ -39,6 +39,7 @@ def reloaded(replica, key):
 
 
 @pytest.mark.slow
+@together_and_apart
 def test_ranks_agree_whatever_order_they_call_and_poll_in(cluster):
     replica, steps = cluster.replica(3, 64, peer_timeout_s=1), 30
     store(replica, b"held", "held")
@@ -65,6 +66,7 @@ def test_ranks_agree_whatever_order_they_call_and_poll_in(cluster):
         assert len({(done.kind, done.op_id) for done in completions}) == 3 * steps
 
 
+@together_and_apart
 def test_one_ranks_refusal_fails_the_operation_on_all(cluster):
     replica = cluster.replica(4, peer_timeout_s=60)
     replica.ranks[3].close()
@@ -146,6 +148,7 @@ def test_ranks_need_share_no_memory_file_or_address(cluster, tmp_path):
 
 
 @pytest.mark.slow
+@together_and_apart
 def test_no_block_of_the_old_generation_is_served_after_a_switch(cluster, tmp_path):
     node = durable_node(cluster, tmp_path)
     replica, unswitched = cluster.replica(2), cluster.replica(2)
@@ -250,6 +253,7 @@ def test_small_slices_that_were_given_up_are_never_served(cluster, blocks, step)
     assert all(map(replica.holds, targets, [f"again {slot}" for slot in sources]))
 
 
+@together_and_apart
 def test_a_damaged_block_is_dropped_and_can_be_stored_again(cluster, tmp_path):
     durable_node(cluster, tmp_path)
     replica = cluster.replica(2)
@@ -263,6 +267,7 @@ def test_a_damaged_block_is_dropped_and_can_be_stored_again(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("slice_bytes", [4096, 1 << 20])
+@together_and_apart
 def test_one_wrong_byte_is_a_miss_of_that_block_alone(cluster, tmp_path, slice_bytes):
     durable_node(cluster, tmp_path, 4 * slice_bytes)
     replica = cluster.replica(2, 3, slice_bytes)

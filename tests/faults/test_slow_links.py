@@ -4,7 +4,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 from proxy import DOWN, UP, Proxy
 
 from kvpact import Reason
@@ -41,6 +41,7 @@ def is_well(replica):
 
 
 @pytest.mark.parametrize("direction", [UP, DOWN])
+@together_and_apart
 def test_a_link_that_stalls_among_slices_fails_only_its_own_blocks(cluster, proxies, direction):
     replica, keys = open_replica(cluster, proxies, 64 << 10)
     if direction == DOWN:
@@ -78,6 +79,7 @@ def test_a_slow_node_is_waited_for_and_stays_well(cluster, proxies):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("kind", ["offload", "reload"])
+@together_and_apart
 def test_cancelling_a_slow_transfer_frees_its_slots_and_costs_no_other(cluster, proxies, kind):
     replica, keys = open_replica(cluster, proxies[:1], 64 << 10)
     proxies[0].bytes_per_s = 700_000  # from the start: a link that slows down may cost any call
@@ -95,6 +97,7 @@ def test_cancelling_a_slow_transfer_frees_its_slots_and_costs_no_other(cluster, 
     assert all(replica.holds(slot, "mine") for slot in SLOTS) and is_well(replica)
 
 
+@together_and_apart
 def test_a_deadline_keeps_the_blocks_before_a_silent_nodes_first(cluster, proxies):
     replica, keys = open_replica(cluster, proxies, 4096)
     assert all(replica.run("offload", keys, SLOTS).ok)

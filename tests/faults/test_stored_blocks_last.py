@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, together_and_apart
 from proxy import UP, Proxy
 
 from kvpact import Verdict
@@ -65,6 +65,7 @@ def test_the_slices_of_an_open_offload_do_not_expire(cluster):
 
 
 @pytest.mark.parametrize("size", [4096, 256 << 10])
+@together_and_apart
 def test_of_a_replicas_two_offloads_of_one_key_the_first_is_stored(cluster, size):
     replica = cluster.replica(ranks=2, slots=3, slice_bytes=size)
     replica.fill(0, "first")
