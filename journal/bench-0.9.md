@@ -1,0 +1,1 @@
+# The bench of 0.9
