@@ -1,4 +1,4 @@
-"""Checks, for any store, that replicas share blocks however their ranks are spread over machines."""
+"""Checks, for any store, that replicas share blocks however their ranks are spread."""
 
 from random import Random
 
