@@ -174,6 +174,11 @@ def test_the_type_is_found_from_the_contents_which_shrink_as_promised(contents, 
     assert 8 * size / sum(map(len, coded)) > least
 
 
+def test_padding_does_not_hide_the_type():
+    plain = bytes(6 << 20) + draw_contents("float16", 2 << 20, 0)
+    assert _pump.number_type(*whole(plain), len(plain)) == FLOAT16
+
+
 def test_noise_and_tiny_slices_are_not_worth_coding():
     assert not any(_pump.number_type(*whole(Random(n).randbytes(4096)), 4096) for n in range(200))
     assert not _pump.number_type(*whole(bytes(10_000)), 1000)

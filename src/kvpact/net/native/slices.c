@@ -41,7 +41,7 @@ static int64_t tile_bytes(int64_t left) { return Py_MIN(left - left % GROUP_BYTE
 NumberType guess_number_type(const Extents *plain, int64_t slice_bytes) {
     if (slice_bytes < SAMPLE_BYTES || !plain->size) return PLAIN;
     int64_t samples = Py_MIN(1 + plain->size / BYTES_A_SAMPLE, MAX_SAMPLES);
-    size_t sizes[NUMBER_TYPES] = {[PLAIN] = samples * (SAMPLE_BYTES - SAMPLE_BYTES / LEAST_GAIN)};
+    size_t sizes[NUMBER_TYPES] = {0};
     uint8_t sample[SAMPLE_BYTES], coded[TILE_ROOM_BYTES];
     for (int64_t n = 0; n < samples; n++) {
         /* An odd divisor keeps them from all falling on the same place of their slices. */
@@ -50,6 +50,8 @@ NumberType guess_number_type(const Extents *plain, int64_t slice_bytes) {
         Cursor at = {0};
         cursor_advance(&at, plain, near - near % slice_bytes + within - within % GROUP_BYTES);
         cursor_copy(&at, plain, (char *)sample, SAMPLE_BYTES, 0);
+        if (!memcmp(sample, sample + 1, SAMPLE_BYTES - 1)) continue; /* padding shows no type */
+        sizes[PLAIN] += SAMPLE_BYTES - SAMPLE_BYTES / LEAST_GAIN;
         for (NumberType type = PLAIN + 1; type < NUMBER_TYPES; type++)
             sizes[type] += coder->encode(type, sample, SAMPLE_BYTES, coded);
     }
