@@ -3,8 +3,8 @@
     python -m benchmarks.disk.speed moves --block-bytes 32KiB [--dir DIR]
     python -m benchmarks.disk.speed start [--drives 8] [--terabytes 12]
 
-`moves` writes blocks as fast as the drive takes them, and reloads them through a memory of an eighth
-of their size. `start` times a node on sparse drives that have summaries, but no slices.
+`moves` writes blocks as fast as the drive takes them, and reloads them through a memory of an
+eighth of their size. `start` times a node on sparse drives that have summaries, but no slices.
 """
 
 import argparse

@@ -35,6 +35,7 @@ class Region:
     def __init__(self, fd: int) -> None:
         self.fd = fd
         self.sendable = kernel_sends_from(fd)
+        self.is_shared = True  # until a node detaches it from its file
         status = os.fstat(fd)
         # Huge pages need an aligned address, which `mmap.mmap` cannot ask for. On hugetlbfs they
         # may be of 1 GiB, and the block size says so.
@@ -78,7 +79,8 @@ class Region:
         address = ctypes.addressof(ctypes.c_char.from_buffer(self.view))
         for offset in range(0, len(self.view), _UNMAP_STEP_BYTES):
             size = min(_UNMAP_STEP_BYTES, len(self.view) - offset)
-            _libc.madvise(address + offset, size, mmap.MADV_DONTNEED)
+            if self.is_shared:
+                _libc.madvise(address + offset, size, mmap.MADV_DONTNEED)
 
     def close(self) -> None:
         if self.fd >= 0:

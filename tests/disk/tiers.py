@@ -105,9 +105,11 @@ class Rig:
             if stop == len(blocks):
                 return hits
         arena = self.index.arena
-        usable_bytes = arena.free_bytes + self.published.policy.held_bytes
-        assert usable_bytes < arena.capacity_bytes * 0.6, "the reload gets no further"
-        return hits + [False] * (len(blocks) - len(hits))  # hung calls hold its few blocks' room
+        # In a memory of a few blocks, hung calls and new blocks may leave no room for a read.
+        held_bytes = self.published.policy.held_bytes
+        assert self.calls and arena.capacity_bytes <= 8 * 4096, "the reload gets no further"
+        assert held_bytes <= arena.capacity_bytes / 2 and not self.published.policy.victim()
+        return hits + [False] * (len(blocks) - len(hits))
 
     def _extents(self, block, stamp):
         for _, segment, at, _ in self.index.find([block], self.index.order, array("Q", [stamp]))[1]:

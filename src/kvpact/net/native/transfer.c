@@ -48,6 +48,18 @@ static void advance(Transfer *t, int64_t count) {
     cursor_advance(&t->cursor, &t->body, of_body - t->cursor.passed);
 }
 
+/* Where a write of the process's own would raise SIGBUS, the kernel's only fails. A node can mend
+   the first (see detaching.py), so this makes one to each page, and tries again. */
+static ssize_t receive_into(int socket, struct msghdr *message) {
+    ssize_t count = recvmsg(socket, message, 0);
+    if (count >= 0 || errno != EFAULT) return count;
+    for (struct iovec *v = message->msg_iov; v < message->msg_iov + message->msg_iovlen; v++) {
+        uintptr_t at = (uintptr_t)v->iov_base, end = at + v->iov_len;
+        for (; at < end; at = (at | 4095) + 1) *(volatile char *)at = 0;
+    }
+    return recvmsg(socket, message, 0);
+}
+
 /* One system call, which moves the body no further than to `end`. */
 static ssize_t move_once(Transfer *t, int64_t end) {
     struct iovec vectors[MAX_VECTORS + 1], *vector = vectors;
@@ -72,7 +84,7 @@ static ssize_t move_once(Transfer *t, int64_t end) {
         offered += count;
     }
     struct msghdr message = {.msg_iov = vectors, .msg_iovlen = vector - vectors};
-    if (!is_sending(t)) return recvmsg(t->socket, &message, 0);
+    if (!is_sending(t)) return receive_into(t->socket, &message);
     return sendmsg(t->socket, &message, MSG_NOSIGNAL | (offered < bytes_left(t) ? MSG_MORE : 0));
 }
 

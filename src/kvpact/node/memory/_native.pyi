@@ -8,6 +8,10 @@ def untrack(*objects: object) -> None:
     """Hide objects that are in no cycle from the garbage collector. It would otherwise stop a large
     node for a tenth of a second at a time, just to look at them."""
 
+def detach_on_fault(view: memoryview, fd: int, /) -> None:
+    """For the mapping of a whole file, which it keeps. A SIGBUS in any such mapping makes them all
+    private, and then goes to the Python handler, which must have been set before the first call."""
+
 class IdTable(Generic[_Value]):
     """Maps 16-byte ids to objects, which must not refer back to it. Bytes of any other length
     are never in it. `packed` is ids joined end to end. Unlike a dict it grows a little at a time,

@@ -92,6 +92,7 @@ class DataDirectory(ExitStack):
         """`disk_ids` are those on the node's disks, by folder. It takes theirs, or must have it."""
         super().__init__()
         self.path = path
+        self.ledger_regions: tuple[Region, ...] = ()
         self._capacity_bytes = capacity_bytes
         self._sizes = {
             BLOCKS: capacity_bytes,
@@ -237,8 +238,9 @@ class DataDirectory(ExitStack):
         cells, words = (Region(self._folder.descriptor(name)) for name in (LEDGER, DIGEST))
         backing = Backing(self._first_safe_cells(), self._grow_ledger)
         ledger = Ledger(cells.view, words.view.cast("Q"), backing)
-        cells.close()
-        words.close()
+        self.ledger_regions = cells, words
+        self.callback(cells.close)
+        self.callback(words.close)
         return ledger
 
     def _first_safe_cells(self) -> int:

@@ -7,6 +7,9 @@
 
 #define ID_BYTES 16
 
+/* detach.c */
+extern PyMethodDef detach_functions[];
+
 /* ids.c */
 extern PyType_Spec table_spec;
 extern PyMethodDef id_functions[];
