@@ -18,7 +18,7 @@ def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
     node.start()
     fill = f"fallocate -p {hole} && cat /dev/zero >filler"
     subprocess.run(fill, shell=True, cwd=f"/proc/{node.process.pid}/root{tmp_path}")
-    with RawClient(node.address) as client:
-        for name in "ab":
+    for name in "ab":
+        with RawClient(node.address) as client:
             client.store(block_id(name), name.encode() * size)
             assert client.get(block_id(name), size) == name.encode() * size

@@ -3,11 +3,14 @@
 #include "store.h"
 
 #include <errno.h>
+#include <fcntl.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #define MAX_FILES 4
+#define GET_SEALS 1034 /* old C libraries lack F_GET_SEALS */
 enum { SHARED, DETACHING, PRIVATE };
 
 static struct { Py_buffer view; int fd; } files[MAX_FILES];
@@ -25,6 +28,13 @@ static int detach(void) {
     for (int at = 0; at < count; at++) {
         Py_buffer *view = &files[at].view;
         if (mmap(view->buf, view->len, access, flags, files[at].fd, 0) == MAP_FAILED) return -1;
+        /* A tmpfs needs room even to read a hole. Only its files have seals. */
+        if (fcntl(files[at].fd, GET_SEALS) < 0) continue;
+        for (off_t hole, end = 0; (hole = lseek(files[at].fd, end, SEEK_HOLE)) >= 0;) {
+            if ((end = lseek(files[at].fd, hole, SEEK_DATA)) < 0) end = view->len;
+            if (hole >= end || end > view->len) break;
+            mmap((char *)view->buf + hole, end - hole, access, flags | MAP_ANONYMOUS, -1, 0);
+        }
     }
     state = PRIVATE;
     pythons.sa_handler(SIGBUS);
@@ -35,8 +45,10 @@ static int detach(void) {
    a page that cannot even be read faults for ever, and must end the process. */
 static void on_fault(int number, siginfo_t *info, void *context) {
     int shared = SHARED, saved_errno = errno, is_fatal = !is_ours(info->si_addr);
-    if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING)) is_fatal = detach();
-    else if (state == PRIVATE) is_fatal |= ++late_faults > 1024;
+    if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING))
+        is_fatal = detach();
+    else if (state == PRIVATE)
+        is_fatal |= ++late_faults > 1024;
     if (is_fatal) {
         signal(SIGBUS, SIG_DFL);
         raise(SIGBUS);
