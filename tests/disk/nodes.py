@@ -2,6 +2,8 @@
 
 import itertools
 import time
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 from cluster import eventually
 
@@ -14,6 +16,11 @@ _sets = itertools.count()
 def disk_flags(*folders, capacity="32MiB", writes="unlimited"):
     disks = [word for folder in folders for word in ("--disk", folder)]
     return [*disks, "--disk-capacity", capacity, "--disk-writes", writes]
+
+
+def quiet_folder(cluster):
+    """Other tests can stall the machine's disk for so long that it counts as hung."""
+    return Path(cluster.enter_context(TemporaryDirectory(dir="/dev/shm")))
 
 
 def await_commit():

@@ -4,16 +4,18 @@ import os
 import random
 import shutil
 import subprocess
+from itertools import product
 from urllib.request import urlopen
 
 import pytest
 from cluster import eventually, together_and_apart
-from disk.nodes import Stored, await_commit, disk_flags
+from disk.nodes import Stored, await_commit, disk_flags, quiet_folder
 from membership.blocks import refusal, stop
 from raw import GENERATION, RawClient, block_id, retire
 
 from kvpact import Reason
 from kvpact.cli import main
+from kvpact.harness.load.contents import draw_contents
 from kvpact.node.disk.drive import read_label
 from kvpact.node.disk.file import NAME, DriveFile
 
@@ -27,9 +29,10 @@ def id_on(folder):
 
 @together_and_apart
 @pytest.mark.parametrize(("slice_bytes", "count"), [(1001, 1000), (70_000, 100), (1 << 19, 24)])
-def test_one_reload_brings_back_many_times_what_memory_holds(cluster, tmp_path, slice_bytes, count):
+def test_one_reload_brings_back_many_times_what_memory_holds(cluster, slice_bytes, count):
+    root = quiet_folder(cluster)
     memory_bytes = 2 * slice_bytes * count // 4
-    node = cluster.node(memory_bytes, *disk_flags(tmp_path / "a", tmp_path / "b", capacity="64MiB"))
+    node = cluster.node(memory_bytes, *disk_flags(root / "a", root / "b", capacity="64MiB"))
     replica = cluster.replica(2, count, slice_bytes)
     blocks = Stored(replica, count, node, at_once=count // 12)
     assert node.stats().blocks <= count // 4
@@ -39,8 +42,30 @@ def test_one_reload_brings_back_many_times_what_memory_holds(cluster, tmp_path, 
     assert 1.4 * count <= node.stats().disk_hits <= 2 * count
 
 
-def test_reloads_that_push_each_others_blocks_out_of_memory_all_hit(cluster, tmp_path):
-    node = cluster.node("2MiB", *disk_flags(tmp_path, capacity="128MiB"))
+@together_and_apart
+def test_coded_blocks_take_their_stored_size_and_come_back_whole(cluster, monkeypatch):
+    monkeypatch.setenv("KVPACT_COMPRESSION", "on")
+    node, size = cluster.node("16MiB", *disk_flags(quiet_folder(cluster))), 100_000
+    keys, replica = [b"%d" % n for n in range(16)], cluster.replica(3, 16, size)
+
+    def contents(rank, slot):  # so that blocks differ in size, and some mix both kinds of slice
+        kind = "random" if slot == 5 or slot % 4 == rank == 1 else "bfloat16"
+        return bytes(draw_contents(kind, size, 16 * rank + slot))
+
+    for rank, slot in product(range(3), range(16)):
+        replica.pools[rank][slot][:] = contents(rank, slot)
+    assert all(replica.run("offload", keys, range(16)).ok)
+    stop(node)
+    node.start()
+    replica = cluster.replica(3, 16, size)
+    assert all(replica.run("reload", keys, range(16)).ok)
+    assert all(replica.pools[r][s] == contents(r, s) for r, s in product(range(3), range(16)))
+    assert node.stats().disk_bytes_read < 0.8 * 48 * size
+
+
+def test_reloads_that_push_each_others_blocks_out_of_memory_all_hit(cluster):
+    root = quiet_folder(cluster)
+    node = cluster.node("2MiB", *disk_flags(root, capacity="128MiB"))
     replica = cluster.replica(2, 256, 128 << 10)
     sets = [Stored(replica, 16, node, at_once=4) for _ in range(16)]
     calls = [
@@ -51,8 +76,9 @@ def test_reloads_that_push_each_others_blocks_out_of_memory_all_hit(cluster, tmp
     assert all(replica.holds(at, (sets[at // 16].name, at % 16)) for at in range(256))
 
 
-def test_a_match_has_its_prefix_read_and_nothing_after_it(cluster, tmp_path):
-    node = cluster.node("64MiB", *disk_flags(tmp_path))
+def test_a_match_has_its_prefix_read_and_nothing_after_it(cluster):
+    root = quiet_folder(cluster)
+    node = cluster.node("64MiB", *disk_flags(root))
     replica = cluster.replica(2, 64)
     hashes = [b"%d" % n for n in range(40)]
     keys = list(replica.run("match", hashes).keys)
@@ -66,26 +92,28 @@ def test_a_match_has_its_prefix_read_and_nothing_after_it(cluster, tmp_path):
     assert node.stats().disk_bytes_read == 20 * 2 * 4096
 
 
-def test_with_the_default_budget_blocks_outlast_a_kill_and_the_file_never_grows(cluster, tmp_path):
-    node = cluster.node("1MiB", "--disk", tmp_path, "--disk-capacity", "16MiB")
+def test_with_the_default_budget_blocks_outlast_a_kill_and_the_file_never_grows(cluster):
+    root = quiet_folder(cluster)
+    node = cluster.node("1MiB", "--disk", root, "--disk-capacity", "16MiB")
     blocks = Stored(cluster.replica(2, 256), 256, node)
     await_commit()
-    sizes = {path.name: path.stat().st_size for path in tmp_path.iterdir()}
+    sizes = {path.name: path.stat().st_size for path in root.iterdir()}
     node.kill()
     node.start()
     replica = cluster.replica(2, 256)
     assert blocks.hits(replica) == 256
     Stored(replica, 64, node)
     assert blocks.hits(replica) == 256
-    assert {path.name: path.stat().st_size for path in tmp_path.iterdir()} == sizes
+    assert {path.name: path.stat().st_size for path in root.iterdir()} == sizes
     assert len(sizes) == 2 and sizes[NAME] == 16 << 20
 
 
-def test_damage_to_the_file_costs_only_the_blocks_that_it_touches(cluster, tmp_path):
-    node = cluster.node("1MiB", *disk_flags(tmp_path))
+def test_damage_to_the_file_costs_only_the_blocks_that_it_touches(cluster):
+    root = quiet_folder(cluster)
+    node = cluster.node("1MiB", *disk_flags(root))
     blocks, rng = Stored(cluster.replica(2, 512), 512, node, at_once=32), random.Random(0)
     stop(node)
-    with (tmp_path / NAME).open("r+b") as file:
+    with (root / NAME).open("r+b") as file:
         for _ in range(20):
             os.pwrite(file.fileno(), b"damage", rng.randrange(1 << 20, 4 << 20))
     node.start()
@@ -93,10 +121,9 @@ def test_damage_to_the_file_costs_only_the_blocks_that_it_touches(cluster, tmp_p
     assert set(done.reasons) == {None, Reason.ABSENT} and sum(done.ok) >= 400
 
 
-def test_a_retirement_holds_when_only_one_disk_is_left_of_the_node(
-    cluster, tmp_path, own_cache_folder
-):
-    folders = [tmp_path / name for name in ("a", "b", "data")]
+def test_a_retirement_holds_when_only_one_disk_is_left_of_the_node(cluster, own_cache_folder):
+    root = quiet_folder(cluster)
+    folders = [root / name for name in ("a", "b", "data")]
     node = cluster.node("1MiB", *disk_flags(*folders[:2]), "--data-dir", folders[2])
     retired, kept = ([block_id(f"{name} {n}") for n in range(16)] for name in "ab")
     with RawClient(node.address) as client:
@@ -119,16 +146,17 @@ def test_a_retirement_holds_when_only_one_disk_is_left_of_the_node(
     )
 
 
-def test_a_mix_of_nodes_folders_is_refused_and_left_alone(cluster, tmp_path):
+def test_a_mix_of_nodes_folders_is_refused_and_left_alone(cluster):
+    root = quiet_folder(cluster)
     for name in "ab":
-        node = cluster.node("1MiB", *disk_flags(tmp_path / name), "--data-dir", tmp_path / name)
-        assert "is in use" in refusal(cluster.add_node("1MiB", *disk_flags(tmp_path / name)))
+        node = cluster.node("1MiB", *disk_flags(root / name), "--data-dir", root / name)
+        assert "is in use" in refusal(cluster.add_node("1MiB", *disk_flags(root / name)))
         stop(node)
-    before = subprocess.check_output("cksum */*", shell=True, cwd=tmp_path)
+    before = subprocess.check_output("cksum */*", shell=True, cwd=root)
     for other in ("--disk", "--data-dir"):
-        node = cluster.add_node("2MiB", *disk_flags(tmp_path / "a"), other, tmp_path / "b")
+        node = cluster.add_node("2MiB", *disk_flags(root / "a"), other, root / "b")
         assert "belong to different nodes" in refusal(node)
-    assert subprocess.check_output("cksum */*", shell=True, cwd=tmp_path) == before
+    assert subprocess.check_output("cksum */*", shell=True, cwd=root) == before
 
 
 @pytest.mark.parametrize(
@@ -143,13 +171,15 @@ def test_a_mix_of_nodes_folders_is_refused_and_left_alone(cluster, tmp_path):
         ("--disk {0}/file --disk-capacity 1MiB", "cannot use --disk"),
     ],
 )
-def test_a_mistake_in_the_flags_is_named(cluster, tmp_path, flags, message):
-    (tmp_path / "file").touch()
-    assert message in refusal(cluster.add_node("1MiB", *flags.format(tmp_path).split()))
+def test_a_mistake_in_the_flags_is_named(cluster, flags, message):
+    root = quiet_folder(cluster)
+    (root / "file").touch()
+    assert message in refusal(cluster.add_node("1MiB", *flags.format(root).split()))
 
 
-def test_status_and_metrics_show_hits_by_tier_and_wear(cluster, tmp_path, capsys):
-    node = cluster.node("1MiB", *disk_flags(tmp_path), "--metrics", scraped := cluster.address())
+def test_status_and_metrics_show_hits_by_tier_and_wear(cluster, capsys):
+    root = quiet_folder(cluster)
+    node = cluster.node("1MiB", *disk_flags(root), "--metrics", scraped := cluster.address())
     assert Stored(replica := cluster.replica(2, 256), 256, node, at_once=32).hits(replica) == 256
     with urlopen(f"http://{scraped}/metrics") as page:
         metrics = dict(line.split() for line in page.read().decode().splitlines() if line[0] != "#")

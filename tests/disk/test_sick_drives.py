@@ -5,7 +5,8 @@ import time
 
 import pytest
 from cluster import eventually
-from disk.nodes import Stored, await_commit, disk_flags
+from disk.nodes import Stored, await_commit, disk_flags, quiet_folder
+from membership.blocks import stop
 from raw import GENERATION, RawClient, is_retired, retire
 
 from kvpact import Reason
@@ -27,8 +28,8 @@ def drive(tmp_path):
     [Sickness(hung=True), Sickness(failing=True), Sickness(bytes_per_s=5000)],
     ids=["hung", "failing", "slow"],
 )
-def test_a_sick_drive_costs_only_its_own_blocks(drive, cluster, tmp_path, sickness):
-    node = cluster.node("1MiB", *disk_flags(drive.folder, tmp_path / "well"))
+def test_a_sick_drive_costs_only_its_own_blocks(drive, cluster, sickness):
+    node = cluster.node("1MiB", *disk_flags(drive.folder, quiet_folder(cluster)))
     replica = cluster.replica(2, 64)
     eventually(lambda: node.stats().drives_well == 2)
     chains = [Stored(replica, 16, node) for _ in range(40)]
@@ -44,6 +45,16 @@ def test_a_sick_drive_costs_only_its_own_blocks(drive, cluster, tmp_path, sickne
         assert all(chain.hits(replica) == 16 for chain in spared)
     if not sickness.failing:
         eventually(lambda: all(chain.hits(replica) == 16 for chain in chains))
+
+
+def test_a_drive_that_is_slow_but_moves_gives_all_of_a_long_reload(drive, cluster):
+    node = cluster.node("1GiB", *disk_flags(drive.folder))
+    blocks = Stored(cluster.replica(2, 24, 1 << 19), 24, node)
+    stop(node)
+    node.start()
+    eventually(lambda: node.stats().drives_well)
+    with drive.sick(Sickness(bytes_per_s=12 << 20)):
+        assert blocks.hits(cluster.replica(2, 24, 1 << 19)) == 24
 
 
 def test_a_node_starts_and_serves_beside_a_drive_that_hangs(drive, cluster, tmp_path):

@@ -1,14 +1,16 @@
 """Blocks that are only on disks follow joins and drains, and a node is its disks."""
 
 from cluster import eventually
-from disk.nodes import Stored, await_commit, disk_flags
+from disk.nodes import Stored, await_commit, disk_flags, quiet_folder
 from membership.blocks import real
 
 
 @real
-def test_no_block_on_a_disk_misses_while_nodes_join_and_drain(store, tmp_path):
+def test_no_block_on_a_disk_misses_while_nodes_join_and_drain(store):
+    root = quiet_folder(store.cluster)
+
     def node(name):
-        return store.cluster.node("1MiB", "--join", store.url, *disk_flags(tmp_path / name))
+        return store.cluster.node("1MiB", "--join", store.url, *disk_flags(root / name))
 
     def all_hit():
         return all(chain.matched(replica) == chain.hits(replica) == 32 for chain in chains)
@@ -27,8 +29,9 @@ def test_no_block_on_a_disk_misses_while_nodes_join_and_drain(store, tmp_path):
 
 
 @real
-def test_a_node_with_only_a_disk_keeps_its_share_and_blocks_at_a_new_address(store, tmp_path):
-    nodes = [store.node(*disk_flags(tmp_path / name)) for name in "ab"]
+def test_a_node_with_only_a_disk_keeps_its_share_and_blocks_at_a_new_address(store):
+    root = quiet_folder(store.cluster)
+    nodes = [store.node(*disk_flags(root / name)) for name in "ab"]
     store.admin.wait_even(2, 30)
     replica, owners = store.replica(), store.owners()
     chains = [Stored(replica, 32, *nodes, at_once=32) for _ in range(8)]

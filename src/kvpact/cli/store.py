@@ -127,7 +127,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.memory.unmapping import keep_few_pages_mapped
     from kvpact.node.serve.node import Node
     from kvpact.node.volume.cached_volume import CachedVolume
-    from kvpact.node.volume.detaching import detach_when_full
+    from kvpact.node.volume.detaching import Detacher
     from kvpact.node.volume.directory import WORKING_BYTES, DataDirectory
     from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.volume import NoVolume, Volume, only_id
@@ -173,11 +173,12 @@ def run(arguments: argparse.Namespace) -> None:
     upgrade(data_dir, name, old_store)
     if data_dir:
         with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
-            volume = directory = DataDirectory(data_dir, capacity_bytes, mounts.ids)
+            volume = directory = DataDirectory(
+                data_dir, capacity_bytes, mounts.ids, Detacher().watch
+            )
         region, index = directory.region, Index(capacity_bytes, directory.ledger)
         index.restore(directory.saved)
         keep_few_pages_mapped(region)
-        detach_when_full([*directory.ledger_regions, region])
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
         node_id = disks_id or os.urandom(ID_BYTES)

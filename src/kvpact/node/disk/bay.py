@@ -169,7 +169,7 @@ class Bay:
     def report(self) -> None:
         """Logs a change of its health."""
         if (trouble := self.trouble) != self._said:
-            log.warning("drive %s", trouble or f"{self._port.name} is well again")
+            log.warning("%s", trouble or f"{self._port.name} is well again")
             self._said = trouble
 
     def read(

@@ -26,6 +26,7 @@ AHEAD_BLOCKS = 1024  # or finding them would make a long turn
 # Of memory: for a prefetch, for what a reload reads ahead, and for all open reads. A block from a
 # disk is spared only until a tenth of memory has passed after it.
 AHEAD_SHARE = 1 / 16
+SLOW_READ_S = DRIVE_S / 4  # fewer are then made at once, or a slow drive would pass for hung
 MOST_WANTED = 1 << 15  # blocks, beyond which nothing is read ahead
 
 
@@ -48,6 +49,7 @@ class _Line:
     urgent: deque[_Fetch] = field(default_factory=deque)
     ahead: deque[_Fetch] = field(default_factory=deque)  # it has the urgent ones too
     open_bytes: int = 0
+    window_bytes: int = READ_BYTES  # that may be open, and still all end in time
 
 
 class Reader:
@@ -111,7 +113,7 @@ class Reader:
             last
             and last.end == entry.sector * SECTOR_BYTES
             and (last.bay, last.region) == (bay, region)
-            and last.size_bytes + entry.size <= self._read_bytes
+            and last.size_bytes + entry.size <= min(self._read_bytes, self._lines[bay].window_bytes)
             and len(last.entries) < MAX_SEGMENT_BLOCKS
             and entry.id not in last.entries
         ):
@@ -128,7 +130,8 @@ class Reader:
             self._end(fetch)
             return True
         open_bytes = line.open_bytes + fetch.size_bytes
-        if line.open_bytes and open_bytes * len(self.bays) > self.prefetch_bytes:
+        line.window_bytes = min(line.window_bytes, self.prefetch_bytes // len(self.bays))
+        if line.open_bytes and open_bytes > line.window_bytes:
             return False
         if not bay.can_read_more:
             return False
@@ -142,14 +145,23 @@ class Reader:
             (entry, views(self._memory, index.arena, start, entry.size))
             for entry, start in zip(entries, starts, strict=True)
         ]
-        bay.read(fetch.region, blocks, partial(self._arrived, fetch, starts))
+        bay.read(fetch.region, blocks, partial(self._arrived, fetch, starts, self._now))
         return True
 
     def _arrived(
-        self, fetch: _Fetch, starts: Numbers, outcome: list[Trailer | None] | Exception
+        self,
+        fetch: _Fetch,
+        starts: Numbers,
+        began_s: float,
+        outcome: list[Trailer | None] | Exception,
     ) -> None:
         index, entries = self._index, fetch.entries.values()
-        self._lines[fetch.bay].open_bytes -= fetch.size_bytes
+        line = self._lines[fetch.bay]
+        if self._now - began_s > SLOW_READ_S:
+            line.window_bytes = line.open_bytes // 2
+        else:
+            line.window_bytes = max(line.window_bytes, line.open_bytes + fetch.size_bytes)
+        line.open_bytes -= fetch.size_bytes
         trailers = [None] * len(starts) if isinstance(outcome, Exception) else outcome
         blocks = zip(entries, trailers, starts, strict=True)
         for kind, same in groupby(

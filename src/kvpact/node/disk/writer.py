@@ -40,9 +40,8 @@ MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
 CARRIED_BATCHES = 3  # at most, for each of new blocks
 MARKS_A_MERIT = 15  # so that any fits a byte
 CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
-PROMPT_DISCOUNT = 1.5  # of merit: memory keeps the blocks that come back promptly
-MERIT_STEP = 0.5  # between any two, before the lot
-RETURNED_MERIT, HANDED_MERIT = 1 + MERIT_STEP, 16.0
+MOST_LOT = 0.5  # of merit
+RETURNED_MERIT, HANDED_MERIT = 2.0, 16.0
 
 
 class _Offer(NamedTuple):
@@ -74,9 +73,8 @@ class _Line:
 
 def merit_of(segment: Segment) -> float:
     """The lot is the same for all of a run, on all its nodes, so they keep or drop it alike."""
-    sightings = segment.sightings - PROMPT_DISCOUNT * segment.came_promptly
     lot = segment.packed_ids[PLACE_BYTES - 1] / 256
-    return min(max(sightings, 1), HANDED_MERIT - 1) + lot * MERIT_STEP
+    return min(segment.sightings, HANDED_MERIT - 1) + lot * MOST_LOT
 
 
 class Writer:

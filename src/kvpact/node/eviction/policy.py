@@ -20,7 +20,7 @@ from kvpact.node.eviction.ghosts import Ghosts
 from kvpact.node.eviction.lru import Lru, would_hold
 from kvpact.node.eviction.ranking import Ranking
 from kvpact.node.eviction.sizing import Sizing
-from kvpact.node.eviction.worths import PROMPT_STEPS, STEPS_PER_TURNOVER, Worths, tier_after
+from kvpact.node.eviction.worths import STEPS_PER_TURNOVER, Worths, tier_after
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol.messages import NodeStats
 
@@ -253,4 +253,4 @@ class Policy:
         self.sizing.count_return(segment.tier, clock - segment.used_at, size, in_memory)
         self._worths.count_return(segment.tier, age, size)
         segment.tier = tier_after(segment.tier, age)
-        segment.sightings, segment.came_promptly = segment.sightings + 1, age < PROMPT_STEPS
+        segment.sightings += 1

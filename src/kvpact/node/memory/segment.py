@@ -79,7 +79,6 @@ class Segment(Struct, eq=False, gc=False):
     # The eviction policy's own.
     tier: int = 0
     sightings: int = 1  # how often its blocks were wanted
-    came_promptly: bool = False  # the last time
     passed_at: int = 0  # the policy's `passed_bytes` at its last use
     depth: int = 0
     use_number: int = 0  # rises with each use of any segment

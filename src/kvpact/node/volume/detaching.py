@@ -8,7 +8,6 @@ every byte, and goes on in memory. The files stay as a kill at that instant woul
 import logging
 import os
 import signal
-from collections.abc import Sequence
 
 from kvpact.memory import Region
 from kvpact.node.memory._native import detach_on_fault
@@ -16,14 +15,18 @@ from kvpact.node.memory._native import detach_on_fault
 log = logging.getLogger(__name__)
 
 
-def detach_when_full(regions: Sequence[Region]) -> None:
-    """Once in a process, on its main thread."""
+class Detacher:
+    """There can be one in a process, made on its main thread."""
 
-    def detached(*_: object) -> None:
-        for region in regions:
-            region.is_shared = region.sendable = False
-        log.error("the data directory takes no more writes, so later blocks will not outlast this process")
+    def __init__(self) -> None:
+        self._regions: list[Region] = []
+        signal.signal(signal.SIGBUS, self._detached)
 
-    signal.signal(signal.SIGBUS, detached)
-    for region in regions:
+    def watch(self, region: Region) -> None:
+        self._regions.append(region)
         detach_on_fault(region.view, os.dup(region.fd))
+
+    def _detached(self, *_: object) -> None:
+        for region in self._regions:
+            region.is_shared = region.sendable = False
+        log.error("the data directory is full, so it keeps no more blocks until the next start")

@@ -20,7 +20,7 @@ import errno
 import logging
 import os
 from array import array
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack, suppress
 from math import inf
 from pathlib import Path
@@ -88,11 +88,18 @@ class DataDirectory(ExitStack):
     saved: Saved
     logs: dict[bytes, list[bytes]]
 
-    def __init__(self, path: Path, capacity_bytes: int, disk_ids: Mapping[str, bytes] = {}) -> None:
-        """`disk_ids` are those on the node's disks, by folder. It takes theirs, or must have it."""
+    def __init__(
+        self,
+        path: Path,
+        capacity_bytes: int,
+        disk_ids: Mapping[str, bytes] = {},
+        watch: Callable[[Region], None] = lambda _: None,
+    ) -> None:
+        """`disk_ids` are those on the node's disks, by folder. It takes theirs, or must have it.
+        `watch` gets each mapping before anything is written to it."""
         super().__init__()
         self.path = path
-        self.ledger_regions: tuple[Region, ...] = ()
+        self._watch = watch
         self._capacity_bytes = capacity_bytes
         self._sizes = {
             BLOCKS: capacity_bytes,
@@ -148,7 +155,7 @@ class DataDirectory(ExitStack):
         self.id, self.earlier_address = bytes.fromhex(header.id), header.earlier_address
         self._saved_logs = SavedLogs(log_file, spare_path(header.id))
         self.logs = self._saved_logs.logs
-        self.region = Region(folder.descriptor(BLOCKS))
+        self.region = self._map(BLOCKS)
         self.callback(self.region.close)
 
     def _read_header(self) -> Header | None:
@@ -234,13 +241,16 @@ class DataDirectory(ExitStack):
                     "raise it, or lower --capacity",
                 )
 
+    def _map(self, name: str) -> Region:
+        self._watch(region := Region(self._folder.descriptor(name)))
+        return region
+
     def _map_ledger(self) -> Ledger:
-        cells, words = (Region(self._folder.descriptor(name)) for name in (LEDGER, DIGEST))
+        cells, words = self._map(LEDGER), self._map(DIGEST)
         backing = Backing(self._first_safe_cells(), self._grow_ledger)
         ledger = Ledger(cells.view, words.view.cast("Q"), backing)
-        self.ledger_regions = cells, words
-        self.callback(cells.close)
-        self.callback(words.close)
+        cells.close()
+        words.close()
         return ledger
 
     def _first_safe_cells(self) -> int:

@@ -9,12 +9,12 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#define MAX_FILES 4
+#define MAX_FILES 8
 #define GET_SEALS 1034 /* old C libraries lack F_GET_SEALS */
 enum { SHARED, DETACHING, PRIVATE };
 
 static struct { Py_buffer view; int fd; } files[MAX_FILES];
-static atomic_int count, state, late_faults;
+static atomic_int count, detached, state, late_faults;
 static struct sigaction pythons;
 
 static int is_ours(const char *address) {
@@ -25,7 +25,7 @@ static int is_ours(const char *address) {
 
 static int detach(void) {
     int access = PROT_READ | PROT_WRITE, flags = MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE;
-    for (int at = 0; at < count; at++) {
+    for (int at = detached; at < count; at = ++detached) {
         Py_buffer *view = &files[at].view;
         if (mmap(view->buf, view->len, access, flags, files[at].fd, 0) == MAP_FAILED) return -1;
         /* A tmpfs needs room even to read a hole. Only its files have seals. */
@@ -60,6 +60,7 @@ static PyObject *detach_on_fault(PyObject *module, PyObject *arguments) {
     struct sigaction ours = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO};
     if (count == MAX_FILES) return PyErr_Format(PyExc_ValueError, "too many files");
     if (!PyArg_ParseTuple(arguments, "w*i", &files[count].view, &files[count].fd)) return NULL;
+    state = SHARED;
     if (!count++ && sigaction(SIGBUS, &ours, &pythons)) return PyErr_SetFromErrno(PyExc_OSError);
     Py_RETURN_NONE;
 }
