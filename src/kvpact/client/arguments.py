@@ -3,6 +3,7 @@
 import operator
 import os
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from numbers import Real
 from typing import NamedTuple
 
@@ -45,8 +46,10 @@ def checked_keys(keys: Iterable[bytes]) -> Keys:
     keys = tuple(keys)
     if not 0 < len(keys) <= MAX_KEYS:
         raise ValueError(f"an operation has 1 to {MAX_KEYS} keys, not {len(keys)}")
-    if packed := _pack(keys) or _pack_copy(keys):
-        return packed
+    if packed := pack_keys(keys):
+        return tuple.__new__(Keys, (keys, *packed))  # `Keys(...)` would be one more call in Python
+    if copied := _pack_copy(keys):
+        return copied
     for key in keys:
         _checked_key(key)
     raise ValueError(
@@ -61,7 +64,9 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
         raise TypeError("hashes is a sequence of hashes; write [hash] for one")
     hashes = tuple(hashes)
     parts = (hashes[start : start + MAX_KEYS] for start in range(0, len(hashes), MAX_KEYS))
-    if not all((packed := _pack(part)) and packed.origin is None for part in parts):
+    if not all(
+        (packed := pack_keys(part)) and Keys(part, *packed).origin is None for part in parts
+    ):
         hashes = tuple(map(_checked_key, hashes))
         if any(map(has_header, hashes)):
             raise ValueError(PLACED_HASH)
@@ -73,8 +78,10 @@ def placed_keys(
 ) -> tuple[bytes, ...]:
     """Build placed keys from the parts that `checked_keys` takes them apart into. Those that have
     a stamp, which are the first ones, are exact."""
+    placeless = _placeless_header(origin)
+    if len(pieces) == 1:
+        return make_keys(placeless + pieces[0][0].to_bytes(4, "little"), hashes, stamps)
     keys: list[bytes] = []
-    placeless = header(PLACED, origin)[: PLACE_FIELD.start]
     for place, count in pieces:
         start, stop = len(keys), len(keys) + count
         own = stamps[start * STAMP_BYTES : stop * STAMP_BYTES]
@@ -82,9 +89,9 @@ def placed_keys(
     return tuple(keys)
 
 
-def _pack(keys: tuple[bytes, ...]) -> Keys | None:
-    packed = pack_keys(keys)
-    return Keys(keys, *packed) if packed else None
+@lru_cache(16)
+def _placeless_header(origin: bytes) -> bytes:
+    return header(PLACED, origin)[: PLACE_FIELD.start]
 
 
 def _pack_copy(keys: tuple[bytes, ...]) -> Keys | None:
@@ -136,7 +143,7 @@ def checked_label(label: Label) -> bytes:
 
 def checked_deadline(deadline_s: float, now_ns: int) -> int:
     """The deadline as a time on the clock of `now_ns`. Never 0, which means no deadline."""
-    if not isinstance(deadline_s, Real):
+    if not isinstance(deadline_s, (float, Real)):  # the second test is slow
         raise TypeError(f"deadline_s is a number of seconds, not {type(deadline_s).__name__}")
     if not deadline_s >= 0:
         raise ValueError(f"deadline_s counts from the submit, so it cannot be {deadline_s}")

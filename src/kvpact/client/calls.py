@@ -11,7 +11,8 @@ import math
 import threading
 from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
-from itertools import chain
+from itertools import chain, islice
+from typing import TypeVar
 
 from msgspec import msgpack
 
@@ -61,6 +62,8 @@ from kvpact.timing import HEARTBEAT_S, OVERDUE_S, RETRY_AFTER_S, SUSPECT_S
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
 
+T = TypeVar("T")
+
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Result).decode
 _KIND_INDEX = {kind: index for index, kind in enumerate(KINDS)}
@@ -79,7 +82,7 @@ class OpenCalls:
         self.slots = SlotClaims(slots)
         self.generations = generations
         self.open_matches = 0
-        self.closed = False
+        self.closing = self.closed = False
         self.halted = False  # the executor process has been ended
         self._torn = False  # `mend` was itself interrupted
         # An accepted call is in `undecided` until its verdict, then in `_ready` until it is taken.
@@ -96,6 +99,7 @@ class OpenCalls:
         self._waiting_bells: dict[Bell, bool] = {}  # True once rung
         self._spare_bells: list[Bell] = []
         self._ready_bell: Bell | None = None
+        self._may_be_announced = False  # it may have been rung since it was cleared
         self._fileno = -1
 
     @property
@@ -105,7 +109,7 @@ class OpenCalls:
 
     @property
     def lock(self) -> threading.RLock:
-        if self.reentered:
+        if self._lock._is_owned():  # type: ignore[attr-defined]
             raise RuntimeError("a signal handler that interrupts the executor may only close it")
         return self._lock
 
@@ -194,24 +198,18 @@ class OpenCalls:
 
     def poll(self, timeout_s: float | None) -> list[Completion]:
         if timeout_s != 0:
-            return self._await_some(timeout_s)
+            return self.wait(self._take_ready, timeout_s)
         try:
             hold_collections()
             with self.lock:
-                self._collect()
-                return self._take_ready()
+                try:
+                    self._collect(announces=False)
+                    return self._take_ready()
+                except BaseException:
+                    self.mend()
+                    raise
         finally:
             release_collections()
-
-    def _await_some(self, timeout_s: float | None) -> list[Completion]:
-        completions: list[Completion] = []
-
-        def take_some() -> bool:
-            completions.extend(self._take_ready())
-            return bool(completions)
-
-        self.wait(take_some, timeout_s)
-        return completions
 
     def take_all(self) -> list[Completion]:
         """Every completion not yet taken, except those that a waiting `result` will return."""
@@ -300,35 +298,41 @@ class OpenCalls:
 
         return self.wait(all_decided, timeout_s)
 
-    def wait(self, condition: Callable[[], bool], timeout_s: float | None) -> bool:
-        """Collect results until `condition`, which runs under the lock, holds."""
+    def wait(self, condition: Callable[[], T], timeout_s: float | None) -> T:
+        """Collect results until `condition`, which runs under the lock, holds. Gives its value."""
         wait_s = math.inf if timeout_s is None else min(timeout_s, MAX_WAIT_S)
         deadline_ns = self._now_ns() + wait_s * 1e9
-        with self.lock:
-            # Another thread may take our result and the doorbell with it; it then rings this one.
-            bell = self._spare_bells.pop() if self._spare_bells else self._system.new_bell()
+        # Another thread may take our result and the doorbell with it; it then rings this one.
+        bell: Bell | None = None
         try:
             while True:
                 with self.lock:
-                    if self._waiting_bells.pop(bell, False):
+                    if bell and self._waiting_bells.pop(bell, False):
                         bell.clear()
                     more = self._collect()
                     left_s = (deadline_ns - self._now_ns()) / 1e9
                     if (met := condition()) or (left_s <= 0 and not more) or self.closed:
                         return met
+                    if bell is None:
+                        spare = self._spare_bells
+                        bell = spare.pop() if spare else self._system.new_bell()
                     self._waiting_bells[bell] = False
                     if self._rung < self._written and self.words[REQUESTS_READ] < self._written:
                         self._rung = self._written
                         self.channel.request_bell.ring()
                 self._system.wait((self.channel.result_bell, bell), min(left_s, HEARTBEAT_S))
         finally:
-            with self.lock:
-                if self._waiting_bells.pop(bell, False):
-                    bell.clear()
-                if self.closed:
-                    bell.close()
-                else:
-                    self._spare_bells.append(bell)
+            if bell:
+                self._give_back(bell)
+
+    def _give_back(self, bell: Bell) -> None:
+        with self.lock:
+            if self._waiting_bells.pop(bell, False):
+                bell.clear()
+            if self.closed:
+                bell.close()
+            else:
+                self._spare_bells.append(bell)
 
     def fileno(self) -> int:
         with self.lock:
@@ -392,25 +396,27 @@ class OpenCalls:
 
     def disown(self) -> None:
         """Called in a forked child, to leave the executor and its open calls to the parent."""
-        self._lock, self.closed, self._ready_bell = threading.RLock(), True, None
+        self._lock, self._ready_bell = threading.RLock(), None
+        self.closing = self.closed = True
         self.words = memoryview(bytearray(self.words)).cast("Q")
         for calls in (self.undecided, self._ready, self._awaited):
             calls.clear()
         self._process.close()
 
-    def _collect(self) -> bool:
-        """Act on some results. True if more may be waiting."""
+    def _collect(self, announces: bool = True) -> bool:
+        """Act on some results. True if more may be waiting. A caller that takes completions next
+        need not have them announced, which would cost two system calls."""
         if self.closed:
             return False
         try:
             if self._torn:
                 self.mend()
-            return self._collect_some()
+            return self._collect_some(announces)
         except BaseException:
             self.mend()
             raise
 
-    def _collect_some(self) -> bool:
+    def _collect_some(self, announces: bool) -> bool:
         channel = self.channel
         channel.result_bell.clear()
         count = 0
@@ -434,8 +440,10 @@ class OpenCalls:
         self.words[RESULTS_READ] = self._read
         if count == MAX_POLL_CALLS:
             channel.result_bell.ring()
-        self._wake_waiters()
-        self._announce()
+        if self._waiting_bells:
+            self._wake_waiters()
+        if announces:
+            self._announce()
         return count == MAX_POLL_CALLS
 
     def _wake_waiters(self) -> None:
@@ -486,8 +494,7 @@ class OpenCalls:
     def _take_ready(self) -> list[Completion]:
         completions: list[Completion] = []
         room = MAX_POLL_BLOCKS
-        while self._ready and len(completions) < MAX_POLL_CALLS:
-            submission = next(iter(self._ready.values()))
+        for submission in [*islice(self._ready.values(), MAX_POLL_CALLS)] if self._ready else ():
             room -= len(submission._keys)
             if room < 0:
                 break
@@ -498,30 +505,30 @@ class OpenCalls:
 
     def _take(self, submission: Submission) -> Completion:
         try:
-            self._release(submission)
+            self._ready.pop(submission._handle, None)
+            self._awaited.pop(submission._handle, None)
+            kind, verdict, words = _KIND_INDEX[submission.kind], submission._codes, self.words
+            if submission.slots:
+                self.slots.release(submission._packed_slots, kind == records.RELOAD)
+            elif kind == records.MATCH:
+                self.open_matches -= 1
+            words[QUEUED + kind] -= len(verdict)
+            while verdict:  # one pass in C for each different code
+                rest = verdict.translate(None, verdict[:1])
+                words[OUTCOMES + kind * CODES + verdict[0]] += len(verdict) - len(rest)
+                verdict = rest
         except BaseException:
             self.mend()
             raise
         return Completion(submission)
-
-    def _release(self, submission: Submission) -> None:
-        self._ready.pop(submission._handle, None)
-        self._awaited.pop(submission._handle, None)
-        kind, verdict, words = _KIND_INDEX[submission.kind], submission._codes, self.words
-        if submission.slots:
-            self.slots.release(submission._packed_slots, kind == records.RELOAD)
-        self.open_matches -= kind == records.MATCH
-        words[QUEUED + kind] -= len(verdict)
-        while verdict:  # one pass in C for each different code
-            rest = verdict.translate(None, verdict[:1])
-            words[OUTCOMES + kind * CODES + verdict[0]] += len(verdict) - len(rest)
-            verdict = rest
 
     def _announce(self) -> None:
         """Keep `fileno` readable for as long as `poll` has something to return."""
         if self._ready_bell is None:
             return
         if self._ready:
+            self._may_be_announced = True
             self._ready_bell.ring()
-        else:
+        elif self._may_be_announced:
             self._ready_bell.clear()
+            self._may_be_announced = False

@@ -248,7 +248,9 @@ class Executor:
         that the slices were computed under."""
         try:
             hold_collections()
-            checked = checked_keys(keys)._replace(wanted=b"")  # as the keys that they came from
+            checked = checked_keys(keys)
+            if checked.wanted:  # exact keys count as the keys that they came from
+                checked = checked._replace(wanted=b"")
             if generation is not None and not isinstance(generation, str):
                 raise TypeError(f"a generation is a str or None, not {type(generation).__name__}")
             if not (if_absent or checked.pieces):
@@ -386,11 +388,16 @@ class Executor:
         after: Cursor | None = None,
     ) -> Submission:
         keys, lengths, joined, pieces, origin, wanted = checked
-        slots, packed = checked_slots(slots, len(keys) if kind <= RELOAD else 0, self.pool.slots)
+        count = len(keys)
+        slots, packed = (
+            checked_slots(slots, count, self.pool.slots) if kind <= RELOAD else ((), b"")
+        )
         deadline_ns = (
             0 if deadline_s is None else checked_deadline(deadline_s, self._system.now_ns())
         )
-        name = self._name(kind, op_id, label, checked)
+        if op_id is not None and label is not None:
+            raise TypeError("label= is for calls whose op_id is None")
+        name = self._name(kind, label, checked) if op_id is None else b""
         calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
             self._require_open()
@@ -404,7 +411,8 @@ class Executor:
                     self._undo_first_attempt(op_id, name, checked)
                 raise
             try:
-                calls.slots.take(packed, kind == RELOAD)
+                if packed:
+                    calls.slots.take(packed, kind == RELOAD)
                 # From here on the id or the name is used up, even if the call is refused.
                 if op_id is not None:
                     self._last_ids[kind] = op_id
@@ -414,15 +422,21 @@ class Executor:
                 submission = Submission(
                     calls, KINDS[kind], op_id, keys, slots, generations.name, generations.switches
                 )
-                pressure = self._pressure() or self._objection(origin, computed_under)
+                pressure = self._pressure()
+                if origin is not None or computed_under is not None:
+                    pressure = pressure or self._objection(origin, computed_under)
                 # Under overload new requests are turned away, so that those begun are served whole.
                 if words[TURNED_AWAY] and not (pieces or after):
                     block = self._conversations.identify(keys) if kind == MATCH else None
                     if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
                         pressure = pressure or Pressure.OVERLOADED
-                if pressure is None and self._has_room(kind, len(keys)):
-                    call = (generations.id, lengths, joined, pieces, packed, wanted, after)
-                    submit = Submit(kind, number, name, *call, generations.draw, deadline_ns)
+                if pressure is None and (
+                    words[QUEUED + kind] + count <= self._limit or self._has_room(kind, count)
+                ):
+                    submit = Submit(
+                        kind, number, name, generations.id, lengths, joined, pieces, packed,
+                        wanted, after, generations.draw, deadline_ns,
+                    )  # fmt: skip
                     if calls.accept(submission, submit):
                         return submission
                 calls.slots.release(packed, kind == RELOAD)
@@ -444,12 +458,8 @@ class Executor:
             number = None if op_id is None else agreed_id(op_id)
             self._calls.send(Repeated(Submit(OFFLOAD, number, name, *call)))
 
-    def _name(self, kind: int, op_id: int | None, label: Label, keys: Keys) -> bytes:
-        """A digest of the kind, the keys and the label. It is empty for a call with an id."""
-        if op_id is not None:
-            if label is not None:
-                raise TypeError("label= is for calls whose op_id is None")
-            return b""
+    def _name(self, kind: int, label: Label, keys: Keys) -> bytes:
+        """For a call without an id: a digest of the kind, the keys and the label."""
         if label is None and len(self.ranks) > 1:
             raise ValueError(
                 "in a replica of several ranks a call needs an op_id or a label=, such as the "
@@ -476,13 +486,13 @@ class Executor:
         return not queued or queued + blocks <= limit
 
     def _require_open(self) -> None:
-        if self._calls.halted or not self._close.alive:
+        if self._calls.halted or self._calls.closing:
             raise RuntimeError("the executor is closed, or belongs to this process's parent")
 
     def _pressure(self) -> Pressure | None:
         if pressure := _STATE_PRESSURE[self._calls.state()]:
             return pressure
-        return Pressure.WRONG_GENERATION if self._switching else None
+        return Pressure.WRONG_GENERATION if self._switched < self._asked else None
 
     def _obstacle(self) -> str:
         """Why work would be refused or fail, in words. Empty if the rank is ready."""
@@ -516,6 +526,7 @@ def _checking_name(
 
 def _shut(calls: OpenCalls) -> list[Completion]:
     try:
+        calls.closing = True
         calls.cancel_all(VERDICT_S + GOSSIP_S)
         calls.stop(SUSPECT_S)
     finally:

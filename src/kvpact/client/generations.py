@@ -42,6 +42,7 @@ class Generations:
         self._names: set[str] = set()  # that it has had
         self._visits: set[int] = set()  # since the last switch. A peer's restart begins another
         self._left_visits: set[int] = set()
+        self._last_current: bytes | None = None  # an origin, which nearly every call has
         self.switch(name)
 
     def matched(self, visit: int) -> None:
@@ -49,8 +50,12 @@ class Generations:
 
     def is_current(self, origin: bytes) -> bool:
         """Whether keys with this origin may be used."""
-        visits, named = memoryview(origin[:-ID_BYTES]).cast("I"), origin[-ID_BYTES:]
-        return named == self.id and self._left_visits.isdisjoint(visits)
+        if origin != self._last_current:
+            visits, named = memoryview(origin[:-ID_BYTES]).cast("I"), origin[-ID_BYTES:]
+            if not (named == self.id and self._left_visits.isdisjoint(visits)):
+                return False
+            self._last_current = origin
+        return True
 
     def check_fresh(self, name: str | None) -> None:
         if name in self._names:
@@ -64,6 +69,7 @@ class Generations:
     def switch(self, name: str | None) -> None:
         """No call is open. None takes a private name, which no other replica has. An exception may
         end it at any line, and work is then refused until it has run again."""
+        self._last_current = None
         self._left_visits |= self._visits
         self._visits.clear()
         self.switches += 1

@@ -96,8 +96,10 @@ class HostPool:
         return {slot for claims in _living(self._claims) for slot in claims.taken(slots)}
 
     def _watch(self, claims: SlotClaims) -> None:
-        self._claims.append(own := weakref.ref(claims))
-        claims.others = partial(_living, self._claims, own)
+        self._claims.append(weakref.ref(claims))
+        for own in self._claims if len(self._claims) > 1 else ():
+            if each := own():
+                each.others = partial(_living, self._claims, own)
 
     def __getitem__(self, slot: int) -> memoryview:
         if len(self.spans) > 1:

@@ -54,8 +54,7 @@ log = logging.getLogger(__name__)
 
 
 class Linux:
-    def now_ns(self) -> int:
-        return time.monotonic_ns()
+    now_ns = staticmethod(time.monotonic_ns)
 
     def random_bytes(self, count: int) -> bytes:
         return os.urandom(count)

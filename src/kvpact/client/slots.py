@@ -16,13 +16,13 @@ class SlotClaims:
 
     def __init__(self, slots: int) -> None:
         self._users = array("i", bytes(4 * slots))  # the offloads of each, or -1 for a reload
-        self.others: Callable[[], Iterable[SlotClaims]] = tuple  # of the same pool's executors
+        self.others: Callable[[], Iterable[SlotClaims]] | None = None  # of the same pool
 
     def take(self, slots: bytes, reload: bool) -> None:
         """Raises ValueError, with nothing taken, if a slot is in use."""
         taken = count_users(self._users, slots, -1 if reload else 1, True)
         if 4 * taken == len(slots):
-            return self._check_others(slots, reload)
+            return self._check_others(self.others(), slots, reload) if self.others else None
         self.release(slots[: 4 * taken], reload)
         *earlier, slot = array("I", slots[: 4 * taken + 4])
         if slot in earlier:
@@ -31,9 +31,9 @@ class SlotClaims:
             )
         raise SlotInUseError(f"slot {slot} is in use until its completion is taken")
 
-    def _check_others(self, slots: bytes, reload: bool) -> None:
+    def _check_others(self, others: "Iterable[SlotClaims]", slots: bytes, reload: bool) -> None:
         """It comes after the claim, so of two threads that race at least one sees the other."""
-        for other in self.others():
+        for other in others:
             if (slot := first_in_use(other._users, slots, reload)) >= 0:
                 self.release(slots, reload)
                 raise SlotInUseError(f"slot {slot} is in use by another executor of this pool")
