@@ -16,6 +16,18 @@ scripts pass.
 
 **Cost.** On a disk, a page that is used again has to be mapped again.
 
-**What is left.** ZFS has no such attribute, and btrfs copies once more after each snapshot. No space can be set aside for that, and a
-write through a mapping has no way to fail but a signal. Writing the ledger by system calls would turn it into an error, but could then not even
-record a withdrawal. That was not tried.
+**What was left.** ZFS has no such attribute, and btrfs copies once more after each snapshot. No space can be set aside for that, and a
+write through a mapping has no way to fail but a signal.
+
+**How it ended.** The node now catches that signal, and maps its three files again with `MAP_PRIVATE` (`node/volume/detaching.py`). That
+copies nothing and keeps every block. The files stay as a kill would have left them, which a start already handles. Two surprises:
+
+- When the kernel writes to such a page for `recvmsg`, the call fails with `EFAULT` and no signal comes. The pump then writes to the
+  pages itself, and tries again.
+- A tmpfs needs room even to read a hole, so there the holes become anonymous memory.
+
+Writing the ledger by system calls was weighed, and would have left the arena. Starting again without the directory would lose every block.
+
+`tests/store/test_full_file_system.py` stages it with holes in a full tmpfs. On a real btrfs of 300 MB, after a snapshot and with no space
+left, the node served all 40 blocks, 10 from before and 30 from after. Killed and started on the still full disk, it served the 10.
+ZFS was not tried.

@@ -146,6 +146,19 @@ def test_a_retirement_holds_when_only_one_disk_is_left_of_the_node(cluster, own_
     )
 
 
+def test_a_generation_that_is_only_on_disks_is_listed_until_it_is_retired(cluster, capsys):
+    node = cluster.node("1MiB", *disk_flags(quiet_folder(cluster)))
+    Stored(replica := cluster.replica(2), 8)
+    replica.close()
+    stop(node)
+    node.start()
+    eventually(lambda: node.stats().drives_well)
+    listing = ["status", "--identities", "--json", "--store", cluster.store]
+    assert main(listing) == 0 and '"blocks":8' in capsys.readouterr().out
+    assert main(["retire", "g1", "--store", cluster.store]) == 0
+    assert main(listing) == 0 and '"blocks"' not in capsys.readouterr().out
+
+
 def test_a_mix_of_nodes_folders_is_refused_and_left_alone(cluster):
     root = quiet_folder(cluster)
     for name in "ab":

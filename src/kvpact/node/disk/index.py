@@ -4,11 +4,13 @@ It keeps the entries packed as the summaries have them, since an object for each
 times the memory. Every search consults the log, so no revoked block is found, whenever either came.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 from kvpact.keys.identity import ID_BYTES
-from kvpact.node.disk.layout import ENTRY, WRITE, Change, Entry, Region
+from kvpact.node.disk.layout import ENTRY, HOLDING, WRITE, Change, Entry, Region
+from kvpact.node.index.published import Holding
 from kvpact.node.memory._native import IdTable
 from kvpact.protocol.revocations import Log
 
@@ -37,6 +39,7 @@ class DriveIndex:
     def __init__(self, revoked: Log) -> None:
         self.blocks = 0  # revoked ones too, since they keep their space
         self.evicted = 0  # blocks, so far
+        self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         self._revoked = revoked
         self._groups: dict[Region, list[_Group]] = {}
         self.last_markable = 0.0  # of the regions' numbers
@@ -103,6 +106,7 @@ class DriveIndex:
         """Forgets that write, if it is listed."""
         if place := next(self._places(WRITE.pack(block, stamp)), None):
             group, at = place
+            self._count(group.entries[at : at + ENTRY.size], -1)
             group.entries = group.entries[:at] + group.entries[at + ENTRY.size :]
             del group.marks[at // ENTRY.size]
             self._unlist(block, group)
@@ -133,9 +137,18 @@ class DriveIndex:
             log.has_withdrawals and log.is_withdrawn(entry.stamp)
         )
 
+    def _count(self, entries: bytes, sign: int) -> None:
+        for (generation, identity, size), count in Counter(HOLDING.iter_unpack(entries)).items():
+            holding = self.holdings.setdefault((generation, identity), Holding())
+            holding.stored_bytes += sign * count * size
+            holding.blocks += sign * count
+            self.blocks += sign * count
+            if not holding.blocks:
+                del self.holdings[generation, identity]
+
     def _fill(self, group: _Group, entries: bytes) -> None:
         ids = _ids(entries)
-        self.blocks += len(ids)
+        self._count(entries, 1)
         if not self.holds_any(ids) and len(set(ids)) == len(ids):  # the usual case, at less cost
             group.entries = entries + group.entries
             group.marks = bytearray(len(ids)) + group.marks
@@ -150,11 +163,11 @@ class DriveIndex:
             self._newest.put(block, group)
 
     def _empty(self, group: _Group) -> None:
+        self._count(group.entries, -1)
         ids, group.entries = _ids(group.entries), b""
         group.marks.clear()
         self.evicted += len(ids)
         if self._earlier.keys().isdisjoint(ids):
-            self.blocks -= len(ids)
             return self._newest.remove(b"".join(ids))
         for block in ids:
             self._unlist(block, group)
@@ -168,4 +181,3 @@ class DriveIndex:
             self._newest.remove(block)
         if groups:
             self._earlier[block] = groups
-        self.blocks -= 1

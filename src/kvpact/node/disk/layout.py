@@ -34,6 +34,7 @@ LONG_HASH_BYTES = 256 << 10  # worth giving up the GIL for, and waiting to get i
 
 ENTRY = struct.Struct("<16sQ16s16sQB?16sIIII")
 WRITE = struct.Struct("<16sQ")  # what an entry begins with
+HOLDING = struct.Struct("<24x16s16sQ34x")  # its generation, identity and size
 _EXTENT = struct.Struct("<56xQB29xI")  # its size, ranks and sector
 _LABEL = struct.Struct("<8sI16sQQQ")  # MAGIC and VERSION come first, in every version
 _HEADER = struct.Struct("<QIIIQQdd")  # as `Header`, but with the number of entries for their bytes

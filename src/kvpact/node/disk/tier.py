@@ -5,8 +5,10 @@ change, so such a copy is right unless it is damaged or revoked. A read checks t
 search the second. Whatever else befalls a drive, it can only hold too little.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from math import inf
+from operator import attrgetter
 from random import Random
 
 from kvpact.node.disk.bay import Bay, Spot, find
@@ -16,6 +18,7 @@ from kvpact.node.disk.reader import Reader, Stream
 from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.writer import Writer
 from kvpact.node.index.index import Index
+from kvpact.node.index.published import Holding
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.timing import SWEEP_S
@@ -76,6 +79,21 @@ class Tier:
         stats.disk_blocks = sum(bay.index.blocks for bay in bays)
         stats.disk_evicted = sum(bay.index.evicted for bay in bays)
         stats.disk_lifetime_bytes = sum(bay.drive.lifetime_bytes for bay in bays if bay.drive)
+
+    def holdings(self) -> dict[tuple[bytes, bytes], Holding]:
+        """As `Published.holdings`. The tiers overlap, so each counts where it has the most."""
+        published, on_disks = (
+            self._index.published,
+            defaultdict[tuple[bytes, bytes], Holding](Holding),
+        )
+        for bay in self._bays:
+            for key, holding in bay.index.holdings.items():
+                if key[0] not in published.revoked.retired:
+                    on_disks[key].blocks += holding.blocks
+                    on_disks[key].stored_bytes += holding.stored_bytes
+        for key, holding in published.holdings.items():
+            on_disks[key] = max(holding, on_disks[key], key=attrgetter("blocks"))
+        return dict(on_disks)
 
     def save(self, records: Iterable[Record]) -> None:
         """Begins to add them to every drive's log."""

@@ -48,7 +48,9 @@ from kvpact.protocol.messages import (
     decode_request,
 )
 from kvpact.protocol.revocations import split_entries
-from kvpact.timing import RECOVERY_S, SWEEP_S
+from kvpact.timing import NODE_SILENCE_S, OVERDUE_S, RECOVERY_S, SWEEP_S
+
+SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save a revocation
 
 
 class Desk(NamedTuple):
@@ -181,11 +183,14 @@ class Session(Channel):
         except ValueError as error:
             raise ProtocolError(str(error)) from None
         logs.add(self.store_id, entries)
-        self.attempt(partial(self._confirm, request.id, entries))
+        self.attempt(partial(self._confirm, request.id, entries, self.node.loop.now))
 
-    def _confirm(self, request_id: int, entries: list[bytes], may_wait: bool) -> bool:
+    def _confirm(
+        self, request_id: int, entries: list[bytes], asked_s: float, may_wait: bool
+    ) -> bool:
         logs, answer = self._desk.logs, Answer(request_id)
         if logs.of(self.store_id).lacks(entries):
+            may_wait |= 0 < self.node.loop.now - asked_s < SYNC_WAIT_S
             if may_wait and logs.awaits_drives:
                 return False
             is_in_force = logs.are_in_force(entries)
@@ -202,7 +207,8 @@ class Session(Channel):
                 self.send(desk.stats())
             case AskIdentities():
                 uses = [client.use for client in node.clients if client.use]
-                self.send(desk.uses.report(request, index.published.holdings, uses, index.clock_s))
+                holdings = node.tier.holdings() if node.tier else index.published.holdings
+                self.send(desk.uses.report(request, holdings, uses, index.clock_s))
             case Unsupported():
                 self.send(request)
             case _ if node.member and self.store_id:
