@@ -54,9 +54,13 @@ def replay(tmp_path, times_ms, faults, *options, env=None):
 
 
 @pytest.mark.timeout(240)
-@pytest.mark.parametrize("keys", ["--ids=matches", "--plain-keys"])
-def test_a_replay_keeps_every_promise(tmp_path, keys):
-    report, broken = replay(tmp_path, range(0, 60_000, 50), FAULTS, keys, "--replica-machines=3")
+@pytest.mark.parametrize(
+    ("keys", "machines"), [("--ids=matches", 3), ("--plain-keys", 3), ("--ids=matches", 1)]
+)
+def test_a_replay_keeps_every_promise(tmp_path, keys, machines):
+    faults = FAULTS if machines > 1 else FAULTS.replace("rank:1.2", "rank:1.2 from=store")
+    options = keys, f"--replica-machines={machines}"
+    report, broken = replay(tmp_path, range(0, 60_000, 50), faults, *options)
     assert broken == {} and report["faults"] == 14
     assert min(report["checks"][rule]["checked"] for rule in ("other_write", "unreadable")) > 1000
 

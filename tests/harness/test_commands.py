@@ -279,7 +279,9 @@ def test_faults_are_recorded_as_they_really_held(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("ids", "machines"), [("matches", 5), ("none", 5)])
+@pytest.mark.parametrize(
+    ("ids", "machines"), [("matches", 5), ("none", 5), ("none", 1), ("matches", 2)]
+)
 def test_random_faults_break_no_promise(ids, machines):
     shape = f"--replicas 2 --ranks 5 --replica-machines {machines}"
     report = bench(f"{shape} --seconds 42 --faults random:2 --ids {ids}")
@@ -327,8 +329,9 @@ def test_a_deadline_ends_reads_that_a_paused_node_holds_up():
 
 
 @pytest.mark.slow
-def test_the_drill_of_a_rank_crash():
-    output = kvpact(f"drill rank-crash {APART} --slice-bytes 64KiB").stdout
+@pytest.mark.parametrize("ranks", [APART, "--ranks 3"])
+def test_the_drill_of_a_rank_crash(ranks):
+    output = kvpact(f"drill rank-crash {ranks} --slice-bytes 64KiB").stdout
     assert output.count("slices written") == output.count("failed after") == 3
 
 

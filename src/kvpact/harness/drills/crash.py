@@ -3,6 +3,8 @@
 The rank's scheduler is paused just before an offload, so that its peers write their slices
 without it, and is then killed. Both replicas reload that key from then on. A block offloaded just
 before each crash must hit, which shows that the replica was whole and that reloads work.
+
+An executor moves nothing before all its ranks have called. So only other machines write slices.
 """
 
 import math
@@ -60,9 +62,10 @@ def _measures(result: Result, kill: Fault) -> list[Measure]:
     hits = np.count_nonzero(tries & hit)
     controls = np.count_nonzero(reloads & hit & (blocks["key"] == FIRST_CONTROL_KEY + rank))
     written, freed_s = _slices_and_freeing(result, kill)
+    elsewhere = ranks - len(result.history.plan.machine_ranks(0, rank))
     who = f"rank {rank}{' (leader)' if rank == 0 else ''}"
     return [
-        Measure(f"{who}: slices written", f"{written}", f"{ranks - 1}", written == ranks - 1),
+        Measure(f"{who}: slices written", f"{written}", f"{elsewhere}", written == elsewhere),
         Measure(
             "  survivors report",
             f"{verdict} after {reported_s * 1000:.0f} ms",
