@@ -65,6 +65,7 @@ from kvpact.agreement.messages import (
 )
 from kvpact.agreement.saved import Memory, Saved, State
 from kvpact.agreement.seal import Seal
+from kvpact.agreement.sole import SoleCalls
 from kvpact.protocol import codes
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, OVERDUE_S, PROPOSER_STAGGER_S, SUSPECT_S
 
@@ -110,7 +111,7 @@ class Member:
         self._seats = [b""] * size
         self._incarnations = [self.incarnation if r in ranks else 0 for r in range(size)]
         self._serial = 0  # of the ticket on offer; it rises once a roster has named that ticket
-        self._calls = Calls(self.events)
+        self._calls = (SoleCalls if self.is_sole else Calls)(self.events)
         self._leader: Leader | None = None  # on the leading member, while RUNNING
         self._seal: Seal | None = None  # while SEALING
         self._endings = Endings(self.rank, self.incarnation)
@@ -188,7 +189,7 @@ class Member:
 
     def expect(self, call: Operation | Offer, called_s: float) -> None:
         """Some of its ranks have made the call, the first of them at that time."""
-        if self.phase is RUNNING and not self.is_sole:
+        if self.phase is RUNNING:
             self._calls.expect(call)
             self._called_s = min(self._called_s, called_s)
 

@@ -26,6 +26,8 @@ _UNPROVEN = bytes.maketrans(codes.whole(codes.STAGED), codes.whole(codes.INCOMPL
 def combine(votes: list[Vote]) -> tuple[bytes, bytes]:
     """The verdict on each block and the write that it speaks of, given every member's vote."""
     first = votes[0]
+    if len(votes) == 1 and not first.checksums:  # so there is nothing to compare
+        return first.codes.translate(_UNPROVEN), first.stamps
     if any(v.digest != first.digest or len(v.codes) != len(first.codes) for v in votes):
         return codes.whole(codes.PEER_MISMATCH), b""
     distinct = {v.codes for v in votes}

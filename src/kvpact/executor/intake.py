@@ -123,7 +123,7 @@ class Intake:
         gathering, member = self.gathering, self._member
         for failure in gathering.failures:
             kind, name = failure.key
-            if failure.is_first and not member.is_sole:
+            if failure.is_first:
                 member.decline(_agreed(failure.key), failure.code)
             for index, handle in failure.handles.items():
                 if isinstance(name, bytes):
