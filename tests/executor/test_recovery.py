@@ -38,8 +38,8 @@ class Machine:
             self.channels[rank] = channel
 
     def successor(self, ranks, nodes):
-        links = Schedulers({rank: self.channels[rank] for rank in sorted(ranks)}).links
-        return Recovery(Outcomes(self.shared), nodes, links)
+        schedulers = Schedulers({rank: self.channels[rank] for rank in sorted(ranks)})
+        return Recovery(Outcomes(self.shared), nodes, schedulers)
 
     def ring(self, rank):
         results, position = [], 0
@@ -90,7 +90,7 @@ def test_all_ranks_and_the_nodes_get_one_verdict(has_all_ranks, monkeypatch):
                     in_log.add(op_id)
                     outcomes.put(op_id, outcome(op_id, STORED))
                     nodes.learn((77, 0, op_id), STORED)
-                    schedulers.deliver(outcome(op_id).handles, Done(0, STORED))
+                    schedulers.deliver(outcome(op_id).handles, STORED, None, b"")
                     outcomes.remove(op_id)
         for risk in (0.2, 0.2, 0.2, 0):
             left = [rank for rank in RANKS if rank not in said]

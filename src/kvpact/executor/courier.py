@@ -8,6 +8,7 @@ from msgspec import msgpack
 
 from kvpact.backends.slices import Slots
 from kvpact.executor.recovery import Recovery
+from kvpact.executor.scheduler import Schedulers
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.outcomes import Outcomes
@@ -44,7 +45,7 @@ class Courier:
             scheduler=shared.words[NAME],
             log_copy=log_copy,
         )
-        Recovery(Outcomes(shared), self._transfers.verdicts, ()).pass_on()
+        Recovery(Outcomes(shared), self._transfers.verdicts, Schedulers({})).pass_on()
         self._transfers.verdicts.abstain()
 
     def turn(self) -> float | None:

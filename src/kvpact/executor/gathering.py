@@ -53,6 +53,8 @@ class Gathering:
         self._size, self._all = size, (1 << size) - 1
         self._peer_timeout_s = peer_timeout_s
         self._failed_names: OrderedDict[Key, Call] = OrderedDict()
+        # Of the calls that have waited and not failed: how many there were, and each rank made.
+        self._begun, self._made = 0, [0] * size
         # By kind and rank: its last id, and the calls with later ones that other ranks have made.
         self._last_ids = [[NO_ID] * size for _ in range(KINDS)]
         self._ahead = [[deque[Call]() for _ in range(size)] for _ in range(KINDS)]
@@ -69,6 +71,18 @@ class Gathering:
         """No call up to this id can still become an operation."""
         return min(self._last_ids[kind])
 
+    def awaits(self, index: int) -> bool:
+        """Whether some call waits for that rank."""
+        return self._made[index] < self._begun
+
+    def pass_together(self, kind: int, op_id: int | None, name: bytes) -> bool:
+        """All ranks have come to one call. False if each must go through `take` or `refuse`."""
+        if self.waiting or (kind, name) in self._failed_names:
+            return False
+        if op_id is not None:
+            self._last_ids[kind] = [op_id] * self._size
+        return True
+
     def take(self, index: int, handle: int, submit: Submit, deadline_s: float, now: float) -> Call:
         """The call is an operation if it now has neither `missing` nor `code`."""
         call = self._reach(index, submit.kind, submit.op_id, submit.name)
@@ -84,6 +98,7 @@ class Gathering:
             return call
         call.handles[index], call.slots[index] = handle, slots
         call.draw ^= draw
+        self._made[index] += 1
         if deadline_s < call.deadline_s:
             call.deadline_s = deadline_s
             if submit.kind != MATCH:  # which gives the caller its keys, however late
@@ -113,6 +128,9 @@ class Gathering:
         del self.waiting[call.key]
         handles = {index: handle for index, handle in enumerate(call.handles) if handle}
         self.failures.append(Failure(call.key, code, handles, True))
+        self._begun -= 1
+        for index in handles:
+            self._made[index] -= 1
         call.code, call.submit, call.handles, call.slots = code, None, [], []
         if call.missing and isinstance(call.key[1], bytes):
             self._remember(call)
@@ -168,6 +186,7 @@ class Gathering:
 
     def _begin(self, index: int, key: Key) -> Call:
         size = self._size
+        self._begun += 1
         call = self.waiting[key] = Call(key, self._all ^ 1 << index, [0] * size, [b""] * size)
         return call
 

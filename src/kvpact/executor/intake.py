@@ -1,24 +1,34 @@
 """Reads the schedulers' requests. It has their calls gathered, hands on those that all have made,
-and tells the ranks and the peers of those that have failed."""
+and tells the ranks and the peers of those that have failed.
 
-from collections.abc import Callable
-from itertools import chain, takewhile
+Ranks usually make the same calls in the same order. So a call stays in its ring until every rank
+has one, and if those are alike they are taken in one step. Calls are gathered one by one only if
+they differ, or at the next tick.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import reduce
+from itertools import chain, compress, takewhile
 from math import inf
+from operator import attrgetter, xor
 
 from msgspec import msgpack
 
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import KINDS, RUNNING, Offer, Operation
-from kvpact.executor.gathering import Gathering, Key
+from kvpact.executor.gathering import Call, Gathering, Key
 from kvpact.executor.operations.life import Operations
-from kvpact.executor.scheduler import SchedulerLink, Schedulers
-from kvpact.ipc.channel import REQUESTS_READ, STOPPED
-from kvpact.ipc.records import Cancel, Done, Refused, Repeated, Request, Submit
+from kvpact.executor.scheduler import Head, SchedulerLink, Schedulers
+from kvpact.ipc.channel import STOPPED
+from kvpact.ipc.records import Cancel, Done, Refused, Repeated, Request, Submit, is_call
 from kvpact.protocol import codes
 
 MAX_REQUESTS_A_TURN = 256  # of one rank
 
 _decode = msgpack.Decoder(Request).decode
+_OWN = ("slots", "draw", "deadline_ns")  # in which the ranks' calls may differ
+_own = attrgetter(*_OWN)
+_common = attrgetter(*(name for name in Submit.__struct_fields__ if name not in _OWN))
 
 
 class Intake:
@@ -32,26 +42,49 @@ class Intake:
         on_stop: Callable[[int], None],
     ) -> None:
         """`on_stop` is given a rank that closes."""
-        self._links = schedulers.links
+        self._schedulers, self._links = schedulers, schedulers.links
+        self._unread: list[Head | None] = []  # as the last turn left them
         self.gathering = Gathering(len(self._links), peer_timeout_s)
         self._member = member
         self._operations = operations
         self._now_ns = now_ns
         self._on_stop = on_stop
         self._ticked_s = -inf
+        self._is_behind = False  # with what it should have read before the last tick
         failed = [link.unpaired.all() for link in self._links]
         self.gathering.recall(failed)
         for name in dict.fromkeys(chain(*failed)):
             member.decline(Offer(*name))
 
-    def read(self, now: float) -> None:
-        """Act on some of the requests that wait."""
-        for link in self._links:
-            if found := link.read_request(link.read_to):
-                self._read_from(link, found, now)
-        if self.gathering.due_s <= now:
-            self.gathering.meet_deadlines(now)
-        if self.gathering.failures:
+    @property
+    def idle(self) -> bool:
+        return not (self.gathering.waiting or any(self._unread))
+
+    @property
+    def has_news(self) -> bool:
+        return self._schedulers.heads() != self._unread
+
+    def read(self, now: float, ticks: bool) -> None:
+        """Act on some of the requests that wait. `ticks` says that `tick` follows."""
+        running, gathering = self._member.phase is RUNNING, self.gathering
+        leave_none, self._is_behind = ticks or self._is_behind, False
+        for _ in range(MAX_REQUESTS_A_TURN):
+            heads = self._unread = self._schedulers.heads()
+            if not (found := list(filter(None, heads))):
+                break
+            has_all = len(found) == len(heads)
+            if has_all and running and self._take_together(found, now):
+                continue
+            if not self._take_singly(heads, not running or (leave_none and not has_all), now):
+                if not has_all:
+                    break
+                self._take_one(self._links[0], found[0], now)  # so the others are awaited
+        else:
+            self._is_behind = leave_none
+            self._links[0].channel.request_bell.ring()
+        if gathering.due_s <= now:
+            gathering.meet_deadlines(now)
+        if gathering.failures:
             self._tell_failures()
 
     def tick(self, now: float) -> None:
@@ -66,35 +99,72 @@ class Intake:
             self.gathering.fail(call, codes.REPLICA_INCOMPLETE)
         self._tell_failures()
 
-    def _read_from(self, link: SchedulerLink, found: tuple[bytes, int], now: float) -> None:
+    def _take_together(self, heads: Sequence[Head], now: float) -> bool:
+        """False unless they are all the same call, or all turn the same call away."""
+        records, handles = zip(*heads, strict=True)
+        first, schedulers = _decode(records[0]), self._schedulers
+        if type(first) is Refused and first.by_all and not first.name:
+            if len(set(records)) > 1 or not self.gathering.pass_together(
+                first.kind, first.op_id, b""
+            ):
+                return False
+            self._operations.welcome.offered()
+            schedulers.advance_all(handles)
+            return True
+        submits = [first, *map(_decode, records[1:])]
+        if type(first) is not Submit or len(set(map(type, submits))) > 1:
+            return False
+        alike = list(map(_common, submits)).count(_common(first)) == len(submits)
+        if not (alike and self.gathering.pass_together(first.kind, first.op_id, first.name)):
+            return False
+        slots, draws, deadlines_ns = zip(*map(_own, submits), strict=True)
+        by_s = self._on_loop(min(filter(None, deadlines_ns)), now) if any(deadlines_ns) else inf
+        key = (first.kind, first.name if first.op_id is None else first.op_id)
+        call = Call(key, 0, list(handles), list(slots), first, now, by_s, reduce(xor, draws))
+        if not (first.pieces or first.after):
+            self._operations.welcome.offered()
+        schedulers.advance_all(handles)
+        schedulers.take_all(call)
+        self._operations.take(call)
+        return True
+
+    def _take_singly(self, heads: Sequence[Head | None], all_of_them: bool, now: float) -> bool:
+        """Those that must not wait. Returns whether there were any."""
+        took_any, awaits = False, self.gathering.awaits
+        for link, head in zip(compress(self._links, heads), filter(None, heads), strict=True):
+            if all_of_them or not is_call(head[0]) or awaits(link.index):
+                self._take_one(link, head, now)
+                took_any = True
+        return took_any
+
+    def _take_one(self, link: SchedulerLink, head: Head, now: float) -> None:
         """A successor ends the calls that this executor took, but knows nothing of other requests.
         So those count as read only once they are acted on."""
-        for _ in range(MAX_REQUESTS_A_TURN):
-            request = _decode(found[0])
-            handle = link.read_to = found[1]
-            if type(request) is Submit:
-                link.words[REQUESTS_READ] = handle
-                self._take(link, handle, request, now)
-            else:
-                self._act(link, request)
-                link.words[REQUESTS_READ] = handle
-            if not (following := link.read_request(handle)):
-                return
-            found = following
-        link.channel.request_bell.ring()
+        request, handle = _decode(head[0]), head[1]
+        if type(request) is Submit:
+            self._schedulers.advance(link.index, handle)
+            self._gather(link.index, handle, request, now)
+        else:
+            self._act(link, request)
+            self._schedulers.advance(link.index, handle)
 
-    def _take(self, link: SchedulerLink, handle: int, submit: Submit, now: float) -> None:
-        if not (link.index or submit.pieces or submit.after):
+    def _gather(self, index: int, handle: int, submit: Submit, now: float) -> None:
+        if not (index or submit.pieces or submit.after):
             self._operations.welcome.offered()
         if self._member.phase is not RUNNING:
-            self.gathering.refuse(link.index, submit.kind, submit.op_id, submit.name)
-            return link.write(Done(handle, codes.whole(codes.REPLICA_INCOMPLETE)))
-        if link.observer:
-            link.observer.taken(handle, submit.kind)
-        by_s = now + (submit.deadline_ns - self._now_ns()) / 1e9 if submit.deadline_ns else inf
-        call = link.open[handle] = self.gathering.take(link.index, handle, submit, by_s, now)
+            self.gathering.refuse(index, submit.kind, submit.op_id, submit.name)
+            return self._schedulers.write(
+                index, Done(handle, codes.whole(codes.REPLICA_INCOMPLETE))
+            )
+        by_s = self._on_loop(submit.deadline_ns, now) if submit.deadline_ns else inf
+        call = self.gathering.take(index, handle, submit, by_s, now)
+        self._schedulers.take(index, handle, call)
         if not (call.missing or call.code):
             self._operations.take(call)
+
+    def _on_loop(self, time_ns: int, now: float) -> float:
+        """A time of the schedulers' clock."""
+        return now + (time_ns - self._now_ns()) / 1e9
 
     def _act(self, link: SchedulerLink, request: Request) -> None:
         if type(request) is Refused:
@@ -105,8 +175,9 @@ class Intake:
             else:
                 self.gathering.refuse(link.index, request.kind, request.op_id, request.name)
         elif type(request) is Cancel:
-            handles = [*link.open] if request.handle is None else [request.handle]
-            for call in filter(None, map(link.open.get, handles)):
+            calls = self._schedulers.open[link.index]
+            handles = [*calls] if request.handle is None else [request.handle]
+            for call in filter(None, map(calls.get, handles)):
                 if call.missing or call.code:
                     self.gathering.fail(call, codes.CANCELLED)
                 else:
@@ -129,7 +200,7 @@ class Intake:
                 if isinstance(name, bytes):
                     self._links[index].unpaired.add(kind, name)
                 if handle:
-                    self._links[index].write(Done(handle, codes.whole(failure.code)))
+                    self._schedulers.write(index, Done(handle, codes.whole(failure.code)))
         gathering.failures.clear()
         for kind in range(KINDS):
             member.skip((kind, gathering.passed(kind)))

@@ -56,8 +56,9 @@ def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]])
             from kvpact.metrics.executor import ExecutorMetrics
             from kvpact.metrics.server import serve_scrapes
 
-            link.observer = ExecutorMetrics(config, channel, lambda: service.schedulers.readiness)
-            serve_scrapes(socket.socket(fileno=fds.metrics), link.observer)
+            metrics = ExecutorMetrics(config, channel, lambda: service.schedulers.readiness)
+            service.schedulers.observers[link.index] = metrics
+            serve_scrapes(socket.socket(fileno=fds.metrics), metrics)
 
     def note(use: cores.CoreUse) -> None:
         service.starved = use.wanted > STARVED_SHARE
@@ -115,7 +116,7 @@ def _watch(loop: Loop, service: Service, watching_ns: int, until_s: float) -> bo
     """
     while True:
         watching = time.monotonic_ns() < watching_ns
-        sleep_s = 0 if service.schedulers.has_requests else until_s - loop.now
+        sleep_s = 0 if service.has_requests else until_s - loop.now
         if loop.run_once(min(sleep_s, SUBMIT_S) if watching else sleep_s):
             return watching
         if not watching or sleep_s <= SUBMIT_S:

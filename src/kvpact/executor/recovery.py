@@ -4,9 +4,7 @@
 this too may be cut short at any step.
 """
 
-from collections.abc import Sequence
-
-from kvpact.executor.scheduler import SchedulerLink
+from kvpact.executor.scheduler import Schedulers
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.channel import EPOCH
 from kvpact.ipc.outcomes import Outcomes
@@ -16,12 +14,12 @@ from kvpact.protocol import codes
 
 
 class Recovery:
-    def __init__(
-        self, outcomes: Outcomes, verdicts: Verdicts, links: Sequence[SchedulerLink]
-    ) -> None:
+    def __init__(self, outcomes: Outcomes, verdicts: Verdicts, schedulers: Schedulers) -> None:
         self._outcomes = outcomes
         self._verdicts = verdicts
-        self._taken = {link: link.read_to for link in links}  # by predecessors, and not yet ended
+        self._schedulers = schedulers
+        # The last call that a predecessor took, for each rank until all those have ended.
+        self._taken = dict(zip(schedulers.links, schedulers.read_to, strict=True))
         inherited = outcomes.inherited.items()
         self._in_doubt = {each.operation: handle for handle, each in inherited if not each.codes}
 
@@ -52,7 +50,7 @@ class Recovery:
         for link, taken in list(self._taken.items()):
             for result in outcomes.results(link.channel, link.rank, taken, final=False):
                 if result.handle:
-                    link.write(result)
+                    self._schedulers.write(link.index, result)
                 if isinstance(result, Recovered):
                     link.words[EPOCH] = 0
                     del self._taken[link]

@@ -177,7 +177,7 @@ class Service:
         for rank in range(size):
             if self._words[CLOSED_RANKS] >> rank & 1:
                 self._break_log.closing(rank)
-        self._recovery = Recovery(self._outcomes, self._verdicts, self.schedulers.links)
+        self._recovery = Recovery(self._outcomes, self._verdicts, self.schedulers)
         self._recovery.pass_on()
 
     def turn(self) -> float | None:
@@ -185,8 +185,8 @@ class Service:
         the executor has ended."""
         now, operations, gathering = self._loop.now, self.operations, self._intake.gathering
         self._turns += 1
-        self._intake.read(now)
-        if now >= self._tick_s:
+        self._intake.read(now, ticks := now >= self._tick_s)
+        if ticks:
             self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
             self._tick()
         if operations.due_s <= now:
@@ -196,9 +196,14 @@ class Service:
         self._words[OWES_VERDICTS] = self._verdicts.stay_ms
         if self._stop_by_s < inf and self._may_end(now):
             return None
-        busy = operations.open or gathering.waiting or not self._idle()
+        busy = operations.open or not self._idle()
         wake_s = self._tick_s if busy and not self._spares_cores else self.member.heartbeat_s
         return min(wake_s, operations.due_s, gathering.due_s) - now
+
+    @property
+    def has_requests(self) -> bool:
+        """Whether any has come that the last turn did not see."""
+        return self._intake.has_news
 
     def stop(self, within_s: float = NODE_SILENCE_S / 2) -> None:
         """Seal the epoch, give the nodes their verdicts if that is quick, and end."""
@@ -260,7 +265,7 @@ class Service:
             self._break_log.closing(message.rank)
 
     def _idle(self) -> bool:
-        settled = self.member.idle and not self.operations.repeats.open
+        settled = self._intake.idle and self.member.idle and not self.operations.repeats.open
         return self._transfers.idle and settled and not self._peers.missing
 
     def _tick(self) -> None:
@@ -302,7 +307,8 @@ class Service:
                 self._peers.send(peers, message)
             if loop.before_sleep:
                 loop.flush()
-            self.schedulers.flush()
+            if self.schedulers.unrung:
+                self.schedulers.flush()
             if crashpoints.armed:
                 for _, message in outbox:
                     _reach_crash_points(message)

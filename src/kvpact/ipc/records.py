@@ -84,6 +84,14 @@ Request = Submit | Refused | Cancel | Stop | Repeated
 Result = Done | Recovered
 
 
+def is_call(record: bytes) -> bool:
+    """Whether an encoded request is a `Submit` or a `Refused`. Its tag follows its length."""
+    return record[1] <= 1
+
+
+assert len(Submit.__struct_fields__) < 15, "or that length would take more than one byte"
+
+
 class Config(Struct):
     rank: int
     ranks: list[str]

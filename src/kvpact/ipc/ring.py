@@ -8,14 +8,15 @@ never wrap.
 
 from functools import partial
 
-from kvpact.ipc._ring import read_record, write_record
+from kvpact.ipc._ring import read_record as read_record
+from kvpact.ipc._ring import write_record as write_record
 
 HEADER_BYTES = 12
 
 
 class Ring:
     def __init__(self, memory: memoryview) -> None:
-        self.size = len(memory)
+        self.memory, self.size = memory, len(memory)
         self.write = partial(write_record, memory)
         self.read = partial(read_record, memory)
 

@@ -52,7 +52,7 @@ from kvpact.executor.replica.welcome import Welcome
 from kvpact.executor.scheduler import Schedulers
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.outcomes import Outcome, Outcomes
-from kvpact.ipc.records import MATCH, OFFLOAD, RELOAD, Config, Done, Submit
+from kvpact.ipc.records import MATCH, OFFLOAD, RELOAD, Config, Submit
 from kvpact.ipc.writes import RepeatCounts, Writes
 from kvpact.keys.chains import Plan
 from kvpact.net.links import EventLoop
@@ -511,7 +511,7 @@ class Operations:
         if not self.open:
             self._deadlines.clear()
         if operation.handles:
-            self._deliver(operation.handles, Done(0, verdict.codes, plan, verdict.stamps))
+            self._deliver(operation.handles, verdict.codes, plan, verdict.stamps)
         if operation.is_saved:
             self._outcomes.remove(operation.handle)
         if operation.task and operation.task.offload:
