@@ -18,15 +18,19 @@ from kvpact import Executor, Kind
 from kvpact.agreement import log, member, tally
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
+from kvpact.agreement.saved import Saved
 from kvpact.agreement.seal import Seal
-from kvpact.client import executor
+from kvpact.backends.native.stripes import Stripes
+from kvpact.client import calls, executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
+from kvpact.executor.gathering import Gathering
 from kvpact.executor.matching.answers import Answers
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations import life
 from kvpact.executor.operations.tasks import Tasks
+from kvpact.executor.recovery import Recovery
 from kvpact.executor.replica.peers import Peers
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.service import Service
@@ -35,9 +39,12 @@ from kvpact.executor.transfer.log_exchange import LogExchange
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.executor.transfer.verdicts import Verdicts
-from kvpact.ipc.outcomes import Outcome
-from kvpact.ipc.records import Cancel
+from kvpact.ipc.outcomes import ALL_CALLS, Outcome, Outcomes
+from kvpact.ipc.records import Cancel, Recovered
 from kvpact.keys.forms import is_placed
+from kvpact.node.disk import bay, drive, layout
+from kvpact.node.disk.index import DriveIndex
+from kvpact.node.disk.tier import Tier
 from kvpact.node.eviction import policy as eviction
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import Published
@@ -48,6 +55,7 @@ from kvpact.node.serve.logs import Logs
 from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol import codes
 from kvpact.protocol.messages import PENDING
+from simulation.drive import Drive
 
 
 def _edit(owner, name, old, new):
@@ -129,6 +137,68 @@ def silence_goes_unnoticed():
 
 def silent_links_are_kept():
     return _disable(Peers, "drop_silent")
+
+
+# Ranks that share an executor.
+
+
+def _unsaved(condition):
+    def choosy(put, outcomes, handle, outcome):
+        if not condition(outcome):
+            put(outcomes, handle, outcome)
+
+    return _wrap(Outcomes, "put", choosy)
+
+
+def verdict_is_not_saved():
+    return _unsaved(lambda outcome: outcome.codes)
+
+
+def vote_is_not_saved():
+    return _unsaved(lambda outcome: not outcome.codes)
+
+
+def closing_rank_gives_up():
+    return patch.object(calls, "last_results", lambda *_: [Recovered(ALL_CALLS, codes.UNDECIDED)])
+
+
+def closing_rank_invents_failed():
+    return patch.object(calls, "last_results", lambda *_: [])
+
+
+def absent_ranks_lose_their_verdicts():
+    def tidy(pass_on, recovery):
+        pass_on(recovery)
+        for handle, outcome in recovery._outcomes.inherited.items():
+            if outcome.codes:
+                recovery._outcomes.remove(handle)
+
+    return _wrap(Recovery, "pass_on", tidy)
+
+
+def successor_is_a_stranger():
+    return _disable(Member, "_succeed")
+
+
+def successor_lacks_the_log():
+    return _disable(Saved, "extend")
+
+
+def members_weigh_alike():
+    def by_members(note_held, leader, *args):
+        note_held(leader, *args)
+        accepted = sorted(leader._accepted)
+        leader._commit = max(leader._commit, accepted[-log.majority(len(accepted))])
+
+    return _wrap(log.Leader, "note_held", by_members)
+
+
+def calls_are_not_compared():
+    return _edit(Gathering, "take", "self.fail(call, codes.PEER_MISMATCH)", "pass")
+
+
+def stripes_outlast_their_operation():
+    return _edit(Stripes, "withdraw", "(self._first, *self.links)", "(self._first,)")
 
 
 # Calls without ids, and generations.
@@ -425,7 +495,7 @@ def node_does_not_save_its_log():
 
 def node_tells_no_rank():
     """So a rank learns of a revocation only when it next opens a link."""
-    return _edit(Logs, "add", "range(0, len(new), PAGE_ENTRIES)", "()")
+    return _edit(Logs, "_count_as_saved", "range(0, len(new), PAGE_ENTRIES)", "()")
 
 
 def rank_brings_no_log():
@@ -434,3 +504,37 @@ def rank_brings_no_log():
 
 def rank_does_not_save_its_log():
     return _edit(LogExchange, "learn", "if self._copy:", "if False:")
+
+
+# The disk tier.
+
+
+def drive_is_never_synced():
+    return _disable(Drive, "sync")
+
+
+def drive_keeps_no_log():
+    return _disable(Tier, "save")
+
+
+@contextmanager
+def drive_serves_revoked_blocks():
+    unchecked = _edit(Published, "bring_back", "if self.is_revoked(", "if False and (")
+    with _disable(DriveIndex, "_is_revoked"), unchecked:
+        yield
+
+
+def reads_from_a_drive_are_not_checked():
+    return patch.object(layout, "_block_check", lambda *_: bytes(8))
+
+
+def hung_drive_is_waited_for():
+    return _disable(bay._Lane, "_hangs")
+
+
+def drive_mixes_up_the_sizes_of_coded_slices():
+    def reverse(parse, *args):
+        trailer = parse(*args)
+        return trailer and trailer._replace(sizes=array("I", trailer.sizes)[::-1].tobytes())
+
+    return _wrap(drive, "parse_trailer", reverse)

@@ -18,7 +18,7 @@ def disks(clock, ranks):
     that drive but damage. No drive makes its node sick, or fails an offload."""
     rng = clock.rng
     clock.prefer(_ORDERLY)
-    sizes = clock.draw("slice_sizes", ((24,), (2048,), (1024, 4096, 700)))
+    sizes = clock.draw("slice_sizes", ((24,), (2048,), (2048, 4096, 700)))
     setup = Setup(min(ranks, 3), nodes=clock.draw("nodes", (1, 1, 2)), slice_sizes=sizes, slots=400)
     setup.capacity_blocks, setup.drives = MEMORY_BLOCKS, clock.draw("drives", (1, 1, 2))
     setup.compressible = clock.draw("compressible", (0, 0.5, 1))

@@ -28,7 +28,7 @@ RANK_COUNTS = (1, 2, 3, 8, 16)
 RANK_WEIGHTS = (1, 4, 10, 4, 1)
 # Slices from 1 KiB may be coded. Those under 32 KiB are copied, and from 128 KiB offloads have a
 # link of their own.
-SLICE_SIZES = ((24,), (24,), (2048,), (16, 1500, 100), (32 << 10,), (128 << 10,))
+SLICE_SIZES = ((24,), (24,), (2048,), (16, 2500, 100), (32 << 10,), (128 << 10,))
 
 
 def race(clock, ranks):

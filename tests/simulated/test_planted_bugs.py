@@ -6,6 +6,7 @@ import pytest
 from planted import assert_caught
 
 from simulation import bugs
+from simulation.disks import disks
 from simulation.revocations import revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
@@ -17,6 +18,8 @@ LARGE = (128 << 10,)
 SMALL_RACE = {
     "scenario": race,
     "ranks": 3,
+    "shape": "apart",
+    "drives": 0,
     "replicas": 1,
     "private_replicas": 0,
     "slice_sizes": (24,),
@@ -46,6 +49,7 @@ RACING_CHAINS = {
     "ranks": 1,
     "replicas": 3,
     "capacity": 4000,
+    "drives": 0,
     "nodes": 2,
     "deadlines": 0,
     "mischief": 0,
@@ -54,8 +58,12 @@ RACING_CHAINS = {
     "slice_sizes": (24,),
     "delay_s": 0.02,
 }
-FORGETFUL_NODES = {"scenario": revocations, "forgetful": "nodes"}
+ONLY_DRIVES_REMEMBER = {"scenario": revocations, "forgetful": "ranks", "drives": 1}
+FORGETFUL_NODES = {"scenario": revocations, "forgetful": "nodes", "drives": 0}
 CHAINS_IN_DOUBT = RACING_CHAINS | {"faults": ["crash_at_verdict"], "fault_clusters": 2}
+TOGETHER = {"shape": "together"}
+UNEQUAL = {"shape": "unequal", "ranks": 8}
+SOUND_DISKS = {"scenario": disks, "lossy": False, "ranks": 1}
 CASES = {
     bugs.report_before_majority: ("one outcome", SEALS | FAR | {"faults": ["partition"]}),
     bugs.takeover_drops_accepted: ("one outcome", SEALS),
@@ -66,6 +74,22 @@ CASES = {
     bugs.silent_links_are_kept: (
         "recovery",
         under("long_partition", long_faults=True, backs_off=True, fault_clusters=1),
+    ),
+    bugs.verdict_is_not_saved: ("one outcome", under("crash_executor", **TOGETHER)),
+    bugs.vote_is_not_saved: ("one outcome", under("crash_executor", shape="halves")),
+    bugs.closing_rank_gives_up: ("undecided", under("close_without_executor", **TOGETHER)),
+    bugs.closing_rank_invents_failed: ("one outcome", under("close_without_executor", **TOGETHER)),
+    bugs.absent_ranks_lose_their_verdicts: ("one outcome", under("crash_keeper", **TOGETHER)),
+    bugs.successor_is_a_stranger: ("undecided", under("crash_executor", shape="halves")),
+    bugs.successor_lacks_the_log: ("one outcome", under("crash_executor", "partition", **UNEQUAL)),
+    bugs.members_weigh_alike: ("one outcome", SEALS | FAR | UNEQUAL | {"faults": ["partition"]}),
+    bugs.calls_are_not_compared: (
+        "one outcome",
+        CALM | TOGETHER | {"keys": 3, "mischief": 0.3, "slips": ["other keys"]},
+    ),
+    bugs.stripes_outlast_their_operation: (
+        "slots",
+        CALM | TOGETHER | FAR | {"slice_sizes": LARGE, "mischief": 0.3, "slips": ["cancel"]},
     ),
     bugs.labels_are_ignored: (
         "one outcome",
@@ -118,6 +142,15 @@ CASES = {
     bugs.node_tells_no_rank: ("revoked", FORGETFUL_NODES),
     bugs.rank_brings_no_log: ("revoked", FORGETFUL_NODES),
     bugs.rank_does_not_save_its_log: ("revoked", FORGETFUL_NODES),
+    bugs.drive_is_never_synced: ("safe on disk", SOUND_DISKS),
+    bugs.drive_keeps_no_log: ("revoked", ONLY_DRIVES_REMEMBER),
+    bugs.drive_serves_revoked_blocks: ("revoked", ONLY_DRIVES_REMEMBER),
+    bugs.reads_from_a_drive_are_not_checked: ("one write", {"scenario": disks, "lossy": True}),
+    bugs.hung_drive_is_waited_for: ("work succeeds", SOUND_DISKS),
+    bugs.drive_mixes_up_the_sizes_of_coded_slices: (
+        "one write",
+        SOUND_DISKS | {"ranks": 2, "slice_sizes": (2048,), "compressible": 0.5},
+    ),
 }
 
 

@@ -53,7 +53,7 @@ def test_a_rank_that_dies_at_the_error_leaves_the_repeat_to_its_executor():
     with withdrawn_in_the_end() as (world, offload):
         rank = world.finish(offload).replica.ranks[0]
         rank.repeat(offload)
-        rank.executor._service.rank_ended()
+        rank.executor._service.rank_ended(0)
 
 
 @pytest.mark.parametrize("gaps_s", [(0, 0), (0, 0.1), (0.1, 0), (0.1, 0.1)])
