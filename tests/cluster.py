@@ -6,7 +6,9 @@ its own, unless the test has one of the marks below or gives `machines=`.
 
 import contextlib
 import itertools
+import os
 import random
+import signal
 import time
 
 import pytest
@@ -37,6 +39,22 @@ def eventually(condition, timeout_s=15):
         assert time.monotonic() < deadline, f"not true within {timeout_s} s"
         time.sleep(0.02)
     return value
+
+
+def pause_executor(pid):
+    """With its keeper, as when their machine is paused. A keeper that ran on would replace it."""
+    os.killpg(os.getpgid(pid), signal.SIGSTOP)
+
+
+def resume_executor(pid):
+    os.killpg(os.getpgid(pid), signal.SIGCONT)
+
+
+def kill_paused_executor(pid):
+    """Its keeper goes on."""
+    keeper = os.getpgid(pid)
+    os.kill(pid, signal.SIGKILL)
+    os.kill(keeper, signal.SIGCONT)
 
 
 class StoreNode(Node):

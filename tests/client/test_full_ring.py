@@ -1,19 +1,17 @@
 """What the scheduler asks for while its executor is held up, and its ring is full."""
 
-import os
-import signal
 from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
-from cluster import agreed, eventually, together_and_apart
+from cluster import agreed, eventually, pause_executor, resume_executor, together_and_apart
 
 from kvpact.ipc.records import LOOKUP, Cancel, Refused
 
 
 @contextmanager
 def full_ring(executor):
-    os.kill(pid := executor.stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := executor.stats().executor_pid)
     try:
         # Neither does anything. With small ones alone, it takes so long that peers give up.
         for filler in (Refused(LOOKUP, 0, bytes(4096), by_all=True), Cancel(0)):
@@ -21,7 +19,7 @@ def full_ring(executor):
                 pass
         yield
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
 
 
 @together_and_apart

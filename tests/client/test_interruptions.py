@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from cluster import eventually
+from cluster import eventually, pause_executor
 
 import kvpact
 from kvpact.aio import AsyncExecutor
@@ -99,7 +99,7 @@ def is_running(pid):
 
 def test_no_close_returns_before_the_executor_has_ended(cluster):
     [executor] = cluster.replica(1).ranks
-    os.kill(pid := executor.stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := executor.stats().executor_pid)
     (first := threading.Thread(target=executor.close)).start()
     eventually(lambda: not executor._close.alive)
     executor.close()

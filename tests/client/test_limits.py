@@ -1,9 +1,9 @@
 """A rank takes all that its limit allows, even while its executor is held up."""
 
 import os
-import signal
 
 import pytest
+from cluster import pause_executor, resume_executor
 
 from kvpact import Pressure
 
@@ -13,13 +13,13 @@ def test_matches_are_taken_up_to_the_default_limit(cluster, monkeypatch, calls, 
     [executor] = cluster.replica(1).ranks
     hashes = [os.urandom(64) for _ in range(4096)]
     monkeypatch.setattr(executor, "_pressure", lambda: None)  # however long this takes
-    os.kill(pid := executor.stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := executor.stats().executor_pid)
     try:
         assert all(executor.match(None, hashes[:blocks]).accepted for _ in range(calls))
         assert executor.match(None, hashes[:1]).pressure is Pressure.QUEUE_FULL
         assert executor.lookup(None, hashes).accepted
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
     for _ in range(calls + 1):
         calls -= len(executor.poll(20))
         if calls < 0:

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from cluster import agreed, eventually, together_and_apart
+from cluster import agreed, eventually, pause_executor, resume_executor, together_and_apart
 
 from kvpact import Verdict
 
@@ -140,12 +140,12 @@ def repeat_unheard(cluster):
     first = repeater.offload(7, [b"key"], [0], if_absent=True)
     eventually(lambda: cluster.nodes[0].stats().slices_in)
     time.sleep(0.3)  # for its vote
-    os.kill(pid := repeater.stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := repeater.stats().executor_pid)
     try:
         repeat(repeater, 7, None)
         agreed(calls := [executor.offload(7, [b"key"], [1], if_absent=True) for executor in others])
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
     return replica, agreed([first, *calls])
 
 

@@ -173,12 +173,14 @@ class Rank:
         lora=None,
         kv_heads=8,
         environment=(),
+        apart=False,
         **arguments,
     ):
         self.rank, self._requests = rank, itertools.count()
         os.environ.update(environment)
         arguments |= {} if lora is None else {"lora_paths": [LORA]}
-        self.extra_config = json.dumps(BACKEND | {"store": store} | dict(extra))
+        machine = {"host": f"127.0.0.{rank + 1}"} if apart else {}
+        self.extra_config = json.dumps(BACKEND | {"store": store} | machine | dict(extra))
         defaults = {
             "model_path": "dummy",
             "served_model_name": "tiny",

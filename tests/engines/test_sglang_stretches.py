@@ -1,8 +1,6 @@
 """Pages are found in whatever order they were stored, and no request waits on a frozen executor."""
 
 import itertools
-import os
-import signal
 import time
 from array import array
 from contextlib import suppress
@@ -10,6 +8,7 @@ from contextlib import suppress
 import psutil
 import pytest
 import torch
+from cluster import pause_executor, resume_executor
 from engines import sglang_rig as rig
 from engines.sglang_rig import Replica, store_node
 from sglang.srt.managers import cache_controller
@@ -19,6 +18,10 @@ RECOVERY_S = 10
 
 
 class Rank(rig.Rank):
+    def launch(self, *arguments, **settings):
+        """Each has an executor of its own, so no other rank's keeper replaces a frozen one."""
+        super().launch(*arguments, **{"apart": True} | settings)
+
     def executor_pid(self):
         return self.controller.storage_backend.executor.stats().executor_pid
 
@@ -27,7 +30,7 @@ class Rank(rig.Rank):
 
         def freeze(*arguments, **options):
             del executor.reload
-            os.kill(pid, signal.SIGSTOP)
+            pause_executor(pid)
             return executor.reload(*arguments, **options)
 
         if rank == self.rank:
@@ -104,22 +107,24 @@ def test_a_frozen_executor_holds_no_request(before, ranks, monkeypatch):
         assert replica.backup([1], 4, "a") == [[4]] * ranks
         frozen = replica.executor_pid()[1]
         monkeypatch.setattr(rig, "REPLY_TIMEOUT_S", 30)
-        os.kill(frozen, signal.SIGSTOP) if before == "query" else replica.freeze_before_a_read(1)
+        pause_executor(frozen) if before == "query" else replica.freeze_before_a_read(1)
         try:
             assert replica.prefetch(1, 4, "a") == [[]] * ranks
             if before == "read":  # so that it cannot write to the pages, which are free again
                 assert replica.executor_pid()[1] != frozen
         finally:
             with suppress(ProcessLookupError):
-                os.kill(frozen, signal.SIGCONT)
+                resume_executor(frozen)
         deadline = time.monotonic() + RECOVERY_S
         while replica.prefetch(1, 4, "a") != [["a"] * 4] * ranks:
             assert time.monotonic() < deadline
             time.sleep(0.1)
 
 
-def test_a_read_that_waits_for_a_late_peer_costs_no_executor():
+@pytest.mark.parametrize("apart", [True, False])
+def test_a_read_that_waits_for_a_late_peer_costs_no_executor(apart):
     settings = {"rank_class": Rank, "extra": {"deadline_margin_s": 0.5, "peer_timeout_s": 5}}
+    settings |= {"apart": apart}
     with store_node() as node, Replica(node.address, ranks=3, **settings) as replica:
         assert replica.backup([1], 4, "a") == [[4]] * 3
         before = replica.executor_pid()
@@ -130,7 +135,7 @@ def test_a_read_that_waits_for_a_late_peer_costs_no_executor():
 def test_a_switch_that_waits_for_a_frozen_executor_holds_no_query():
     settings = {"rank_class": Rank, "extra": {"deadline_margin_s": 0.05}}
     with store_node() as node, Replica(node.address, ranks=3, **settings) as replica:
-        os.kill(frozen := replica.executor_pid()[2], signal.SIGSTOP)
+        pause_executor(frozen := replica.executor_pid()[2])
         try:
             replica.prefetch(1, 4, "a")  # given up at its deadline, and left open
             replica.name_weights("ckpt-2")
@@ -138,7 +143,7 @@ def test_a_switch_that_waits_for_a_frozen_executor_holds_no_query():
             assert [replica.prefetch(1, 4, "a") for _ in range(4)] == [[[]] * 3] * 4
             assert time.monotonic() - began < 4
         finally:
-            os.kill(frozen, signal.SIGCONT)
+            resume_executor(frozen)
         deadline = time.monotonic() + RECOVERY_S
         while replica.backup([1], 4, "b") != [[4]] * 3:
             assert time.monotonic() < deadline
@@ -153,7 +158,7 @@ def test_open_backups_keep_no_update_from_flushing(frozen, peer_timeout_s):
     ):
         pid = replica.executor_pid()[1]
         if frozen:
-            os.kill(pid, signal.SIGSTOP)
+            pause_executor(pid)
         try:
             replica.queue_backups(20)
             time.sleep(0.2)
@@ -161,7 +166,7 @@ def test_open_backups_keep_no_update_from_flushing(frozen, peer_timeout_s):
             assert all(replica.update(*update, to="second", model_path="next"))
         finally:
             with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
+                resume_executor(pid)
 
 
 @pytest.mark.parametrize(
@@ -188,13 +193,13 @@ def test_nor_does_any_other_open_transfer(mode, transfer):
 def test_a_frozen_executor_does_not_hold_a_backup_for_good():
     with store_node() as node, Replica(node.address, ranks=2, rank_class=Rank) as replica:
         pid = replica.executor_pid()[1]
-        os.kill(pid, signal.SIGSTOP)
+        pause_executor(pid)
         try:
             replica.queue_backups(2)
             assert not any(replica.is_busy_after(30))
         finally:
             with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
+                resume_executor(pid)
 
 
 def test_an_update_outlasts_a_query_that_a_frozen_executor_holds(monkeypatch):
@@ -206,7 +211,7 @@ def test_an_update_outlasts_a_query_that_a_frozen_executor_holds(monkeypatch):
         Replica(node.address, ranks=2, rank_class=Rank, extra=extra) as replica,
     ):
         pid = replica.executor_pid()[1]
-        os.kill(pid, signal.SIGSTOP)
+        pause_executor(pid)
         try:
             assert all(replica.leave_a_prefetch_open(0, 32))
             time.sleep(0.1)
@@ -214,7 +219,7 @@ def test_an_update_outlasts_a_query_that_a_frozen_executor_holds(monkeypatch):
             assert all(replica.update(*update, to="second", model_path="next"))
         finally:
             with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
+                resume_executor(pid)
 
 
 def test_an_update_outlasts_a_frozen_keeper_too():

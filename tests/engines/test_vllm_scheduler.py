@@ -200,7 +200,7 @@ def test_a_local_hit_that_the_store_lost_is_offloaded_again(start, store):
 def test_frozen_executors_do_not_hang_requests(start, monkeypatch, frozen):
     monkeypatch.setattr(operations, "STALL_S", 3.0)
     start(ranks=3).generate(PROMPT)
-    engine = start(ranks=3, deadline_margin_s=3.0)
+    engine = start(ranks=3, machines=3, deadline_margin_s=3.0)
     request = engine.add(PROMPT)
     engine.run_until_matched(request)
     engine.signal_executors(signal.SIGSTOP, frozen)

@@ -256,7 +256,7 @@ def test_with_the_default_deadline_a_fault_costs_only_hits(start, store, fault, 
     """Nothing is patched: the deadline comes from the steps that the engine has timed. A busy
     machine may cut any reload short, so no count of hits is demanded while the fault lasts."""
     start().generate(PROMPT)
-    engine = start(deadline_margin_s=None)
+    engine = start(deadline_margin_s=None, machines=2 if fault == "frozen executor" else 1)
     assert engine.connector._settings.deadline_margin_s == DEFAULT_MARGIN_S
 
     def reloads_some():

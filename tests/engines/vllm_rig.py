@@ -9,6 +9,7 @@ import hashlib
 import itertools
 import os
 import pickle
+import signal
 import threading
 import time
 from collections import Counter, deque
@@ -17,6 +18,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import torch
+from cluster import pause_executor, resume_executor
 from vllm import SamplingParams
 from vllm.config import (
     CacheConfig,
@@ -263,6 +265,7 @@ class Engine:
         cluster,
         *,
         ranks=2,
+        machines=1,
         blocks=200,
         overlap=False,
         stages=1,
@@ -280,7 +283,7 @@ class Engine:
         config.parallel_config.tensor_parallel_size = ranks // stages
         scheduler_cache, worker_cache = cache_configs(config, blocks, **dict(cache))
         config.parallel_config.pipeline_parallel_size = stages  # each has the same layers here
-        addresses = [cluster.address() for _ in range(ranks)]
+        addresses = cluster.rank_addresses(ranks, machines)
         windows = dict(cache).get("windows") or [None] * len(
             worker_cache.kv_cache_groups[0].layer_names
         )
@@ -441,8 +444,11 @@ class Engine:
         cache.evict_blocks(set(range(1, cache.block_pool.num_gpu_blocks)))
 
     def signal_executors(self, number, ranks):
+        """A pause takes in the keeper, which would replace the executor."""
+        act = {signal.SIGSTOP: pause_executor, signal.SIGCONT: resume_executor}.get(number)
         for rank in ranks:
-            os.kill(self.ranks[rank].executor.stats().executor_pid, number)
+            pid = self.ranks[rank].executor.stats().executor_pid
+            act(pid) if act else os.kill(pid, number)
 
     def execute(self, scheduled):
         self._steps += 1

@@ -2,14 +2,13 @@
 the same keys. An exact key gives its write or a miss, and neither server loses a block."""
 
 import os
-import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, eventually
+from cluster import Cluster, eventually, kill_paused_executor, pause_executor
 from durable import durable_node, restart
 from proxy import Proxy
 from writes import FORMS, HASHES, Visitor, Writes, all_of, new_replica
@@ -55,9 +54,9 @@ def test_a_server_that_comes_back_serves_only_its_own_writes(cluster, witness):
     new = writes.store(writer, "new")
     if witness == "the rank":  # whose executor does not live to see the return
         pid = writer.ranks[0].stats().executor_pid
-        os.kill(pid, signal.SIGSTOP)
+        pause_executor(pid)
         move(proxy, a)
-        os.kill(pid, signal.SIGKILL)
+        kill_paused_executor(pid)
     else:
         writer.close()
         move(proxy, a)

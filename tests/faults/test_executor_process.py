@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, pause_executor, resume_executor
 
 from kvpact import Pressure, Verdict
 from kvpact.crashpoints import EXECUTOR_POINTS
@@ -71,12 +71,12 @@ def test_a_paused_executor_refuses_work_and_then_agrees(cluster):
     replica = cluster.replica(3)
     paused = replica.ranks[0]
     pid = paused.stats().executor_pid
-    os.kill(pid, signal.SIGSTOP)
+    pause_executor(pid)
     submissions = replica.submit("offload", [b"a"], [0])
     assert agreed(submissions[1:]).verdicts == (Verdict.FAILED,)
     eventually(lambda: not paused.stats().ready)
     assert replica.submit("lookup", [b"a"])[0].pressure is Pressure.EXECUTOR_DOWN
-    os.kill(pid, signal.SIGCONT)
+    resume_executor(pid)
     assert agreed(submissions).verdicts == (Verdict.FAILED,)
 
 
@@ -84,7 +84,7 @@ def test_without_a_majority_a_yes_vote_waits_and_close_hands_it_back(cluster):
     replica = cluster.replica(3, peer_timeout_s=60)
     pids = [executor.stats().executor_pid for executor in replica.ranks[:2]]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        pause_executor(pid)
     lonely = replica.ranks[2]
     submission = lonely.offload(1, [b"a"], [0], if_absent=True)
     with pytest.raises(TimeoutError):
@@ -94,7 +94,7 @@ def test_without_a_majority_a_yes_vote_waits_and_close_hands_it_back(cluster):
     (done,) = lonely.close()
     assert (done.undecided, done.ok, done.verdicts) == (True, (False,), (Verdict.UNDECIDED,))
     for pid in pids:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
 
 
 def test_a_killed_rank_leaves_no_process(cluster):

@@ -4,13 +4,12 @@ stays revoked, since whoever still has the log passes it on."""
 import os
 import random
 import shutil
-import signal
 import subprocess
 import sys
 import time
 
 import pytest
-from cluster import StoreNode, eventually
+from cluster import StoreNode, eventually, pause_executor, resume_executor
 from durable import durable_node, restart
 from raw import is_retired, revoke
 from writes import HASHES, SLOTS, Writes, all_of, new_keys, new_replica
@@ -145,18 +144,18 @@ def test_a_reply_that_waits_for_a_paused_rank_on_an_old_link_costs_no_block(clus
     node, neighbour = cluster.node(), cluster.node()
     late, keys = cluster.replica(ranks=1, slots=64), [b"%d" % n for n in range(64)]
     pid = late.ranks[0].stats().executor_pid
-    cluster.callback(os.kill, pid, signal.SIGCONT)
+    cluster.callback(resume_executor, pid)
     cluster.replica(ranks=1).close()
-    os.kill(pid, signal.SIGSTOP)
+    pause_executor(pid)
     restart(node)
     writer = cluster.replica(ranks=1, slots=64)
     neighbour.pause()
-    os.kill(pid, signal.SIGCONT)
+    resume_executor(pid)
     late.run("lookup", keys, deadline_s=0.2)  # it dials the node, and asks the neighbour
-    os.kill(pid, signal.SIGSTOP)
+    pause_executor(pid)
     neighbour.resume()
     eventually(lambda: all(writer.run("offload", keys, range(64), if_absent=True).ok))
     time.sleep(3)
-    os.kill(pid, signal.SIGCONT)
+    resume_executor(pid)
     time.sleep(2)
     assert all(writer.run("lookup", keys).ok)

@@ -2,8 +2,6 @@
 
 import contextlib
 import gc
-import os
-import signal
 import socket
 import sys
 import threading
@@ -12,7 +10,7 @@ from contextlib import suppress
 
 import psutil
 import pytest
-from cluster import agreed, eventually, together_and_apart
+from cluster import agreed, eventually, pause_executor, resume_executor, together_and_apart
 from proxy import DOWN, UP, Proxy
 from writes import new_keys
 
@@ -40,12 +38,12 @@ def keep_failing(replica, seconds):
 def frozen(executors):
     pids = [executor.stats().executor_pid for executor in executors]
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        pause_executor(pid)
     try:
         yield
     finally:
         for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+            resume_executor(pid)
 
 
 @pytest.mark.slow

@@ -1,11 +1,9 @@
 """Two live processes claim one rank."""
 
-import os
-import signal
 import time
 
 import pytest
-from cluster import NAMESPACE, eventually
+from cluster import NAMESPACE, eventually, pause_executor, resume_executor
 from proxy import Proxy
 from writes import new_keys
 
@@ -27,13 +25,13 @@ def test_a_replaced_rank_that_thaws_does_not_disturb_the_new_one(cluster, size):
     listens, replica.addresses = replica.addresses, [*replica.addresses[:-1], name.address]
     replica.ranks = [replica.open_rank(rank, listen=at) for rank, at in enumerate(listens)]
     old = cluster.enter_context(replica.wait_ready().ranks[-1])
-    os.kill(pid := old.stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := old.stats().executor_pid)
     try:
         name.target = cluster.address()
         replica.ranks[-1] = replica.open_rank(size - 1, listen=name.target)
         eventually(lambda: stores(replica))
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
     eventually(lambda: stores(replica) and TURNED_AWAY in old.stats().obstacle)
     until_s = time.monotonic() + 2
     while time.monotonic() < until_s:
@@ -55,14 +53,14 @@ def test_a_process_that_is_not_at_its_ranks_address_never_gets_in(cluster, right
     ranks = [open_rank(rank) for rank in range(1 if rightful == "yet to open" else 2)]
     if rightful == "paused":
         ranks[1].wait_ready()
-        os.kill(ranks[1].stats().executor_pid, signal.SIGSTOP)
+        pause_executor(ranks[1].stats().executor_pid)
     stranger = open_rank(1, cluster.address())
     eventually(lambda: TURNED_AWAY in stranger.stats().obstacle)
     with pytest.raises(TimeoutError):
         stranger.wait_ready(3)
     assert not stranger.stats().epoch
     if rightful == "paused":
-        os.kill(ranks[1].stats().executor_pid, signal.SIGCONT)
+        resume_executor(ranks[1].stats().executor_pid)
     elif rightful == "yet to open":
         ranks.append(open_rank(1))
     for executor in ranks:

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, pause_executor, resume_executor
 
 from kvpact import Verdict
 from kvpact.timing import RECOVERY_S
@@ -49,7 +49,7 @@ def test_a_replica_that_has_lost_its_majority_keeps_nobody_from_a_prompt_for_lon
     call = next(stuck.ids), stuck.run("match", prompt).keys, slots
     pid, voted = stuck.ranks[1].stats().executor_pid, stuck.ranks[1].offload(*call)
     eventually(lambda: sum(node.stats().slices_in for node in nodes) == 40)
-    os.kill(pid, signal.SIGSTOP)
+    pause_executor(pid)
     try:
         survivor = stuck.ranks[0].offload(*call)
         eventually(lambda: sum(node.stats().slices_in for node in nodes) == 80)
@@ -60,7 +60,7 @@ def test_a_replica_that_has_lost_its_majority_keeps_nobody_from_a_prompt_for_lon
         eventually(stored, RECOVERY_S)
         assert well.run("match", prompt).leading_hits == 40
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
     agreed([survivor, voted])
     assert all(well.run("reload", well.run("match", prompt).keys, slots).ok)
     assert all(well.holds(slot, slot) for slot in slots)

@@ -153,13 +153,15 @@ FAULTS = {
 
 
 @pytest.mark.cores(2)
-@pytest.mark.parametrize("fault", FAULTS)
-def test_calls_end_in_time_and_no_slot_is_touched_afterwards_when(cluster, fault):
+@pytest.mark.parametrize(
+    ("fault", "machines"), [*((fault, 1) for fault in FAULTS), ("the executor freezes", 3)]
+)
+def test_calls_end_in_time_and_no_slot_is_touched_afterwards_when(cluster, fault, machines):
     proxy = cluster.enter_context(Proxy(cluster.node().address))
-    replica = cluster.replica(3, store=proxy.address)
+    replica = cluster.replica(3, store=proxy.address, machines=machines)
     replica.fill(0, "stored")
     keys = replica.run("offload", new_keys(1), [0]).exact_keys
-    pid = executor_of(*replica.ranks)
+    pid = executor_of(*(sharers := replica.ranks[::machines]))
     proxy.hold(DOWN)
     calls = replica.submit("reload", keys, [1])
     time.sleep(0.05)
@@ -170,10 +172,10 @@ def test_calls_end_in_time_and_no_slot_is_touched_afterwards_when(cluster, fault
     assert time.monotonic() < due_s and not is_alive(pid)
     assert not agreed(calls).undecided
     replica.fill(1, "reused")
-    executor_of(*replica.ranks)
+    executor_of(*sharers)
     assert replica.holds(1, "reused")
-    assert [rank.stats().executor_restarts for rank in replica.ranks] == [1] * 3
-    round_trip(replica)
+    assert {rank.stats().executor_restarts for rank in sharers} == {1}
+    round_trip(replica.wait_ready())
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

@@ -1,10 +1,7 @@
 """Open bugs that need no load: a default, a limit or a simulated run. The README describes each."""
 
-import os
-import signal
-
 import pytest
-from cluster import eventually
+from cluster import eventually, pause_executor, resume_executor
 from raw import RawClient, block_id
 
 from simulation.checks import Violation
@@ -32,11 +29,11 @@ def test_a_write_whose_whole_replica_died_before_telling_its_node_is_readable(cl
 def test_short_matches_are_taken_up_to_the_limit_on_hashes(cluster, monkeypatch):
     (rank,) = cluster.replica(ranks=1, max_queued_blocks=16).ranks
     monkeypatch.setattr(rank, "_pressure", lambda: None)  # however long this takes
-    os.kill(pid := rank.stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := rank.stats().executor_pid)
     try:
         assert all(rank.match(None, [b"hash"]).accepted for _ in range(32))
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
 
 
 @pytest.mark.timeout(900)

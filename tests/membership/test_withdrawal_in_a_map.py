@@ -1,11 +1,9 @@
 """A block that may mix two attempts is taken back out of the node that the map gives it."""
 
-import os
-import signal
 import time
 
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, pause_executor, resume_executor
 from membership.blocks import all_stored
 from prompts import CopiedPrompt
 
@@ -58,14 +56,14 @@ def test_a_withdrawal_that_is_routed_by_an_old_map_leaves_no_copy_and_no_sick_no
             [e.offload(None, keys, range(200), if_absent=True, label="a") for e in writer.ranks]
         ).ok
     )
-    os.kill(pid := writer.ranks[0].stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := writer.ranks[0].stats().executor_pid)
     try:
         with pytest.raises(ValueError, match="new label"):
             writer.ranks[0].offload(None, keys, range(200), if_absent=True, label="a")
         store.node()
         store.admin.wait_even(3, 30)
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
     eventually(lambda: all_stored(writer))
     keys = reader.run("match", hashes).keys if placed else keys
     eventually(lambda: not any(reader.run("reload", keys, range(200)).ok))
@@ -76,7 +74,7 @@ def test_a_shared_prompts_copies_go_with_it_on_nodes_that_the_repeater_has_not_m
     store.nodes(2)
     prompt = CopiedPrompt(writer := store.replica(), reader := store.replica())
     sound = CopiedPrompt(writer, reader, b"sound")
-    os.kill(pid := writer.ranks[0].stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := writer.ranks[0].stats().executor_pid)
     try:
         prompt.repeat()
         for _ in range(joins):
@@ -84,7 +82,7 @@ def test_a_shared_prompts_copies_go_with_it_on_nodes_that_the_repeater_has_not_m
         store.admin.wait_even(2 + joins, 30)
         eventually(prompt.chat)
     finally:
-        os.kill(pid, signal.SIGCONT)
+        resume_executor(pid)
     eventually(prompt.is_gone)
     assert sound.keeps_its_copies()
     eventually(prompt.store_again)

@@ -51,7 +51,9 @@ def test_a_stuck_executor_is_not_ready(stuck, cluster):
     def gauges():
         return [value(rank.metrics_address, f"kvpact_rank_{n}") for n in ("ready", "pressure")]
 
-    with stuck(rank.stats().executor_pid):
+    os.kill(keeper := os.getpgid(pid := rank.stats().executor_pid), signal.SIGSTOP)
+    cluster.callback(os.kill, keeper, signal.SIGCONT)  # which would replace it
+    with stuck(pid):
         eventually(lambda: not rank.stats().ready)
         assert gauges() == [0, 1]
     eventually(lambda: gauges()[0] == 1)

@@ -1,14 +1,12 @@
 """What a replica and its nodes write to stderr at the default level."""
 
-import os
 import re
-import signal
 import subprocess
 import time
 from functools import partial
 
 import pytest
-from cluster import eventually
+from cluster import eventually, pause_executor, resume_executor
 
 from kvpact.timing import GOSSIP_S
 
@@ -71,9 +69,9 @@ def test_each_change_of_a_nodes_health_is_logged_once(cluster, log):
 def test_a_break_and_the_next_epoch_are_logged_once(cluster, log, victim, speaker):
     replica = cluster.replica()
     pid = replica.ranks[victim].stats().executor_pid
-    os.kill(pid, signal.SIGSTOP)
+    pause_executor(pid)
     log.wait_for("incomplete")
-    os.kill(pid, signal.SIGCONT)
+    resume_executor(pid)
     log.wait_for("formed")
     epoch = replica.wait_ready().ranks[1].stats().epoch
     log.expect(

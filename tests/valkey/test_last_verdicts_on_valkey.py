@@ -1,11 +1,9 @@
 """What a replica that ends without a verdict leaves on the server."""
 
-import os
 import re
-import signal
 
 import pytest
-from cluster import eventually
+from cluster import eventually, pause_executor
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -27,7 +25,7 @@ def test_ranks_that_all_close_undecided_leave_no_write_in_doubt(cluster, start):
 
     leader, follower = writer.ranks
     call = send_slice(leader)
-    os.kill(leader.stats().executor_pid, signal.SIGSTOP)  # `close` ends it
+    pause_executor(leader.stats().executor_pid)  # `close` ends it
     send_slice(follower)
     writer.close()
     if not call.result().undecided:

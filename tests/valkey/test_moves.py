@@ -6,12 +6,11 @@ the write that the server in use has is not lost.
 
 import os
 import shutil
-import signal
 import time
 from itertools import product
 
 import pytest
-from cluster import eventually
+from cluster import eventually, kill_paused_executor, pause_executor, resume_executor
 from proxy import Proxy
 from valkey import ResponseError, Valkey
 
@@ -69,7 +68,7 @@ def forget_on_this_machine():
 def restart_executors(replica):
     for executor in replica.ranks:
         old = executor.stats().executor_pid
-        os.kill(old, signal.SIGKILL)
+        kill_paused_executor(old)
         eventually(lambda e=executor, old=old: e.stats().executor_pid not in (old, 0, None))
     replica.wait_ready()
 
@@ -88,7 +87,7 @@ def test_a_lone_servers_own_address_returns(cluster, start, join, reader):
     if reader == "saw nothing":
         replica.close()
     elif reader == "has a new executor":
-        os.kill(replica.ranks[0].stats().executor_pid, signal.SIGSTOP)
+        pause_executor(replica.ranks[0].stats().executor_pid)
     address.move()
     forget_on_this_machine()
     if reader == "has a new executor":
@@ -197,8 +196,8 @@ def test_a_slot_is_taken_from_a_failed_server_and_handed_back(cluster, start, jo
     slots = {failed.ask("CLUSTER", "KEYSLOT", key) for key in failed.ask("KEYS", "*")}
     names = {server: name(server) for server in store}
     executor = idle.ranks[0].stats().executor_pid
-    os.kill(executor, signal.SIGSTOP)  # so that its link to the server outlasts the pause
-    cluster.callback(os.kill, executor, signal.SIGCONT)
+    pause_executor(executor)  # so that its link to the server outlasts the pause
+    cluster.callback(resume_executor, executor)
     fail([failed], others)
 
     def give(owner):
@@ -217,7 +216,7 @@ def test_a_slot_is_taken_from_a_failed_server_and_handed_back(cluster, start, jo
     give(failed)
     failed.resume()
     wait_until_well(store)
-    os.kill(executor, signal.SIGCONT)
+    resume_executor(executor)
     assert_has_only_the_first(idle if reader == "idle" else join(taker.address), first, second)
 
 
@@ -225,10 +224,10 @@ def test_a_slot_is_taken_from_a_failed_server_and_handed_back(cluster, start, jo
 def test_a_rank_that_hears_late_of_a_restart_costs_no_newer_block(start, join, servers):
     store = start(servers)
     write(late := join(store[0].address), "before")
-    os.kill(late.ranks[0].stats().executor_pid, signal.SIGSTOP)
+    pause_executor(late.ranks[0].stats().executor_pid)
     restart(store[0])
     after = write(early := join(store[0].address), "after", new_keys("after"))
-    os.kill(late.ranks[0].stats().executor_pid, signal.SIGCONT)
+    resume_executor(late.ranks[0].stats().executor_pid)
     assert found(late, after, "after") == {"after"}
     restart_executors(late)
     assert found(late, after, "after") == found(early, after, "after") == {"after"}

@@ -11,7 +11,7 @@ from itertools import compress
 
 import psutil
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, kill_paused_executor, pause_executor, resume_executor
 
 from kvpact import Executor, Verdict
 from tests.valkey.steps import (
@@ -87,14 +87,14 @@ def undecided_write(cluster, store, stored=True):
     executor, first = psutil.Process(paused.stats().executor_pid), call(paused)
     ((server, key),) = eventually(store.held)
     time.sleep(0.3)  # for its vote
-    executor.suspend()
-    cluster.callback(lambda: executor.is_running() and executor.resume())
+    pause_executor(executor.pid)
+    cluster.callback(lambda: executor.is_running() and resume_executor(executor.pid))
     second = call(last)
     eventually(lambda: server.ask("HEXISTS", key, "stamp"))
     eventually(lambda: not last.stats().ready)  # by when the put has been answered
 
     def decide():
-        executor.resume() if stored else executor.kill()
+        (resume_executor if stored else kill_paused_executor)(executor.pid)
         done = agreed([first, second])
         assert done.ok == (stored,)
         return done.exact_keys
@@ -134,7 +134,7 @@ def test_abstentions_follow_their_slot(cluster, start, way):
     store = start(2)
     replica, move, _ = undecided_write(cluster, store, stored=False)
     leader, follower = replica.ranks
-    psutil.Process(follower.stats().executor_pid).suspend()  # `close` ends it, like the leader's
+    pause_executor(follower.stats().executor_pid)  # `close` ends it, like the leader's
     leader.close()
     way(move)
     follower.close()

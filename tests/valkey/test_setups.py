@@ -1,15 +1,13 @@
 """Servers that lose writes, change hands, or are set up so that they could."""
 
-import os
 import re
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from cluster import eventually
+from cluster import eventually, pause_executor, resume_executor
 from proxy import Proxy
 
 from kvpact import Reason, ReplicaError
@@ -147,10 +145,10 @@ def test_work_that_meets_the_close_of_an_idle_connection_succeeds(cluster, start
     replica = cluster.replica(ranks=1, store=store.url)
     write(replica, "kept")
     time.sleep(IDLE_S)
-    os.kill(pid := replica.ranks[0].stats().executor_pid, signal.SIGSTOP)
+    pause_executor(pid := replica.ranks[0].stats().executor_pid)
     (offload,) = replica.submit("offload", [b"a"], [0])
     assert store[0].ask("CLIENT", "KILL", "TYPE", "normal")
-    os.kill(pid, signal.SIGCONT)
+    resume_executor(pid)
     assert offload.result(10).ok == (True,)
 
 

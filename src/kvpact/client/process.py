@@ -1,5 +1,6 @@
 """Starting and ending a rank's keeper on Linux. `executor/keeper` has the rest."""
 
+import _thread
 import logging
 import mmap
 import os
@@ -142,7 +143,7 @@ class ExecutorProcess:
             self._cpus = options.cpus
             self._start_keeper()
             self._held = held.pop_all()
-        self._reviver: threading.Thread | None = None
+        self._reviving, self._may_revive = threading.RLock(), True
         self._left_to_us: int | None = None  # the file of `shared`, if no other rank has it
         self._revive_s = time.monotonic() + SUSPECT_S
         self.channel.touch_pages()
@@ -164,15 +165,12 @@ class ExecutorProcess:
         """Start a new keeper if it was killed, and no executor serves the rank any more.
 
         Starting a process takes longer than a submit may, so a short-lived thread does it.
+        That is no `threading.Thread`, whose start waits until the thread has run.
         """
-        if time.monotonic() < self._revive_s or (self._reviver and self._reviver.is_alive()):
-            return
-        if self._keeper.gone(0):
+        if self._may_revive and time.monotonic() >= self._revive_s and self._keeper.gone(0):
             self._revive_s = time.monotonic() + SUSPECT_S
-            reviver = threading.Thread(target=self._replace_keeper, name="kvpact-revive")
             with suppress(RuntimeError):  # no thread can be had now, so a later call tries again
-                reviver.start()
-                self._reviver = reviver
+                _thread.start_new_thread(self._revive, ())
 
     def wait_gone(self, timeout_s: float) -> None:
         self._stop_reviving()
@@ -205,6 +203,11 @@ class ExecutorProcess:
         self._keeper = _Keeper(self._launcher, self._fds, self.channel, self._cpus)
         self._epoll.register(self._keeper.lifeline, select.EPOLLIN)
 
+    def _revive(self) -> None:
+        with self._reviving:
+            if self._may_revive and self._keeper.gone(0):
+                self._replace_keeper()
+
     def _replace_keeper(self) -> None:
         dead = self._keeper
         report_exit(self.channel, *dead.last_words())
@@ -217,9 +220,8 @@ class ExecutorProcess:
         dead.kill()
 
     def _stop_reviving(self) -> None:
-        self._revive_s = float("inf")
-        if self._reviver:
-            self._reviver.join()
+        with self._reviving:
+            self._may_revive = False
 
 
 class _Keeper:

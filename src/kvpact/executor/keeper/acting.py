@@ -25,7 +25,7 @@ from kvpact.ipc.channel import HEARTBEAT_NS, STATE
 from kvpact.ipc.failure import report_exit
 from kvpact.ipc.shared import JOINED_NS, OWES_VERDICTS, SHARED_BYTES, Shared
 from kvpact.memory import memory_file
-from kvpact.timing import HEARTBEAT_S, SUSPECT_S, SWEEP_S, TICK_S
+from kvpact.timing import HEARTBEAT_S, SUSPECT_S, TICK_S
 
 GATHER_S = TICK_S  # keepers that come together cost one fork, and not one each
 
@@ -34,8 +34,7 @@ log = logging.getLogger(__name__)
 
 class ActingKeeper:
     def __init__(self, own: KeptRank, listener: socket.socket | None) -> None:
-        """With no `listener` it serves only its own rank. That rank's executor is not replaced if
-        it freezes: to the replica it is a paused rank, which the others do not wait for."""
+        """With no `listener` it serves only its own rank."""
         self._own, self._listener = own, listener
         self._guests: dict[socket.socket, KeptRank] = {}
         self._talking: dict[int, socket.socket] = {}  # the links that may bring more, by number
@@ -69,13 +68,13 @@ class ActingKeeper:
         if len(staying) < len(executor.ranks):  # the executor first learns its last verdicts
             executor.end_by_s = min(executor.end_by_s, time.monotonic() + SUSPECT_S)
         # Standbys take a keeper that never wakes for frozen.
-        wait_s = min(HEARTBEAT_S, executor.watch.wait_s) if self._listener else SWEEP_S
-        wait_s = min(wait_s, executor.end_by_s - time.monotonic())
+        wait_s = HEARTBEAT_S if self._listener else inf
+        wait_s = min(wait_s, executor.watch.wait_s, executor.end_by_s - time.monotonic())
         if executor.fd in self._wait([executor.fd, *staying], wait_s):
             self._end(executor, is_fault=True)
         elif len(self._ranks) > len(executor.ranks) or time.monotonic() > executor.end_by_s:
             self._end(executor, is_fault=False)
-        elif self._listener and executor.watch.is_frozen():
+        elif executor.watch.is_frozen():
             log.warning("the executor process has not run for %g s; killing it", SUSPECT_S)
             self._end(executor, is_fault=True)
 
