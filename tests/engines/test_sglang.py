@@ -4,7 +4,11 @@ import itertools
 import time
 
 import pytest
-from engines.sglang_rig import Replica, store_node
+import torch
+from cluster import eventually
+from disk.nodes import await_commit, disk_flags, quiet_folder
+from durable import restart
+from engines.sglang_rig import Rank, Replica, store_node
 
 from kvpact.harness.cluster import local_store
 
@@ -36,6 +40,31 @@ def test_another_replica_gets_every_ranks_bytes(a, b):
     assert b.prefetch(prompt, pages, "a") == [[]] * RANKS
     assert a.backup([prompt], pages, "a") == [[pages]] * RANKS
     assert b.prefetch(prompt, pages, "a") == [["a"] * pages] * RANKS
+
+
+class RealisticRank(Rank):
+    def _page(self, writer, key):
+        """Normal values, which compress as a real cache does."""
+        noise = super()._page(writer, key)
+        generator = torch.Generator().manual_seed(int(noise.view(torch.int32)[0]))
+        return torch.randn(len(noise), generator=generator).to(noise.dtype)
+
+    def executor_pid(self):
+        return self.controller.storage_backend.executor.stats().executor_pid
+
+
+def test_one_executor_reloads_compressed_pages_from_memory_and_from_disk(cluster):
+    node = cluster.node("64MiB", *disk_flags(quiet_folder(cluster)))
+    with Replica(node.address, ranks=2, rank_class=RealisticRank, model={"dim": 64}) as replica:
+        assert replica.backup([1], 20, "a") == [[20]] * 2
+        assert len(set(replica.executor_pid())) == 1
+        assert replica.prefetch(1, 20, "a") == [["a"] * 20] * 2
+        stats = eventually(lambda: (now := node.stats()).disk_blocks == 20 and now)
+        assert stats.bytes_in < 0.9 * stats.plain_bytes_in
+        await_commit()
+        restart(node)  # which loses its memory
+        eventually(lambda: replica.prefetch(1, 20, "a") == [["a"] * 20] * 2, RECOVERY_S)
+        assert node.stats().disk_hits == 20
 
 
 def test_a_longer_prompt_gets_its_stored_prefix(a, b):

@@ -13,11 +13,14 @@ from contextlib import contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 import pytest
 import requests
 import torch
 import transformers
-from cluster import Cluster
+from cluster import Cluster, eventually
+from disk.nodes import await_commit, disk_flags, quiet_folder
+from durable import restart
 from engines.vllm_rig import MODEL, multi_config, transfer_config
 from engines.vllm_server import BLOCK, Server
 from huggingface_hub import hf_hub_download
@@ -40,9 +43,9 @@ def new_prompt():
 
 
 @contextmanager
-def two_servers(folder, model, *options, wrap=lambda transfer, _: transfer, **settings):
+def two_servers(folder, model, *options, wrap=lambda transfer, _: transfer, flags=(), **settings):
     with Cluster() as cluster:
-        fleet = SimpleNamespace(store=cluster.node("512MiB"))
+        fleet = SimpleNamespace(store=cluster.node("512MiB", *flags))
         settings |= {"store": fleet.store.address, "generation": "first", "pool_size": "64MiB"}
         for name in ("first", "second"):
             log = folder / f"{name}.log"
@@ -142,6 +145,11 @@ class TestEightRanks:
         assert after.slices_in - before.slices_in == 8 * 10
         assert after.slices_out - before.slices_out == 8 * 10
         assert fleet.second.metric('vllm:kvpact_blocks_total.*"reloaded"') == 10
+
+    def test_the_ranks_share_one_executor(self, fleet):
+        family = psutil.Process(fleet.first.process.pid).children(recursive=True)
+        ours = [each for each in family if "kvpact.executor" in " ".join(each.cmdline())]
+        assert sorted(len(each.children()) for each in ours) == [0] * 8 + [1]  # and eight keepers
 
     def test_a_salt_separates_blocks(self, fleet):
         prompt = new_prompt()
@@ -306,6 +314,20 @@ def test_ranks_that_share_a_key_value_head_store_it_once(tmp_path):
         assert_shared(fleet)
         stats = fleet.store.stats()
         assert (stats.slices_in, stats.slices_out) == (2 * 10, 4 * 10)
+
+
+def test_a_compressed_cache_is_reloaded_from_memory_and_from_disk(tmp_path, cluster):
+    flags = disk_flags(quiet_folder(cluster), capacity="256MiB")
+    with two_servers(tmp_path, MODEL, "--dtype", "bfloat16", flags=flags) as fleet:
+        assert_shared(fleet)
+        _, warm = offload(fleet.first, prompt := new_prompt())
+        stats = eventually(lambda: (now := fleet.store.stats()).disk_blocks == 20 and now)
+        assert stats.bytes_in < 0.9 * stats.plain_bytes_in
+        await_commit()
+        restart(fleet.store)  # which loses its memory
+        time.sleep(RECOVERY_S)
+        assert fleet.second.complete(prompt) == warm
+        assert fleet.store.stats().disk_hits == 10 and "KV load failure" not in fleet.second.log
 
 
 def test_pipeline_stages_of_different_sizes(tmp_path, monkeypatch):
