@@ -33,6 +33,7 @@ class Pools:
         """`counts` is as in `Get`."""
         assert len(pools) == len(part.ranks)
         self.part, self.each, self.counts = part, pools, counts
+        self.block_bytes = part.size
         self.span_count = sum(len(pool.spans) for pool in pools)
         self.packed_spans = [pool.packed_spans for pool in pools]
         self._sections: dict[tuple[int, int], Pools] = {}

@@ -27,10 +27,12 @@ def answer_fits(batch: Batch, answer: Answer) -> bool:
 
 
 def reach_fits(batch: Batch, reach: Reach) -> bool:
-    numbers = (*reach.forks, *reach.marks, reach.shared, reach.viral)
+    if reach.forks or reach.marks or reach.shared or reach.viral:
+        numbers = (*reach.forks, *reach.marks, reach.shared, reach.viral)
+        if min(numbers) < 0 or max(numbers) > len(reach.held):
+            return False
     return (
         batch.step is WALK
-        and min(numbers) >= 0
-        and max(numbers) <= len(reach.held) == len(batch.positions)
+        and len(reach.held) == len(batch.positions)
         and len(reach.stamps) == 8 * reach.held.count(HELD)
     )

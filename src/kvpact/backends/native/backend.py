@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from kvpact.backends.base import Context
 from kvpact.backends.native.addresses import Occupants
 from kvpact.backends.native.client import NativeClient
-from kvpact.backends.placement import FixedList, Maps, Placement
+from kvpact.backends.placement import FixedList, Placement
 from kvpact.backends.task import Task
 from kvpact.keys.chains import WIDTH, Groups
 from kvpact.protocol.messages import ExecutorGreeting
@@ -19,13 +19,13 @@ class NativeBackend:
     settles_by_id = can_reshard = False
 
     def __init__(self, placement: Placement, context: Context) -> None:
-        self._placement = placement
+        self._placement, self.maps = placement, placement.maps
         self._context = context
         entries = len(placement.nodes) if isinstance(placement, FixedList) else MIN_RANGES
         self.groups = Groups(entries, min(WIDTH, entries))
         self._store_id = store_id(placement.scope)
         self._occupants = Occupants()
-        self._ticking: dict[NativeClient, None] = {}
+        self._ticking: dict[NativeClient, float] = {}  # with when each is next due
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -34,10 +34,6 @@ class NativeBackend:
     @property
     def owners(self) -> Sequence[str]:
         return self._placement.owners
-
-    @property
-    def maps(self) -> Maps | None:
-        return self._placement.maps
 
     @property
     def obstacle(self) -> str:
@@ -59,6 +55,7 @@ class NativeBackend:
     def tick(self) -> None:
         if self.maps:
             self.maps.tick()
-        for client in list(self._ticking):
+        now = self._context.network.loop.now
+        for client in [client for client, due_s in self._ticking.items() if due_s <= now]:
             if client in self._ticking:
                 client.tick()

@@ -3,6 +3,7 @@ but large batches of slices. `stripes.py` has those."""
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import inf
 
 from kvpact.backends.base import Context, Notice
 from kvpact.backends.native.addresses import AddressCheck, Occupants
@@ -25,6 +26,7 @@ from kvpact.protocol.messages import (
     Revoke,
     Settle,
 )
+from kvpact.timing import OVERDUE_S
 
 PROBE_ID = 0
 
@@ -36,10 +38,10 @@ class NativeClient(NodeLink):
         introduction: bytes,
         context: Context,
         occupants: Occupants,
-        ticking: "dict[NativeClient, None]",
+        ticking: "dict[NativeClient, float]",
         checks_address: bool,
     ) -> None:
-        """It is in `ticking` while it needs `tick`."""
+        """It is in `ticking` while it needs `tick`, with the time for that."""
         super().__init__(node, introduction, context)
         self.log_sum = b""
         self._context, self._occupants, self._ticking = context, occupants, ticking
@@ -83,8 +85,10 @@ class NativeClient(NodeLink):
 
     def tick(self) -> None:
         if cause := self._stripes.tick():
-            self._listener.failed(self.node, cause, final=False)
-        elif self._address_check:
+            return self._listener.failed(self.node, cause, final=False)
+        if not self._stripes.are_busy:
+            self._ticking[self] = self._network.loop.now + OVERDUE_S
+        if self._address_check:
             self._address_check.tick()
         elif not self._stripes.links:
             self._ticking.pop(self, None)
@@ -107,7 +111,7 @@ class NativeClient(NodeLink):
     def send(self, batch: Batch) -> None:
         step = batch.step
         if (step is GET or step is PUT or step is OFFER) and self._is_striped(batch):
-            self._ticking[self] = None
+            self._ticking[self] = -inf
             self._stripes.send(batch)
         else:
             self.request(batch, self._listener)
@@ -183,7 +187,7 @@ class NativeClient(NodeLink):
         if self._checks_address:
             moved = partial(self._listener.moved, self.node)
             self._address_check = AddressCheck(self._network, self.node, process, moved)
-            self._ticking[self] = None
+            self._ticking[self] = -inf
         if self._occupants.is_surprise(self.node, greeting.volume):
             self._listener.replaced(self.node)
         self._listener.answered(self.node)

@@ -34,7 +34,7 @@ _NUMBERS = array("H", range(MAX_KEYS))
 def size_bytes(batch: Batch) -> int:
     """Of its slices."""
     assert batch.task.slices
-    return len(batch.positions) * batch.task.slices.pools.part.size
+    return len(batch.positions) * batch.task.slices.pools.block_bytes
 
 
 def most_blocks(task: Task) -> int:
@@ -43,7 +43,7 @@ def most_blocks(task: Task) -> int:
     pools = task.slices.pools
     frame_bytes = COPIED_FRAME_BYTES if pools.part.slice_bytes < ZERO_COPY_BYTES else FRAME_BYTES
     by_count = min(MAX_FRAME_EXTENTS // pools.span_count, MAX_FRAME_SLICES // len(pools.each))
-    return max(1, min(frame_bytes // pools.part.size, by_count, MAX_BATCH_BLOCKS))
+    return max(1, min(frame_bytes // pools.block_bytes, by_count, MAX_BATCH_BLOCKS))
 
 
 def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim:

@@ -9,7 +9,7 @@ The node's other links do not vouch for a connection. So while there are several
 and move its slices, by itself.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from math import inf
 
 from kvpact.backends.base import Context, Receiver
@@ -97,6 +97,10 @@ class Stripes:
         self._divisions: dict[Batch, Division] = {}
         self._dial_s = -inf  # no stripe is opened before this
 
+    @property
+    def are_busy(self) -> bool:
+        return any(stripe.load_bytes for stripe in self.links)
+
     def takes_offer(self, batch: Batch) -> bool:
         """An offer is never divided, since a node may take one part and turn the next away."""
         stripe = self._least_loaded() if _count_of_parts(batch) == 1 else None
@@ -149,7 +153,7 @@ class Stripes:
         while self.links:
             self.links.pop().close()
 
-    def _least_loaded(self, taken: "list[_Stripe] | tuple[()]" = ()) -> _Stripe | None:
+    def _least_loaded(self, taken: Container[_Stripe] = ()) -> _Stripe | None:
         """The earlier ones are preferred, so that the later ones become idle."""
         best, least_bytes = None, inf
         for stripe in self.links:

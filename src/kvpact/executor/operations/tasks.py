@@ -4,6 +4,7 @@ import logging
 import struct
 from array import array
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from hashlib import blake2b
 from itertools import accumulate, groupby, pairwise
 
@@ -22,6 +23,8 @@ from kvpact.protocol.messages import Job, Offload
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20
+
+_unpack_slots = partial(array, "I")
 
 log = logging.getLogger("kvpact.identity")
 
@@ -114,7 +117,7 @@ class Tasks:
             counts = 0 in self.layout.ranks and pools is self._transfers.pools
             some = [pools[at] for at in indexes]
             chosen = self._pools[key] = Pools(self.layout.part(indexes), some, counts)
-        return Slices(chosen, [array("I", slots[at]) for at in indexes])
+        return Slices(chosen, list(map(_unpack_slots, map(slots.__getitem__, indexes))))
 
     def scope(self, generation: bytes) -> bytes:
         """A digest of the identity. The nodes and the log are told what a new one stands for."""

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from kvpact.backends.base import NodeClient, Notice
-from kvpact.backends.task import GET, OFFER, PUT, Batch, Task
+from kvpact.backends.task import GET, OFFER, PUT, Batch, Step, Task
 from kvpact.health.contact import Contact
 from kvpact.health.pace import Pace
 from kvpact.timing import NODE_SILENCE_S, PEERS_WORD_S, STILL_S
@@ -82,10 +82,13 @@ class NodeState:
     pinged_s: float = -inf
     withdrawn_s: float = -inf  # the latest of its lines'
     withdrawn: int = 0  # batches since a probe was last answered; they may still fill its link
+    lines: tuple[Line, Line, Line] = field(init=False)
+    line_for: dict[Step, Line] = field(init=False)
 
-    @property
-    def lines(self) -> tuple[Line, Line, Line]:
-        return self.questions, self.reloads, self.offloads
+    def __post_init__(self) -> None:
+        self.lines = self.questions, self.reloads, self.offloads
+        with_slices = {GET: self.reloads, PUT: self.offloads, OFFER: self.offloads}
+        self.line_for = dict.fromkeys(Step, self.questions) | with_slices
 
     @property
     def waiting(self) -> bool:
@@ -110,12 +113,6 @@ class NodeState:
     def keeps_slots_too_long(self, now: float) -> bool:
         harmless = len(self.unwanted) == sum(len(line.flying) for line in self.lines)
         return any(
-            now - (since_s if harmless else self.line_of(batch).moved_s) > grace_s
+            now - (since_s if harmless else self.line_for[batch.step].moved_s) > grace_s
             for batch, (since_s, grace_s) in self.unwanted.items()
         )
-
-    def line_of(self, batch: Batch) -> Line:
-        step = batch.step
-        if step is PUT or step is OFFER:
-            return self.offloads
-        return self.reloads if step is GET else self.questions

@@ -151,7 +151,7 @@ class Nodes:
     def submit(self, batch: Batch) -> None:
         node = self._use(batch.node)
         batch.queued_s = batch.moved_s = self._loop.now
-        line = node.line_of(batch)
+        line = node.line_for[batch.step]
         if node.linked and not line.queued and self._has_room(node, line):
             return self._send(node, line, batch)
         line.queued.setdefault(batch.task, deque()).append(batch)
@@ -159,14 +159,14 @@ class Nodes:
 
     def unqueue(self, batch: Batch) -> None:
         if node := self.in_use.get(batch.node):
-            node.line_of(batch).unqueue(batch)
+            node.line_for[batch.step].unqueue(batch)
 
     def withdraw(self, batch: Batch, grace_s: float) -> bool:
         """Whether the batch is out of its slots now. If not, it soon ends as usual, or else its
         link is closed: after `grace_s`, or if that costs other work, once it stands still."""
         if (node := self.in_use.get(batch.node)) is None:
             return True
-        line = node.line_of(batch)
+        line = node.line_for[batch.step]
         line.unqueue(batch)
         if batch not in line.flying:
             return True
@@ -189,7 +189,7 @@ class Nodes:
         have slowed down since it admitted the wait, so the word counts only for LONGEST_WAIT_S, and
         not while a turn drags on."""
         node = self.in_use.get(batch.node)
-        if node is None or not node.linked or (line := node.line_of(batch)) is node.questions:
+        if node is None or not node.linked or (line := node.line_for[batch.step]) is node.questions:
             return -inf
         if not self.backend.grants_turns:
             return line.moved_s
@@ -417,7 +417,7 @@ class Nodes:
     def _heard(self, batch: Batch, ended: bool) -> NodeState | None:
         """None if the batch has been withdrawn."""
         node = self.in_use[batch.node]
-        line = node.line_of(batch)
+        line = node.line_for[batch.step]
         node.heard_s = line.moved_s = batch.moved_s = self._loop.now
         line.progress = line.pace = None
         if batch not in line.flying:
@@ -584,7 +584,7 @@ class Nodes:
             if batch.answered or batch.repeated or batch in unwanted:
                 lost.append(batch)
             else:
-                batch.repeated, queued = True, node.line_of(batch).queued
+                batch.repeated, queued = True, node.line_for[batch.step].queued
                 queued.setdefault(batch.task, deque()).appendleft(batch)
                 queued.move_to_end(batch.task, last=False)
         self._probe(node)
@@ -630,7 +630,7 @@ class Nodes:
         node.unwanted.clear()
         batches = [batch for line in node.lines for batch in line.flying]
         for batch in batches:
-            node.line_of(batch).land(batch)
+            node.line_for[batch.step].land(batch)
         return batches
 
     def _unqueue(self, node: NodeState) -> list[Batch]:

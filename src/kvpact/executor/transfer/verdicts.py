@@ -192,8 +192,10 @@ class Verdicts:
 
     def reported(self, task: Task) -> None:
         assert task.offload
-        if entry := self._entries.get(task.offload.tag):
-            self._note_reported(entry)
+        if entry := self._entries.get(tag := task.offload.tag):
+            entry.handle = 0
+            if tag not in self._debts and tag not in self.undecided:
+                self._remove(tag)
 
     def acknowledged(self, node: str, notice: Notice) -> None:
         debt = self._debts.get(tag := notice.offload.tag)
@@ -385,13 +387,6 @@ class Verdicts:
         self._awaiting_map.discard(tag)
         debt.notice = None
         self._unsent.append(tag)
-
-    def _note_reported(self, entry: _Entry) -> None:
-        entry.handle = 0
-        if entry.offload.tag in self._debts or entry.offload.tag in self.undecided:
-            self._save(entry, entry.verdict)
-        else:
-            self._remove(entry.offload.tag)
 
     def _save(self, entry: _Entry, verdict: bytes) -> None:
         entry.verdict = verdict
