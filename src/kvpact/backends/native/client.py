@@ -68,11 +68,6 @@ class NativeClient(NodeLink):
     def oldest_turn_s(self) -> float:
         return min([link.oldest_frame_s for link in (self, *self._stripes.links)])
 
-    @property
-    def has_unsent(self) -> bool:
-        link = self._link
-        return link is not None and link.progress() - link.received < link.written
-
     def progress(self, writes: bool) -> int:
         self._progress += sum([link.take_progress() for link in (self, *self._stripes.links)])
         return self._progress

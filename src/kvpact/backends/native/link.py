@@ -140,6 +140,11 @@ class NodeLink(ABC):
     def oldest_frame_s(self) -> float:
         return next(iter(self._frames_s.values()), inf)
 
+    @property
+    def has_unsent(self) -> bool:
+        link = self._link
+        return link is not None and link.progress() - link.received < link.written
+
     def arrived_bytes(self, writes: bool) -> int | None:
         if writes:
             return self._reported_bytes

@@ -63,6 +63,12 @@ class _Stripe(NodeLink):
         else:
             self.waiting[batch] = receiver
 
+    def is_spent(self, now: float) -> bool:
+        """Whether an idle stripe should be closed. If its last receipt has gone into a cut, TCP
+        retries that ever more slowly, and later work would wait."""
+        idle_s = now - self.used_s
+        return idle_s > IDLE_STRIPE_S or (OVERDUE_S < idle_s < SILENCE_S and self.has_unsent)
+
     def trickles(self, writes: bool) -> bool:
         if (count := self.arrived_bytes(writes)) is None:
             return False
@@ -142,7 +148,7 @@ class Stripes:
                     return f"no answer on one connection for {SILENCE_S:g} s"
                 if stripe.trickles(False) or stripe.trickles(True):
                     return TRICKLE
-            elif now - stripe.used_s > IDLE_STRIPE_S:
+            elif stripe.is_spent(now):
                 self._lost(stripe)
         if is_busy and self._first.silent_s() > SILENCE_S:
             return f"no answer on its first connection for {SILENCE_S:g} s"
