@@ -1,11 +1,7 @@
-"""Chooses the blocks that go to the drives, and copies them there. Pure: no I/O and no clock.
+"""Copies blocks to the drives. Pure: no I/O and no clock.
 
 A block is *offered* whenever it is published or used, heads first. Writing what memory evicts would
-waste the budget, since most of that never returns.
-
-An offer has a *merit*, which rises with how often its blocks have been wanted. The lower it is, the
-more of the budget must be spare. So savings settle where they keep out just what the drive cannot
-afford, and with enough of them every block is written. journal/disk-tier.md has the trials.
+waste the budget, since most of that never returns. `merit.py` says which offers are taken.
 
 A drive overwrites its oldest blocks. Those that were offered again meanwhile are *carried*: copied
 forward just before. So it keeps about what an LRU would.
@@ -24,10 +20,11 @@ from typing import NamedTuple
 
 from kvpact.node.disk.bay import Bay, find
 from kvpact.node.disk.blocks import blocks_of
-from kvpact.node.disk.budget import Allowance, Budget
+from kvpact.node.disk.budget import Allowance
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
-from kvpact.node.disk.layout import Entry, Region, Wear
+from kvpact.node.disk.layout import Entry, Region
+from kvpact.node.disk.merit import HANDED_MERIT, LEAST_MERIT, RETURNED_MERIT, Spending, merit_of
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import PLACE_BYTES, Loan
 from kvpact.node.memory.arena import Numbers
@@ -40,8 +37,6 @@ MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
 CARRIED_BATCHES = 3  # at most, for each of new blocks
 MARKS_A_MERIT = 15  # so that any fits a byte
 CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
-MOST_LOT = 0.5  # of merit
-RETURNED_MERIT, HANDED_MERIT = 2.0, 16.0
 
 
 class _Offer(NamedTuple):
@@ -65,16 +60,9 @@ class _Line:
     returned, and that are new."""
 
     bay: Bay
-    budget: Budget
+    spending: Spending
     queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
-    charged_bytes: int = 0
     commit_s: float = inf
-
-
-def merit_of(segment: Segment) -> float:
-    """The lot is the same for all of a run, on all its nodes, so they keep or drop it alike."""
-    lot = segment.packed_ids[PLACE_BYTES - 1] / 256
-    return min(segment.sightings, HANDED_MERIT - 1) + lot * MOST_LOT
 
 
 class Writer:
@@ -106,7 +94,7 @@ class Writer:
         return blocks > min(self._published.blocks / 32, MOST_OFFERS / 4)
 
     def spare_bytes(self) -> float:
-        return sum([line.budget.spare_bytes(self._earned) for line in self._lines.values()])
+        return sum([line.spending.wear.spare_bytes for line in self._lines.values()])
 
     def offer(self, segments: list[Segment]) -> None:
         merit = inf
@@ -128,7 +116,7 @@ class Writer:
         """True if the next should follow at once."""
         for bay in self._bays:
             if bay not in self._lines and bay.drive:
-                self._lines[bay] = _Line(bay, self._budget(bay.drive.wear, bay))
+                self._lines[bay] = _Line(bay, Spending(bay.drive, self._allowance, self._index))
         is_busy = self._catch_up(now)
         for bay, line in self._lines.items():
             if not bay.takes_blocks:
@@ -141,26 +129,11 @@ class Writer:
         return is_busy
 
     @property
-    def _earned(self) -> float:
-        """The budgets' `now`."""
-        return self._stats.stored_bytes if self._allowance.share else self._index.clock_s
-
-    @property
     def _ring_time(self) -> int:
         """It moves on whenever the drives may have lost much."""
         stats = self._stats
         losses = stats.disk_errors + stats.disk_damaged
         return stats.disk_bytes_written * CHECKS_A_ROUND // stats.disk_capacity_bytes + losses
-
-    def _budget(self, wear: Wear, bay: Bay) -> Budget:
-        if share := self._allowance.share:
-            return Budget(share / len(self._bays), bay.label.capacity_bytes, 0)
-        saved_s = min(wear.saved_s, self._earned)
-        return Budget.daily(self._allowance.bytes_a_day, saved_s, wear.spare_bytes)
-
-    def _kept_bytes(self, line: _Line, merit: float) -> float:
-        """Of the budget, for better offers than this."""
-        return min(self._each_bytes, line.budget.most_bytes / 2) * float(2 ** (1 - merit))
 
     def _line_up(self, offer: _Offer) -> None:
         """A run stays on one drive, so that a drive's loss breaks few chains."""
@@ -170,7 +143,7 @@ class Writer:
             bays, number = [bay for bay in bays if bay.takes_blocks], number // len(bays)
         if not bays or not (line := self._lines.get(bays[number % len(bays)])):
             self._has_left_some = True
-        elif not line.budget.allows(self._kept_bytes(line, offer.merit), self._earned):
+        elif not line.spending.allows(offer.merit):
             self._decline(len(offer.stamps))
         else:
             queue = line.queues[(offer.merit < HANDED_MERIT) + (offer.merit < RETURNED_MERIT)]
@@ -188,7 +161,7 @@ class Writer:
         if not (self._sweep or (self._has_left_some and now - self._swept_s >= SWEEP_S)):
             return False
         lines = [line for line in self._lines.values() if line.bay.takes_blocks]
-        if not any(line.budget.allows(self._kept_bytes(line, 0.5), self._earned) for line in lines):
+        if not lines or not all(line.spending.allows(LEAST_MERIT) for line in lines):
             return False
         if any(len(queue) > MOST_OFFERS // 16 for line in lines for queue in line.queues):
             return False
@@ -217,9 +190,7 @@ class Writer:
             if not line.bay.goes_soon(region, new_bytes + size_bytes):
                 break
             for entry, mark in index.take_marked(region):
-                kept_bytes = self._kept_bytes(line, mark / MARKS_A_MERIT)
-                if line.budget.take(entry.footprint, self._earned, kept_bytes):
-                    line.charged_bytes += entry.footprint
+                if line.spending.take(entry.footprint, mark / MARKS_A_MERIT):
                     carried.setdefault(region, []).append(entry)
                 count, size_bytes = count + 1, size_bytes + entry.footprint
                 if max(count / BATCH_BLOCKS, size_bytes / most_bytes) >= CARRIED_BATCHES:
@@ -238,7 +209,7 @@ class Writer:
         commits = now >= line.commit_s or (is_ending and not any(line.queues))
         if commits or batch.blocks:
             line.commit_s = inf if commits else line.commit_s
-            wear = Wear(line.budget.spare_bytes(self._earned), self._index.clock_s)
+            wear = line.spending.wear
             old = self._carried(line, batch.size_bytes) if batch.blocks else {}
             line.bay.write(old, batch.blocks, wear, commits, partial(self._written, line, batch))
         elif batch.parts:  # the drives have them already
@@ -260,15 +231,13 @@ class Writer:
             footprints = [entry.footprint for entry, _, _ in blocks]
             if not line.bay.label.fits(max(footprints, default=0)):
                 return None
-            kept_bytes = self._kept_bytes(line, offer.merit)
-            if blocks and not line.budget.take(sum(footprints), self._earned, kept_bytes):
+            if blocks and not line.spending.take(sum(footprints), offer.merit):
                 self._decline(len(ids) - at)
                 return None
-            line.charged_bytes += sum(footprints)
             batch.blocks += blocks
             batch.size_bytes += sum(footprints)
             batch.writes.update([entry[:2] for entry, _, _ in blocks])
-            batch.loan += self._published.lend([(at, segment, start, stop)] if blocks else [])
+            batch.loan += self._published.lend([(at, segment, n, n + 1) for n in numbers])
             batch.parts.append((segment.ids[start:stop], segment.stamps[start:stop]))
             if rest:
                 break
@@ -276,11 +245,8 @@ class Writer:
         return rest
 
     def _written(self, line: _Line, batch: _Batch, error: Exception | None) -> None:
-        assert line.bay.drive
         self._published.take_back(batch.loan)
-        written_bytes = line.bay.drive.written_bytes
-        line.budget.charge(written_bytes - line.charged_bytes, self._earned)
-        line.charged_bytes = written_bytes
+        line.spending.settle()
         self._stats.disk_bytes_written = sum(b.drive.written_bytes for b in self._bays if b.drive)
         if error:
             self._has_left_some = True
