@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from simulation.checks import Violation
 from simulation.explain import explain
+from simulation.machine import SHAPES
 from simulation.scenarios import BY_NAME, scenario_of, simulate
 
 MAX_SEEDS_LISTED = 20
@@ -93,13 +94,14 @@ def main():
     add("--seeds", type=int, default=1, help="how many seeds to run")
     add("--part", type=_part, default="0/1", metavar="I/N", help="machine I of N's share of them")
     add("--ranks", type=int, help="ranks a replica; drawn from the seed by default")
+    add("--shape", choices=SHAPES, help="how ranks lie on machines; by default each in turn")
     add("--scenario", choices=BY_NAME, help="drawn from the seed by default")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="processes to run")
     add("--json", action="store_true", help="print the summary as JSON, and failures to stderr")
     add("--explain", action="store_true", help="print what led to the failure of --seed")
     add("--trace", action="store_true", help="print every step of --seed")
     args = parser.parse_args()
-    given = {"ranks": args.ranks, "scenario": BY_NAME.get(args.scenario)}
+    given = {"ranks": args.ranks, "shape": args.shape, "scenario": BY_NAME.get(args.scenario)}
     given = {name: value for name, value in given.items() if value}
     if args.trace:
         simulate(args.seed, trace=print, **given)

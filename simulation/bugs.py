@@ -42,7 +42,7 @@ from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.outcomes import ALL_CALLS, Outcome, Outcomes
 from kvpact.ipc.records import Cancel, Recovered
 from kvpact.keys.forms import is_placed
-from kvpact.node.disk import bay, drive, layout
+from kvpact.node.disk import bay, layout
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.tier import Tier
 from kvpact.node.eviction import policy as eviction
@@ -537,4 +537,4 @@ def drive_mixes_up_the_sizes_of_coded_slices():
         trailer = parse(*args)
         return trailer and trailer._replace(sizes=array("I", trailer.sizes)[::-1].tobytes())
 
-    return _wrap(drive, "parse_trailer", reverse)
+    return _wrap(layout, "parse_trailer", reverse)

@@ -35,8 +35,11 @@ class Clock:
     def draw(self, name, options, weights=None):
         """One of the options, unless the run was given a value of this name."""
         [drawn] = self.rng.choices(options, weights)
+        return self.given(name, drawn)
+
+    def given(self, name, otherwise):
         self.unused.discard(name)
-        return self._given.get(name, drawn)
+        return self._given.get(name, otherwise)
 
     def prefer(self, values):
         """Later draws of these names have these values, unless the run was given others."""

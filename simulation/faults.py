@@ -62,8 +62,8 @@ class Faults:
         self._mark([rank], seconds, [rank])
 
     def freeze_executor(self, rank, seconds):
-        """Unlike in a `pause`, its keepers run, and kill it if several ranks share it."""
-        if rank.machine.size > 1 and seconds > FROZEN_S and rank.executor.alive:
+        """Unlike in a `pause`, its keepers run, and soon kill it."""
+        if seconds > FROZEN_S and rank.executor.alive:
             rank.executor.pause(seconds)
             rank.machine.replace_later(FROZEN_S)
             self._mark([rank], FROZEN_S + 0.1, [rank])
@@ -135,10 +135,11 @@ class Faults:
         self._doom_executor(rank, kill)
 
     def close_without_executor(self, rank, seconds):
-        """The rank must find its verdicts in what the dead executor has left."""
+        """No successor starts in time, so the rank must find its verdicts by itself."""
 
         def kill(rank):
-            self._kill_keeper(rank)
+            self._kill_executor(rank)
+            self.pause(rank, max(DURATIONS_S))
             self.close_rank(rank, seconds)
 
         self._doom_executor(rank, kill)

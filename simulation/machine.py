@@ -13,7 +13,7 @@ from simulation.process import Bell, Region, new_region
 
 SHAPES = ("apart", "together", "halves", "unequal")
 TAKEOVER_S = 0.02  # the most that a running keeper takes to fork an executor
-FROZEN_S = 1.1  # after which keepers kill an executor that several ranks share
+FROZEN_S = 1.1  # after which keepers kill a frozen executor
 
 
 def deal_ranks(shape, ranks, rng):

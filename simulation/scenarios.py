@@ -164,7 +164,7 @@ def simulate(seed, trace=None, **given):
     """
     clock = Clock(seed, trace, given)
     ranks, scenario = _draw_scenario(clock)
-    clock.prefer({"shape": clock.rng.choice(SHAPES)})
+    clock.prefer({"shape": SHAPES[seed % len(SHAPES)]})
     history = scenario(clock, ranks)
     history.counts[f"runs of scenario {scenario.__name__}"] += 1
     if clock.unused:

@@ -92,7 +92,7 @@ class World:
     def __init__(self, clock, setup):
         self.clock = clock
         self.setup = setup
-        self.shape = clock.draw("shape", ["apart"])  # how a replica's ranks lie on machines
+        self.shape = clock.given("shape", "apart")  # how a replica's ranks lie on machines
         self.history = History(Deliveries(clock, setup.durable))
         self.checks = Checks(clock, self.history)
         self.network = Network(clock, self.history.deliveries, setup.delay_s, setup.backs_off)

@@ -88,11 +88,8 @@ def test_a_flood_of_chats_keeps_the_links_full_of_useful_work(load):
     simulate(0, scenario=flooded, ranks=2, load=load)
 
 
-STILL_SHED = pytest.mark.xfail(reason="K37", strict=True, raises=AssertionError)
-
-
 @pytest.mark.parametrize("ahead", [Kind.RELOAD, Kind.OFFLOAD])
-@pytest.mark.parametrize("kind", [Kind.OFFLOAD, pytest.param(Kind.LOOKUP, marks=STILL_SHED)])
+@pytest.mark.parametrize("kind", [Kind.OFFLOAD, Kind.LOOKUP])
 def test_a_question_outlasts_a_long_slice_on_its_connection(ahead, kind):
     with running(Clock(0), Setup(ranks=2, slice_sizes=(128 << 10,))) as world:
         world.wait_healthy()

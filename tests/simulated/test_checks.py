@@ -148,15 +148,21 @@ def test_a_nodes_death_excuses_no_short_match_of_a_chain_that_was_stored_again()
 
 def kill_at_the_verdict(taken_in, saves):
     """The leader's executor is killed as it takes an offload's verdict in, or just after that. Its
-    only peer dies then too. Unless it `saves` the verdict, its successor cannot tell the node."""
-    with running(Clock(0), Setup(ranks=2)) as world:
+    peers die then too. Unless it `saves` the verdict, its successor cannot tell the node."""
+    with running(Clock(0), Setup(ranks=3)) as world:
         world.wait_healthy()
-        leader, peer = world.ranks
+        leader, *peers = world.ranks
         service, faults = leader.executor._service, Faults(world)
-        decide, save = service.operations.decide, service._verdicts._save
+        operations, verdicts = service.operations, service._verdicts
+        decide, enter, save = operations.decide, operations._save, verdicts._save
+
+        def doctored_enter(operation, outcome):
+            if outcome.codes:
+                crashpoints.reach("taking in")
+            if saves or not outcome.codes:
+                enter(operation, outcome)
 
         def doctored_save(entry, verdict):
-            crashpoints.reach("taking in")
             entry.verdict = verdict
             if saves:
                 save(entry, verdict)
@@ -167,9 +173,11 @@ def kill_at_the_verdict(taken_in, saves):
 
         def kill():
             faults.crash_executor_now(leader, 0)
-            faults.crash_now(peer, 0)
+            for peer in peers:
+                faults.crash_now(peer, 0)
 
-        service._verdicts._save, service.operations.decide = doctored_save, doctored_decide
+        operations._save, operations.decide = doctored_enter, doctored_decide
+        verdicts._save = doctored_save
         leader.executor.doom = "taken in" if taken_in else "taking in", kill
         world.store_plain(leader.replica, world.fresh_keys(1))
         faults.disarm()

@@ -200,7 +200,7 @@ def test_the_ranks_of_a_reload_that_waits_for_a_verdict_share_one_echo_to_each_w
 
 
 @pytest.mark.parametrize("twice", [False, True])
-def test_a_write_that_all_ranks_report_undecided_leaves_nothing_in_doubt(twice):
+def test_a_write_that_loses_most_of_its_executors_fails_and_leaves_nothing_in_doubt(twice):
     with about_to_write(ranks=3) as (world, writer):
         faults, offload = Faults(world), world.start(writer, Kind.OFFLOAD, KEYS)
         for rank, other in permutations(writer.ranks, 2):  # all vote, and no vote arrives
@@ -211,7 +211,8 @@ def test_a_write_that_all_ranks_report_undecided_leaves_nothing_in_doubt(twice):
         world.clock.run(world.clock.now + 0.01)
         faults.crash_executor_now(writer.ranks[1], 0)
         faults.crash_executor_now(writer.ranks[0], 0)
-        assert all(call.completion.undecided for call in world.finish(offload).calls.values())
+        calls = world.finish(offload).calls.values()
+        assert not any(call.completion.undecided or any(call.ok) for call in calls)
         if twice:
             faults.crash_executor_now(writer.ranks[2], 0)
         world.clock.run(world.clock.now + 2)
