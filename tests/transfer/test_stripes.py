@@ -36,7 +36,7 @@ def new_batch(step, slice_bytes, blocks=1):
 
 
 class Link:
-    sizes = array("I")
+    sizes, written = array("I"), 0
 
     def __init__(self, opened, failed):
         self.opened, self.failed = opened, failed
@@ -52,6 +52,9 @@ class Link:
     def say(self, reply, slices=0):
         self.received += 10
         return self.handler.on_frame(msgpack.encode(reply), array("Q", [0] * slices), LARGE)
+
+    def progress(self):
+        return self.received
 
     def got(self, kind):
         return [each for each in self.sent if isinstance(each, kind)]
