@@ -204,8 +204,8 @@ void mix_up_to(Mixer *mixer, const Extents *extents, int64_t end, int in_cache) 
         cursor_advance(cursor, extents, count);
         if (!in_cache) prefetch(mixer, extents, PREFETCH_BYTES, FIRST_LEVEL);
         if (count < slice_bytes) checksum_add(mixer->partial, data, count);
-        if (count == rest_of_slice)
-            mix_in(mixer, slice, count < slice_bytes ? checksum_take(mixer->partial) : checksum_of(data, count));
+        if (count == slice_bytes) mix_in(mixer, slice, checksum_of(data, count));
+        else if (count == rest_of_slice) mix_in(mixer, slice, checksum_take(mixer->partial));
     }
 }
 

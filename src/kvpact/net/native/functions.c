@@ -56,7 +56,8 @@ static PyObject *mix_stored_checksums(PyObject *module, PyObject *args) {
         return NULL;
     mixer.slice_bytes = slice_bytes;
     int failed = extents_open(&extents, memory, description, READ);
-    if (!failed && stored_bytes(&sizes, &mixer) != extents.size) failed = fail("the sizes do not fit the slices");
+    if (!failed && stored_bytes(&sizes, &mixer) != extents.size)
+        failed = fail("the sizes do not fit the slices");
     if (!failed && !(mixer.partial = checksum_new())) failed = !PyErr_NoMemory();
     if (!failed) mix_stored(&mixer, &extents, &sizes);
     extents_close(&extents);
@@ -71,7 +72,8 @@ static PyObject *number_type(PyObject *module, PyObject *args) {
     long long slice_bytes;
     if (!PyArg_ParseTuple(args, "OOL", &memory, &description, &slice_bytes)) return NULL;
     int failed = extents_open(&extents, memory, description, READ);
-    if (!failed && (slice_bytes <= 0 || extents.size % slice_bytes)) failed = fail("the extents are not whole slices");
+    if (!failed && (slice_bytes <= 0 || extents.size % slice_bytes))
+        failed = fail("the extents are not whole slices");
     NumberType type = failed ? PLAIN : guess_number_type(&extents, slice_bytes);
     extents_close(&extents);
     return failed ? NULL : PyLong_FromLong(type);
@@ -109,7 +111,8 @@ static PyObject *decode(PyObject *module, PyObject *args) {
         return NULL;
     mixer.slice_bytes = slice_bytes;
     int failed = extents_open(&extents, memory, description, WRITE) || mixer_open(&mixer, &extents);
-    if (!failed && stored_bytes(&sizes, &mixer) < data.len) failed = fail("the sizes do not fit the slices");
+    if (!failed && stored_bytes(&sizes, &mixer) < data.len)
+        failed = fail("the sizes do not fit the slices");
     Decoder *decoder = failed ? NULL : decoder_new(&extents, &mixer, &sizes);
     if (!(failed = !decoder)) decoder_feed(decoder, data.buf, data.len);
     free(decoder);
