@@ -11,13 +11,16 @@ import pytest
 from cluster import eventually, together_and_apart
 from disk.nodes import Stored, await_commit, disk_flags, quiet_folder
 from membership.blocks import refusal, stop
-from raw import GENERATION, RawClient, block_id, retire
+from msgspec.structs import replace
+from raw import GENERATION, RawClient, block_id, get_request, retire
 
 from kvpact import Reason
 from kvpact.cli import main
 from kvpact.harness.load.contents import draw_contents
 from kvpact.node.disk.drive import read_label
 from kvpact.node.disk.file import NAME, DriveFile
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Answer, Release, Working
 
 pytestmark = pytest.mark.slow
 
@@ -74,6 +77,48 @@ def test_reloads_that_push_each_others_blocks_out_of_memory_all_hit(cluster):
     ]
     assert all(all(rank.result(20).ok) for call in calls for rank in call)
     assert all(replica.holds(at, (sets[at // 16].name, at % 16)) for at in range(256))
+
+
+def store_on_disk(node, names, size):
+    for name in names:
+        count = node.stats().disk_blocks
+        with RawClient(node.address) as client:
+            client.store(block_id(name), bytes([name]) * size)
+        eventually(lambda before=count: node.stats().disk_blocks > before)
+
+
+def test_blocks_that_leave_memory_while_a_reload_awaits_its_turn_are_read_again(cluster):
+    node, size = (
+        cluster.node("16MiB", *disk_flags(quiet_folder(cluster), capacity="99MiB")),
+        1 << 20,
+    )
+    store_on_disk(node, range(12), size)
+    get, slices = get_request(1, b"".join(map(block_id, range(12))), size), []
+    with RawClient(node.address) as reader:
+        reader.send(replace(get, most_slices=1))  # it gets few turns until it releases some
+        store_on_disk(node, range(12, 44), size)
+        for start in range(12):
+            reader.receive(Answer | Working)
+            while isinstance(reader.last, Working):
+                reader.receive(Answer | Working)
+            assert reader.last.start == start
+            slices += reader.slices
+            reader.send(Release(reader.last.receipt))
+    assert slices == [bytes([name]) * size for name in range(12)]
+    assert node.stats().disk_hits
+
+
+def test_a_reload_misses_in_time_if_staged_writes_leave_no_room_to_read(cluster):
+    node, size = cluster.node("1MiB", *disk_flags(quiet_folder(cluster))), 64 << 10
+    store_on_disk(node, [0], size)
+    with RawClient(node.address) as client:
+        tags = [client.put(block_id(name), bytes(size)) for name in range(1, 17)]
+        assert not node.stats().blocks
+        client.send(get_request(99, block_id(0), size))
+        replies = (client.receive(Answer | Working) for _ in range(8))  # one for each heartbeat
+        assert any(isinstance(reply, Answer) for reply in replies) and not client.slices
+        client.settle(tags[0], codes.CANCELLED)
+        assert client.get(block_id(0), size) == bytes(size)
 
 
 def test_a_match_has_its_prefix_read_and_nothing_after_it(cluster):

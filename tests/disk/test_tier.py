@@ -8,7 +8,7 @@ import pytest
 from disk.tiers import Rig
 from indexes import hand_over, run_of, walk
 
-from kvpact.node.disk.bay import MOST_CALLS
+from kvpact.node.disk.bay import MOST_CALLS, MOST_READS
 from kvpact.protocol.messages import HELD
 from kvpact.protocol.revocations import retirement, withdrawal
 from kvpact.timing import COMMIT_S, DRIVE_REST_S, DRIVE_S, VERDICT_S
@@ -185,6 +185,22 @@ def test_a_hung_drive_holds_few_calls_and_little_memory_and_delays_no_write(rng)
     arena = rig.index.arena
     assert arena.free_bytes + rig.published.policy.held_bytes >= 0.8 * arena.capacity_bytes
     assert 1 < len(rig.calls) <= MOST_CALLS
+
+
+def test_a_slow_drive_is_given_fewer_reads_at_once_until_it_is_quick_again(rng):
+    rig, blocks = Rig(memory_blocks=256), run_of(rng, 200)
+    rig.store(blocks)
+    rig.settle(COMMIT_S)
+    rig.restart()
+    for took_s, most in [(DRIVE_S / 3, 1), (0, MOST_READS)]:
+        for _ in range(10):
+            rig.tier.reader.prefetch([blocks.pop() for _ in range(10)], None)  # none in a row
+            rig.turn()
+            reads, rig.now = rig.calls[:], rig.now + took_s
+            rig.turn()
+            for job in reads:
+                rig.make(job)
+        assert len(reads) == most
 
 
 def test_a_drive_without_room_is_used_once_it_has_some(rng):
