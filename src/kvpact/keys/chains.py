@@ -15,6 +15,7 @@ Such a position is a *boundary*. A walk can begin at one, and needs nothing that
 
 import struct
 from collections.abc import Iterator, Sequence
+from functools import cache
 from hashlib import blake2b
 from typing import TypeVar
 
@@ -47,14 +48,21 @@ class Groups(Struct, array_like=True, gc=False, frozen=True):
 
     def lanes(self, home: int) -> tuple[int, ...]:
         """A place for each lane of a run. The first is the home itself."""
-        entries, width = self.entries, self.width
-        return tuple([self.shifted(home, lane * entries // width) for lane in range(width)])
+        entries, steps = self.entries, _lane_steps(self)
+        if (first := home - home % entries) + entries > PLACES:
+            return tuple([self.shifted(home, step) for step in steps])
+        return tuple([first + (home + step) % entries for step in steps])
 
     def shifted(self, place: int, entries: int) -> int:
         """The place so many entries further round the table."""
         entry = place % self.entries
         moved = place - entry + (entry + entries) % self.entries
         return moved if moved < PLACES else moved - self.entries
+
+
+@cache
+def _lane_steps(groups: Groups) -> list[int]:
+    return [lane * groups.entries // groups.width for lane in range(groups.width)]
 
 
 class Tail(Struct, array_like=True, gc=False):
@@ -133,8 +141,8 @@ def deal(start: int, stop: int, width: int) -> list[tuple[int, int, int]]:
     """The lane, start and stop of each piece between two positions, counted from a run's head."""
     if start >= stop:
         return []
-    if width == 1:
-        return [(0, start, stop)]
+    if width == 1 or start // PIECE_BLOCKS == (stop - 1) // PIECE_BLOCKS:
+        return [(start // PIECE_BLOCKS % width, start, stop)]
     return [
         (at // PIECE_BLOCKS % width, max(at, start), min(at + PIECE_BLOCKS, stop))
         for at in range(start - start % PIECE_BLOCKS, stop, PIECE_BLOCKS)
@@ -145,6 +153,8 @@ def lay_out(lanes: Sequence[int], later: Sequence[int], start: int, stop: int) -
     """The pieces between two positions, counted from the head of a run with these places."""
     spread_from = min(max(start, LANE_BLOCKS), stop) if later else stop
     pieces = [(lanes[lane], end - at) for lane, at, end in deal(start, spread_from, len(lanes))]
+    if not later:
+        return pieces
     return pieces + [(later[n], end - at) for n, at, end in deal(spread_from, stop, len(later))]
 
 
@@ -160,8 +170,8 @@ def candidates(head: bytes) -> Iterator[int]:
 def homes(head: bytes, owners: Sequence[object]) -> list[int]:
     """A run's two homes, which begin on different nodes. One, if the store has a single node."""
     places = candidates(head)
-    first = next(places)
+    node = owner(owners, first := next(places))
     for place in places:
-        if owner(owners, place) != owner(owners, first):
+        if owner(owners, place) != node:
             return [first, place]
     return [first]

@@ -1,7 +1,7 @@
 """A walk's questions, and what their answers add up to."""
 
 from collections.abc import Callable, Sequence
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import Protocol
 
 from msgspec import Struct
@@ -14,6 +14,7 @@ from kvpact.protocol.messages import HELD, PENDING, Reach
 NOT_HELD = b"\0"
 
 _chain_order = attrgetter("spare", "head")
+_head = attrgetter("head")
 
 
 class PartialReach(Reach):
@@ -71,6 +72,7 @@ class Question(Struct, eq=False, gc=False):
     reach: Reach | None = None  # None if the node cannot say
     holdings: bytes = b""  # `Reach.held` by position in the chain; empty if it has nothing
     held_stamps: bytes = b""  # they stay with `holdings`, though a later answer may be None
+    marks: tuple[int, ...] = ()  # `Reach.marks`, as the positions that follow them
 
     @property
     def is_first_lane(self) -> bool:
@@ -122,6 +124,8 @@ class Answers:
         self.holders: list[Question] = []  # whose answers count, and have some block
         self.drawn_homes: set[int] = set()  # where this chain is to read a viral prefix
         self.arriving: set[bytes] = set()
+        self.any_pending = False  # in any answer so far
+        self.marked: set[Marked] = set()  # the fork points that either home of their run knows
         # Where runs can begin, whether or not there is a fork point.
         self._given_heads = {0, *range(self.first_boundary, len(hashes), self.groups.run_blocks)}
         if after:
@@ -151,8 +155,8 @@ class Answers:
         return list(map(self.groups.lanes, past.deep_homes(self.hashes[head]) if past else ()))
 
     def is_former(self, question: Question) -> bool:
-        homes = self.homes(question.head)
-        return not question.spare and all(home[0] != question.home for home in homes)
+        former = self._former_homes[question.head]
+        return not question.spare and question.home in map(itemgetter(0), former)
 
     def heads(self) -> list[int]:
         """Where runs are known to be able to begin."""
@@ -166,9 +170,15 @@ class Answers:
         question.answered, question.reach = True, reach
         if reach is None:
             return
-        self.arriving.update(reach.arriving)
-        if reach.marks:
-            self.marks.update(map(question.end_of, reach.marks))
+        if reach.arriving or reach.pending:
+            self.arriving.update(reach.arriving)
+            self.any_pending |= bool(reach.pending)
+        if reach.marks or reach.forks:
+            question.marks = tuple(map(question.end_of, reach.marks))
+            self.marks.update(question.marks)
+            forks = () if reach.forks == reach.marks else map(question.end_of, reach.forks)
+            for position in () if question.spare else filter(None, (*question.marks, *forks)):
+                self.marked.add((question.head, question.lane, position))
         if not reach.held.strip(NOT_HELD) and not question.holdings:
             return
         holdings, at = bytearray(len(self.hashes)), 0
@@ -185,7 +195,7 @@ class Answers:
         safe because every walk of this chain would make the same guess."""
         if head not in self._guessed_heads:
             self._guessed_heads.add(head)
-            self.reviewed = False
+            self.reviewed &= head in self._given_heads or head not in map(_head, self._not_empty)
 
     def review(self) -> None:
         """An answer counts only if earlier ones lead to its run. Otherwise a walk that asked ahead
@@ -204,20 +214,11 @@ class Answers:
             held |= int.from_bytes(question.holdings.replace(PENDING, NOT_HELD), "little")
             if reach and reach.forks and not question.spare:
                 self.forks.update(map(question.end_of, reach.forks))
-                self.shared = max(self.shared, question.end_of(reach.shared))
-                self.viral = max(self.viral, question.end_of(reach.viral))
+                if reach.shared:
+                    self.shared = max(self.shared, question.end_of(reach.shared))
+                    self.viral = max(self.viral, question.end_of(reach.viral))
         flags = held.to_bytes(len(self.hashes) + 1, "little")
         self.hits, self.unbroken = flags.index(0, self.start), flags.index(0)
-
-    def marked(self) -> set[Marked]:
-        """The fork points that either home of their run knows."""
-        return {
-            (q.head, q.lane, q.end_of(number))
-            for q in (self.questions if self.forks or self.marks else ())
-            if q.reach and not q.spare
-            for number in q.reach.forks + q.reach.marks
-            if number
-        }
 
     def unmarked(self, marked: set[Marked]) -> list[tuple[int, int]]:
         """The place and position of each of these, wherever a home has no mark. The one that holds
@@ -227,8 +228,7 @@ class Answers:
             for head, lane, position in sorted(marked)
             for q in self.questions
             if q.head == head and q.lane == lane and q.reach and not q.spare
-            if position not in map(q.end_of, q.reach.marks)
-            if q.covers(position - 1) and not self.is_former(q)
+            if position not in q.marks and q.covers(position - 1) and not self.is_former(q)
         ]
 
     def holders_of(self, position: int) -> list[Question]:

@@ -94,7 +94,7 @@ class Walk:
         if answers.shared or self._expected_forks:
             found = [fork for fork in answers.forks if fork <= answers.shared]
             self._prompts.learn(self._names, self._expected_forks, found, answers.viral)
-        if marked := answers.marked() | self._recalled:
+        if marked := answers.marked | self._recalled:
             self._prompts.remember(self._names, marked)
             for place, at in answers.unmarked(marked):
                 self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
@@ -150,6 +150,8 @@ class Walk:
         """Whether an answer that is still to come may have the first missing block, or tell of a
         fork point before it. Of a block's copies, only one may be known as that."""
         answers = self._answers
+        if not (self._unanswered or answers.any_pending):
+            return False
         if (hits := answers.hits) == len(self._hashes):
             return False
         for question in answers.questions:
@@ -190,7 +192,7 @@ class Walk:
         """A run may begin wherever the known runs end: after a fork point that its node has lost,
         or because it is narrow. The first lane shows whether there is one."""
         answers = self._answers
-        heads = [answers.unbroken, answers.hits]
+        heads = sorted({answers.unbroken, answers.hits})
         restored = any(q.reach and q.reach.restored for q in answers.holders)
         for question in answers.holders if restored or self._store.stops_at_gaps else ():
             if question.is_first_lane and question.reach and self._width > 1:
