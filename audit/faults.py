@@ -191,7 +191,7 @@ class Faults:
         for pid in pids * keepers:
             with contextlib.suppress(ProcessLookupError):
                 pids.append(os.getpgid(pid))
-        return {"replica": replica, "ranks": ranks, "shared": shared, "keepers": keepers}, pids
+        return {"replica": replica, "ranks": ranks, "keepers": keepers}, pids
 
     async def kill_executors(self, replica, _):
         about, pids = self.some_executors(replica)

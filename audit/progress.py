@@ -209,7 +209,7 @@ def no_completion(record):
             if any(f["what"] in ENDS_RANKS and rank in f["ranks"] for f in faults):
                 continue
             away = {rank for fault in faults for rank in fault["ranks"]}
-            held = {rank for fault in faults if not fault.get("shared") for rank in fault["ranks"]}
+            held = {rank for f in faults if "executors" not in f["what"] for rank in f["ranks"]}
             no_majority = 2 * len(away) >= record.setup["ranks"] and not record.on_one_machine
             waits = rank in held or no_majority
             faults += record.node_faults(
@@ -224,9 +224,9 @@ def no_completion(record):
 
 
 def stayed_frozen(record):
-    """A frozen executor that ranks share must be killed."""
+    """A frozen executor must be killed."""
     for fault in record.faults:
-        if fault["what"] == "pause executors" and fault.get("shared"):
+        if fault["what"] == "pause executors":
             frozen_s = fault["end"] - fault["t"]
             yield fault, f"frozen for {frozen_s:.2f} s: {fault}" if frozen_s > VERDICT_S else None
 

@@ -103,7 +103,7 @@ DOCTORED = {
     "outvoted": lambda s: s.drop(WRITE, 1, "sent", "done"),
     "guessed": lambda s: s.change("done", WRITE, 2, verdicts="u"),
     "no_completion": lambda s: s.drop(WRITE, 1, "done"),
-    "stayed_frozen": lambda s: s.fault(30, "pause executors", 0, [0, 1], shared=True, end=32.1),
+    "stayed_frozen": lambda s: s.fault(30, "pause executors", 0, [0, 1], end=32.1),
     "slow_call": lambda s: s.add("slow", 30, call="poll", wall=0.002, slept=True, **WHO),
     "memory_grew": lambda s: [s.add("memory", t, pid=9, bytes=t << 27) for t in (1, 2)],
     "old_weights": lambda s: s.change("sent", READ, generation="g1"),
@@ -403,12 +403,12 @@ def test_on_one_machine_no_death_excuses_undecided_or_a_lost_verdict(machines):
 
 
 @pytest.mark.parametrize("machines", [1, RANKS])
-def test_ranks_may_wait_for_a_frozen_executor_only_if_it_is_their_own(machines):
+def test_no_rank_may_wait_for_its_frozen_executor(machines):
     story = Story()
     story.change("setup", machines=machines)
     story.change("done", RELOAD, t=142.5)
-    story.fault(140, "pause executors", 0, EVERYONE, shared=machines == 1, end=141.9)
-    assert story.flagged() == ({"no_completion"} if machines == 1 else set())
+    story.fault(140, "pause executors", 0, EVERYONE[::machines], end=141.9)
+    assert story.flagged() == {"no_completion"}
 
 
 REBOOT = {"what": "reboot node", "node": NODE, "loses": "all"}

@@ -53,6 +53,11 @@ def test_it_dies_at_each_step_of_an_operation(tmp_path, target):
     assert [fault.options["reached"] for fault in done] == ["yes"] * len(points)
 
 
+def test_a_lone_ranks_frozen_executor_is_replaced_too(tmp_path):
+    (fault,) = play(tmp_path, "--ranks 3 --replica-machines 3", ["pause executor:0.1 for=4"])
+    assert fault.options["replaced"] == "yes"
+
+
 def test_ranks_restart_one_by_one(tmp_path):
     assert len(play(tmp_path, "--ranks 3 --ids none", ["restart rank:0.* over=3"] * 2)) == 6
 

@@ -62,10 +62,13 @@ def test_on_one_machine_a_close_leaves_nothing_undecided(story, machines):
         (3, "pause executor:0.1", False),
         (3, "pause machine:0.1", True),
         (3, "pause machine:0.2", False),
-        (6, "pause executor:0.0", True),
+        (6, "pause executor:0.0", False),
+        (6, "pause executor:0.0 with=keeper", True),
     ],
 )
-def test_no_rank_may_wait_for_a_frozen_shared_executor(story, machines, fault, excused):
+def test_no_rank_may_wait_for_a_frozen_executor_that_a_keeper_can_replace(
+    story, machines, fault, excused
+):
     deal(story, machines, f"5 {fault} for=4")
     story.offload(5, [1], on={0: {"took": 2.1}})
     assert story.broken() == (set() if excused else {"late"})

@@ -118,7 +118,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     loopback_link: Link | None = None  # one that all traffic shares, the ranks' own included
     cap_device: str | None = None  # on each store machine, the device to cap to its nodes' links
     recompute_bytes_per_s: int = RECOMPUTE_BYTES_PER_S  # sets the time that a reload may take
-    # Staged ones, to which each replica's ranks are dealt. None: each rank has its own executor.
+    # Staged ones, to which each replica's ranks are dealt. None in histories up to 0.8, where each
+    # rank had its own executor, and a frozen one was not replaced.
     replica_machines: int | None = None
     contents: str = "random"  # of the slices
     disk_capacity_bytes: int = 0  # of one node
@@ -182,9 +183,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return len(self.machine_ranks(replica, rank)) > 1
 
     def must_replace(self, fault: Fault) -> bool:
-        """Whether it freezes a shared executor or its keeper, which the ranks must not wait for."""
-        freezes = fault.action == "pause" and fault.target in EXECUTOR_TARGETS
-        return freezes and self.shares_executor(fault.index, fault.rank)
+        """Whether it freezes an executor or a keeper, and leaves a keeper that can replace it."""
+        if fault.action != "pause" or fault.target not in EXECUTOR_TARGETS:
+            return False
+        if fault.target == "keeper" or "with" in fault.options:
+            return self.shares_executor(fault.index, fault.rank)
+        return self.replica_machines is not None
 
     def without_password(self) -> "Plan":
         store = self.store and re.sub(r"(?s)://.*@", "://", self.store)

@@ -16,10 +16,10 @@ from collections.abc import Iterator
 import numpy as np
 
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import compression_ratio, gains
 from kvpact.harness.checks.recovery import RECOVERY_LIMIT_S
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
+from kvpact.harness.history.counters import compression_ratio, gains
 from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
 from kvpact.harness.history.tables import Rows, Table
 from kvpact.harness.layout import spread_addresses

@@ -37,7 +37,7 @@ RULES = {
     "lost": (3, "an accepted operation got no completion"),
     "undecided": (3, "an operation is undecided on one machine, or although its majority lived"),
     "late": (3, "a completion came over 2 s after a fault"),
-    "frozen": (3, "a frozen shared executor was not ended within 2 s"),
+    "frozen": (3, "a frozen executor was not ended within 2 s"),
     "crashed": (3, "a process ended that no fault was aimed at"),
     "blocked": (4, "a submit or poll held the scheduler up"),
     "growth": (4, "memory or descriptors grew"),

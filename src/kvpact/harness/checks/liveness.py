@@ -152,7 +152,8 @@ def _check_calls(history: History, life: Life, findings: Findings) -> None:
         own_us > limit_us,
         lambda n: (
             f"rank {life.replica}.{life.rank} at {calls['at_us'][n] / 1e6:.3f} s: a "
-            f"{t.CALLS[calls['call'][n]]} {causes[n]} for {own_us[n] / 1000:.1f} ms"
+            f"{t.CALLS[calls['call'][n]]} {causes[n]} for {own_us[n] / 1000:.1f} ms, "
+            f"with {calls['page_faults'][n]} page faults"
         ),
     )
 

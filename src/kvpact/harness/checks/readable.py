@@ -12,15 +12,12 @@ import numpy as np
 from kvpact.harness.checks.events import NONE_US, Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import (
-    DISK_BACK_S,
+from kvpact.harness.checks.held import DISK_BACK_S, Writes, held_until_us, may_have_lost_any
+from kvpact.harness.checks.losses import (
     SETTLE_S,
-    Writes,
-    held_until_us,
     losses,
     losses_of_exact_keys,
     lost_in,
-    may_have_lost_any,
     memory_losses,
 )
 from kvpact.harness.checks.moves import Move, absences

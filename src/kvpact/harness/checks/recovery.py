@@ -7,8 +7,8 @@ from collections.abc import Iterator
 import numpy as np
 
 from kvpact.harness.checks.findings import Findings
-from kvpact.harness.checks.kept import retirements
 from kvpact.harness.checks.liveness import concerns, during, known_faults, whole_replicas
+from kvpact.harness.checks.losses import retirements
 from kvpact.harness.checks.moves import Move, possible_moves
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t

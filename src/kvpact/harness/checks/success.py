@@ -16,12 +16,11 @@ from kvpact.harness.checks import capacity, readable
 from kvpact.harness.checks.events import Blocks, Timeline
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
-from kvpact.harness.checks.kept import (
-    FLOOR_SHARE,
+from kvpact.harness.checks.held import FLOOR_SHARE, sick_disks
+from kvpact.harness.checks.losses import (
     SETTLE_S,
     VERDICT_WAIT_S,
     retirements,
-    sick_disks,
 )
 from kvpact.harness.checks.moves import possible_moves
 from kvpact.harness.checks.recovery import RECOVERY_LIMIT_S

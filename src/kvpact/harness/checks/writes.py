@@ -8,7 +8,7 @@ import numpy as np
 
 from kvpact.harness.checks.events import NONE_US, Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
-from kvpact.harness.checks.kept import retirements
+from kvpact.harness.checks.losses import retirements
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import NO_WRITE, Array, Outcomes

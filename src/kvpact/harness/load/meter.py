@@ -82,12 +82,13 @@ class Meter:
         self._api_cpu_ns += cpu_ns
         if wall_us > CALL_LIMIT_US:
             usage = resource.getrusage(resource.RUSAGE_THREAD)
-            switches = (
+            counts = (
                 usage.ru_nivcsw - self._usage.ru_nivcsw,
                 usage.ru_nvcsw - self._usage.ru_nvcsw,
+                usage.ru_minflt + usage.ru_majflt - self._usage.ru_minflt - self._usage.ru_majflt,
             )
             at_us = (self._wall_ns - self._clock.origin_ns) // 1000
-            self._recorder.add(Table.SLOW_CALLS, at_us, call, wall_us, cpu_ns // 1000, *switches)
+            self._recorder.add(Table.SLOW_CALLS, at_us, call, wall_us, cpu_ns // 1000, *counts)
         if call == SUBMIT:
             self._submit_max_us = max(self._submit_max_us, wall_us)
             step = 1 << max(0, wall_us.bit_length() - HISTOGRAM_BITS)

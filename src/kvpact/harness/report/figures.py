@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 
 from kvpact.harness.checks.findings import Findings, Tally
-from kvpact.harness.checks.kept import compression_ratio
 from kvpact.harness.checks.liveness import explain_slow_calls
 from kvpact.harness.history import tables as t
+from kvpact.harness.history.counters import compression_ratio
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Array, Outcomes
 from kvpact.harness.history.tables import Table

@@ -5,8 +5,8 @@ from collections import defaultdict
 import msgspec
 import numpy as np
 
-from kvpact.harness.checks.kept import gains
 from kvpact.harness.history import History
+from kvpact.harness.history.counters import gains
 from kvpact.harness.history.outcomes import Array
 from kvpact.harness.history.tables import Rows, Table
 
