@@ -15,9 +15,9 @@ from msgspec import Struct, msgpack
 from kvpact.agreement.messages import NO_ID
 from kvpact.net._pump import decode, encode, gather, scatter
 from kvpact.net.links import ProtocolError
-from kvpact.net.transfer import ALL_PLAIN
 from kvpact.protocol import messages as store_messages
 from kvpact.protocol.messages import PURPOSE
+from kvpact.sizes import ALL_PLAIN
 from simulation.checks import Violation
 from simulation.switch import Port
 

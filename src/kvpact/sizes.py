@@ -1,6 +1,7 @@
 """The limits on ranks, slices and keys, and sizes as people write and read them."""
 
 import re
+from array import array
 from decimal import Decimal
 
 MAX_RANKS = 64
@@ -11,6 +12,8 @@ MAX_KEYS = 4096
 
 Extent = tuple[int, int]
 """An offset and a length."""
+ALL_PLAIN = array("I")
+"""The stored sizes of slices of which none is coded. Nothing may change it."""
 
 _SIZE = re.compile(r"\s*(\d[\d_]{0,24}(?:\.\d{1,12})?)\s*(?:([kmgt])(i?))?(b?)\s*", re.I | re.A)
 

@@ -11,12 +11,13 @@ from store.test_shelf import Side, pair
 
 from kvpact.net._pump import gather, scatter
 from kvpact.net.links import ProtocolError
-from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.memory.extents import stored_extents
+from kvpact.node.serve.frames import arrival_extents
 from kvpact.protocol import codes
 from kvpact.protocol.messages import PIECE_BYTES, Offload, Part
 from kvpact.protocol.stamps import first_stamp
+from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import EXPIRY_S
 
 GENERATION = b"g" * 16
@@ -51,7 +52,7 @@ class Write:
         arrival = None if coded else index.join(self.offload, positions, blocks, part, 0)
         staging = index.begin(self.offload, 0)
         arrival = arrival or index.stage(staging, positions, blocks, part, 0, sizes=sizes)
-        extents = arrival.extents(index.arena, sizes)
+        extents = arrival_extents(index.arena, arrival, sizes)
 
         def end(whole=True):
             scatter(side.region.view, extents, memoryview(b"".join(data)))

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from kvpact.memory import Region
 from kvpact.net._pump import Transfer, mix_checksums, mix_stored_checksums, number_type
-from kvpact.sizes import Extent
+from kvpact.sizes import ALL_PLAIN, Extent
 
 DISCARD = -1
 """The offset of bytes that are read and thrown away."""
@@ -16,7 +16,6 @@ ZERO_COPY_BYTES = 32 << 10
 LONG_OFFLOAD_BYTES = 256 << 10
 _NO_MEMORY = memoryview(bytearray())
 _NO_SUMS = array("Q")
-ALL_PLAIN = array("I")
 
 SomeSlots = tuple[bytes, Sequence[int]]
 """A pool's `pack_spans`, and some of its slots."""

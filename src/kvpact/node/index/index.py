@@ -26,7 +26,6 @@ from math import inf
 from operator import itemgetter
 
 from kvpact.keys.identity import digest
-from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.claims import Claims
 from kvpact.node.index.orphans import Orphans
@@ -40,7 +39,7 @@ from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved, 
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, Part, Unsettled
 from kvpact.protocol.stamps import first_stamp
-from kvpact.sizes import MAX_KEYS
+from kvpact.sizes import ALL_PLAIN, MAX_KEYS
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
 
 MAX_TOMBSTONES = 1 << 16

@@ -11,7 +11,6 @@ from collections.abc import Callable, Collection
 from itertools import accumulate, takewhile
 from math import inf
 
-from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.eviction.policy import FLOOR_SHARE
 from kvpact.node.index.orphans import Orphans, evictable
 from kvpact.node.index.published import Published
@@ -21,6 +20,7 @@ from kvpact.node.memory.arena import Arena, Numbers, footprint, footprints
 from kvpact.node.memory.extents import bands_of
 from kvpact.node.memory.segment import Doubt, Persistence, block_sizes
 from kvpact.protocol.messages import Part
+from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import ORPHANED_S, TICK_S, VERDICT_S
 
 

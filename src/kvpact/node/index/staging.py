@@ -7,11 +7,9 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from kvpact.net.transfer import DISCARD, Extents
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.writes import Writes
-from kvpact.node.memory.arena import Arena, Numbers
-from kvpact.node.memory.extents import slice_extents
+from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Offload, Part
@@ -140,19 +138,3 @@ class Arrival(Struct, gc=False):
     starts: Numbers  # of the plain blocks in whose room they go
     # Its whole writes that a rival's complete one holds back, each with its index in `outcome`.
     held_back: tuple[tuple[int, Writes], ...] = ()
-
-    def extents(self, arena: Arena, sizes: Numbers) -> Extents:
-        """Where the frame's bytes go. `sizes` are those that `stage` was given."""
-        part, at, extents = self.part, 0, []
-        if len(self.starts) == len(self.outcome):
-            return slice_extents(arena, self.starts, part)
-        while at < len(self.outcome):
-            if self.outcome[at] == codes.STAGED:
-                writes = self.staging.writes[self.positions[at]]
-                extents += writes.extents(arena, part)
-                at += len(writes.ids)
-            else:
-                own_sizes = sizes[at * len(part.ranks) : (at + 1) * len(part.ranks)]
-                extents.append((DISCARD, sum(own_sizes) or part.size))
-                at += 1
-        return extents

@@ -13,12 +13,11 @@ from itertools import chain, compress
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.memory.arena import Arena, Lengths, Numbers, footprint
 from kvpact.node.memory.extents import Band, bands_of, listed_extents
 from kvpact.node.memory.segment import Origin, block_sizes
 from kvpact.protocol.messages import Part
-from kvpact.sizes import Extent
+from kvpact.sizes import ALL_PLAIN, Extent
 
 _Pick = Callable[[Numbers], Numbers]
 """Of numbers that are equally many for each block, those of some blocks."""

@@ -4,7 +4,6 @@ from array import array
 from functools import lru_cache
 from typing import NamedTuple
 
-from kvpact.net.transfer import Extents, pack_spans
 from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol.messages import Part
@@ -55,15 +54,8 @@ def of_part(numbers: Numbers, ranks: int, part: Part) -> Numbers:
     return own
 
 
-def slice_extents(arena: Arena, starts: Numbers, part: Part) -> Extents:
-    """Of plain blocks."""
-    if arena.scattered and not arena.scattered.keys().isdisjoint(starts):
-        return listed_extents(arena, starts, part)
-    return _spans(part), starts
-
-
 def listed_extents(arena: Arena, starts: Numbers, part: Part) -> list[Extent]:
-    """The same, one by one."""
+    """Of plain blocks."""
     return [
         extent
         for start in starts
@@ -86,9 +78,3 @@ def stored_extents(
             sizes += (wanted := held[rank : rank + slices])
             extents += arena.slices([segment.starts[block]], sum(held[:rank]), sum(wanted))
     return extents, sizes
-
-
-@lru_cache(RECENT_PARTS)
-def _spans(part: Part) -> bytes:
-    """The arena as a pool with a slot at every byte, which leaves the arithmetic to the pump."""
-    return pack_spans([(band.offset, band.slices * part.slice_bytes, 1) for band in bands_of(part)])

@@ -16,10 +16,10 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from kvpact.keys.identity import ID_BYTES, split_ids
-from kvpact.net.transfer import ALL_PLAIN
 from kvpact.node.memory._native import untrack
 from kvpact.node.memory.arena import Arena, Lengths, Numbers, footprint
 from kvpact.node.memory.forks import Branches
+from kvpact.sizes import ALL_PLAIN
 
 MAX_SEGMENT_BLOCKS = 256
 RECENT_BATCHES = 64

@@ -15,6 +15,7 @@ from kvpact.node.memory.extents import lies_within, rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY
 from kvpact.node.serve.batches import unpack_batch, unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
+from kvpact.node.serve.frames import arrival_extents
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
     MAX_OPEN_REQUESTS,
@@ -130,7 +131,7 @@ class Offloads:
                 arrival = index.stage(staging, *batch, originals, sizes)
         if arrival:
             arrival.staging.senders[part.ranks[0]] = self._channel
-            payload.extents = arrival.extents(index.arena, sizes)
+            payload.extents = arrival_extents(index.arena, arrival, sizes)
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
         self._arriving_tag, self._paces = put.offload.tag, None

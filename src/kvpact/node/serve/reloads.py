@@ -8,14 +8,15 @@ from operator import not_
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
-from kvpact.net.transfer import ALL_PLAIN, ZERO_COPY_BYTES, Payload
+from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.node.index.published import Loan, Stretch, stamps_in
 from kvpact.node.link.turns import Rank, Transfer, Turn
 from kvpact.node.memory.arena import Numbers
-from kvpact.node.memory.extents import lies_within, of_part, slice_extents, stored_extents
+from kvpact.node.memory.extents import lies_within, of_part, stored_extents
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Attempt
+from kvpact.node.serve.frames import slice_extents
 from kvpact.node.serve.paging import PagedGet
 from kvpact.node.serve.verdict_wait import VerdictWait
 from kvpact.protocol import codes
@@ -31,6 +32,7 @@ from kvpact.protocol.messages import (
     Reach,
     Walk,
 )
+from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import RECOVERY_S, SUSPECT_S
 
 MIN_PROGRESS_BYTES = 1 << 20  # in RECOVERY_S, while one answer keeps blocks from being evicted
