@@ -23,7 +23,7 @@ def disks(clock, ranks):
     setup.capacity_blocks, setup.drives = MEMORY_BLOCKS, clock.draw("drives", (1, 1, 2))
     setup.compressible = clock.draw("compressible", (0, 0.5, 1))
     setup.durable = clock.draw("durable", (False, True))
-    troubles = HARMLESS_TO_DISKS
+    troubles = clock.draw("troubles", (HARMLESS_TO_DISKS, [rng.choice(HARMLESS_TO_DISKS)]))
     if lossy := clock.draw("lossy", (False, False, True)):
         setup.drive_bytes = clock.draw("drive_bytes", (SMALL_DRIVE_BYTES, setup.drive_bytes))
         troubles = (*troubles, "fail_drive_reads", *["damage_drive"] * 3)
@@ -59,8 +59,12 @@ def _trouble_drives(world, faults, troubles, safe):
         _read(world, [offload, *safe * clock.chance(0.1)])
         clock.run(clock.now + WATCH_S)
         world.checks.require(world.healthy(), "work succeeds", "a drive has made its node sick")
+    _read(world, safe[:1])
+    clock.run(
+        max(clock.now, faults.end_s * clock.chance(0.5)) + clock.rng.choice((0, AFTERSHOCK_S))
+    )
+    faults.strike(clock.rng.choice(troubles), *_any(world))
     _read(world, safe)
-    clock.run(clock.now + clock.rng.choice((0, AFTERSHOCK_S)))
 
 
 def _read(world, offloads):

@@ -146,7 +146,10 @@ CASES = {
     bugs.drive_keeps_no_log: ("revoked", ONLY_DRIVES_REMEMBER),
     bugs.drive_serves_revoked_blocks: ("revoked", ONLY_DRIVES_REMEMBER),
     bugs.reads_from_a_drive_are_not_checked: ("one write", {"scenario": disks, "lossy": True}),
-    bugs.hung_drive_is_waited_for: ("work succeeds", SOUND_DISKS),
+    bugs.hung_drive_is_waited_for: (
+        "work succeeds",
+        SOUND_DISKS | {"troubles": ["hang_drive"]},
+    ),
     bugs.drive_mixes_up_the_sizes_of_coded_slices: (
         "one write",
         SOUND_DISKS | {"ranks": 2, "slice_sizes": (2048,), "compressible": 0.5},

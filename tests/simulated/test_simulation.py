@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from simulation.blocking import skip_calls
+from simulation.machine import SHAPES
 from simulation.scenarios import SCENARIOS, race, simulate
 
 ROOT = Path(__file__).parents[2]
@@ -16,9 +17,15 @@ def counts_of(seeds, **given):
     return sum((simulate(seed, **given).counts for seed in seeds), Counter())
 
 
-@pytest.mark.parametrize(("ranks", "seeds"), [(1, 10), (2, 12), (3, 16), (8, 5), (16, 3)])
-def test_the_promises_hold_under_faults(ranks, seeds):
-    counts = counts_of(range(seeds), scenario=race, ranks=ranks, fault_clusters=2)
+@pytest.mark.parametrize(
+    ("shape", "ranks", "seeds"),
+    [
+        *(("apart", *each) for each in [(1, 10), (2, 12), (3, 16), (8, 5), (16, 3)]),
+        *((shape, *each) for shape in SHAPES[1:] for each in [(3, 12), (8, 5)]),
+    ],
+)
+def test_the_promises_hold_under_faults(shape, ranks, seeds):
+    counts = counts_of(range(seeds), scenario=race, shape=shape, ranks=ranks, fault_clusters=2)
     assert all(counts[happened] for happened in ("faults", "stored", "hit"))
     assert any(happened.startswith(("failed", "miss:")) for happened in counts)
 
@@ -41,6 +48,7 @@ def test_blocks_are_stored_twice_and_exact_keys_miss_when_a_node_forgets(fault):
     """Otherwise no check of an exact key could fail."""
     given = {"scenario": race, "ranks": 2, "slice_sizes": (24,), "capacity": 1000, "turnover": 0.15}
     given |= {"faults": [fault], "fault_clusters": 3, "durable": fault != "restart_node"}
+    given |= {"drives": 0}
     counts = counts_of(range(8), **given)
     assert counts["blocks stored twice"] and counts["misses of exact keys judged"]
 
