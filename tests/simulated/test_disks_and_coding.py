@@ -18,10 +18,7 @@ def test_coded_blocks_come_back_from_drives_after_faults():
     assert counts["reads of blocks that were safe on disk"]
 
 
-TAKES_TWICE = pytest.mark.xfail(reason="K433", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("first", [1, pytest.param(0, marks=TAKES_TWICE)])
+@pytest.mark.parametrize("first", [1, 0])
 def test_blocks_of_plain_and_coded_slices_fill_a_node_whichever_come_first(first):
     setup = Setup(ranks=2, capacity_blocks=10, slice_sizes=(16, 8192), compressible=1)
     with running(Clock(0), setup) as world:

@@ -147,6 +147,17 @@ def test_a_full_node_is_full_of_stored_bytes(senders, coded_share):
     assert holding.stored_bytes > 0.93 * (16 << 20)
 
 
+def test_coded_parts_need_no_more_room_than_plain_ones():
+    """K433."""
+    side = Side("a", capacity_bytes=10 * 4 * 4096)
+    write = Write(Random(0), 10, [0, 1, 2, 1], [4096] * 3, 0)
+    for part in write.parts:
+        write.begin(side, part, list(range(10)))()
+        write.coded_share = 1
+    assert write.settle(side).hits(side) == 10
+    assert side.index.snapshot().used_bytes < 0.9 * side.index.arena.capacity_bytes
+
+
 @pytest.mark.parametrize("offsets", [(2000, 0), (0, 100), (0, 1001)])
 def test_plain_slices_that_cross_beside_a_coded_one_make_no_block(offsets):
     side, write = Side("a"), Write(Random(0), 1, [0, 1, 0], [1000, 1000], 0)

@@ -32,7 +32,7 @@ from kvpact.node.index.orphans import Orphans
 from kvpact.node.index.published import PLACE_BYTES, Published, Stretch, stamps_in
 from kvpact.node.index.room import Room
 from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Arrival, Staging
-from kvpact.node.index.writes import Writes
+from kvpact.node.index.writes import Writes, shares_of
 from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.extents import rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved, Segment
@@ -45,6 +45,7 @@ from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
 MAX_TOMBSTONES = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
 MAX_ORPHAN_POSITIONS = 1 << 19
+TIGHT_SHARE = 1 / 4  # of the capacity; if staged writes may need more, room is tight
 MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
 
 _HOLDINGS = b"".join(
@@ -640,8 +641,15 @@ class Index:
             arrival.starts += writes.starts
             return True
         slices = len(writes.ids) * len(part.ranks)
-        sizes = sizes[:slices] or array("I", [part.slice_bytes]) * slices
-        return self._room.share_out(arrival.staging, writes, part, sizes, now, self.clock_s)
+        shares = shares_of(part, sizes[:slices] or array("I", [part.slice_bytes]) * slices)
+        offload, capacity_bytes = arrival.staging.offload, self.arena.capacity_bytes
+        wanted_bytes = self.stats.staged_bytes + offload.count * offload.block_bytes
+        is_tight = writes.starts and wanted_bytes > TIGHT_SHARE * capacity_bytes
+        in_place = is_tight and all(each.fits_in_place(part.slice_bytes) for each in shares)
+        if in_place or self._room.share_out(arrival.staging, writes, shares, now, self.clock_s):
+            writes.shares += tuple(shares)
+            return True
+        return False
 
     def _grant(self, staging: Staging, positions: list[int]) -> None:
         """For writes that came with no claim."""

@@ -8,7 +8,7 @@ complete, and otherwise only as `orphans.py` allows.
 from array import array
 from bisect import bisect
 from collections.abc import Callable, Collection
-from itertools import accumulate, takewhile
+from itertools import accumulate, chain, takewhile
 from math import inf
 
 from kvpact.node.eviction.policy import FLOOR_SHARE
@@ -17,9 +17,7 @@ from kvpact.node.index.published import Published
 from kvpact.node.index.staging import Staging
 from kvpact.node.index.writes import Share, Writes
 from kvpact.node.memory.arena import Arena, Numbers, footprint, footprints
-from kvpact.node.memory.extents import bands_of
 from kvpact.node.memory.segment import Doubt, Persistence, block_sizes
-from kvpact.protocol.messages import Part
 from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import ORPHANED_S, TICK_S, VERDICT_S
 
@@ -81,30 +79,19 @@ class Room:
         return writes
 
     def share_out(
-        self,
-        staging: Staging,
-        writes: Writes,
-        part: Part,
-        sizes: Numbers,
-        now: float,
-        clock_s: float,
+        self, staging: Staging, writes: Writes, shares: list[Share], now: float, clock_s: float
     ) -> bool:
-        """Give a part room of its own, for slices of these sizes. Writes for which there is none
-        are split off. False if that is so for all."""
-        bands, width = bands_of(part), len(part.ranks)
-        rows = [
-            sizes[at + band.at : at + band.at + band.slices]
-            for at in range(0, len(sizes), width)
-            for band in bands
-        ]
-        lengths, each = footprints(map(sum, rows)), len(bands)
+        """Give the shares room of their own. Writes for which there is none are split off. False if
+        that is so for all."""
+        by_block, each = zip(*[share.lengths for share in shares], strict=True), len(shares)
+        lengths = footprints(chain.from_iterable(by_block))
         if not (end := len(starts := self._take_each(staging, lengths, each, now, clock_s))):
             return False
         if end < len(lengths):
             staging.split(writes, end // each)
-        for n, band in enumerate(bands):
-            own_sizes = array("I", b"".join(rows[n:end:each]))
-            writes.shares += (Share(band.rank, starts[n::each], lengths[n:end:each], own_sizes),)
+        for n, share in enumerate(shares):
+            share.starts, share.footprints = starts[n::each], lengths[n:end:each]
+            del share.sizes[end // each * share.band.slices :]
         return True
 
     def join(self, staging: Staging, writes: Writes) -> bool:

@@ -2,8 +2,11 @@
 
 Each sender chooses by itself whether to code its slices, and their sizes are known only as they
 come. If a write's first part is plain, it takes the room of a whole plain block, and all plain
-parts go there. Any other takes just the room that it needs, its *shares*. When all have come, the
-pieces are joined where they lie, and what is unused is freed. No byte is moved.
+parts go there. Any other takes just the room that it needs. When all have come, the pieces are
+joined where they lie, and what is unused is freed. No byte is moved.
+
+Where room is tight, a coded part goes into the plain block too. That is not the rule, since it
+leaves gaps that are too short to be of much use.
 """
 
 from array import array
@@ -13,7 +16,7 @@ from itertools import chain, compress
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from kvpact.node.memory.arena import Arena, Lengths, Numbers, footprint
+from kvpact.node.memory.arena import GRAIN_BYTES, Arena, Lengths, Numbers, footprint
 from kvpact.node.memory.extents import Band, bands_of, listed_extents
 from kvpact.node.memory.segment import Origin, block_sizes
 from kvpact.protocol.messages import Part
@@ -24,21 +27,37 @@ _Pick = Callable[[Numbers], Numbers]
 
 
 class Share(Struct, gc=False):
-    """One band of each of some blocks, in room of its own."""
+    """One band of each of some blocks that may have coded slices."""
 
-    rank: int  # its first
-    starts: Numbers
-    footprints: Numbers
+    band: Band
     sizes: Numbers  # of its slices
+    starts: Numbers = ALL_PLAIN  # of its own room; none if it lies in that of the plain blocks
+    footprints: Numbers = ALL_PLAIN
 
     @property
-    def slices(self) -> int:
-        return len(self.sizes) // len(self.starts)
+    def lengths(self) -> list[int]:
+        return block_sizes(self.sizes, self.band.slices)
 
-    def extents(self, arena: Arena) -> list[list[Extent]]:
+    def fits_in_place(self, slice_bytes: int) -> bool:
+        """Whether it would leave no gap inside a grain that the next slice has a part of."""
+        plain_bytes = self.band.slices * slice_bytes
+        most_bytes = plain_bytes - (self.band.offset + plain_bytes) % GRAIN_BYTES
+        return all(length <= most_bytes or length == plain_bytes for length in self.lengths)
+
+    def extents(self, arena: Arena, plain_starts: Numbers) -> list[list[Extent]]:
         """For each block."""
-        pairs = zip(self.starts, block_sizes(self.sizes, self.slices), strict=True)
-        return [arena.slices([start], 0, size) for start, size in pairs]
+        starts, offset = (self.starts, 0) if self.starts else (plain_starts, self.band.offset)
+        pairs = zip(starts, self.lengths, strict=True)
+        return [arena.slices([start], offset, length) for start, length in pairs]
+
+
+def shares_of(part: Part, sizes: Numbers) -> list[Share]:
+    """With no room of their own. `sizes` are as in a frame."""
+    starts = range(0, len(sizes), len(part.ranks))
+    return [
+        Share(b, array("I", b"".join([sizes[n + b.at : n + b.at + b.slices] for n in starts])))
+        for b in bands_of(part)
+    ]
 
 
 class Writes(Struct, eq=False, gc=False):
@@ -50,7 +69,7 @@ class Writes(Struct, eq=False, gc=False):
     tag: bytes  # of their offload
     positions: list[int]
     ids: list[bytes]
-    starts: Numbers  # in the arena; none while they have only shares
+    starts: Numbers  # in the arena; none while each share has its own room
     sums: Numbers  # one for each rank of each block
     missing: int  # ranks whose slices have not arrived in full
     begun: int = 0  # ranks whose slices have started to arrive, as bits
@@ -59,7 +78,7 @@ class Writes(Struct, eq=False, gc=False):
     entries: Numbers = field(default_factory=lambda: array("Q"))  # in the ledger, once complete
     sizes: Numbers = ALL_PLAIN  # as in `Segment`
     footprints: Numbers = ALL_PLAIN
-    parts: tuple[Part, ...] = ()  # that lie in the room at `starts`
+    parts: tuple[Part, ...] = ()  # the plain ones in the room at `starts`
     shares: tuple[Share, ...] = ()
 
     def room(self, size: int) -> list[tuple[Numbers, Lengths]]:
@@ -76,35 +95,33 @@ class Writes(Struct, eq=False, gc=False):
         """Where a part that has been given room is to go."""
         if part in self.parts:
             return listed_extents(arena, self.starts, part)
-        by_rank = {share.rank: share for share in self.shares}
-        by_band = [by_rank[band.rank].extents(arena) for band in bands_of(part)]
+        by_rank = {share.band.rank: share for share in self.shares}
+        by_band = [by_rank[band.rank].extents(arena, self.starts) for band in bands_of(part)]
         return [extent for block in zip(*by_band, strict=True) for extent in chain(*block)]
 
     def join(self, arena: Arena, origin: Origin) -> bool:
         """All parts have come, and some are in shares. False if they make no block."""
-        count, ranks, shares = len(self.ids), origin.ranks, self.shares
-        if shares[0].slices == ranks:
+        count, ranks, shares = len(self.ids), origin.ranks, list(self.shares)
+        if shares[0].band.slices == ranks:
             (whole,), self.shares = shares, ()
             self.starts, self.footprints, self.sizes = whole.starts, whole.footprints, whole.sizes
             return True
-        bands = [(band, part.slice_bytes) for part in self.parts for band in bands_of(part)]
-        if (kept := _stretches(sorted(bands, key=lambda pair: pair[0].rank))) is None:
+        for part in self.parts:
+            shares += shares_of(part, array("I", [part.slice_bytes]) * (count * len(part.ranks)))
+        shares.sort(key=lambda share: share.band.rank)
+        bands = [share.band for share in shares if not share.starts]
+        lengths = zip(*[share.lengths for share in shares if not share.starts], strict=True)
+        if not all(kept := [_stretches(bands, each) for each in lengths]):
             return False
-        pieces = {share.rank: share.extents(arena) for share in shares}  # and then by block
         self.sizes = array("I", [0]) * (count * ranks)
         for share in shares:
-            for at in range(share.slices):
-                self.sizes[share.rank + at :: ranks] = share.sizes[at :: share.slices]
-            arena.dissolve(share.starts)
-        for band, slice_bytes in bands:
-            stretch = band.offset, band.slices * slice_bytes
-            pieces[band.rank] = [arena.slices([start], *stretch) for start in self.starts]
-            for rank in range(band.rank, band.rank + band.slices):
-                self.sizes[rank::ranks] = array("I", [slice_bytes]) * count
-        for start in self.starts:
-            arena.free_all_but(start, origin.size, kept)
-        arena.dissolve(self.starts)
-        blocks = zip(*[pieces[rank] for rank in sorted(pieces)], strict=True)
+            for at in range(slices := share.band.slices):
+                self.sizes[share.band.rank + at :: ranks] = share.sizes[at::slices]
+        blocks = zip(*[share.extents(arena, self.starts) for share in shares], strict=True)
+        for start, stretches in zip(self.starts, kept, strict=True):
+            arena.free_all_but(start, origin.size, stretches)
+        for starts, _ in self.room(origin.size):
+            arena.dissolve(starts)
         self.starts = array("Q", [arena.join(chain(*block)) for block in blocks])
         stored = block_sizes(self.sizes, ranks)
         self.footprints = array("Q", map(arena.footprint_at, self.starts, stored))
@@ -139,23 +156,21 @@ class Writes(Struct, eq=False, gc=False):
             self.sizes, self.footprints = pick(self.sizes), pick(self.footprints)
         if self.shares:
             self.shares = tuple(
-                Share(s.rank, pick(s.starts), pick(s.footprints), pick(s.sizes))
-                for s in self.shares
+                Share(s.band, *map(pick, (s.sizes, s.starts, s.footprints))) for s in self.shares
             )
 
 
-def _stretches(bands: list[tuple[Band, int]]) -> list[Extent] | None:
-    """What these bands, each with its slice size, fill of a plain block. None unless they lie in
-    the order of their ranks, and share a grain only with the very next rank."""
+def _stretches(bands: list[Band], lengths: tuple[int, ...]) -> list[Extent]:
+    """What bands of so many stored bytes fill of a plain block. None unless they lie in the order
+    of their ranks, and share a grain only where one goes straight on into the next rank."""
     stretches: list[Extent] = []
     next_rank = end = 0
-    for band, slice_bytes in bands:
-        offset, length = band.offset, band.slices * slice_bytes
-        if stretches and (band.rank, offset) == (next_rank, end):
+    for (_, rank, slices, offset), length in zip(bands, lengths, strict=True):
+        if stretches and (rank, offset) == (next_rank, end):
             stretches[-1] = stretches[-1][0], stretches[-1][1] + length
         elif offset >= footprint(end):
             stretches.append((offset, length))
         else:
-            return None
-        next_rank, end = band.rank + band.slices, offset + length
+            return []
+        next_rank, end = rank + slices, offset + length
     return stretches
