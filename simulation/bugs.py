@@ -42,7 +42,7 @@ from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.outcomes import ALL_CALLS, Outcome, Outcomes
 from kvpact.ipc.records import Cancel, Recovered
 from kvpact.keys.forms import is_placed
-from kvpact.node.disk import bay, layout
+from kvpact.node.disk import layout
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.tier import Tier
 from kvpact.node.eviction import policy as eviction
@@ -528,8 +528,12 @@ def reads_from_a_drive_are_not_checked():
     return patch.object(layout, "_block_check", lambda *_: bytes(8))
 
 
-def hung_drive_is_waited_for():
-    return _disable(bay._Lane, "_hangs")
+def node_waits_for_its_drive():
+    def on_the_loop(run, drive, process, call, done):
+        process.pause(drive._hung_until_s - process.clock.now)
+        run(drive, process, call, done)
+
+    return _wrap(Drive, "_run", on_the_loop)
 
 
 def drive_mixes_up_the_sizes_of_coded_slices():

@@ -24,7 +24,6 @@ from simulation.two_writes import two_writes, written_between_reads
 from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
-TINY_BLOCKS = 3  # a store with room for just one call
 RANK_COUNTS = (1, 2, 3, 8, 16)
 RANK_WEIGHTS = (1, 4, 10, 4, 1)
 # Slices from 1 KiB may be coded. Those under 32 KiB are copied, and from 128 KiB offloads have a
@@ -38,10 +37,9 @@ def race(clock, ranks):
     setup = _draw_setup(
         clock,
         ranks,
-        clock.draw("capacity", (TINY_BLOCKS, 1000, 1000)),
+        clock.draw("capacity", (3, 1000, 1000)),
         SLICE_SIZES[: 6 if ranks < 8 else 5],
     )
-    setup.capacity_blocks += TINY_BLOCKS * (setup.staged_size - 1)
     setup.private_replicas = clock.draw("private_replicas", (0, int(ranks == 1)))
     setup.max_queued_blocks = clock.draw("queue", (None, None, 4, 12))
     with running(clock, setup) as world:

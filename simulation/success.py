@@ -159,7 +159,6 @@ class Success:
         deliveries = history.deliveries
         room = (1 - FLOOR_SHARE) * self._setup.capacity_blocks
         room -= self._setup.drives * BLOCKS_A_DRIVE
-        room /= self._setup.staged_size
         busy = sum(
             len(other.keys)
             for other in history.operations

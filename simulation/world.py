@@ -81,11 +81,6 @@ class Setup:
         return self.compressible > 0 and max(self.slice_sizes) >= LEAST_CODED_BYTES
 
     @property
-    def staged_size(self):
-        """How many times its size a block may take until it is complete (K433)."""
-        return 2 if self.is_coded and len(self.slice_sizes) > 1 else 1
-
-    @property
     def capped(self):
         return bool(self.node_bytes_per_s or self.replica_bytes_per_s)
 

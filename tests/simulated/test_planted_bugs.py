@@ -146,7 +146,7 @@ CASES = {
     bugs.drive_keeps_no_log: ("revoked", ONLY_DRIVES_REMEMBER),
     bugs.drive_serves_revoked_blocks: ("revoked", ONLY_DRIVES_REMEMBER),
     bugs.reads_from_a_drive_are_not_checked: ("one write", {"scenario": disks, "lossy": True}),
-    bugs.hung_drive_is_waited_for: (
+    bugs.node_waits_for_its_drive: (
         "work succeeds",
         SOUND_DISKS | {"troubles": ["hang_drive"]},
     ),
