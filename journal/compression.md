@@ -97,7 +97,7 @@ The new code made 2,130 at 2,240 (96%) and 1,916 at 2,450 (91%, but only 68% of 
 | bfloat16, on | 715*; 864; 725* | 0.73 |
 | bfloat16, auto | 998*; 1,340; 945* | 0.53 |
 | Random, off | 1,093; 1,158; 1,056 | 0.48 |
-| Random, auto (two runs) | 1,269; 1,088 | 0.45 |
+| Random, auto | 1,269; 1,088; 866*, which shared its cores with another benchmark | 0.48 |
 
 | Median reload in ms, bfloat16, `--mix 1:3` | Off | On |
 |---|---|---|
