@@ -54,8 +54,9 @@ def keeper_of(rank):
 
 
 def is_alive(pid):
+    """A process that ends gives up its memory, then its descriptors, and only then is a zombie."""
     with suppress(psutil.NoSuchProcess):
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+        return psutil.Process(pid).memory_info().vms > 0
     return False
 
 
