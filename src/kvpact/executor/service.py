@@ -186,13 +186,15 @@ class Service:
         now, operations, gathering = self._loop.now, self.operations, self._intake.gathering
         self._turns += 1
         self._intake.read(now, ticks := now >= self._tick_s)
-        if ticks:
-            self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
-            self._tick()
+        if self.member.events:
+            self._act()
         if operations.due_s <= now:
-            self._act()  # so that a call whose deadline has passed already still gets its keys
             operations.work()
         self._advance()
+        if ticks:  # last, so that the nodes are at work meanwhile
+            self._tick_s = now + (HEARTBEAT_S / 2 if self._spares_cores else TICK_S)
+            self._tick()
+            self._advance()
         self._words[OWES_VERDICTS] = self._verdicts.stay_ms
         if self._stop_by_s < inf and self._may_end(now):
             return None
@@ -279,8 +281,9 @@ class Service:
         self._transfers.tick(verdicts_can_come=member.phase is RUNNING)
         self._health.tick()
         self.operations.tick()
-        if member.rank == LEADER and self.operations.welcome.due(now):
-            self._review_load(now)
+        # The loop's clock stands still during a turn, and the kernel's counts do not.
+        if member.rank == LEADER and self.operations.welcome.due(at_s := self._now_ns() / 1e9):
+            self._review_load(at_s)
         if member.phase is not RUNNING:
             self._readiness_stale = True
             self._break_log.tick()
@@ -361,11 +364,11 @@ class Service:
         self._readiness_stale = True
         self._break_log.joined(member.epoch, [each.scheduler for each in served])
 
-    def _review_load(self, now: float) -> None:
-        use = LoopUse(*self.core_use(), self._turns)
-        operations = self.operations.open
+    def _review_load(self, at_s: float) -> None:
+        use = LoopUse(*self.core_use(), self._turns, self.operations.behind_s)
+        operations, now = self.operations.open, self._loop.now
         oldest_s = now - next(iter(operations.values())).taken_s if operations else 0.0
-        news = self.operations.welcome.review(now, len(operations), oldest_s, use)
+        news = self.operations.welcome.review(at_s, len(operations), oldest_s, use)
         if news != self._load_news:
             self._announce(news)
             self._peers.send(range(1, self.member.size), news)

@@ -2,8 +2,8 @@
 
 | Stage   | It waits for                                  | Then                              |
 |---------|-----------------------------------------------|-----------------------------------|
-| WAITING | a repeat of its keys to be settled; for an    | its I/O begins                    |
-|         | offload also its id, and any roll call        |                                   |
+| WAITING | the loop; a repeat of its keys to be settled; | its I/O begins                    |
+|         | for an offload also its id, and any roll call |                                   |
 | WORKING | the nodes, and the checksums of shared slices | the executor has its vote         |
 | VOTED   | its id, to send the vote; then the verdict;   | the result goes to the schedulers |
 |         | for `stored`, the nodes' word that they have  |                                   |
@@ -43,6 +43,7 @@ from kvpact.executor.gathering import Call
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.walk import Walk
+from kvpact.executor.operations.backlog import Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.tasks import Tasks, checksums
@@ -125,7 +126,7 @@ class Operations:
         self.welcome = Welcome()
         counts = {link.rank: RepeatCounts(link.channel.repeats) for link in schedulers.links}
         self.repeats = Repeats(
-            counts, member.size, tell_peers, writes, transfers.verdicts, self._resume
+            counts, member.size, tell_peers, writes, transfers.verdicts, self._begin
         )
         self._member = member
         self._transfers, self._verdicts = transfers, transfers.verdicts
@@ -141,6 +142,7 @@ class Operations:
         self._deadlines: list[tuple[float, int]] = []  # a heap of the callers', with handles
         self._walks: dict[int, Walk] = {}
         self._prompts = Prompts()
+        self._backlog = Backlog()
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
         self._unacknowledged: dict[int, float] = {}  # until when each result waits for the nodes
         self._review_s = 0.0
@@ -170,22 +172,36 @@ class Operations:
         self._member.open(handle, offer, self._loop.now)
         # A read harms nothing, so it need not wait for its id.
         if submit.kind != OFFLOAD and self._member.phase is RUNNING:
-            self._read(operation)
+            self._line_up(operation)
 
     def start(self, started: Started) -> None:
         """The operation has its id, and no rank is known to have voted no."""
         operation = self.open[started.handle]
-        call, operation.id = operation.call, started.operation
-        operation.roll_call = started.roll_call
+        operation.id, operation.roll_call = started.operation, started.roll_call
         crashpoints.reach("taken")
         if operation.id[0] > COPY_SERIES:
             operation.moved_s = self._loop.now
         if operation.vote:
             self._cast(operation, operation.vote)
-        elif call.kind == OFFLOAD:
-            self._prepare_offload(operation)
         elif operation.stage is WAITING:
-            self._read(operation)
+            self._line_up(operation)
+
+    @property
+    def behind_s(self) -> float:
+        """For how long an operation has been waiting for the loop."""
+        now = self._loop.now
+        return now - min([self.open[each].moved_s for each in self._backlog.firsts()], default=now)
+
+    def _line_up(self, operation: _Operation) -> None:
+        call = operation.call
+        self._backlog.add(
+            operation.handle, type(call) is Submit and not (call.pieces or call.after)
+        )
+
+    def _begin(self, handle: int) -> None:
+        if (operation := self.open.get(handle)) and operation.stage is WAITING:
+            operation.moved_s = self._loop.now
+            (self._prepare_offload if operation.call.kind == OFFLOAD else self._read)(operation)
 
     def _add(
         self,
@@ -282,11 +298,6 @@ class Operations:
     def repeat(self, index: int, submit: Submit) -> None:
         self.repeats.add(self._member.ranks[index], submit, self._loop.now)
 
-    def _resume(self, handle: int) -> None:
-        if (operation := self.open.get(handle)) and operation.stage is WAITING:
-            operation.moved_s = self._loop.now
-            (self._prepare_offload if operation.call.kind == OFFLOAD else self._read)(operation)
-
     def _begin_again(self, first: _Operation) -> None:
         """It has failed on every rank, so all make it anew, under a name and with a roll call."""
         handle = first.handle
@@ -306,15 +317,17 @@ class Operations:
     @property
     def due_s(self) -> float:
         """When `work` next has something to do."""
-        if self._summing:
+        if self._summing or self._backlog.waiting:
             return 0.0
         return self._deadlines[0][0] if self._deadlines else inf
 
     def work(self) -> None:
-        """Meet the callers' deadlines that have come, and take a few more checksums."""
+        """Meet the deadlines that have come, begin some operations, and take a few checksums."""
         while self._deadlines and self._deadlines[0][0] <= self._loop.now:
             self.meet_deadline(handle := heappop(self._deadlines)[1])
             self._member.hasten(handle)
+        for handle in self._backlog.take_some():
+            self._begin(handle)
         if self._summing:
             handle, steps = next(iter(self._summing.items()))
             operation = self.open[handle]
@@ -375,6 +388,9 @@ class Operations:
             self.cancel(handle)
 
     def meet_deadline(self, handle: int) -> None:
+        if handle in self._backlog.waiting and self.open[handle].call.kind == MATCH:
+            self._backlog.remove(handle)
+            self._begin(handle)  # for the sake of its keys
         if not self.stop_waiting_for_nodes(handle) and (operation := self.open.get(handle)):
             self._give_up(operation, codes.DEADLINE)
 
@@ -405,6 +421,10 @@ class Operations:
             if operation.stage is WORKING:
                 if now - moved_s > self._transfers.longest_still_s(operation.task):
                     self._give_up(operation, self._transfers.why_still(operation.task))
+            elif operation.handle in self._backlog.waiting:
+                if now - moved_s > STILL_S and self.welcome.turns_away:  # one burst may take longer
+                    self._give_up(operation, codes.OVERLOADED)
+                    self.welcome.dropped()
             # The leader tells of late ranks.
             elif now - moved_s > max(STILL_S, self._peer_timeout_s + OVERDUE_S):
                 self._give_up(operation, codes.PEER_LATE)
@@ -446,6 +466,8 @@ class Operations:
             self.welcome.shed()
         self._roll_call.forget(operation.id)
         self._summing.pop(verdict.handle, None)
+        if verdict.handle in self._backlog.waiting:
+            self._backlog.remove(verdict.handle)
         if walk := self._walks.pop(verdict.handle, None):
             walk.abandon()
         if operation.task and operation.task.batches:

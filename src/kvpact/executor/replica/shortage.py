@@ -2,7 +2,8 @@
 
 Operations also wait for slow nodes, full links, late ranks and rivals, and that is no reason to
 refuse others. So a long wait alone proves nothing. The evidence is the kernel's count of how long
-the leader's own loop waits for a core, which the other processes on those cores share.
+the leader's own loop waits for a core, which the other processes on those cores share, or else
+that the loop itself does not keep up.
 """
 
 from math import exp, inf
@@ -23,6 +24,7 @@ class LoopUse(NamedTuple):
     ran_s: float = 0.0
     waited_s: float = 0.0  # for a core
     turns: int = 0
+    behind_s: float = 0.0  # for how long an operation has now been waiting for it
 
 
 class Fading:
@@ -51,6 +53,7 @@ class Shortage:
         self._waited.add(waited_s, took_s)
         self._turns.add(use.turns - before.turns, took_s)
         short = waited_s > WAITING_SHARE * took_s or wanted_s > BUSY_SHARE * took_s
+        short |= use.behind_s > took_s
         step_s = min(took_s, HEARTBEAT_S) if short else -2 * took_s  # one stall counts for little
         self._short_s = min(max(self._short_s + step_s, 0), SUSPECT_S)
 
@@ -59,7 +62,7 @@ class Shortage:
         """The most that an operation can now be waiting for cores."""
         if self._wanted.total > BUSY_SHARE * self._time.total:
             return inf  # the loop never rests, so anything may be queued for it
-        return HOPS * self._waited.total / max(self._turns.total, 1)
+        return self._use.behind_s + HOPS * self._waited.total / max(self._turns.total, 1)
 
     def is_overload(self, operations: int, oldest_s: float, wait_s: float) -> bool:
         """Ask at each review, with the open operations' count, greatest age and usual wait."""

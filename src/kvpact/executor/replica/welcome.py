@@ -26,6 +26,7 @@ from kvpact.timing import HEARTBEAT_S, OVERDUE_S, RAMP_S, SWEEP_S, TICK_S
 # up with unequal shares, and one on which even a lone operation is slow would turn all away.
 AIM_OPERATIONS = 2.5
 STEADY_OPERATIONS = 16  # the queue is judged over the time in which so many end
+CARRIED_OPERATIONS = 500  # and the rate that is carried over this many, or RAMP_S at most
 GAIN = 0.35  # for a queue of twice the aim, about this much less is let in than has been carried
 LOWEST_SHARE = 0.01
 LEAST_CHANGE = 0.15  # ranks hear of a change at different times, and may then choose differently
@@ -51,6 +52,11 @@ class Welcome:
         self._calm_s = 0.0  # for how long that has been under a half
         self._reviewed_s, self._open = 0.0, 0  # the last review, and its open operations
         self._offered, self._arrived, self._shed = 0, 0, False  # since then
+        self._dropped = 0  # likewise
+
+    @property
+    def turns_away(self) -> bool:
+        return self._share < 1
 
     def offered(self) -> None:
         """A new request, whether it was let in or not."""
@@ -63,6 +69,10 @@ class Welcome:
     def shed(self) -> None:
         self._shed = True
 
+    def dropped(self) -> None:
+        """A request was let in, but the loop never came to it."""
+        self._dropped += 1
+
     def due(self, now: float) -> bool:
         return now - self._reviewed_s >= 2 * TICK_S
 
@@ -72,7 +82,9 @@ class Welcome:
         rate = self._offered_rate.add(self._offered, took_s)
         # A share of the rate is steadier than a count of what was let in.
         let_in = self._share * rate * took_s if self._limited else self._offered
-        self._carried = _towards(self._carried, (let_in - growth) / took_s, took_s / RAMP_S)
+        carried, self._dropped = (let_in - growth - self._dropped) / took_s, 0
+        memory_s = OVERDUE_S * max(CARRIED_OPERATIONS / (self._ended.total + 1), 1)
+        self._carried = _towards(self._carried, carried, took_s / min(memory_s, RAMP_S))
         self._shortage.add(use, took_s)
         self._open_time.add(operations * took_s, took_s)
         self._ended.add(self._arrived - growth, took_s)
