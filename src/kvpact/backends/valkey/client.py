@@ -8,7 +8,6 @@ from math import inf
 from typing import Protocol
 
 from kvpact.backends.base import Context, Notice
-from kvpact.backends.slices import Pools
 from kvpact.backends.task import Batch, Step, Task
 from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
@@ -29,7 +28,7 @@ from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
-from kvpact.backends.valkey.slices import SliceFields
+from kvpact.backends.valkey.slices import fields_of
 from kvpact.net.loop import Loop
 from kvpact.protocol import codes
 from kvpact.protocol.messages import LogPage
@@ -66,7 +65,7 @@ class ValkeyClient:
         self._context = context
         self._listener = context.listener
         self._cluster = cluster
-        self._slices = lru_cache(64)(_fields)
+        self._slices = lru_cache(64)(fields_of)
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
 
@@ -188,10 +187,6 @@ class ValkeyClient:
 
     def broke(self, cause: str, final: bool) -> None:
         self._listener.failed(self.node, cause, final)
-
-
-def _fields(pools: Pools) -> Sequence[SliceFields]:
-    return list(map(SliceFields, pools.each, pools.part.ranks))
 
 
 def _is_held(task: Task, positions: list[int], answer: bytes) -> bool:

@@ -9,7 +9,7 @@ import struct
 import time
 from array import array
 from binascii import hexlify, unhexlify
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from kvpact.backends.base import Notice
 from kvpact.backends.positions import pick
@@ -176,15 +176,18 @@ class BatchJob(LinkJob):
         positions = [self.batch.positions[i] for i in self._open]
         return positions, keys_at(self._task, positions)
 
-    def _each_slice(
+    def _commands(
         self, positions: list[int], stamps: Sequence[int]
-    ) -> list[list[tuple[SliceFields, int, int]]]:
-        """For each block, the fields, the slot and the salt of each of its slices."""
+    ) -> "Iterator[list[tuple[SliceFields, Sequence[int], array[int]]]]":
+        """For each block, the fields, the slots and the salts of each command that moves it."""
         task = self._task
         assert task.slices
-        ranks = list(zip(self._slices, task.slices.slots, strict=True))
-        salts = iter(task.salts(task.ids_at(positions), stamps))
-        return [[(fields, slots[at], next(salts)) for fields, slots in ranks] for at in positions]
+        salts, width = task.salts(task.ids_at(positions), stamps), len(task.slices.slots)
+        by_block = zip(*[pick(slots, positions) for slots in task.slices.slots], strict=True)
+        parts = [(each, slice(n, n + each.count)) for n, each in enumerate(self._slices)]
+        for n, slots in enumerate(by_block):
+            own = salts[n * width : (n + 1) * width]
+            yield [(fields, slots[some], own[some]) for fields, some in parts]
 
     def _read_answer(self, stream: Stream) -> dict[int, bytes]:
         """Returns the key of each hit that is not under its block's, by index."""
@@ -267,16 +270,18 @@ class GetJob(_Read):
             return True
         fetched, self._elsewhere = self._elsewhere, self._read_answer(stream)
         positions = [self.batch.positions[i] for i in self._open]
-        blocks = self._each_slice(positions, [self.stamps[i] for i in self._open])
+        blocks = self._commands(positions, [self.stamps[i] for i in self._open])
         is_astray = False
-        for i, slices in zip(self._open, blocks, strict=True):
+        for i, commands in zip(self._open, blocks, strict=True):
             is_hit = self.codes[i] == codes.HIT
             if is_hit and fetched.get(i) != self._elsewhere.get(i):
                 self.codes[i], is_astray = codes.RIVAL_WRITE, True
-            for fields, slot, salt in slices:
+            for fields, slots, salts in commands:
                 try:
                     if self.codes[i] == codes.HIT:
-                        self.codes[i] = fields.read(stream, self._loan, slot, self.stamps[i], salt)
+                        self.codes[i] = fields.read(
+                            stream, self._loan, slots, self.stamps[i], salts
+                        )
                     else:
                         stream.skip_reply()
                 except RedirectError:
@@ -304,11 +309,11 @@ class PutJob(BatchJob):
         stamps = task.own_stamps(positions) if task.wanted else tickets
         self._sending = not (self._sent or self._loan.has_ended)
         if self._sending:
-            self._sent, blocks = True, self._each_slice(positions, stamps)
+            self._sent, blocks = True, self._commands(positions, stamps)
             writes = zip(map(write_key, keys, tickets), stamps, blocks, strict=True)
-            for key, stamp, slices in writes:
-                for each, slot, salt in slices:
-                    each.write(stream, key, slot, stamp, salt)
+            for key, stamp, commands in writes:
+                for each, slots, salts in commands:
+                    each.write(stream, key, slots, stamp, salts)
         if self._sent:
             fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
             details = task.offload.generation, fields, _hex(stamps if task.wanted else ())

@@ -6,18 +6,20 @@ one, and the allocator would round it up by a quarter. So its last bytes go in a
 
 import struct
 import threading
+from array import array
 from collections.abc import Sequence
+from typing import NamedTuple
 
-from xxhash import xxh3_64, xxh3_64_intdigest
-
-from kvpact.backends.slices import Slots
-from kvpact.backends.valkey.stream import PIECE_BYTES, Stream, command
+from kvpact.backends.slices import Pools, Slices
+from kvpact.backends.valkey.stream import PIECE_BYTES, Buffer, Stream, command
+from kvpact.memory import Region
 from kvpact.protocol import codes
 
 FIELDS_A_SLICE = 2
 TAIL_BYTES = 32
 STAGING_LIFE_S = b"60"  # as in blocks.lua
-SEND_FILE_BYTES = 32 << 10  # a span, on average
+SEND_FILE_BYTES = 256 << 10  # a span, on average
+MAX_COMMAND_BYTES = 64 << 20  # of several slices; Valkey closes a connection at 1 GiB
 TRAILER = struct.Struct("<QQ")  # the stamp and the checksum
 
 Span = tuple[int, int, int]
@@ -41,81 +43,120 @@ class Loan:
                 target[:] = source
 
 
+class _Rank(NamedTuple):
+    region: Region
+    body: list[Span]
+    tail: list[Span]
+    body_head: bytes  # what comes before it in an HSET
+    tail_head: bytes
+    is_lent: bool  # the kernel sends the body from the pool's file
+
+
 class SliceFields:
-    """Moves one rank's slices between its slots and a stream."""
+    """Moves some ranks' slices of a block between their slots and a stream, in one command.
 
-    def __init__(self, slots: Slots, rank: int) -> None:
-        self._region, self._spans = slots.region, slots.spans
-        self._body_bytes = max(0, slots.slice_bytes - TAIL_BYTES)
-        self._tail_bytes = slots.slice_bytes - self._body_bytes + TRAILER.size
-        self._body, self._tail = cut(slots.spans, self._body_bytes)
-        long_spans = slots.slice_bytes >= SEND_FILE_BYTES * len(slots.spans)
-        self._from_file = long_spans and slots.region.sendable
-        body, tail = b"$3\r\nb%02d\r\n" % rank, b"$3\r\nt%02d\r\n" % rank
-        self._fetch = b"*4\r\n$5\r\nHMGET\r\n$%d\r\n%b\r\n" + body + tail
-        self._set = b"*6\r\n$4\r\nHSET\r\n$%d\r\n%b\r\n" + body + b"$%d\r\n" % self._body_bytes
-        self._set_tail = b"\r\n%b$%d\r\n" % (tail, self._tail_bytes)
+    All of an executor's links share the GIL, and each call that gives it up may cost a switch of
+    threads. So a block's slices share their system calls, and one call takes their checksums."""
 
-    def write(self, stream: Stream, key: bytes, slot: int, stamp: int, salt: int) -> None:
+    def __init__(self, pools: Pools) -> None:
+        size, ranks = pools.part.slice_bytes, pools.part.ranks
+        self.count, self._pools = len(ranks), pools
+        self._body_bytes = max(0, size - TAIL_BYTES)
+        self._tail_bytes = size - self._body_bytes + TRAILER.size
+        self._ranks: list[_Rank] = []
+        self._fetch = b"*%d\r\n$5\r\nHMGET\r\n$%%d\r\n%%b\r\n" % (2 + FIELDS_A_SLICE * len(ranks))
+        self._set = b"*%d\r\n$4\r\nHSET\r\n$%%d\r\n%%b" % (2 + 2 * FIELDS_A_SLICE * len(ranks))
+        for pool, rank in zip(pools.each, ranks, strict=True):
+            body, tail = b"$3\r\nb%02d\r\n" % rank, b"$3\r\nt%02d\r\n" % rank
+            self._fetch += body + tail
+            heads = [
+                b"\r\n%b$%d\r\n" % x for x in ((body, self._body_bytes), (tail, self._tail_bytes))
+            ]
+            is_lent = size >= SEND_FILE_BYTES * len(pool.spans) and pool.region.sendable
+            self._ranks.append(
+                _Rank(pool.region, *cut(pool.spans, self._body_bytes), heads[0], heads[1], is_lent)
+            )
+
+    def write(
+        self, stream: Stream, key: bytes, slots: Sequence[int], stamp: int, salts: "array[int]"
+    ) -> None:
         """Leads to two replies."""
-        trailer = TRAILER.pack(stamp, salt ^ self._checksum(slot))
-        # In the packet that ends the slice, since the sender may die before it calls the library.
-        expire = command(b"EXPIRE", key, STAGING_LIFE_S, b"NX")
-        stream.send([self._set % (len(key), key)])
-        if self._from_file:
-            extents = [(at + slot * step, length) for at, length, step in self._body]
-            stream.send_file(self._region.fd, extents)
-        else:
-            stream.send(self._views(self._body, slot))
-        stream.send([self._set_tail, *self._views(self._tail, slot), trailer, b"\r\n", expire])
+        buffers: list[Buffer] = [self._set % (len(key), key)]
+        for rank, slot, checksum in zip(self._ranks, slots, self._sums(slots, salts), strict=True):
+            buffers.append(rank.body_head)
+            if rank.is_lent:
+                stream.send(buffers)
+                extents = [(at + slot * step, length) for at, length, step in rank.body]
+                stream.send_file(rank.region.fd, extents)
+                buffers = []
+            else:
+                buffers += _views(rank.region, rank.body, slot)
+            buffers += rank.tail_head, *_views(rank.region, rank.tail, slot)
+            buffers.append(TRAILER.pack(stamp, checksum))
+        # In the packet that ends the slices, since the sender may die before it calls the library.
+        stream.send([*buffers, b"\r\n" + command(b"EXPIRE", key, STAGING_LIFE_S, b"NX")])
 
     def fetch(self, key: bytes) -> bytes:
         """The command whose reply `read` takes."""
         return self._fetch % (len(key), key)
 
-    def read(self, stream: Stream, loan: Loan, slot: int, stamp: int, salt: int) -> int:
-        """HIT if the slot now holds the slice of the write with this stamp, or why not."""
+    def read(
+        self, stream: Stream, loan: Loan, slots: Sequence[int], stamp: int, salts: "array[int]"
+    ) -> int:
+        """HIT if the slots now hold the slices of the write with this stamp, or why not."""
         stream.number(b"*")
+        code, stamps = codes.HIT, {stamp}
+        for at, (rank, slot) in enumerate(zip(self._ranks, slots, strict=True)):
+            if isinstance(trailer := self._read_slice(stream, loan, rank, slot), int):
+                code = max(code, trailer)
+            else:
+                found_stamp, checksum = TRAILER.unpack_from(trailer)
+                salts[at] ^= checksum ^ stamp ^ found_stamp
+                stamps.add(found_stamp)
+        if code != codes.HIT:
+            return code
+        is_damaged = any(self._sums(slots, salts))
+        if loan.has_ended:  # so the slots may hold anything
+            return codes.CANCELLED
+        return codes.CHECKSUM if is_damaged else codes.RIVAL_WRITE if len(stamps) > 1 else code
+
+    def _read_slice(self, stream: Stream, loan: Loan, rank: _Rank, slot: int) -> bytes | int:
+        """Its trailer, or why it has none."""
         if (length := stream.number(b"$")) != self._body_bytes:
             stream.skip_string(length)
             stream.skip_reply()
             return codes.ABSENT if length < 0 else codes.CHECKSUM
-        state = xxh3_64()
-        _fill(self._views(self._body, slot), stream, loan, state)
+        _fill(_views(rank.region, rank.body, slot), stream, loan)
         stream.read(2)
         if (length := stream.number(b"$")) != self._tail_bytes:
             stream.skip_string(length)
             return codes.CHECKSUM
-        _fill(self._views(self._tail, slot), stream, loan, state)
-        found_stamp, checksum = TRAILER.unpack_from(stream.read(TRAILER.size + 2))
-        if checksum ^ state.intdigest() != salt ^ stamp ^ found_stamp:
-            return codes.CHECKSUM
-        if loan.has_ended:
-            return codes.CANCELLED
-        return codes.HIT if found_stamp == stamp else codes.RIVAL_WRITE
+        _fill(_views(rank.region, rank.tail, slot), stream, loan)
+        return stream.read(TRAILER.size + 2)
 
-    def _views(self, spans: Sequence[Span], slot: int) -> list[memoryview]:
-        memory = self._region.view
-        return [memory[at + slot * step : at + slot * step + size] for at, size, step in spans]
-
-    def _checksum(self, slot: int) -> int:
-        views = self._views(self._spans, slot)
-        if len(views) == 1:
-            return xxh3_64_intdigest(views[0])
-        state = xxh3_64()
-        for view in views:
-            state.update(view)
-        return state.intdigest()
+    def _sums(self, slots: Sequence[int], salts: "array[int]") -> "array[int]":
+        """The salts, with each slot's checksum mixed in."""
+        Slices(self._pools, [[slot] for slot in slots]).payload([0], salts).mix_checksums()
+        return salts
 
 
-def _fill(views: list[memoryview], stream: Stream, loan: Loan, checksum: xxh3_64) -> None:
+def fields_of(pools: Pools) -> Sequence[SliceFields]:
+    if pools.block_bytes <= MAX_COMMAND_BYTES:
+        return [SliceFields(pools)]
+    return [SliceFields(pools.section(at, at + 1)) for at in range(len(pools.each))]
+
+
+def _views(region: Region, spans: Sequence[Span], slot: int) -> list[memoryview]:
+    memory = region.view
+    return [memory[at + slot * step : at + slot * step + size] for at, size, step in spans]
+
+
+def _fill(views: list[memoryview], stream: Stream, loan: Loan) -> None:
     """By way of a buffer, so that no wait for the server holds a slot."""
     for view in views:
         for at in range(0, len(view), PIECE_BYTES):
             target = view[at : at + PIECE_BYTES]
-            piece = stream.read_piece(len(target))
-            checksum.update(piece)
-            loan.copy(piece, target)
+            loan.copy(stream.read_piece(len(target)), target)
 
 
 def cut(spans: Sequence[Span], count: int) -> tuple[list[Span], list[Span]]:

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from kvpact.backends.valkey.errors import ServerError, error_from_reply
 from kvpact.net.address import tune
 
-READ_BUFFER_BYTES = 64 << 10
+READ_BUFFER_BYTES = 256 << 10
 CHUNK_BYTES = 1 << 20  # of what is copied before it is sent, or read to be thrown away
 PIECE_BYTES = 256 << 10  # it stays in a core's cache
 MAX_LINE_BYTES = 1024
