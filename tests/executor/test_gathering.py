@@ -69,7 +69,7 @@ def test_a_successor_tells_a_rank_that_is_behind_of_the_names_that_others_have_p
     gathering.recall([each.all() for each in lists])
     for name in names:
         make(gathering, 1, name)
-    assert len(failed(gathering)) == MAX_UNPAIRED and not gathering._failed_names
+    assert len(failed(gathering)) == MAX_UNPAIRED and not gathering.failed_names
 
 
 def test_a_rank_that_makes_no_calls_costs_bounded_memory():
@@ -77,7 +77,7 @@ def test_a_rank_that_makes_no_calls_costs_bounded_memory():
     for number in range(MAX_FAILED + 100):
         make(gathering, 0, number), make(gathering, 0, b"%d" % number)
     gathering.tick(2)
-    assert not gathering.waiting and len(gathering._failed_names) == MAX_FAILED
+    assert not gathering.waiting and len(gathering.failed_names) == MAX_FAILED
     assert sum(map(len, gathering._ahead[OFFLOAD])) <= MAX_FAILED
 
 

@@ -89,3 +89,13 @@ def test_a_cancel_behind_many_calls_that_no_other_rank_has_made_is_read_after_on
     for turn in range(5):
         machine.intake.read(0.0, ticks=not turn)
     assert machine.results(0) == [Done(handles[0], codes.whole(codes.CANCELLED))]
+
+
+@pytest.mark.parametrize("key", [(7, b""), (None, b"n" * 16)])
+@pytest.mark.parametrize("by_all", [False, True])
+def test_a_rank_that_comes_to_a_failed_call_does_not_wait_for_a_tick(key, by_all):
+    machine = Machine(3)
+    machine.send(0, Refused(RELOAD, *key, by_all)), machine.intake.read(0.0, ticks=True)
+    handle = machine.send(1, reload(*key))
+    machine.intake.read(0.0, ticks=False)
+    assert [done.handle for done in machine.results(1)] == [handle]

@@ -52,12 +52,13 @@ class Gathering:
         self.due_s = inf  # when `meet_deadlines` may have something to do
         self._size, self._all = size, (1 << size) - 1
         self._peer_timeout_s = peer_timeout_s
-        self._failed_names: OrderedDict[Key, Call] = OrderedDict()
+        self.failed_names: OrderedDict[Key, Call] = OrderedDict()
         # Of the calls that have waited and not failed: how many there were, and each rank made.
         self._begun, self._made = 0, [0] * size
         # By kind and rank: its last id, and the calls with later ones that other ranks have made.
         self._last_ids = [[NO_ID] * size for _ in range(KINDS)]
         self._ahead = [[deque[Call]() for _ in range(size)] for _ in range(KINDS)]
+        self._uneven: dict[int, list[int]] = {}  # those last ids that may differ
 
     def recall(self, failed: Sequence[Sequence[Name]]) -> None:
         """The names that each rank made in vain before this executor began."""
@@ -71,16 +72,19 @@ class Gathering:
         """No call up to this id can still become an operation."""
         return min(self._last_ids[kind])
 
-    def awaits(self, index: int) -> bool:
-        """Whether some call waits for that rank."""
-        return self._made[index] < self._begun
+    def is_behind(self, index: int) -> bool:
+        """Whether some call waits for that rank, or another rank has passed its last id."""
+        if self._made[index] < self._begun:
+            return True
+        return bool(self._uneven) and any(ids[index] < max(ids) for ids in self._uneven.values())
 
     def pass_together(self, kind: int, op_id: int | None, name: bytes) -> bool:
         """All ranks have come to one call. False if each must go through `take` or `refuse`."""
-        if self.waiting or (kind, name) in self._failed_names:
+        if self.waiting or (kind, name) in self.failed_names:
             return False
         if op_id is not None:
             self._last_ids[kind] = [op_id] * self._size
+            self._uneven.pop(kind, None)
         return True
 
     def take(self, index: int, handle: int, submit: Submit, deadline_s: float, now: float) -> Call:
@@ -118,6 +122,7 @@ class Gathering:
     def skip(self, index: int, kind: int, op_id: int) -> None:
         """A refusal that all ranks are expected to make, and which therefore leaves no trace."""
         self._last_ids[kind][index], ahead = op_id, self._ahead[kind][index]
+        self._uneven[kind] = self._last_ids[kind]
         while ahead and ahead[0].key <= (kind, op_id):
             self.fail(ahead.popleft(), codes.PEER_SKIPPED)
 
@@ -157,6 +162,7 @@ class Gathering:
         if op_id is None:
             return self._reach_name(index, (kind, name))
         key, last_ids, ahead = (kind, op_id), self._last_ids[kind], self._ahead[kind][index]
+        self._uneven[kind] = last_ids
         while ahead and ahead[0].key <= key:
             if (call := ahead.popleft()).key == key:
                 call.missing ^= 1 << index
@@ -174,14 +180,14 @@ class Gathering:
         return call
 
     def _reach_name(self, index: int, name: Name) -> Call:
-        call = self.waiting.get(name) or self._failed_names.get(name)
+        call = self.waiting.get(name) or self.failed_names.get(name)
         if call is None:
             return self._begin(index, name)
         if not call.missing >> index & 1:  # its scheduler has forgotten that it used the name
             self.fail(call, codes.PEER_MISMATCH)
         call.missing &= ~(1 << index)
         if call.code and not call.missing:
-            del self._failed_names[name]
+            del self.failed_names[name]
         return call
 
     def _begin(self, index: int, key: Key) -> Call:
@@ -191,6 +197,6 @@ class Gathering:
         return call
 
     def _remember(self, call: Call) -> None:
-        self._failed_names[call.key] = call
-        if len(self._failed_names) > MAX_FAILED:
-            self._failed_names.popitem(last=False)
+        self.failed_names[call.key] = call
+        if len(self.failed_names) > MAX_FAILED:
+            self.failed_names.popitem(last=False)

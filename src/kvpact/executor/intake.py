@@ -26,6 +26,7 @@ from kvpact.protocol import codes
 MAX_REQUESTS_A_TURN = 256  # of one rank
 
 _decode = msgpack.Decoder(Request).decode
+_decode_call = msgpack.Decoder(Submit | Refused).decode
 _OWN = ("slots", "draw", "deadline_ns")  # in which the ranks' calls may differ
 _own = attrgetter(*_OWN)
 _common = attrgetter(*(name for name in Submit.__struct_fields__ if name not in _OWN))
@@ -130,12 +131,21 @@ class Intake:
 
     def _take_singly(self, heads: Sequence[Head | None], all_of_them: bool, now: float) -> bool:
         """Those that must not wait. Returns whether there were any."""
-        took_any, awaits = False, self.gathering.awaits
+        took_any = False
         for link, head in zip(compress(self._links, heads), filter(None, heads), strict=True):
-            if all_of_them or not is_call(head[0]) or awaits(link.index):
+            if all_of_them or not self._may_wait(link.index, head[0]):
                 self._take_one(link, head, now)
                 took_any = True
         return took_any
+
+    def _may_wait(self, index: int, record: bytes) -> bool:
+        """Whether it is a call that no other rank is known to have come to."""
+        if not is_call(record) or self.gathering.is_behind(index):
+            return False
+        if not self.gathering.failed_names:
+            return True
+        call = _decode_call(record)
+        return (call.kind, call.name) not in self.gathering.failed_names
 
     def _take_one(self, link: SchedulerLink, head: Head, now: float) -> None:
         """A successor ends the calls that this executor took, but knows nothing of other requests.
