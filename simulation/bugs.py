@@ -25,7 +25,7 @@ from kvpact.client import calls, executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
 from kvpact.client.names import UsedNames
-from kvpact.executor.gathering import Gathering
+from kvpact.executor import intake
 from kvpact.executor.matching.answers import Answers
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations import life
@@ -194,7 +194,8 @@ def members_weigh_alike():
 
 
 def calls_are_not_compared():
-    return _edit(Gathering, "take", "self.fail(call, codes.PEER_MISMATCH)", "pass")
+    """They need only have the same id, and equally many keys."""
+    return patch.object(intake, "_common", lambda call: (call.kind, call.op_id, len(call.lengths)))
 
 
 def stripes_outlast_their_operation():
@@ -208,8 +209,8 @@ def stripes_outlast_their_operation():
 def labels_are_ignored():
     """Calls with the same kind and keys are paired in the order made."""
 
-    def by_keys(name, executor, kind, op_id, label, keys):
-        return name(executor, kind, op_id, label if op_id is not None else "", keys)
+    def by_keys(name, executor, kind, label, keys):
+        return name(executor, kind, "", keys)
 
     with _wrap(Executor, "_name", by_keys), _disable(UsedNames, "check"):
         yield

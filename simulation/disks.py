@@ -60,9 +60,8 @@ def _trouble_drives(world, faults, troubles, safe):
         clock.run(clock.now + WATCH_S)
         world.checks.require(world.healthy(), "work succeeds", "a drive has made its node sick")
     _read(world, safe[:1])
-    clock.run(
-        max(clock.now, faults.end_s * clock.chance(0.5)) + clock.rng.choice((0, AFTERSHOCK_S))
-    )
+    if clock.chance(0.5):
+        clock.run(max(clock.now, faults.end_s) + AFTERSHOCK_S)
     faults.strike(clock.rng.choice(troubles), *_any(world))
     _read(world, safe)
 
