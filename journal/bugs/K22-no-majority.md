@@ -1,6 +1,6 @@
 # K22: without a majority, a rank waits without bound or ends `undecided`
 
-**Open.** Found by a review of the manual, and shown on real ranks by an independent test.
+**Open for replicas of several machines or containers.** Found by a review of the manual, and shown on real ranks by an independent test.
 
 **Why no verdict can be given.** A rank votes yes and is cut off. In one run its peers store the block, report it and
 die. In the other they fail it, and die. The rank sees the same in both, so either verdict is wrong in one of them.
@@ -20,4 +20,8 @@ replica that has lost half of its ranks and computes nothing. Each wait that a c
 
 A third part, a private generation that waited after a restart, is gone: [several ranks must name their weights](../exact-keys.md#names-for-weights).
 
-**Test.** `tests/known_bugs/test_lost_ranks.py` has both parts, expected to fail.
+**Since 0.9** the ranks of a machine [share one executor](../one-process.md), and its verdicts lie in memory that they all hold. On one machine
+no call waits for a majority or ends `undecided` any more. Between machines, executors that die no longer count as lost, since their
+successors have their log and promises. What is left needs the ranks themselves to be gone or cut off.
+
+**Test.** `tests/faults/test_shared_verdicts.py`, `tests/executor/test_recovery.py` and `tests/agreement/test_weights.py` have what is mended. `tests/known_bugs/test_lost_ranks.py` has both parts, expected to fail.
