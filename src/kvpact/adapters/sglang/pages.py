@@ -10,8 +10,8 @@ differ in one later call, which fails.
 """
 
 import time
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
-from itertools import groupby
 from typing import NamedTuple
 
 from kvpact import Completion, Executor, Submission
@@ -74,9 +74,9 @@ class StoredPages:
         except KeyError:  # SGLang took the pages for stored without asking
             keys = self._find(stretch, label, due_at)
         ok: list[bool] = []
-        for _, alike in groupby(keys, is_placed):  # the two kinds cannot share a call
-            if all(ok):
-                part = list(alike)
+        placed = bisect_left(keys, True, key=lambda key: not is_placed(key))  # which come first
+        for part in (keys[:placed], keys[placed:]):  # the two kinds cannot share a call
+            if part and all(ok):
                 into = slots[len(ok) : len(ok) + len(part)]
                 read = self._executor.reload(
                     None, part, into, label=label, deadline_s=left_s(due_at)
@@ -109,9 +109,8 @@ class StoredPages:
         if (placement := self._place(stretch, label, due_at)) is None:
             return []
         keys = list(placement.keys[: placement.hits])
-        plain = _hashes(stretch.version, stretch.pages)
         count = 1  # at first, since plain keys are rare and lie on all nodes
-        while part := plain[len(keys) : len(keys) + count]:
+        while part := _hashes(stretch.version, stretch.pages[len(keys) : len(keys) + count]):
             lookup = self._executor.lookup(None, part, label=label, deadline_s=left_s(due_at))
             done = self._waits.for_query(lookup, due_at)
             hits = done.leading_hits if done else 0
@@ -133,9 +132,8 @@ class StoredPages:
                 if due_at is None
                 else self._waits.for_query(match, due_at)
             )
-            if done is None or not done.end.placed:
+            if done is None or not (end := done.end).placed:
                 return None
-            end = done.end
             keys += done.keys
             hits += done.leading_hits if hits == start else 0
         if hits < skipped:
