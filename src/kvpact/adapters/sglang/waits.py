@@ -1,4 +1,4 @@
-"""Waits for verdicts that end although an executor is frozen, and so keeps no deadline."""
+"""Waits for verdicts that end although an executor is frozen, with the keepers that replace it."""
 
 import logging
 import os
