@@ -10,8 +10,6 @@ from cluster import agreed, eventually
 from kvpact import Reason, Verdict
 from kvpact.crashpoints import EXECUTOR_POINTS
 
-BETWEEN_EXECUTORS = ("voted", "proposed", "accepted")
-
 
 @pytest.fixture
 def arm(tmp_path, monkeypatch):
@@ -43,7 +41,7 @@ def test_all_ranks_report_one_verdict_and_the_store_agrees(
     """With two machines, one of the executors has a majority of the three ranks."""
     replica, reader = cluster.replica(3, machines=machines), cluster.replica(3, machines=1)
     assert len({e.stats().executor_pid for e in replica.ranks}) == machines
-    skipped = BETWEEN_EXECUTORS if machines == 1 else BETWEEN_EXECUTORS[1:] if victim else ()
+    skipped = ("proposed", "accepted") if victim else ()  # the leader commits without it
     for point in [point for point in EXECUTOR_POINTS if point not in skipped]:
         pid, keys = arm(replica, victim, point), [point.encode()]
         replica.fill(0, point)

@@ -369,6 +369,9 @@ class Operations:
             vote = Vote(operation.id, b"", codes.whole(codes.OVERLOADED))
         elif not self._member.is_sole and codes.any_yes(vote.codes):
             self._save(operation, Outcome(operation.id, operation.handles))
+        elif crashpoints.armed and codes.any_yes(vote.codes):
+            for point in ("voted", "proposed", "accepted"):  # which are one step for a sole member
+                crashpoints.reach(point)
         self._member.vote(operation.handle, vote)
 
     def _save(self, operation: _Operation, outcome: Outcome) -> None:
