@@ -21,7 +21,7 @@ from math import inf, log2
 from operator import attrgetter
 
 from kvpact.health.pace import SlowFrames
-from kvpact.node.link.gauges import LEAST_TURN_BYTES, Demand, Path
+from kvpact.node.link.gauges import LEAST_TURN_BYTES, LONG_QUEUE, Demand, Path
 from kvpact.node.link.replica_links import ReplicaLink, ReplicaLinks
 from kvpact.protocol.messages import TICKETS, Job
 from kvpact.timing import (
@@ -43,6 +43,7 @@ WAIT_A_HALVING = 0.4  # more for a ticket that is half as high
 RELOAD_WAIT = 0.2
 TURNS_A_LEAD = 4  # for so many turns of offloads in flight, reloads get one more
 FOLLOWER_SHARE = 0.5  # so low that the two directions cannot keep each other from shrinking
+OVERLOADED_FOLLOWER_SHARE = 0.9  # or a link that sheds offloads would idle beside its reloads
 GIVING_WAY = 1 / 4  # of the time at most, or a fast link that is often asked would never fill
 MAX_JUDGED = 4096  # jobs that are remembered for the ranks that have yet to ask
 IDLE = 0.3  # of a turn's time; if the link had so much to spare, the turn waited elsewhere
@@ -302,9 +303,12 @@ class Turns:
             return 0
         turn_bytes = self._opposite.path.turn_bytes
         if not self._leads:
-            return FOLLOWER_SHARE * (flying_bytes - turn_bytes)
+            share = OVERLOADED_FOLLOWER_SHARE if self.overloaded else FOLLOWER_SHARE
+            return share * (flying_bytes - turn_bytes)
         coarse = turn_bytes == LEAST_TURN_BYTES  # one more would take too long on so slow a link
-        lead_bytes = 0 if coarse else flying_bytes // (TURNS_A_LEAD * turn_bytes) * turn_bytes
+        lead_bytes = flying_bytes // (TURNS_A_LEAD * turn_bytes) * turn_bytes
+        if coarse:  # level, since the last turn goes beyond the window by half of itself on average
+            lead_bytes = -turn_bytes // 2
         # Where both directions share one limit, the other falls to one turn.
         least_turns = 3 if self._leads.overloaded else 2
         return max(flying_bytes + lead_bytes, least_turns * self.path.turn_bytes)
@@ -375,12 +379,17 @@ class Turns:
             return False
         if self._flying_bytes < path.window_bytes or turns != 1:
             return self._flying_bytes < path.window_bytes
-        # A new job's turn shows whether the link is slow, or only the ranks that it has served.
-        return (
-            2 * self._flying_bytes <= path.ceiling.size_bytes
-            or path.needs_two_turns
-            or not job.cuts
-        )
+        if not job.cuts:  # its turn shows whether the link is slow, or only the ranks so far
+            return True
+        fits = 2 * self._flying_bytes <= path.ceiling.size_bytes
+        return (fits or path.needs_two_turns) and not self._can_stay_behind(job)
+
+    def _can_stay_behind(self, job: _Job) -> bool:
+        """With a second turn, offloads would be level with reloads that wait. Without it the link
+        may idle, which is harmless only while little else is queued."""
+        if self._leads or not (self._opposite and self._opposite._queue):
+            return False
+        return self._queued_bytes - job.queued_bytes < self.path.rate * LONG_QUEUE * SHORT_WAIT_S
 
     def _choose(self, now: float) -> tuple[_Job, Transfer] | None:
         first, share_bytes = None, self.path.job_bytes
