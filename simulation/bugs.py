@@ -303,13 +303,11 @@ def stuck_replica_holds_its_writes():
     return _edit(Transfers, "tick", "if verdicts_can_come:", "if True:")
 
 
+@contextmanager
 def reloads_have_no_priority():
-    return _edit(
-        Turns,
-        "_least_window_bytes",
-        "max(flying_bytes + lead_bytes, least_turns * self.path.turn_bytes)",
-        "0",
-    )
+    lead = "max(flying_bytes + lead_bytes, least_turns * self.path.turn_bytes)"
+    with _edit(Turns, "_least_window_bytes", lead, "0"), _disable(Turns, "_can_stay_behind"):
+        yield
 
 
 def silent_node_goes_unnoticed():

@@ -82,12 +82,8 @@ def test_reloads_get_most_of_a_link_that_offloads_would_fill():
         assert mean(map(reloads_behind_offloads, range(8))) < 1
 
 
-@pytest.mark.parametrize(
-    "least",
-    [1, pytest.param(1.2, marks=pytest.mark.xfail(reason="K183", raises=AssertionError))],
-)
-def test_reloads_get_their_share_of_such_a_link_whatever_the_seed(least):
-    assert all(reloads_behind_offloads(seed) > least for seed in range(8))
+def test_reloads_get_their_share_of_such_a_link_whatever_the_seed():
+    assert all(reloads_behind_offloads(seed) > 1.2 for seed in range(8))
 
 
 def test_a_reload_beside_a_queue_of_offloads_has_the_whole_of_its_own_direction():
