@@ -277,7 +277,8 @@ def reloads_behind_offloads(seed=0):
             world.finish(reloads[-2])
         world.finish(reloads[-1])
         assert offload.ok and all(reload.ok for reload in reloads)
-        return len(reloads) * len(keys) / len(offload.keys)
+        meanwhile = [each for each in reloads if each.first.ended_s <= offload.first.ended_s]
+        return len(meanwhile) * len(keys) / len(offload.keys)
 
 
 def reload_beside_offloads(seed=0):
