@@ -10,12 +10,13 @@ local clustered
 local orders_seen, any_open = nil, false
 local unsure = {} -- by export: its hash slots, when it had ended, and until when it counts
 
+-- A server that knows no other has no news to wait for.
 local function last_answer_ms()
-  local latest_ms = 0
+  local latest_ms, servers = 0, 0
   for pong in string.gmatch('\n' .. call('CLUSTER', 'NODES'), '\n%x+ %S+ %S+ %S+ %d+ (%d+)') do
-    latest_ms = math.max(latest_ms, tonumber(pong))
+    latest_ms, servers = math.max(latest_ms, tonumber(pong)), servers + 1
   end
-  return latest_ms
+  return servers > 1 and latest_ms or math.huge
 end
 
 local function read_exports()
