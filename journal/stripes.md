@@ -1,0 +1,1 @@
+# One request for all ranks, on several connections
