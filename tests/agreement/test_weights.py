@@ -7,6 +7,7 @@ import pytest
 from agreement.test_agreement import Replica, all_voted
 
 from kvpact.agreement.messages import Accept, Accepted, Offer, Promise, Sealed
+from kvpact.protocol import codes
 
 FIVE, THREE = range(5), range(5, 8)
 
@@ -66,6 +67,14 @@ def test_lateness_counts_from_the_first_rank_of_any_member(call):
     replica.wait(), replica.vote([5], 1)
     assert replica.wait(0.3) == []
     assert replica.wait(0.2) == ["5: peer_late"]
+
+
+@pytest.mark.parametrize("call", [(0, 1), Offer(0, b"name")])
+def test_other_members_hear_why_a_call_failed_among_the_ranks_of_one(call):
+    replica = Replica([FIVE, THREE])
+    replica.members[0].open(1, call, replica.now)
+    replica.members[5].decline(call, codes.DEADLINE)
+    assert replica.wait() == ["0: deadline"]
 
 
 def test_a_refusal_does_not_skip_an_earlier_id_that_is_still_being_gathered():

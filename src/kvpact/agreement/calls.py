@@ -104,7 +104,7 @@ class Calls:
 
     def decline(self, call: Operation | Offer, code: int) -> None:
         if isinstance(call, Offer):
-            self._offers.append(call)
+            self._offers.append(structs.replace(call, code=code))
             self.missed.add(call)
             self.urgent = True
             return

@@ -10,6 +10,8 @@ from typing import Annotated, final
 
 from msgspec import Meta, Struct
 
+from kvpact.protocol import codes
+
 Ticket = tuple[int, int]
 """An executor's incarnation and a serial number. It admits to at most one epoch."""
 Roster = tuple[Ticket, ...]
@@ -77,8 +79,9 @@ class Offer(Plain):
 
     kind: Annotated[int, Meta(ge=0, lt=KINDS)]
     name: bytes  # a digest of its keys and its label
-    handle: int | None = None  # None if the rank refused the call
+    handle: int | None = None  # None if the call has failed on its ranks
     roll_call: bool = False  # no rank is to begin before this one has said that it is ready
+    code: int = codes.PEER_REFUSED  # without a handle: why
 
 
 class Pairing(Plain):

@@ -46,7 +46,7 @@ class Pairer:
         attempt = self._failed.get(name) or self.waiting.setdefault(name, _Attempt(called_s))
         if not attempt.code:
             if offer.handle is None:
-                self._fail(name, codes.PEER_REFUSED)
+                self._fail(name, offer.code)
             elif member in attempt.handles:  # its scheduler has forgotten that it used the name
                 self._fail(name, codes.PEER_MISMATCH)
             elif attempt.handles and self._overdue(attempt, now):

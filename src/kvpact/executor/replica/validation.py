@@ -24,6 +24,7 @@ MAX_ROUND = 1 << 48
 _LATER_CODES = bytes((codes.OVERLOADED, codes.DEADLINE, codes.REPEATED))
 _VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + _LATER_CODES
 _VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + _LATER_CODES
+_NOES = frozenset(code for code in _VERDICTS if code > codes.HIT)
 
 
 def is_valid(message: object) -> bool:
@@ -35,7 +36,7 @@ def is_valid(message: object) -> bool:
         case Held():
             return True
         case Report():
-            return _coded(message.votes, _VOTES)
+            return _coded(message.votes, _VOTES) and all(o.code in _NOES for o in message.offers)
         case LoadNews():
             numbers = (message.pressure, message.retry_after_s, message.turned_away)
             return all(0 <= number <= 1 for number in numbers)
@@ -50,7 +51,7 @@ def is_valid(message: object) -> bool:
 
 def _names_or_fails(pairing: Pairing) -> bool:
     if pairing.operation is None:
-        return codes.HIT < pairing.code < codes.UNDECIDED
+        return pairing.code in _NOES
     return pairing.operation[0] >= PAIRED_SERIES
 
 
