@@ -185,7 +185,9 @@ class Service:
         the executor has ended."""
         now, operations, gathering = self._loop.now, self.operations, self._intake.gathering
         self._turns += 1
-        self._intake.read(now, ticks := now >= self._tick_s)
+        if ticks := now >= self._tick_s:
+            self.schedulers.set(HEARTBEAT_NS, self._now_ns())
+        self._intake.read(now, ticks)
         if self.member.events:
             self._act()
         if operations.due_s <= now:
@@ -272,7 +274,6 @@ class Service:
 
     def _tick(self) -> None:
         now, member = self._loop.now, self.member
-        self.schedulers.set(HEARTBEAT_NS, self._now_ns())
         member.starved = self.starved or self._load_news.short_of_cores
         self._intake.tick(now)
         member.tick(now)
