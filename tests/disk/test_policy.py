@@ -82,7 +82,7 @@ def test_blocks_from_another_nodes_disk_are_written_though_new_ones_are_not(rng)
     assert on_disk(rig, chain) == 4 and not rig.tier.writer.is_behind_a_handover
 
 
-def test_memory_drops_first_what_a_disk_has(rng):
+def test_memory_drops_first_what_a_disk_has(rng, as_a_large_node):
     rig = Rig(128, 8 << 20, Allowance(4 * 400 * BLOCK_BYTES))
     chains = flood(rig, rng, 800)
     only_here = [c for c in chains if all(rig.in_memory(c)) and not on_disk(rig, c)]

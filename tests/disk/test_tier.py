@@ -172,7 +172,7 @@ def test_a_sick_drive_costs_only_its_own_blocks_until_it_is_well(rng, fault):
     assert rig.stats.drives_well == 2
 
 
-def test_a_hung_drive_holds_few_calls_and_little_memory_and_delays_no_write(rng):
+def test_a_hung_drive_holds_few_calls_and_little_memory_and_delays_no_write(rng, as_a_large_node):
     rig, chain = Rig(memory_blocks=256), run_of(rng, 100)
     rig.store(chain)
     rig.settle(COMMIT_S)

@@ -23,9 +23,10 @@ from kvpact.timing import DRIVE_S
 READ_BYTES = 4 << 20  # at most, unless one block is larger
 AHEAD_BYTES = 64 << 20  # of a reload
 AHEAD_BLOCKS = 1024  # or finding them would make a long turn
-# Of memory: for a prefetch, for what a reload reads ahead, and for all open reads. A block from a
-# disk is spared only until a tenth of memory has passed after it.
-AHEAD_SHARE = 1 / 16
+AHEAD_SHARE = 1 / 16  # of memory: for a prefetch, what a reload reads ahead, and all open reads
+# Short reads cost twice the CPU for each block, so a very small node gives them a larger share.
+LEAST_AHEAD_BYTES, MOST_AHEAD_SHARE = 2 << 20, 1 / 4
+SPARED_PREFETCHES = 1.5  # pass through memory before a block that was read ahead may go again
 SLOW_READ_S = DRIVE_S / 4  # fewer are then made at once, or a slow drive would pass for hung
 MOST_WANTED = 1 << 15  # blocks, beyond which nothing is read ahead
 
@@ -58,10 +59,13 @@ class Reader:
     ) -> None:
         """`wake` has the node try its waiting requests again."""
         self.bays, self.published = bays, index.published
-        self.prefetch_bytes = int(index.arena.capacity_bytes * AHEAD_SHARE)
+        capacity_bytes = index.arena.capacity_bytes
+        least_bytes = min(LEAST_AHEAD_BYTES, capacity_bytes * MOST_AHEAD_SHARE)
+        self.prefetch_bytes = int(max(capacity_bytes * AHEAD_SHARE, least_bytes))
+        self.published.policy.spared_bytes = int(self.prefetch_bytes * SPARED_PREFETCHES)
         self.ahead_bytes = min(AHEAD_BYTES, self.prefetch_bytes)
         self._index, self._memory, self._wake = index, memory, wake
-        self._read_bytes = min(READ_BYTES, self.ahead_bytes // 4)
+        self._read_bytes = min(READ_BYTES, self.ahead_bytes // 2)
         self._lines = {bay: _Line() for bay in bays}
         self._fetches: dict[tuple[bytes, int], _Fetch] = {}  # by each of their ids and stamps
         self._now = 0.0

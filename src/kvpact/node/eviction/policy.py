@@ -8,8 +8,8 @@ the node cannot see. So an identity that has had fewer hits than an LRU would ha
 Whatever has been learned, a new block is spared until a tenth of the capacity has been written
 after it: published after it, or staged after it and not aborted.
 
-Blocks that a disk has go first, once a tenth of the capacity has passed through memory since their
-last use.
+Blocks that a disk has go first, once `spared_bytes` have passed through memory since their last
+use.
 
 The clock is the count of bytes published. A turnover is one capacity of it.
 """
@@ -43,6 +43,7 @@ class Policy:
         self.is_costly: Callable[[Segment], bool] = lambda _: False  # as `Segment.costly`
         self.taken_bytes = 0  # by staged writes, less those that were never published
         self.passed_bytes = 0  # published, or read from disks
+        self.spared_bytes = capacity_bytes
         self.held_bytes = 0
         self.held_segments = 0
         ghost_limit_bytes = min(ghost_limit_bytes, MAX_GHOSTS_BYTES)
@@ -175,7 +176,7 @@ class Policy:
         """
         long_ago = self._clock - self._floor_bytes
         taken_long_ago = self.taken_bytes + incoming_bytes - self._floor_bytes
-        passed_long_ago = self.passed_bytes - self._floor_bytes
+        passed_long_ago = self.passed_bytes - self.spared_bytes
         if max(long_ago, taken_long_ago, passed_long_ago) < 0:  # all are new
             return None
 
