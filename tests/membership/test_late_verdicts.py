@@ -1,6 +1,7 @@
 """A `stored` write leaves its doubt wherever it is by the time its verdict can be given."""
 
 import pytest
+from greenlet import greenlet
 
 from kvpact.timing import EXPIRY_S
 from simulation.membership import World
@@ -60,3 +61,31 @@ def test_nodes_that_swap_addresses_while_the_executors_are_replaced(seed):
         _write_with_an_ambush(world, kill_all)
         world.wait(4)
         heal(world)
+
+
+@pytest.mark.parametrize("heir", ["a successor", "a courier"])
+def test_a_swap_whose_second_half_comes_after_the_executors_have_gone(heir):
+    """The node that lacks the verdict is evicted meanwhile, so all nodes of the map have had it."""
+    with World(0) as world:
+        nodes, victims = form(world, 3, durable=True, replicas=1), []
+
+        def displace(node):
+            other = next(each for each in nodes if each is not node)
+            victims.extend((node, other.host))
+            for each in (node, other):
+                world.clock.after(0, each.kill)
+            world.clock.after(1, world.start, other, node.host)
+
+        _write_with_an_ambush(world, displace)
+        world.settle()
+        if heir == "a successor":
+            replace_executors(world.replicas[0], 0.1)
+        else:
+            for rank in world.replicas.pop().ranks:
+                greenlet(rank.api.close).switch()
+            world.replica()
+        world.wait(3)
+        world.start(*victims)
+        world.settle()
+        world.wait(1)
+        world.require_all_blocks()

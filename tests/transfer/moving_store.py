@@ -109,7 +109,7 @@ class Store:
 
 class Backend:
     obstacle, scope, grants_turns, settles_by_id = "", "", True, False
-    groups = Groups(RANGES, 1)
+    groups, has_absent = Groups(RANGES, 1), False
 
     def __init__(self, store, context):
         self.store, self.listener, self.maps, self.clients = store, context.listener, self, {}

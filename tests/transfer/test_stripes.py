@@ -152,6 +152,13 @@ def test_the_other_links_do_not_vouch_for_a_silent_one(silent):
     assert rig.listener.failed.call_count == (silent != "none")
 
 
+def test_a_node_may_say_on_any_link_that_it_is_busy():
+    rig = Rig()
+    rig.send(GET)
+    rig.links[1].say(messages.Busy())
+    assert rig.client.busy_s == rig.loop.now
+
+
 def test_a_stripe_that_trickles_is_given_up():
     rig = Rig()
     rig.send(GET)

@@ -23,6 +23,10 @@ class Maps(Protocol):
     def is_moving(self) -> bool:
         """Whether any place has `holders`. Usually none has."""
 
+    @property
+    def has_absent(self) -> bool:
+        """Whether some node has been evicted, and may return with its blocks."""
+
     def holders(self, place: int) -> Sequence[str]:
         """The earlier owners that may still have blocks of this place, oldest first. All are among
         `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""

@@ -52,7 +52,8 @@ class Courier:
         """Returns how long the caller may wait for input, or None once the courier has ended."""
         self._transfers.tick(verdicts_can_come=False)
         self._loop.flush()
-        return TICK_S if self._transfers.verdicts.owed and self._loop.now < self._until_s else None
+        is_needed = self._transfers.verdicts.owed or self._transfers.verdicts.awaits_return
+        return TICK_S if is_needed and self._loop.now < self._until_s else None
 
 
 def _ignore(_: object) -> None:

@@ -68,6 +68,10 @@ class NativeClient(NodeLink):
     def oldest_turn_s(self) -> float:
         return min([link.oldest_frame_s for link in (self, *self._stripes.links)])
 
+    @property
+    def busy_s(self) -> float:
+        return max([link.said_busy_s for link in (self, *self._stripes.links)])
+
     def progress(self, writes: bool) -> int:
         self._progress += sum([link.take_progress() for link in (self, *self._stripes.links)])
         return self._progress

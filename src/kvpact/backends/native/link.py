@@ -56,7 +56,7 @@ class NodeLink(ABC):
     def __init__(self, node: str, introduction: bytes, context: Context) -> None:
         """`introduction` is what it greets the node with."""
         self.node = node
-        self.busy_s = -inf
+        self.said_busy_s = -inf
         self.requests: dict[Batch, int] = {}  # their ids, until they end or are abandoned
         self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
         self._network, self._listener = context.network, context.listener
@@ -272,7 +272,7 @@ class NodeLink(ABC):
             self.tell(Echo())
             self._link.flush()
         elif isinstance(reply, Busy):
-            self._unprompted, self.busy_s = True, self._network.loop.now
+            self._unprompted, self.said_busy_s = True, self._network.loop.now
         elif isinstance(reply, LogPage):
             self._on_log_page(reply)
         elif isinstance(reply, Working):

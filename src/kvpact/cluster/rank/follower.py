@@ -58,7 +58,7 @@ class Follower:
         self.nodes: Sequence[str] = ()
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self.since: Sequence[int] = ()  # the version that assigned each range
-        self.origin, self.version, self.is_moving = 0, 0, False
+        self.origin, self.version, self.is_moving, self.has_absent = 0, 0, False, False
         self.obstacle = f"{location} has not answered yet"
         self.scope, self._store_id = location.scope, store_id(location.scope)
         self.maps = self
@@ -182,7 +182,7 @@ class Follower:
         self.origin, self.version, _ = store_map.id
         self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
         self.since, self._holders = store_map.since, store_map.holders()
-        self.is_moving = bool(self._holders)
+        self.is_moving, self.has_absent = bool(self._holders), bool(store_map.absent)
         log.info("map %d has %d store nodes", store_map.version, len(nodes))
         self._changed()
 

@@ -11,12 +11,12 @@ In a store with a map, the writes may no longer be at the addresses that they we
 that cannot be ruled out, `stored` is owed to all nodes. It names only its offload, so it harms no
 other. That is so if a node has left or changed its address, if it says that it has passed the
 writes on, and if the offload is a predecessor's, who alone knew which nodes had those addresses.
+For COURIER_S it is then given to each node that comes into the store too.
 
 A withdrawal is owed in the same way, but to all nodes, since nothing notes where copies are.
 """
 
 from array import array
-from collections import deque
 from collections.abc import Callable
 from math import inf
 
@@ -101,7 +101,8 @@ class Verdicts:
         self._knows_nodes = False
         self._members = nodes.members
         self._displaced = set(self._entries)  # whose writes may be at any node
-        self._undelivered = deque[tuple[float, Notice]](maxlen=MAX_UNDELIVERED)
+        # With since when. They stay in the table, though not among `_entries`.
+        self._undelivered: dict[bytes, tuple[float, Notice]] = {}
         self._voters = ranks, size
         self._abstentions: dict[bytes, Notice] = {}  # of those in `undecided` that have been sent
         # The tags of a predecessor's offloads that have no verdict, by operation.
@@ -122,13 +123,19 @@ class Verdicts:
         return bool(self._debts)
 
     @property
+    def awaits_return(self) -> bool:
+        """Whether a node that lacks a verdict may come back into the store, or just has."""
+        maps = self._nodes.backend.maps
+        return bool(self._undelivered and maps and (maps.has_absent or self._nodes.owes))
+
+    @property
     def stay_ms(self) -> int:
         """For how much longer a short fault may be keeping a verdict from its node. At least 1
         while any is owed. A rank that ends without a verdict owes its abstention."""
         if len(self._entries) > len(self._debts):
             return int(1000 * CLOSING_S)
         if (latest := next(reversed(self._debts.values()), None)) is None:
-            return 0
+            return int(self.awaits_return) if self._undelivered else 0
         return max(int(1000 * (latest.since_s + CLOSING_S - self._loop.now)), 1)
 
     @property
@@ -143,6 +150,11 @@ class Verdicts:
     def tick(self) -> None:
         self._knows_nodes = self._knows_nodes or any(n.linked for n in self._nodes.in_use.values())
         self._note_members()
+        while self._undelivered:
+            since_s, _ = next(iter(self._undelivered.values()))
+            if len(self._undelivered) <= MAX_UNDELIVERED and self._loop.now - since_s < COURIER_S:
+                break
+            self._give_up_oldest()
         for tag in sorted(self._awaiting_map):
             if self._has_map_for(tag):
                 self._send_again(tag)
@@ -313,6 +325,8 @@ class Verdicts:
     def _put(self, entry: _Entry) -> bool:
         """False if the table has no room for a new entry."""
         value = _encode(entry)
+        while self._undelivered and not self._table.has_room(value):
+            self._give_up_oldest()
         if not self._table.has_room(value):
             # A node that never returns must not stop all offloads. This process still owes them.
             for old in self._debts:
@@ -333,9 +347,13 @@ class Verdicts:
 
     def _welcome(self, node: str) -> None:
         """A node that has left may return under any address."""
-        for since_s, notice in self._undelivered:
-            if self._loop.now - since_s < COURIER_S:
-                self._nodes.settle(node, notice)
+        for _, notice in self._undelivered.values():
+            self._nodes.settle(node, notice)
+
+    def _give_up_oldest(self) -> None:
+        del self._undelivered[tag := next(iter(self._undelivered))]
+        if tag not in self._entries:
+            self._table.remove(tag)
 
     def _has_map_for(self, tag: bytes) -> bool:
         """Whether its map is late enough to name every node that may have the writes."""
@@ -361,7 +379,8 @@ class Verdicts:
         elif backend.maps and codes.STORED in entry.verdict:
             self._note_members()
             notice.nodes = dict.fromkeys(sorted(members), ())
-            self._undelivered.append((self._loop.now, entry.notice()))
+            self._undelivered.pop(entry.offload.tag, None)
+            self._undelivered[entry.offload.tag] = self._loop.now, entry.notice()
         return notice
 
     def _send(self, tag: bytes, unless_sick_s: float = -inf) -> None:
@@ -396,7 +415,8 @@ class Verdicts:
     def _remove(self, tag: bytes) -> None:
         del self._entries[tag]
         self._displaced.discard(tag)
-        self._table.remove(tag)
+        if tag not in self._undelivered:
+            self._table.remove(tag)
 
 
 def _withdrawal_of(write: bytes) -> bytes:
