@@ -159,7 +159,8 @@ def install(commit, folder):
 
 def make(folder=None, only=None):
     binary = ROOT / "vendor/valkey/bin/valkey-server"
-    with tempfile.TemporaryDirectory() as scratch, tarfile.open(archive_of(only), "w:xz") as archive:
+    path = archive_of(only)
+    with tempfile.TemporaryDirectory() as scratch, tarfile.open(path, "w:xz") as archive:
         for release, commit in ({only: WRITE_ONCE[only]} if only else RELEASES).items():
             python = install(commit, Path(folder or scratch))
             for count in SERVERS:

@@ -22,7 +22,7 @@ from kvpact.node.memory.forks import Branches
 from kvpact.sizes import ALL_PLAIN
 
 MAX_SEGMENT_BLOCKS = 256
-RECENT_BATCHES = 64
+RECENT_BATCHES = 32
 NO_IDENTITY = bytes(ID_BYTES)
 
 
