@@ -5,11 +5,22 @@ from contextlib import suppress
 from functools import partial
 from math import inf
 
+from kvpact.node.disk.budget import Allowance
 from kvpact.node.disk.layout import SECTOR_BYTES
-from kvpact.node.disk.seam import Port
+from kvpact.node.disk.seam import Disks, Port
 from simulation.process import new_region
 
+ROOMY_BYTES = 64 << 20
 CALL_S = 0.002  # the most that a call takes on a drive that is well
+
+
+def disks_of(drives, node_id, process):
+    """What that process of a node is given, if it has drives."""
+    if not drives:
+        return None
+    ports = [drive.port(process) for drive in drives]
+    records = [record for drive in drives for record in drive.surveyed_log()]
+    return Disks(node_id, drives[0].capacity_bytes, Allowance(), ports, records)
 
 
 class _Interrupted(BaseException):
@@ -19,8 +30,8 @@ class _Interrupted(BaseException):
 class Drive:
     """Each call of the tier takes effect at one instant, and they do so in any order."""
 
-    def __init__(self, clock, name, capacity_bytes):
-        self.name = name
+    def __init__(self, clock, name, capacity_bytes=ROOMY_BYTES):
+        self.name, self.capacity_bytes = name, capacity_bytes
         self._clock = clock
         self._bytes, self._size = new_region(capacity_bytes).view, 0
         self._unsynced = {}  # by a sector's offset: each content that it has had since a sync

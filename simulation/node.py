@@ -3,13 +3,11 @@
 from copy import deepcopy
 
 from kvpact.keys.identity import ID_BYTES
-from kvpact.node.disk.budget import Allowance
-from kvpact.node.disk.seam import Disks
 from kvpact.node.index.index import Index
 from kvpact.node.serve.node import Node
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.node.volume.volume import NoVolume
-from simulation.drive import Drive
+from simulation.drive import Drive, disks_of
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
 
@@ -23,7 +21,6 @@ class NodeHost:
         self.name = self.host = name
         self.address = address_of(name)
         self.drives = [Drive(network.clock, f"drive{n}", drive_bytes) for n in range(drives)]
-        self._drive_bytes = drive_bytes
         self._network = network
         self._capacity_bytes = capacity_bytes
         self._region = new_region(capacity_bytes)
@@ -43,7 +40,7 @@ class NodeHost:
             self._volume.abstentions = []
             if not self.drives:
                 self._volume.id = network.rng.randbytes(ID_BYTES)
-        kept = {"volume": self._volume, "disks": self._disks() if self.drives else None}
+        kept = {"volume": self._volume, "disks": disks_of(self.drives, self._volume.id, process)}
         self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
         process.turn, process.frame_cost_s = self._node.turn, self._frame_cost_s
         process.rouse()
@@ -88,11 +85,6 @@ class NodeHost:
         """The writes that await a verdict, in groups that have one offload's tag."""
         stagings = self._node.index._by_tag.values()
         return [writes for staging in stagings for writes in staging.distinct_writes()]
-
-    def _disks(self):
-        ports = [drive.port(self.process) for drive in self.drives]
-        records = [record for drive in self.drives for record in drive.surveyed_log()]
-        return Disks(self._volume.id, self._drive_bytes, Allowance(), ports, records)
 
     def _files(self):
         return [self._region.view, *self._ledger] if self._ledger else []

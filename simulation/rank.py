@@ -340,8 +340,10 @@ class Rank:
                 self._clock.after(down_s, self._boot)
 
     def _leave(self, silent_s):
-        self._stop()
-        self._free(silent_s)
+        try:
+            self._stop()
+        finally:
+            self._free(silent_s)
 
     def _stop(self):
         self.up = False

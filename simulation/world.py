@@ -14,6 +14,7 @@ from kvpact.node.memory.arena import GRAIN_BYTES, footprint
 from simulation.audit import Audit
 from simulation.checks import Checks
 from simulation.deliveries import Deliveries
+from simulation.drive import ROOMY_BYTES
 from simulation.history import History
 from simulation.network import Network
 from simulation.node import NodeHost
@@ -51,7 +52,7 @@ class Setup:
     durable: bool = False  # nodes keep their blocks across restarts
     capacity_blocks: int = 1000  # of each node
     drives: int = 0  # of each node
-    drive_bytes: int = 64 << 20
+    drive_bytes: int = ROOMY_BYTES
     compressible: float = 0  # the share of slices that hold bfloat16 numbers, and not noise
     slice_sizes: tuple[int, ...] = (64,)  # by shard; the last is repeated
     ranks_a_shard: int = 1

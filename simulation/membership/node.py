@@ -18,12 +18,14 @@ from kvpact.node.serve import node as shipped
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol.revocations import store_id
+from simulation.drive import disks_of
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
 
 NAME = "store"
 STORE_ID = store_id(f"etcd/{NAME}")
 CAPACITY_BYTES = 4 << 20
+CAPACITY_OVER_A_DRIVE_BYTES = 128 << 10
 LEDGER_CELLS = 1 << 13
 CLOCK_DRIFT = 0.02
 CUTS = ("held", "lost", "reset")  # what becomes of a call to etcd that is made during a cut
@@ -32,11 +34,19 @@ CUTS = ("held", "lost", "reset")  # what becomes of a call to etcd that is made 
 class Directory:
     """All that outlives a process."""
 
-    def __init__(self, rng, capacity_bytes):
+    def __init__(self, rng, capacity_bytes, drives=()):
+        self.drives = drives
         self.volume, self.packed_map = NoVolume(rng.randbytes(ID_BYTES)), b""
         sizes = capacity_bytes, LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
         self.files = [new_region(size) for size in sizes]
         self.stamps = set()  # of the writes that it had when its last process ended
+
+    def lose_power(self):
+        """All but its drives was in memory."""
+        self.volume, self.packed_map = NoVolume(self.volume.id), b""
+        self.files = [new_region(len(file.view)) for file in self.files]
+        for drive in self.drives:
+            drive.lose_unsynced()
 
     def copy(self, rng):
         other = Directory(rng, len(self.files[0].view))
@@ -78,8 +88,9 @@ class Node:
             Volume(self.name, self.address, capacity_bytes, bool(directory)),
             network.rng.randbytes(12).hex(),
         )
+        disks = disks_of(directory.drives, volume.id, self.process) if directory else None
         self.node = shipped.Node(
-            network, self._listener, region, self.index, network.clock, (), volume, STORE_ID
+            network, self._listener, region, self.index, network.clock, (), volume, STORE_ID, disks
         )
         self._shelf = Shelf(self.node)
         saved = directory.packed_map if directory else world.cached_maps.get(host, b"")
@@ -101,7 +112,9 @@ class Node:
         return self.alive and not self.member.obstacle
 
     def writes(self):
-        """Each block's id and stamp."""
+        """Each block's id and stamp. None are known while its drives are being opened."""
+        if (tier := self.node.context.tier) and tier.is_starting:
+            return []
         return [write for writes in self._shelf.scan(set) for write in writes]
 
     def stamps(self):
@@ -131,6 +144,8 @@ class Node:
             return
         if self.directory:
             self.directory.stamps = self.stamps()
+            for drive in self.directory.drives:
+                drive.interrupt()
         elif not self.has_left:
             self.world.excuse(self.stamps())
         self.process.kill(silent_s=30.0 * loses_power)

@@ -11,6 +11,7 @@ from kvpact.cluster.timing import RESTART_S
 from kvpact.protocol.messages import PURPOSE, Settle
 from kvpact.timing import EXPIRY_S
 from simulation.checks import Violation
+from simulation.disks import SAFE_S
 from simulation.machine import SHAPES
 from simulation.membership.etcd import Server
 from simulation.membership.replica import SLOTS
@@ -31,7 +32,7 @@ FAULTS = (
 
 
 def simulate(seed, trace=None, story=None):
-    with World(seed, trace, SHAPES[(seed + seed // len(STORIES)) % 2]) as world:
+    with World(seed, trace, SHAPES[seed % 2]) as world:
         (story or list(STORIES.values())[seed % len(STORIES)])(world)
     return world.counts
 
@@ -172,6 +173,36 @@ def planned(world):
     world.wait(2)
     world.require_all_blocks()
     world.require_one_copy_of_each()
+
+
+def on_disks(world):
+    """Most blocks are only on drives. They outlast joins and drains, and then power cuts."""
+    world.has_drives, rng = True, world.rng
+    form(world, rng.randint(2, 3), replicas=1)
+    [replica] = world.replicas
+    world.visit("old", partial(world.traffic.write, kind="plain", blocks=SLOTS))
+    for kind in ["plain", "chain"] * 12:
+        world.finish(replica, world.traffic.write(replica, kind, SLOTS))
+    world.load(5)
+    for _ in range(rng.randint(1, 4)):
+        _join_or_drain(world)
+        world.wait(rng.uniform(0, 2))
+    world.until(world.is_settled, 30, "recovery", "the handovers have not ended")
+    world.wait(SAFE_S)
+    world.require_all_blocks()
+    world.disturb()
+    if retires_first := world.clock.chance(0.5):
+        world.retire("old")
+    victims = rng.sample(nodes := world.living(), rng.randint(1, len(nodes)))
+    for node in victims:
+        node.kill(loses_power=True)
+        node.directory.lose_power()
+    if not retires_first:
+        world.retire("old")
+    world.wait(rng.uniform(0, 20))
+    heal(world, RESTART_S)
+    for generation in world.retired_s:
+        world.visit(generation, world.traffic.read_all)
 
 
 def _join_or_drain(world):
@@ -722,5 +753,6 @@ STORIES = {
         *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, old_directory),
         *(missed_retirement, rack, comeback, nuisance, breaks, blackout, last_map, new_login),
         *(replaced, straggler, long_load, crossing, stopped_leaver, twins, late_verdict, swap),
+        on_disks,
     )
 }

@@ -23,8 +23,16 @@ from kvpact.protocol.revocations import retirement
 from kvpact.timing import RECOVERY_S, TICK_S
 from simulation.checks import Violation
 from simulation.clock import Clock
+from simulation.drive import Drive
 from simulation.membership.etcd import Direct, Server
-from simulation.membership.node import CAPACITY_BYTES, NAME, STORE_ID, Directory, Node
+from simulation.membership.node import (
+    CAPACITY_BYTES,
+    CAPACITY_OVER_A_DRIVE_BYTES,
+    NAME,
+    STORE_ID,
+    Directory,
+    Node,
+)
 from simulation.membership.replica import Finder, Replica
 from simulation.membership.traffic import Traffic
 from simulation.network import Endpoint, Network
@@ -50,6 +58,7 @@ class World(ExitStack):
     def __init__(self, seed, trace=None, shape="apart"):
         super().__init__()
         self.shape = shape
+        self.has_drives = False  # nodes that join have little memory, a directory and a drive
         self.clock = Clock(seed, trace)
         self.rng, self.etcd, self.counts = self.clock.rng, Server(self.clock), Counter()
         self.network = Network(self.clock, _NO_TAP, delay_s=0.001, backs_off=False)
@@ -91,8 +100,10 @@ class World(ExitStack):
         return f"n{next(self._hosts)}"
 
     def join(self, durable=True, host=None, weight=1):
-        size = weight * CAPACITY_BYTES
-        return self._run(host or self.new_host(), durable and Directory(self.rng, size), size)
+        size = weight * (CAPACITY_OVER_A_DRIVE_BYTES if self.has_drives else CAPACITY_BYTES)
+        drives = [Drive(self.clock, "drive")] if self.has_drives else []
+        directory = (durable or drives) and Directory(self.rng, size, drives)
+        return self._run(host or self.new_host(), directory, size)
 
     def start(self, node, host=None, directory=None):
         """The next process of one that has ended."""
