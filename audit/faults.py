@@ -206,7 +206,6 @@ class Faults:
         with self.recorded("pause executors", **about) as fault, pause_during(pids):
             while time.monotonic() < fault["t"] + length and any(map(is_alive, pids)):
                 await asyncio.sleep(0.02)
-            fault["ended"] = not all(map(is_alive, pids))
 
     async def pause_ranks(self, replica, length):
         """Their schedulers alone, or their whole machines."""

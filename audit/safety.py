@@ -116,7 +116,7 @@ def guessed(record):
             yield op, "undecided, though all its ranks are on one machine"
         elif len(op.reports) < len(op.done) and op.ended < record.closing:
             faults = record.rank_faults(op["replica"], op.began, op.ended, wake=0)
-            deaths = [f for f in faults if f["what"].startswith("kill") or f.get("ended")]
+            deaths = [f for f in faults if f["what"].startswith("kill")]
             gone = {rank for fault in deaths for rank in fault["ranks"]}
             if 2 * len(gone) < record.setup["ranks"]:
                 yield op, "undecided, though a majority lived"

@@ -402,6 +402,13 @@ def test_on_one_machine_no_death_excuses_undecided_or_a_lost_verdict(machines):
     assert story.flagged() == ({"guessed", "lost_prefix"} if machines == 1 else set())
 
 
+def test_frozen_executors_excuse_no_undecided():
+    story = Story()
+    story.change("done", OFFLOAD, 2, verdicts="uu")
+    story.fault(100, "pause executors", 0, EVERYONE, end=101.2)
+    assert "guessed" in story.flagged()
+
+
 @pytest.mark.parametrize("machines", [1, RANKS])
 def test_no_rank_may_wait_for_its_frozen_executor(machines):
     story = Story()

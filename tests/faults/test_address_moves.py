@@ -172,6 +172,8 @@ def test_a_link_that_outlives_a_move_gives_no_other_write(cluster):
     assert visitor.read(reader, old) in (MISSES, all_of("old"))
     proxy.cut()
     assert visitor.read(reader, new) == all_of("new") and visitor.read(reader, old) == MISSES
+    move(proxy, a)  # which has lost nothing by being asked for the other's writes
+    assert visitor.read(reader, new) == MISSES and visitor.read(reader, old) == all_of("old")
 
 
 @pytest.mark.slow

@@ -190,10 +190,12 @@ def test_a_node_that_restarts_remembers_which_ranks_have_ended_undecided(cluster
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP])
+@together_and_apart
 def test_a_signal_to_every_process_of_a_unit_leaves_the_ranks_their_executors(cluster, number):
     replica = cluster.replica(ranks=2, peer_timeout_s=60)
     first = replica.ranks[0].offload(1, KEYS, [0], if_absent=True)
-    eventually(lambda: cluster.nodes[0].stats().slices_in)
+    if not cluster.together:  # a shared executor sends nothing until all its ranks have called
+        eventually(lambda: cluster.nodes[0].stats().slices_in)
     for executor in replica.ranks:
         os.killpg(os.getpgid(executor.stats().executor_pid), number)
     assert agreed([first, replica.ranks[1].offload(1, KEYS, [0], if_absent=True)]).ok[0]

@@ -45,6 +45,13 @@ def test_only_a_lost_majority_on_several_machines_excuses_undecided(
     assert story.broken() == (set() if excused else {"undecided"})
 
 
+def test_frozen_executors_excuse_no_undecided_although_they_were_replaced(story):
+    deal(story, 2, "5 pause executor:0.4 for=1.2")
+    story.faults = [msgspec.structs.replace(story.faults[0], options={"replaced": "yes"})]
+    story.offload(4.99, [1], t.UNDECIDED, took=1.5)
+    assert story.broken() == {"undecided"}
+
+
 @pytest.mark.parametrize("machines", [1, 2])
 def test_on_one_machine_a_close_leaves_nothing_undecided(story, machines):
     deal(story, machines)

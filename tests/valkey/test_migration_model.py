@@ -387,8 +387,10 @@ def test_an_export_is_cancelled_after_its_target_has_taken_over(rig, winner):
     if owner is a:  # it is still deaf, so for all it knows Valkey will drop what it takes
         time.sleep(4)
         assert not rig.write(a, key) and rig.read(a, kept)
-    else:
-        assert eventually(lambda: rig.write(owner, key), 4) == rig.read(owner, key)
+        rig.order(c, key, "NODE", a)
+        a.ask("DEBUG", "DROP-CLUSTER-PACKET-FILTER", -1)
+        a.ask("DEBUG", "CLUSTERLINK", "KILL", "TO", rig.names[b])  # or it pings again after 15 s
+    assert eventually(lambda: rig.write(owner, key), 4) == rig.read(owner, key)
 
 
 @pytest.mark.parametrize("target_is_silent", [False, True])

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.faults.actions import ACTIONS
-from kvpact.harness.faults.machines import loses_memory, struck_ranks
+from kvpact.harness.faults.machines import struck_ranks
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
 from kvpact.harness.history.outcomes import Array
@@ -90,7 +90,7 @@ def _check_completions(history: History, life: Life, felt: list[Fault], findings
     undecided = np.isin(reports["op"], verdicts["op"][verdicts["verdict"] == t.UNDECIDED])
     for report in np.flatnonzero(undecided & (not plan.is_on_one_machine(life.replica))).tolist():
         # Past the end of the load the ranks close, which takes the majority away.
-        deaths = [f for f in around(report) if not f.spares_ranks and loses_memory(f)]
+        deaths = [f for f in around(report) if not f.spares_ranks and ACTIONS[f.action].fatal]
         if _strike_half(plan, deaths) or end_s[report] > plan.seconds:
             undecided[report] = False
     findings.judge("undecided", reports["refused"] == 0, undecided, describe)

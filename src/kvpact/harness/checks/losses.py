@@ -13,7 +13,7 @@ import numpy as np
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
 from kvpact.harness.checks.moves import possible_moves
 from kvpact.harness.faults.actions import ACTIONS
-from kvpact.harness.faults.machines import killed_ranks, loses_memory, struck_ranks
+from kvpact.harness.faults.machines import killed_ranks, struck_ranks
 from kvpact.harness.history import History
 from kvpact.harness.history.outcomes import Array, Outcomes
 from kvpact.harness.plan import Fault, Plan
@@ -142,7 +142,7 @@ def _verdicts_held(faults: list[Fault], plan: Plan) -> Iterator[Span]:
     out_until_s = [-math.inf] * plan.ranks
     for fault in sorted(faults, key=lambda fault: fault.at_s):
         until_s = fault.until_s
-        if loses_memory(fault):
+        if ACTIONS[fault.action].fatal:
             until_s = max(other.until_s for other in faults if other.at_s <= until_s + SETTLE_S)
         alone = plan.is_on_one_machine(fault.index) and plan.ranks > 1
         if fault.target == "machine" or not alone:  # one executor needs no rank to tell the node
@@ -155,7 +155,7 @@ def _verdicts_held(faults: list[Fault], plan: Plan) -> Iterator[Span]:
 def _without_majority(faults: list[Fault], plan: Plan) -> Iterator[Span]:
     """While half of a replica's ranks lose their memory, a verdict may be lost with them. On one
     machine each rank holds every verdict, so all of them have to die."""
-    deaths = list(filter(loses_memory, faults))
+    deaths = [fault for fault in faults if ACTIONS[fault.action].fatal]
     for begin_s, end_s in joined((fault.at_s, fault.until_s + SETTLE_S) for fault in deaths):
         together = [fault for fault in deaths if begin_s <= fault.at_s <= end_s]
         alone = plan.is_on_one_machine(together[0].index)
