@@ -115,7 +115,8 @@ class Mounted:
             self.listed.pop(change.region, None)
         else:
             ids = self.listed.setdefault(change.region, set())
-            ids |= {fields[0] for fields in ENTRY.iter_unpack(change.entries)}
+            told = {fields[0] for fields in ENTRY.iter_unpack(change.entries)}
+            (ids.difference_update if change.are_lost else ids.update)(told)
 
     @property
     def ids(self):

@@ -112,7 +112,7 @@ def test_what_a_start_finds_after_a_kill_outlasts_a_power_cut():
     assert Mounted(device, CAPACITY).has(block(1, 100))
 
 
-def test_a_block_whose_sync_failed_is_not_listed_after_a_restart():
+def test_a_block_whose_sync_failed_is_not_listed():
     device, mounted, _ = filled(1)
     mounted.append(block(1, 100))
     device.fail(["sync"])
@@ -120,7 +120,7 @@ def test_a_block_whose_sync_failed_is_not_listed_after_a_restart():
         mounted.drive.commit()
     device.fail([])
     mounted.store([block(2, 100)])
-    assert Mounted(device, CAPACITY).ids == {digest(0), digest(2)}
+    assert mounted.ids == Mounted(device, CAPACITY).ids == {digest(0), digest(2)}
 
 
 @pytest.mark.parametrize("size", [1, 511, 4096, 65_536, 300_001, 1_100_000])

@@ -58,12 +58,13 @@ def test_coded_blocks_take_their_stored_size_and_come_back_whole(cluster, monkey
     for rank, slot in product(range(3), range(16)):
         replica.pools[rank][slot][:] = contents(rank, slot)
     assert all(replica.run("offload", keys, range(16)).ok)
+    sent_bytes = node.stats().bytes_in
     stop(node)
     node.start()
     replica = cluster.replica(3, 16, size)
     assert all(replica.run("reload", keys, range(16)).ok)
     assert all(replica.pools[r][s] == contents(r, s) for r, s in product(range(3), range(16)))
-    assert node.stats().disk_bytes_read < 0.8 * 48 * size
+    assert sent_bytes <= node.stats().disk_bytes_read < sent_bytes + 16 * 512 < 0.95 * 48 * size
 
 
 def test_reloads_that_push_each_others_blocks_out_of_memory_all_hit(cluster):

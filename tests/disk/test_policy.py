@@ -71,7 +71,7 @@ def test_a_chain_that_the_budget_cuts_short_has_its_head_on_the_disk(rng):
 
 
 def test_blocks_from_another_nodes_disk_are_written_though_new_ones_are_not(rng):
-    rig, chain = Rig(allowance=Allowance(4 * 100 * BLOCK_BYTES)), run_of(rng, 4, bytes(4))
+    rig, chain = Rig(allowance=Allowance(BLOCK_BYTES)), run_of(rng, 4, bytes(4))
     flood(rig, rng, 200)
     hand_over(rig.index, chain, stamps := array("Q", [1, 2, 3, 4]))
     rig.settle()

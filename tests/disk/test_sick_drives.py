@@ -10,6 +10,7 @@ from membership.blocks import stop
 from raw import GENERATION, RawClient, is_retired, retire
 
 from kvpact import Reason
+from kvpact.cli import main
 from kvpact.harness.cluster.drive import Drive, Sickness
 from kvpact.protocol.messages import Revoke
 from kvpact.protocol.revocations import retirement, store_id
@@ -109,7 +110,7 @@ def test_blocks_and_a_confirmed_retirement_outlast_a_power_cut(drive, cluster, o
     assert not node.stats().disk_damaged
 
 
-def test_a_listed_node_confirms_no_revocation_that_a_hung_drive_lacks(drive, cluster):
+def test_a_listed_node_confirms_no_revocation_that_a_hung_drive_lacks(drive, cluster, capsys):
     node = cluster.node("1MiB", *disk_flags(drive.folder))
     eventually(lambda: node.stats().drives_well)
     with RawClient(node.address, greeting=store_id(node.address)) as client:
@@ -117,4 +118,6 @@ def test_a_listed_node_confirms_no_revocation_that_a_hung_drive_lacks(drive, clu
             time.sleep(0.2)
             assert client.ask(Revoke(1, retirement(GENERATION))).codes
             assert is_retired(node.address, GENERATION)
+            assert main(["retire", "other", "--force", "--store", cluster.store]) == 1
+            assert f"{drive.folder}: writes of its log hang" in capsys.readouterr().err
         eventually(lambda: not client.ask(Revoke(1, retirement(GENERATION))).codes)

@@ -9,9 +9,9 @@ from disk.tiers import Rig
 from indexes import hand_over, run_of, walk
 
 from kvpact.node.disk.bay import MOST_CALLS, MOST_READS
-from kvpact.protocol.messages import HELD
+from kvpact.protocol.messages import HELD, SAVING
 from kvpact.protocol.revocations import retirement, withdrawal
-from kvpact.timing import COMMIT_S, DRIVE_REST_S, DRIVE_S, VERDICT_S
+from kvpact.timing import COMMIT_S, DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
 
 STORE = bytes(16)
 
@@ -168,7 +168,7 @@ def test_a_sick_drive_costs_only_its_own_blocks_until_it_is_well(rng, fault):
     rig.hung = set()
     rig.devices[0].fail([])
     rig.settle(DRIVE_REST_S)
-    assert sum(all(rig.reload(chain)) for chain in own) >= len(own) - 2 * (fault == "failing")
+    assert all(all(rig.reload(chain)) for chain in own)
     assert rig.stats.drives_well == 2
 
 
@@ -185,6 +185,46 @@ def test_a_hung_drive_holds_few_calls_and_little_memory_and_delays_no_write(rng,
     arena = rig.index.arena
     assert arena.free_bytes + rig.published.policy.held_bytes >= 0.8 * arena.capacity_bytes
     assert 1 < len(rig.calls) <= MOST_CALLS
+
+
+def test_a_bad_sector_costs_only_the_blocks_of_its_read(rng):
+    rig, bad, good = Rig(), run_of(rng, 1), run_of(rng, 4)
+    for chain in (bad, good):
+        rig.store(chain)
+    push_out(rig, rng, bad + good)
+    at = rig.tier._bays[0].label.cell_at(0)
+    rig.devices[0].fail(["read"], at, at + 1)
+    assert rig.reload(bad) == [False] and all(rig.reload(good)) and rig.store(bad)
+
+
+def test_a_drive_that_is_well_again_is_scanned_though_nobody_has_read_from_it(rng):
+    rig, chain = Rig(), run_of(rng, 4)
+    rig.store(chain)
+    push_out(rig, rng, chain)
+    rig.devices[0].fail(["read"])
+    assert not any(rig.reload(chain))
+    rig.settle(2 * RECOVERY_S)
+    returns = rig.tier.returns
+    assert not any(rig.tier.scan()) and not any(rig.has(chain))
+    rig.devices[0].fail([])
+    rig.settle(2 * RECOVERY_S)
+    assert {entry.id for entries in rig.tier.scan() for entry in entries} >= set(chain)
+    assert rig.tier.returns == returns + 1
+
+
+def test_a_drive_that_stays_behind_its_readers_takes_no_more_and_more_memory(rng):
+    rig, blocks = Rig(memory_blocks=512), run_of(rng, 300)
+    rig.store(blocks)
+    rig.settle(COMMIT_S)
+    rig.memory_blocks = 32
+    rig.restart()
+    for step in range(3000):  # 100 reloads a second, and 10 reads
+        rig.tier.stream([rng.choice(blocks)], None, True).ready(0, 1)
+        rig.now += 0.01
+        rig.turn()
+        if not step % 10:
+            rig.make(rig.calls[0])
+    assert all(len(line.ahead) < 200 for line in rig.tier.reader._lines.values())
 
 
 def test_a_slow_drive_is_given_fewer_reads_at_once_until_it_is_quick_again(rng):
@@ -227,6 +267,31 @@ def test_a_scan_meets_the_blocks_that_move_while_it_goes_on(rng):
     push_out(rig, rng)
     assert rig.stats.disk_evicted and all(rig.has(chain))
     assert {entry.id for entries in (met, *scan) for entry in entries} >= set(chain)
+
+
+def test_a_handed_write_is_confirmed_only_once_it_is_committed_though_a_sync_fails(rng):
+    rig, chain, stamps = Rig(), run_of(rng, 3), array("Q", [1, 2, 3])
+    rig.store(run_of(rng, 1))
+    hand_over(rig.index, chain[:2], stamps[:2])
+    for calls, kept in [(["sync"], SAVING), ([], True)]:
+        rig.devices[0].fail(calls)
+        rig.settle(DRIVE_REST_S)
+        for _ in range(4):
+            answer = rig.tier.secure(chain, stamps)
+            rig.settle()
+        assert list(answer) == [kept, kept, False]
+    assert not rig.devices[0].unsynced
+    rig.restart()
+    assert rig.has(chain, stamps) == [True, True, False]
+
+
+def test_a_handover_stops_waiting_for_a_drive_that_stays_sick(rng):
+    rig, chain, stamps = Rig(), run_of(rng, 1), array("Q", [1])
+    rig.devices[0].fail(["write"])
+    hand_over(rig.index, chain, stamps)
+    while rig.tier.secure(chain, stamps)[0] == SAVING and rig.now < 2 * RECOVERY_S:
+        rig.settle(0.1)
+    assert RECOVERY_S < rig.now < RECOVERY_S + 1
 
 
 def test_a_write_that_is_handed_over_again_is_not_written_again(rng):

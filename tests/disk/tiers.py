@@ -57,11 +57,17 @@ class Rig:
             outcome = error
         job[2](outcome)
 
+    def step(self):
+        """False if there was nothing to do."""
+        is_busy = self.turn()
+        for job in (due := [job for job in self.calls if job[0] not in self.hung]):
+            self.make(job)
+        return is_busy or bool(due)
+
     def settle(self, for_s=0.0):
         self.now += for_s
-        while self.turn() | bool(due := [job for job in self.calls if job[0] not in self.hung]):
-            for job in due:
-                self.make(job)
+        while self.step():
+            pass
         self.tier.count()
 
     def store(self, blocks, size=SIZE, settle=True, **names):
@@ -101,9 +107,12 @@ class Rig:
             stop = at + stream.ready(at, len(blocks) - at)
             hits += map(self.serves, blocks[at:stop], stamps[at:stop])
             self.published.touch(blocks[at:stop], self.now)
-            self.settle(TICK_S if at == stop else 0)
             if stop == len(blocks):
+                self.settle()
                 return hits
+            # As in a node, a waiting request is tried again before any further read begins.
+            self.now += TICK_S * (at == stop)
+            self.step()
         arena = self.index.arena
         # In a memory of a few blocks, hung calls and new blocks may leave no room for a read.
         held_bytes = self.published.policy.held_bytes

@@ -4,7 +4,7 @@ import argparse
 import re
 from typing import Any
 
-TIMEOUT_S = 60.0
+TIMEOUT_S, ASK_S = 60.0, 0.5
 
 
 def add_parser(subparsers: Any) -> None:
@@ -26,6 +26,8 @@ def add_parser(subparsers: Any) -> None:
 def run(arguments: argparse.Namespace) -> None:
     from kvpact.cluster.operator.admin import Admin
     from kvpact.net.address import join_address, split_address
+    from kvpact.net.query import ask_nodes
+    from kvpact.protocol.messages import AskStats, NodeStats
     from kvpact.store_option.locator import EtcdStore, parse_store
 
     location, node = parse_store(arguments.store), arguments.node.lower()
@@ -44,11 +46,14 @@ def run(arguments: argparse.Namespace) -> None:
         admin.end_drain(node)
         print(f"{node} may join {location} again")
         return
-    name = admin.find(node, prefer_absent=arguments.gone).name
-    admin.start_drain(name)
+    volume = admin.find(node, prefer_absent=arguments.gone)
+    admin.start_drain(name := volume.name)
     print(f"draining {node}", flush=True)
     if arguments.no_wait:
         return
+    (stats,) = ask_nodes([volume.address], AskStats(0), None, ASK_S, admin.store_id)
+    if isinstance(stats, NodeStats) and stats.disk_trouble:
+        print(f"the blocks of a drive that cannot be read stay behind: {stats.disk_trouble}")
     admin.wait_drained(name, TIMEOUT_S)
     if arguments.gone:
         admin.give_up_on(name)

@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+import time
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -110,11 +111,26 @@ def _revoke_in_list(store: "FixedStore", entry: bytes) -> list[object]:
     greeting = store_id(FixedList(store.nodes).scope)
     outcomes = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, greeting)
     return [
-        ConnectionError(f"{node}: it could not save the revocation; see its log")
+        ConnectionError(f"{node}: it could not save the revocation; {_why(node, greeting)}")
         if isinstance(outcome, Answer) and outcome.codes
         else outcome
         for node, outcome in zip(store.nodes, outcomes, strict=True)
     ]
+
+
+def _why(node: str, greeting: bytes) -> str:
+    from kvpact.net.query import ask_nodes
+    from kvpact.protocol.messages import AskStats, NodeStats
+    from kvpact.timing import VERDICT_S
+
+    for wait_s in (0, VERDICT_S):  # a node takes that long to call a write hung
+        time.sleep(wait_s)
+        (stats,) = ask_nodes([node], AskStats(0), None, TIMEOUT_S, greeting)
+        if not (isinstance(stats, NodeStats) and stats.drives):
+            break
+        if stats.disk_trouble:
+            return stats.disk_trouble
+    return "see its log"
 
 
 def _retire_in_etcd(store: "EtcdStore", generation: str, entry: bytes) -> int:

@@ -442,11 +442,18 @@ class Hand(Tagged, tag=42):
 
     map_id: bytes
     pieces: Annotated[list[Piece], Meta(max_length=MAX_PIECES)]
+    # In place of pieces: the ids and stamps of writes that were SAVING.
+    saving: Annotated[
+        list[tuple[Id, Annotated[int, Meta(ge=1)]]], Meta(max_length=MAX_BATCH_BLOCKS)
+    ] = []
+
+
+SAVING = 2  # the taker has the block, but not yet safe on a disk
 
 
 class Handed(Tagged, tag=43):
     map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
-    kept: bytes = b""  # for each block, whether the giver is done with it
+    kept: bytes = b""  # for each block, whether the giver is done with it, or SAVING
     offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
     wait: bool = False  # another giver has the turn, or the node's disks are behind
 

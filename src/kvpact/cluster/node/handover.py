@@ -9,6 +9,9 @@ No block is lost, because a *taker* confirms only blocks that it owns, by the ve
 giver. No write fails, because a giver goes on taking writes of a range until its new owner has
 that map.
 
+A taker with disks confirms a block from the giver's disk only once a power cut would spare it. The
+giver goes on meanwhile, and asks about such blocks again.
+
 A write follows once it has its verdict. If its writer has long been silent it follows in doubt,
 since it may have been reported `stored`. The giver keeps that one too, so that it can still act on
 the verdict. But it may be about to leave the store by then, so it also has the verdict's sender
@@ -20,7 +23,7 @@ at a time. So a handover uses about half of a link, and builds no long queue on 
 
 import struct
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from itertools import chain, compress
 from math import inf
 
@@ -36,8 +39,9 @@ from kvpact.cluster.timing import (
 )
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.node.copy.shelf import Shelf, Write
-from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Hand, Handed, Piece
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS, SAVING, Hand, Handed, Piece
 from kvpact.protocol.stamps import first_stamp
+from kvpact.timing import COMMIT_S, TICK_S
 
 MAX_PASSED_ON = 1 << 19  # offloads; a node holds no more orphans than this
 _WRITE = struct.Struct(f"<{ID_BYTES}sQ")
@@ -97,6 +101,7 @@ class Giver:
         self._scanned: object = None  # the state that the last scan began in, unless it found some
         self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
         self._clean_since = -1  # `Ranges.closed`, when it had nothing left to give
+        self._returns = 0  # of the shelf's drives, as of the last scan
         self._owed_s = 0.0  # of rest
         # By `first_stamp`, which a copy's tag shares. An earlier process may have passed on any.
         self._passed_on = OrderedDict.fromkeys(map(first_stamp, shelf.awaited()))
@@ -141,9 +146,11 @@ class Giver:
                 self._ranges.close(set(ranges))
 
     def _look_for_strays(self, current: StoreMap) -> Errand[None]:
-        """A stray appears only when a range is closed, or when a write there gets its verdict or
-        becomes an orphan's."""
+        """A stray appears only when a range is closed, when a write there gets its verdict or
+        becomes an orphan's, or when a drive returns."""
         ranges, shelf, closed = self._ranges, self._shelf, self._ranges.closed
+        if shelf.returns != self._returns:
+            self._returns, self._scanned = shelf.returns, None
         if self._is_listed(current) and (self._strays or self._scanned == (closed, set(), [])):
             return
         unsettled = ranges.elsewhere(list(shelf.unsettled()))
@@ -170,6 +177,7 @@ class Giver:
         those that have another owner by now."""
         left, gave, offset = self._strays[address], False, 0
         answer: Handed | None = None
+        saving, saved_s = list[Write](), self._clock()
         while left and current is self._ranges.map and not (answer and answer.wait and not offset):
             batch = list(_WRITE.iter_unpack(left[: MAX_BATCH_BLOCKS * _WRITE.size]))
             due = [at for at, (block, _) in enumerate(batch) if self._owner_of(block) == address]
@@ -186,14 +194,34 @@ class Giver:
                 break
             if dealt and not (offset := answer.offset):
                 sent = [(write, piece.unsettled) for piece in pieces for write in writes_of(piece)]
-                kept = list(compress(sent, answer.kept))
+                kept = list(compress(sent, _is_done(answer)))
+                saving += [write for write, _ in compress(sent, map(SAVING.__eq__, answer.kept))]
                 self._shelf.drop([write for write, in_doubt in kept if not in_doubt])
                 self._copied.update(write for write, in_doubt in kept if in_doubt)
                 del left[: (due[dealt - 1] + 1) * _WRITE.size]
-                gave |= any(answer.kept)
+                gave |= bool(kept)
             yield self._rest_s(self._clock() - asked_s)
+            if saving and not offset and self._clock() > saved_s + COMMIT_S:
+                gave |= yield from self._drop_when_saved(current, address, saving)
+                saved_s = self._clock()
+        gave |= yield from self._drop_when_saved(current, address, saving)
         if not left:
             del self._strays[address]
+        return gave
+
+    def _drop_when_saved(
+        self, current: StoreMap, address: str, saving: list[Write]
+    ) -> Errand[bool]:
+        """Whether it got rid of any. The next scan finds those that the taker has lost."""
+        gave = False
+        while asked := saving[:MAX_BATCH_BLOCKS]:
+            if not (answer := (yield from self._hand(current, address, [], asked))):
+                saving.clear()
+                break
+            self._shelf.drop(saved := list(compress(asked, _is_done(answer))))
+            saving[: len(asked)] = compress(asked, map(SAVING.__eq__, answer.kept))
+            gave |= bool(saved)
+            yield TICK_S if SAVING in answer.kept else 0.0
         return gave
 
     def _owner_of(self, block: bytes) -> str:
@@ -203,14 +231,16 @@ class Giver:
             return ""
         return current.members[current.owners[index]].address
 
-    def _hand(self, current: StoreMap, address: str, pieces: list[Piece]) -> Errand[Handed | None]:
+    def _hand(
+        self, current: StoreMap, address: str, pieces: list[Piece], saving: Sequence[Write] = ()
+    ) -> Errand[Handed | None]:
         """None unless both nodes have that map throughout."""
         packed_id = current.id.pack()
         for doubt in filter(None, (piece.unsettled for piece in pieces)):
             self._passed_on[first_stamp(doubt.tag)] = None
             if len(self._passed_on) > MAX_PASSED_ON:
                 self._passed_on.popitem(last=False)
-        answer = yield Question(address, Hand(packed_id, pieces), PIECE_S)
+        answer = yield Question(address, Hand(packed_id, pieces, list(saving)), PIECE_S)
         agrees = isinstance(answer, Handed) and answer.map_id == packed_id
         return answer if agrees and current is self._ranges.map else None
 
@@ -234,6 +264,7 @@ class Taker:
         if now > self._turn[1]:
             self._turn = giver, now + TURN_S
         answer = Handed(hand.map_id, wait=giver is not self._turn[0] or self._shelf.is_behind)
+        answer.kept = self._shelf.check(hand.saving)
         for piece in hand.pieces:
             if not self._ranges.owned.issuperset(map(self._ranges.of, split_ids(piece.ids))):
                 return Handed()
@@ -247,6 +278,10 @@ class Taker:
         self._shelf.forget(giver)
         if giver is self._turn[0]:
             self._turn = None, -inf
+
+
+def _is_done(answer: Handed) -> list[bool]:
+    return [0 < kept < SAVING for kept in answer.kept]
 
 
 def writes_of(piece: Piece) -> list[Write]:

@@ -18,7 +18,7 @@ from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import footprint
 from kvpact.node.memory.segment import Origin, Segment, block_sizes
 from kvpact.node.serve.node import Node
-from kvpact.protocol.messages import MAX_PIECES, PIECE_BYTES, Piece
+from kvpact.protocol.messages import MAX_PIECES, PIECE_BYTES, SAVING, Piece
 
 SCANNED_BLOCKS = 2048  # at a time
 SUM_BYTES, SIZE_BYTES = 8, 4
@@ -45,6 +45,11 @@ class Shelf:
     def is_behind(self) -> bool:
         """Whether more blocks would leave memory again before a disk had them."""
         return self._tier is not None and self._tier.writer.is_behind_a_handover
+
+    @property
+    def returns(self) -> int:
+        """As `Tier.returns`."""
+        return self._tier.returns if self._tier else 0
 
     def scan(self, choose: Callable[[list[bytes]], Collection[bytes]]) -> Iterator[list[Write]]:
         """The chosen among all that it holds throughout, a few milliseconds' work at a time."""
@@ -110,8 +115,8 @@ class Shelf:
                 return at + count, pieces
         return len(writes), pieces
 
-    def write(self, giver: object, piece: Piece) -> list[bool] | int:
-        """Whether the giver is done with each block, or else the offset that it should go on from.
+    def write(self, giver: object, piece: Piece) -> list[int] | int:
+        """As `Handed.kept`, or else the offset that the giver should go on from.
         It is done with one that is here now, that is revoked, or that could never fit."""
         index, stored = self._index, _checked_sizes(piece)
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
@@ -129,10 +134,19 @@ class Shelf:
             else:
                 index.adopt(staging, piece.depth)
         self._published.mark_forks(list(compress(blocks, piece.forks)))
+        lacked = index.lacks(piece.generation, blocks, stamps, in_doubt=bool(piece.unsettled))
+        kept: list[int] = [not is_lacked for is_lacked in lacked]
         if self._tier and piece.on_disk:
             self._tier.writer.offer_handed(piece.ids, stamps)
-        lacked = index.lacks(piece.generation, blocks, stamps, in_doubt=bool(piece.unsettled))
-        return [not is_lacked for is_lacked in lacked]
+            for at in compress(range(len(blocks)), self._published.has(blocks, stamps)):
+                kept[at] = SAVING
+        return kept
+
+    def check(self, saving: list[Write]) -> bytes:
+        """What has become of these, as `Handed.kept`."""
+        if not (self._tier and saving):
+            return bytes(len(saving))
+        return self._tier.secure(*_apart(saving))
 
     def forget(self, giver: object) -> None:
         """Drop what is half-way in."""
@@ -163,7 +177,7 @@ class Shelf:
             gather(self._node.region.view, extents, sum(lengths)),
             self._index.doubt_about(segment, start, stop),
             segment.sizes[start * origin.ranks : stop * origin.ranks].tobytes(),
-            on_disk=segment.on_disk,
+            on_disk=self._tier is not None and self._tier.holds_any(segment.ids[start:stop]),
         )
 
     def _room_for(self, giver: object, piece: Piece) -> tuple[Staging, Writes] | None:

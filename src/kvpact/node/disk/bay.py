@@ -87,6 +87,7 @@ class Bay:
         self.drive: Drive | None = None  # once it is open
         self.is_indexed = False
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
+        self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
         self.used_bytes = 0
         self._port, self._records, self._learn, self._stats = port, records, learn, stats
         self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
@@ -99,6 +100,7 @@ class Bay:
         self._newest = Region(0, 0, 0)
         self._saved = 0  # of the records
         self._now = self._read_well_s = 0.0
+        self._took_blocks_s = inf  # until its first turn
         self._said = ""
 
     @property
@@ -120,6 +122,11 @@ class Bay:
     @property
     def takes_blocks(self) -> bool:
         return self.is_indexed and self.is_readable and self._writes.is_well(self._now)
+
+    @property
+    def may_take_blocks(self) -> bool:
+        """Now, or probably soon."""
+        return self._now - self._took_blocks_s <= RECOVERY_S
 
     @property
     def is_writing(self) -> bool:
@@ -159,9 +166,19 @@ class Bay:
             self._applying = self._applying or self._apply()
             if len(list(islice(self._applying, TURN_GROUPS))) < TURN_GROUPS:
                 self._applying = None
+        could_scan = self.is_indexed and not self.is_lost
         self.is_indexed |= bool(self._device) and not self._applying
-        self.is_readable = self._reads.is_well(now)
-        self._read_well_s = self._read_well_s if self._reads.trouble(now) else now
+        self.is_readable = not self._reads.trouble(now)
+        if self.is_readable:
+            self._read_well_s = now
+            self.returns += self.is_indexed and not could_scan
+        elif self.drive and not self._reads.calls and self._reads.is_well(now):
+            self._run(self._reads, self.drive.probe, lambda _: None)
+        self._took_blocks_s = (
+            now
+            if self.takes_blocks and not self._writes.trouble(now)
+            else min(self._took_blocks_s, now)
+        )
         if self._device and self._saved < len(self._records):
             self._save_log(self._device)
         return self._applying is not None
@@ -228,7 +245,7 @@ class Bay:
 
     def _apply(self) -> Iterator[None]:
         while self._told:
-            region, entries = change = self._told.popleft()
+            region, entries, _ = change = self._told.popleft()
             size_bytes = (region.stop - region.first) * self.label.cell_bytes
             if entries is not None and region not in self._regions:
                 self._regions.add(region)

@@ -71,6 +71,7 @@ class Drive:
         self._earlier_bytes = 0
         self._device, self._tell = device, tell
         self._regions: dict[int, Region] = {}  # by each of their cells
+        self._committed: dict[Region, int] = {}  # where the blocks end that outlast a power cut
         self._last = Region(0, 0, 0)  # the newest
         self._end: int | None = None  # of its blocks; None if it takes no more
         self._summary = b""  # of those that are committed
@@ -84,6 +85,10 @@ class Drive:
     @property
     def lifetime_bytes(self) -> int:
         return self._earlier_bytes + self.written_bytes
+
+    def has_committed(self, region: Region, entry: Entry) -> bool:
+        """It makes no call."""
+        return entry.end <= self._committed.get(region, 0)
 
     def append(self, blocks: Sequence[Block]) -> None:
         """They can be read at once, and outlast a power cut from the next `commit` on."""
@@ -107,12 +112,16 @@ class Drive:
         summary = new + self._summary
         pages = summary.rjust(round_up(len(summary), PAGE_BYTES), b"\0")
         changed = memoryview(pages)[: len(pages) - len(self._summary) // PAGE_BYTES * PAGE_BYTES]
-        self._write(self.label.cell_at(region.stop) - len(pages), [changed])
-        self._device.sync()
-        header = layout.pack_header(self.label, region, summary, self.lifetime_bytes, self.wear)
-        self._write(self.label.header_at(region.first), [memoryview(header)])
-        self._device.sync()
-        self._end, self._summary = end, summary
+        try:
+            self._write(self.label.cell_at(region.stop) - len(pages), [changed])
+            self._device.sync()
+            header = layout.pack_header(self.label, region, summary, self.lifetime_bytes, self.wear)
+            self._write(self.label.header_at(region.first), [memoryview(header)])
+            self._device.sync()
+        except OSError:
+            self._tell(Change(region, new, are_lost=True))
+            raise
+        self._end, self._summary, self._committed[region] = end, summary, end or 0
 
     def read(
         self, region: Region, blocks: Sequence[tuple[Entry, Sequence[memoryview]]]
@@ -123,11 +132,20 @@ class Drive:
             return [None] * len(blocks)
         buffers, trailers = _interleaved(blocks)
         at = self.label.cell_at(region.first) + blocks[0][0].sector * SECTOR_BYTES
-        self._device.read(at, buffers)
+        try:
+            self._device.read(at, buffers)
+        except OSError:
+            self.probe()  # so it is only these that are damaged
+            return [None] * len(blocks)
         return [
             layout.parse_trailer(self.label, entry, bytes(packed), into)
             for (entry, into), packed in zip(blocks, trailers, strict=True)
         ]
+
+    def probe(self) -> None:
+        """Raises OSError unless both its ends can be read."""
+        for at in (0, self.label.capacity_bytes - PAGE_BYTES):
+            _read(self._device, at, PAGE_BYTES)
 
     def load(self, region: Region, entries: Sequence[Entry]) -> list[Block]:
         """Those that can be read, in buffers of their own, to be appended again."""
@@ -211,6 +229,7 @@ class Drive:
             if self._end is None:
                 log.warning("region %d of %s is damaged", region.number, device.name)
             else:
+                self._committed[region] = self._end
                 self._tell(Change(region, self._summary))
 
     def _headers(self, first: int, stop: int) -> list[Header]:
@@ -244,6 +263,7 @@ class Drive:
             if old := self._regions.get(cell):
                 for each in range(old.first, old.stop):
                     del self._regions[each]
+                self._committed.pop(old, None)
                 self._tell(Change(old, None))
             self._regions[cell] = region
 

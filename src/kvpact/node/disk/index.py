@@ -50,13 +50,18 @@ class DriveIndex:
     def apply(self, change: Change) -> Iterator[None]:
         """In the order in which the drive told of them. Each step deals with one group. A write
         that the drive has twice is listed where it came last."""
-        region, entries = change
+        region, entries, are_lost = change
         if entries is None:
             for group in self._groups.get(region, []):
                 self._empty(group)
                 yield
             self._groups.pop(region, None)
             self.marked.pop(region, None)
+            return
+        if are_lost:
+            for at in range(0, len(entries), ENTRY.size):
+                self.discard(*WRITE.unpack_from(entries, at))
+                yield
             return
         groups, stop = self._groups.setdefault(region, []), len(entries)
         while stop:

@@ -89,6 +89,7 @@ class Header(NamedTuple):
 class Change(NamedTuple):
     region: Region
     entries: bytes | None  # that it has gained, the newest first; None if it has gone
+    are_lost: bool = False  # it has lost those entries instead, since their commit failed
 
 
 class Entry(NamedTuple):

@@ -3,6 +3,9 @@
 A block's *merit* rises with how often it has been wanted. The lower it is, the more of the budget
 must be spare. So savings settle where they keep out just what the drive cannot afford, and with
 enough of them every block is written. journal/disk-tier.md has the trials.
+
+A handover must lose no block, so its blocks are always written. They use up savings, but leave no
+debt, or a join would keep new blocks off the drive for hours.
 """
 
 from kvpact.node.disk.budget import Allowance, Budget
@@ -42,13 +45,17 @@ class Spending:
         return Wear(self._budget.spare_bytes(self._now), self._index.clock_s)
 
     def allows(self, merit: float) -> bool:
-        return self._budget.allows(self._kept_bytes(merit), self._now)
+        return merit >= HANDED_MERIT or self._budget.allows(self._kept_bytes(merit), self._now)
 
     def take(self, count: int, merit: float) -> bool:
         """For bytes that are about to be written."""
-        if allowed := self._budget.take(count, self._now, self._kept_bytes(merit)):
-            self._charged_bytes += count
-        return allowed
+        budget, now = self._budget, self._now
+        if merit >= HANDED_MERIT:
+            budget.charge(int(min(count, max(budget.spare_bytes(now), 0))), now)
+        elif not budget.take(count, now, self._kept_bytes(merit)):
+            return False
+        self._charged_bytes += count
+        return True
 
     def settle(self) -> None:
         """After each write, which may have been longer or shorter than what was taken for it."""

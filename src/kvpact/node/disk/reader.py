@@ -100,15 +100,17 @@ class Reader:
     def turn(self, now: float) -> None:
         self._now = now
         for bay, line in self._lines.items() if self._fetches else ():
-            while queue := line.urgent or line.ahead:
-                fetch = queue[0]
-                if fetch.has_begun or fetch.is_over:
-                    pass
-                elif now > fetch.due_s or not bay.is_readable:
+            self._advance(bay, line.urgent, may_begin=True)
+            self._advance(bay, line.ahead, may_begin=not line.urgent)
+
+    def _advance(self, bay: Bay, queue: deque[_Fetch], may_begin: bool) -> None:
+        while queue:
+            if not ((fetch := queue[0]).has_begun or fetch.is_over):
+                if self._now > fetch.due_s or not bay.is_readable:
                     self._end(fetch)
-                elif not self._begin(fetch, line):
-                    break
-                queue.popleft()
+                elif not (may_begin and self._begin(fetch, self._lines[bay])):
+                    return
+            queue.popleft()
 
     def _add(self, spot: Spot, is_use: bool, last: _Fetch | None) -> _Fetch:
         """To the `last` fetch, if the block lies right after it."""
@@ -178,9 +180,10 @@ class Reader:
                 forks = [entry.id for entry in own if entry.is_fork]
                 self.published.bring_back(segment, forks, fetch.is_use)
                 continue
-            for entry, _, start in same:  # or offloads would go on finding it, and never mend it
+            for entry, _, start in same:
                 index.arena.give(array("Q", [start]), entry.size)
-                index.stats.disk_damaged += fetch.bay.forget(fetch.region, entry)
+                if not isinstance(outcome, Exception):  # or offloads would never mend it
+                    index.stats.disk_damaged += fetch.bay.forget(fetch.region, entry)
         self._end(fetch)
 
     def _end(self, fetch: _Fetch) -> None:

@@ -13,7 +13,7 @@ from random import Random
 
 from kvpact.node.disk.bay import Bay, Spot, find
 from kvpact.node.disk.gains import Gains
-from kvpact.node.disk.layout import Entry, new_label
+from kvpact.node.disk.layout import PAGE_BYTES, Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
 from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.writer import Writer
@@ -21,6 +21,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.index.published import Holding
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
+from kvpact.protocol.messages import SAVING
 from kvpact.timing import SWEEP_S
 
 
@@ -57,6 +58,11 @@ class Tier:
     @property
     def is_starting(self) -> bool:
         return any(bay.is_starting for bay in self._bays)
+
+    @property
+    def returns(self) -> int:
+        """It rises when blocks appear that an earlier `scan` may have left out."""
+        return sum(bay.returns for bay in self._bays)
 
     def turn(self, now: float, is_ending: bool = False) -> bool:
         """True if the next should follow at once."""
@@ -105,6 +111,24 @@ class Tier:
     def has_saved(self, on_sick_drives: bool) -> bool:
         """Whether all records have reached the drives."""
         return not any(b.lacks_records and (on_sick_drives or not b.trouble) for b in self._bays)
+
+    def secure(self, blocks: list[bytes], stamps: Numbers) -> bytes:
+        """Hurries writes that were handed over onto the drives. It answers as `Handed.kept`. If no
+        drive has taken blocks for long, memory must do."""
+        hopeful = any(bay.may_take_blocks for bay in self._bays)
+        kept = bytearray(len(blocks))
+        for at, segment, start, stop in self._index.published.exactly(blocks, stamps):
+            fits = self._bays[0].label.fits(
+                max(segment.stored_sizes(0, segment.count)) + 2 * PAGE_BYTES
+            )
+            kept[at : at + stop - start] = [SAVING if hopeful and fits else True] * (stop - start)
+        spots = dict(self.find(blocks, stamps, range(len(blocks))))
+        for at, (bay, region, entry) in spots.items():
+            is_safe = bay.drive and bay.drive.has_committed(region, entry)
+            kept[at] = True if is_safe or not bay.may_take_blocks else SAVING
+        if SAVING in kept:
+            self.writer.hurry(b"".join(blocks), stamps)
+        return bytes(kept)
 
     def scan(self) -> Iterator[list[Entry]]:
         """All that stay meanwhile, a few at a time. None while a drive is starting."""

@@ -107,6 +107,14 @@ class Writer:
         """Another node had these on a disk, and is about to forget them."""
         self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT))
 
+    def hurry(self, packed_ids: bytes, stamps: Numbers) -> None:
+        """Another node waits for these to be committed. A first attempt may have failed."""
+        if not any(line.queues[0] for line in self._lines.values()):
+            for line in self._lines.values():
+                line.commit_s = 0 if line.commit_s < inf else inf
+            for _, held, start, stop in self._published.exactly(shared_ids(packed_ids), stamps):
+                self.offer_handed(b"".join(held.ids[start:stop]), held.stamps[start:stop])
+
     def keep(self, blocks: list[bytes]) -> None:
         """As `Below.keep`."""
         for gap in self._published.gaps(blocks):
