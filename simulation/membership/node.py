@@ -156,7 +156,7 @@ class Node:
         """As on SIGTERM."""
         self.kill()
         if self.world.clock.now >= max(self.cut_until_s, self.world.etcd.down_until_s):
-            step_aside(self.world.direct(), self.record)
+            step_aside(self.world.direct(), self.record, self.has_left)
 
     def end(self):
         self._thread.throw()

@@ -200,7 +200,10 @@ def on_disks(world):
     if not retires_first:
         world.retire("old")
     world.wait(rng.uniform(0, 20))
-    heal(world, RESTART_S)
+    for node in victims:
+        world.start(node)
+    require_writes(world, RECOVERY_S)
+    heal(world)
     for generation in world.retired_s:
         world.visit(generation, world.traffic.read_all)
 

@@ -1,10 +1,12 @@
 """The shipped nodes and ranks under simulated faults, and the bugs that those must catch."""
 
+from math import inf
 from statistics import mean
 
 import pytest
 from planted import assert_caught
 
+from kvpact.cluster.timing import PARTING_S
 from simulation.membership import World, simulate
 from simulation.membership.bugs import BUGS, planted
 from simulation.membership.stories import FAILOVER_S, RECOVERY_S, STORIES, form, require_writes
@@ -67,3 +69,17 @@ def test_one_slow_link_to_etcd_holds_up_no_change_of_the_map(delay_s, outage):
         victim.kill()
         require_writes(world, FAILOVER_S)
         assert len(world.map.members) == 3
+
+
+def test_a_node_whose_drain_is_undone_as_it_exits_is_not_waited_for():
+    with World(0) as world:
+        leaver, *_ = form(world, 3, durable=True, replicas=1)
+        world.disturb()
+        world.drain(leaver)
+        world.until(lambda: leaver.member._out_s < inf, 10, "recovery", "it has not left")
+        leaver.cut_until_s = world.clock.now + PARTING_S - 0.1  # so it does not hear of this
+        leaver.delay_s = 0.5
+        world.undo_drain(leaver)
+        world.until(lambda: not leaver.alive, 2 * PARTING_S, "recovery", "it has not ended")
+        assert leaver.name in world.map.shares()
+        world.settle(FAILOVER_S + RECOVERY_S)

@@ -98,7 +98,7 @@ class Agent:
         etcd, deadline_s = Etcd(self._client.copy(), self._location.name), self.now() + PATIENCE_S
         while not self.member.etcd_trouble and self.now() < deadline_s:
             with suppress(EtcdError):
-                return step_aside(etcd, self._record)
+                return step_aside(etcd, self._record, self.member.has_left)
             time.sleep(HURRIED_ROUND_S)
         log.warning("etcd does not answer, so this counts as a crash, not a restart")
 

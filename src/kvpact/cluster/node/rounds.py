@@ -264,13 +264,14 @@ class Rounds:
         return self._host.on_loop(partial(self._member.probe, addresses))
 
 
-def step_aside(etcd: Etcd, record: Record) -> None:
-    """For a process that ends. A node with a directory is taken to be restarting."""
+def step_aside(etcd: Etcd, record: Record, was_drained: bool = False) -> None:
+    """For a process that ends. A node with a directory is taken to be restarting, unless a drain
+    has ended it. That drain may have been undone too late."""
     name, address = record.volume.name, record.volume.address
     snapshot = etcd.snapshot(record.volume)
     if (own := snapshot.records.get(name)) and own.process == record.process:
         is_member = snapshot.map is not None and name in names(snapshot.map.members)
-        waits = is_member and record.volume.has_directory
+        waits = is_member and record.volume.has_directory and not was_drained
         put, lease = ({RESTARTING + name: b""}, etcd.grant(RESTART_S)) if waits else ({}, 0)
         keys = LIVE + name, AT + address
         etcd.commit(Change(snapshot.unchanged(AT + address), put, keys, lease=lease))
