@@ -16,3 +16,6 @@ keeps `undecided` in its table, which binds its successors, and tells its peers.
 
 **What stays.** A rank that has died itself took its table along, and may have reported `stored`. That is the doubt of
 [K181](K181-verdict-dies-with-its-replica.md). Ranks that all close while they are cut off from each other leave it too.
+
+**How it ended.** Since 0.9 a successor has its predecessor's log, so dead executors leave nothing `undecided`. The nodes count the ranks that
+have no verdict anyway, so the comparison between ranks was deleted.

@@ -166,6 +166,7 @@ def test_repeats_on_every_rank_change_nothing_whatever_executor_counts_them(repl
         world.wait_healthy()
         writer, reader = world.replicas
         offload = world.store_plain(writer, KEYS)
+        clock.prefer({"seal_ambushes": 0})  # they kill ranks, which then have nothing to repeat
         for kill in (replaced, False):
             for rank in writer.ranks:
                 rank.repeat(offload)

@@ -49,7 +49,6 @@ from kvpact.executor.replica.welcome import LoadNews
 from kvpact.executor.scheduler import Schedulers
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.transfers import Transfers
-from kvpact.executor.transfer.undecided import Comparison, Undecided
 from kvpact.health.tracker import HealthMessage
 from kvpact.ipc.channel import (
     EPOCH,
@@ -142,7 +141,6 @@ class Service:
         )
         self._nodes, self._verdicts = self._transfers.nodes, self._transfers.verdicts
         self._health: SharedHealth = SharedHealth(config.rank, size, self._peers, self._nodes)
-        self._undecided = Comparison(size, self._verdicts, self._peers.send)
         self._roll_call = RollCall(config.rank, self._peers.send)
         self._announce(LoadNews())  # clear what a dead executor told the schedulers
 
@@ -239,7 +237,6 @@ class Service:
         seats = {each.rank: each.seat for each in greeting.served}
         self.member.link_up(seats, greeting.incarnation, self._loop.now)
         self._health.link_up(greeting.rank)
-        self._undecided.link_up(greeting.rank)
         self.operations.repeats.link_up(greeting.rank)
         if self.member.rank == LEADER:
             self._peers.send((greeting.rank,), self._load_news)
@@ -259,8 +256,6 @@ class Service:
             self._health.receive(peer, message)
         elif isinstance(message, Present):
             self._roll_call.receive(message)
-        elif isinstance(message, Undecided):
-            self._undecided.receive(peer, message)
         elif isinstance(message, RepeatCount):
             self.operations.repeats.receive(peer, message, self._loop.now)
         elif isinstance(message, LoadNews):
@@ -278,7 +273,6 @@ class Service:
         self._intake.tick(now)
         member.tick(now)
         self._peers.tick()
-        self._undecided.tick(now)
         self._transfers.tick(verdicts_can_come=member.phase is RUNNING)
         self._health.tick()
         self.operations.tick()

@@ -19,7 +19,6 @@ from kvpact.executor.replica.repeats import RepeatCount
 from kvpact.executor.replica.roll_call import Present
 from kvpact.executor.replica.validation import is_valid
 from kvpact.executor.replica.welcome import LoadNews
-from kvpact.executor.transfer.undecided import Undecided
 from kvpact.health.pace import Crawled
 from kvpact.health.tracker import Healed, Trouble, View
 from kvpact.keys.identity import digest
@@ -42,7 +41,7 @@ class Leaving(Struct, array_like=True, tag=30):
 
 
 HealthNews = Trouble | Healed | View | Crawled
-PeerMessage = Message | HealthNews | Leaving | LoadNews | Present | Undecided | RepeatCount
+PeerMessage = Message | HealthNews | Leaving | LoadNews | Present | RepeatCount
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(PeerMessage).decode
 

@@ -93,7 +93,7 @@ class Verdicts:
         self._on_told = on_told
         # All of these are by tag.
         self._entries = {tag: _decode(value) for tag, value in table.entries.items()}
-        self.undecided: dict[bytes, float] = {}  # since when; see `undecided.py`
+        self._undecided: dict[bytes, float] = {}  # since when
         self._debts: dict[bytes, _Debt] = {}  # the oldest first
         self._prepared: set[bytes] = set()  # withdrawals that may yet be called off
         self._unsent: list[bytes] = []  # whose nodes are yet to be worked out
@@ -110,7 +110,7 @@ class Verdicts:
         for tag, entry in self._entries.items():
             entry.handle = 0  # its ranks find their results among the outcomes
             if entry.verdict[0] == codes.UNDECIDED:
-                self.undecided[tag] = loop.now
+                self._undecided[tag] = loop.now
             elif entry.verdict[0]:
                 self._owe_later(tag)
 
@@ -140,7 +140,7 @@ class Verdicts:
 
     @property
     def _has_to_abstain(self) -> bool:
-        return len(self._abstentions) < len(self.undecided)
+        return len(self._abstentions) < len(self._undecided)
 
     @property
     def _map_version(self) -> int:
@@ -162,8 +162,13 @@ class Verdicts:
             unsent, self._unsent = self._unsent, []
             for tag in unsent:
                 self._send(tag)
-        # Some peers may have ended, and told only the nodes that they have no verdict.
-        for tag in self.undecided if self._has_to_abstain and self._knows_nodes else ():
+        for tag in [t for t, at_s in self._undecided.items() if self._loop.now - at_s > COURIER_S]:
+            del self._undecided[tag]
+            if abstention := self._abstentions.pop(tag, None):
+                self._nodes.take_back(abstention)
+            self._remove(tag)
+        # The nodes fail an offload once all its ranks have said that they have no verdict.
+        for tag in self._undecided if self._has_to_abstain and self._knows_nodes else ():
             if tag not in self._abstentions:
                 notice = self._abstentions[tag] = self._routed(self._entries[tag])
                 for node in notice.nodes:
@@ -206,7 +211,7 @@ class Verdicts:
         assert task.offload
         if entry := self._entries.get(tag := task.offload.tag):
             entry.handle = 0
-            if tag not in self._debts and tag not in self.undecided:
+            if tag not in self._debts and tag not in self._undecided:
                 self._remove(tag)
 
     def acknowledged(self, node: str, notice: Notice) -> None:
@@ -245,21 +250,6 @@ class Verdicts:
             debt.givers += ((map_version, node),)
             self._displaced.add(tag)
             self._send_again(tag)
-
-    def abstainers(self, tag: bytes) -> tuple[int, ...]:
-        """The ranks that have reported this offload `undecided`."""
-        return self._entries[tag].ranks
-
-    def end_undecided(self, tag: bytes, verdict: bytes | None) -> None:
-        """With what its nodes are to be told, if anything."""
-        del self.undecided[tag]
-        if abstention := self._abstentions.pop(tag, None):
-            self._nodes.take_back(abstention)
-        if verdict is None:
-            return self._remove(tag)
-        self._entries[tag].handle = 0
-        self._save(self._entries[tag], verdict)
-        self._owe_later(tag)
 
     # Withdrawals. Each is named by the tag of the write that it drops, and is owed as a verdict is.
 
@@ -305,7 +295,7 @@ class Verdicts:
 
     def abstain(self) -> None:
         """The rank has ended. It never reported a verdict that is not in the table."""
-        self.undecided.clear()
+        self._undecided.clear()
         for tag, entry in self._entries.items():
             if entry.verdict[0] in (0, codes.UNDECIDED):
                 entry.verdict = codes.whole(codes.UNDECIDED)
@@ -313,7 +303,7 @@ class Verdicts:
 
     def _leave_undecided(self, tag: bytes) -> None:
         self._save(self._entries[tag], codes.whole(codes.UNDECIDED))
-        self.undecided[tag] = self._loop.now
+        self._undecided[tag] = self._loop.now
 
     def _owe_later(self, tag: bytes) -> None:
         if (entry := self._entries[tag]).verdict[0] == codes.WITHDRAWN:
