@@ -7,6 +7,7 @@
 #include <signal.h>
 #include <stdatomic.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #define MAX_FILES 8
@@ -29,7 +30,7 @@ static int detach(void) {
         Py_buffer *view = &files[at].view;
         if (mmap(view->buf, view->len, access, flags, files[at].fd, 0) == MAP_FAILED) return -1;
         /* A tmpfs needs room even to read a hole. Only its files have seals. */
-        if (fcntl(files[at].fd, GET_SEALS) < 0) continue;
+        if (syscall(SYS_fcntl, files[at].fd, GET_SEALS) < 0) continue; /* fcntl() needs glibc 2.28 */
         for (off_t hole, end = 0; (hole = lseek(files[at].fd, end, SEEK_HOLE)) >= 0;) {
             if ((end = lseek(files[at].fd, hole, SEEK_DATA)) < 0) end = view->len;
             if (hole >= end || end > view->len) break;
