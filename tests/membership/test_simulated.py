@@ -21,6 +21,18 @@ def test_the_promises_hold(story, seed):
     assert counts["stored"] and counts["hit"]
 
 
+SHORT_STORIES = (
+    *("rollout", "forgetful", "old_directory", "missed_retirement", "replaced", "straggler"),
+    *("long_load", "twins", "late_verdict", "swap"),
+)
+
+
+@pytest.mark.parametrize("seed", range(10, 65))
+@pytest.mark.parametrize("story", SHORT_STORIES)
+def test_the_promises_hold_for_more_seeds_of_short_stories(story, seed):
+    test_the_promises_hold(story, seed)
+
+
 @pytest.mark.timeout(300)
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(bug):
