@@ -61,7 +61,7 @@ def test_one_failure_on_the_ramp_is_a_relapse_and_the_next_ramp_starts_lower():
 
 
 def test_only_the_prober_contacts_a_sick_node_and_its_gaps_never_grow():
-    prober, other = Contact(5, Random(0)), Contact(2, Random(0))
+    prober, other = Contact([5], Random(0)), Contact([2], Random(0))
     for contact in (prober, other):
         contact.see(Standing(0, 5, "timeout"), 0.0)
     assert next_attempt_s(other, 0.0) is None
@@ -73,7 +73,7 @@ def test_only_the_prober_contacts_a_sick_node_and_its_gaps_never_grow():
 
 
 def test_healing_takes_two_good_probes_in_a_row():
-    prober = Contact(5, Random(0))
+    prober = Contact([5], Random(0))
     prober.see(Standing(0, 5, "timeout"), 0.0)
     assert not prober.answered(1.0)
     prober.failed(2.0)

@@ -1,9 +1,10 @@
-"""When one rank connects to or probes one node, given the replica's view of it.
+"""When one executor connects to or probes one node, given the replica's view of it.
 
 A node is presumed well until something fails. Gaps between attempts are random and never grow, so
 a fleet neither comes back all at once nor stays away from a node that has healed.
 """
 
+from collections.abc import Container
 from random import Random
 
 from kvpact.health.tracker import FULL_SHARE, Standing
@@ -15,8 +16,9 @@ READ_RAMP_SPEEDUP = 4  # a reload is worth more than an offload, and a restarted
 
 
 class Contact:
-    def __init__(self, rank: int, rng: Random) -> None:
-        self._rank = rank
+    def __init__(self, ranks: Container[int], rng: Random) -> None:
+        """The executor probes for any of its `ranks`: a predecessor may have had only some."""
+        self._ranks = ranks
         self._rng = rng
         self._prober: int | None = None
         self._good_probes = 0
@@ -49,7 +51,7 @@ class Contact:
         A rank that is `alone` cannot count on the prober."""
         wanted = self._greet or not self.connected
         if self._prober is not None:
-            wanted = self._prober == self._rank or (alone and not self.connected)
+            wanted = self._prober in self._ranks or (alone and not self.connected)
         if not wanted or self._next_s is None or now < self._next_s:
             return False
         self._next_s = None
@@ -60,7 +62,7 @@ class Contact:
         self.connected, self._greet = True, False
         self._next_s = now + SHORTEST_GAP * PROBE_GAP_S
         self._good_probes += 1
-        return self._prober == self._rank and self._good_probes >= GOOD_PROBES
+        return self._prober in self._ranks and self._good_probes >= GOOD_PROBES
 
     def failed(self, now: float) -> None:
         first = self.connected and self._prober is None and not self._greet

@@ -100,7 +100,7 @@ class Nodes:
         self.slow_frames = SlowFrames()  # of the whole replica
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
         self.clock = network.clock  # which goes on while this process is paused
-        self._rank = ranks[0]
+        self._ranks = ranks
         self._loop, self._rng = network.loop, network.rng
         self._owner = owner
         self._report = report
@@ -431,7 +431,7 @@ class Nodes:
 
     def _use(self, address: str) -> NodeState:
         if (node := self.in_use.get(address)) is None:
-            contact = Contact(self._rank, self._rng)
+            contact = Contact(self._ranks, self._rng)
             contact.see(self._view.nodes.get(address), self._loop.now)
             node = self.in_use[address] = NodeState(address, contact, self.backend.client(address))
             self._note_standing(node)
