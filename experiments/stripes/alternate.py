@@ -28,6 +28,8 @@ USUAL = {  # in the order of the patch's indexes
     "watch_mib": 1,
     "worker_kib": 2048,
     "worker_slice_kib": 32,
+    "window_kib": 0,
+    "follow_core": 0,  # a receiving thread moves to the core on which its packets arrive
 }
 SETTLE_S, MEASURE_S, WARM_UP_BYTES = 0.15, 0.35, 10e9
 
