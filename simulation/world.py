@@ -23,6 +23,7 @@ from simulation.rank import Replica
 from simulation.success import Success
 
 WATCH_S = 0.1
+DEFAULT_SHAPE = "apart"  # how a replica's ranks lie on machines
 LEAST_CODED_BYTES = 1024
 RECOVERY_BOUND_S = 10.0
 PROBES_A_NODE = 3  # fresh keys fall where they will, so a node may take several
@@ -93,7 +94,7 @@ class World:
     def __init__(self, clock, setup):
         self.clock = clock
         self.setup = setup
-        self.shape = clock.given("shape", "apart")  # how a replica's ranks lie on machines
+        self.shape = clock.given("shape", DEFAULT_SHAPE)
         self.history = History(Deliveries(clock, setup.durable))
         self.checks = Checks(clock, self.history)
         self.network = Network(clock, self.history.deliveries, setup.delay_s, setup.backs_off)
