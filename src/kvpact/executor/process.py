@@ -6,7 +6,6 @@ import signal
 import socket
 import time
 from collections.abc import Sequence
-from functools import partial
 from select import EPOLLET, EPOLLIN
 
 from msgspec import msgpack
@@ -20,7 +19,7 @@ from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
 from kvpact.ipc.shared import Shared
 from kvpact.lifetime import STORE_OWNER
-from kvpact.memory import Region
+from kvpact.memory import Region, memory_file
 from kvpact.net import cores
 from kvpact.net.loop import Loop
 from kvpact.net.pump import Pump
@@ -42,13 +41,12 @@ def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]])
     loop, first = Loop(), served[0][0]
     threads = max(min(THREADS_A_RANK * len(served), len(os.sched_getaffinity(0))), THREADS_A_RANK)
     network = TcpNetwork(loop, Pump(loop, threads, sends_offloads=True), first.secret)
-    new_region = partial(Region.create, "kvpact-copies")
     log_file = LogFile(first.store, loop.call_from_thread)
     ranks = [
         Rank(config, channel, Region(fds.pool), socket.socket(fileno=fds.listener))
         for config, channel, fds in served
     ]
-    service = Service(network, shared, ranks, time.monotonic_ns, new_region, log_file)
+    service = Service(network, shared, ranks, time.monotonic_ns, _new_region, log_file)
     for config, channel, fds in served:
         _attend(loop, service, config, channel, fds)
     for link, (config, channel, fds) in zip(service.schedulers.links, served, strict=True):
@@ -78,6 +76,11 @@ def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]])
         elif not _watch(loop, service, watching_ns, loop.now + sleep_s):
             watching_ns = 0
     log_file.drain()
+
+
+def _new_region(size: int) -> Region:
+    """Its pages come as they are used. Making them all now would stop the loop for 0.1 s."""
+    return Region(memory_file("kvpact-copies", size))
 
 
 def _attend(
