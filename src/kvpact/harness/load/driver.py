@@ -72,7 +72,8 @@ class Driver:
                     self._meter.sample(stats)
                 on_tick(stats)
                 self._poll()  # which also notices a dead executor
-                ticks, tick_s = ticks + 1, now_s + TICK_S
+                # The first second's use of cores must not include the wait for the load.
+                ticks, tick_s = (ticks + 1, now_s + TICK_S) if now_s >= 0 else (0, 0.0)
             self._step(now_s)
             if self._due.finished and not self._open and now_s >= self._plan.seconds:
                 close_s = min(close_s, now_s + LINGER_S)
