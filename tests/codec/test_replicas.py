@@ -3,11 +3,12 @@
 import zlib
 
 import pytest
-from cluster import eventually, together_and_apart
+from cluster import agreed, eventually, together_and_apart
 from disk.nodes import Stored, disk_flags
 from durable import durable_node, flip
 from membership.blocks import stop
 from prompts import BLOCKS, CopiedPrompt
+from proxy import DOWN, Proxy
 
 from kvpact import Reason
 from kvpact.harness.load.contents import draw_contents
@@ -64,6 +65,33 @@ def test_a_coded_block_that_is_damaged_on_the_node_is_a_miss_and_is_dropped(clus
     assert not any(replica.run("reload", [b"a"], [1]).ok)
     eventually(lambda: not node.stats().blocks)
     assert replica.run("lookup", [b"a"]).reasons == (Reason.ABSENT,)
+
+
+def test_one_that_is_damaged_on_its_way_to_a_reader_stays(cluster, tmp_path):
+    proxy = cluster.enter_context(Proxy((node := durable_node(cluster, tmp_path)).address))
+    replica = cluster.replica(2, store=proxy.address, machines=1)
+    replica.fill(0, "a")
+    assert all(replica.run("offload", [b"a"], [0]).ok) and ratio_at(node) > 1.4
+    proxy.damaged = (tmp_path / "kvpact.blocks").read_bytes()[1200:1216]
+    assert replica.run("reload", [b"a"], [1]).reasons == (Reason.CHECKSUM,)
+    proxy.damaged = None
+    assert all(replica.run("reload", [b"a"], [1]).ok) and replica.holds(1, "a")
+
+
+@pytest.mark.parametrize("slice_bytes", [4096, 40_000])
+def test_a_coded_answer_to_a_cancelled_reload_costs_no_other_reload(cluster, slice_bytes):
+    proxy = cluster.enter_context(Proxy((node := cluster.node()).address))
+    replica = cluster.replica(2, 3, slice_bytes, store=proxy.address, machines=1)
+    replica.fill(0, "a")
+    assert all(replica.run("offload", [b"a"], [0]).ok) and ratio_at(node) > 1.4
+    proxy.hold(DOWN, after_bytes=1000)
+    cancelled, other = (replica.submit("reload", [b"a"], [slot]) for slot in (1, 2))
+    eventually(lambda: node.stats().slices_out)
+    cancelled[1].cancel()
+    assert agreed(cancelled).reasons == (Reason.CANCELLED,)
+    replica.fill(1, "mine")
+    proxy.release()
+    assert all(agreed(other).ok) and replica.holds(2, "a") and replica.holds(1, "mine")
 
 
 @pytest.mark.slow

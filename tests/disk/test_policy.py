@@ -103,6 +103,17 @@ def test_a_chain_in_use_outlasts_many_rounds_of_the_ring_and_is_written_once_in_
     assert rig.stats.disk_bytes_written < 1.45 * 20 * 48 * BLOCK_BYTES
 
 
+def test_blocks_are_carried_into_the_next_round_only_as_far_as_the_budget_allows(rng):
+    rig = Rig(disk_bytes=1 << 20, allowance=Allowance(share=0.5))
+    chains = []
+    for _ in range(300):
+        chains = [chain for chain in chains if on_disk(rig, chain)] + flood(rig, rng, 4)
+        for chain in chains:
+            rig.tier.keep(chain)
+        assert rig.stats.disk_bytes_written <= 0.5 * rig.stats.stored_bytes
+    assert rig.stats.disk_bytes_written > 2 << 20
+
+
 @pytest.mark.parametrize(
     ("share", "gap", "for_space", "for_budget"),
     [
