@@ -72,14 +72,16 @@ def test_a_late_rank_that_repeats_its_call_alone_does_not_hold_its_peer_past_2_s
 # The late peer's wait adds to that behind its own unpaired offload, and to six slow messages.
 ADDS_UP = pytest.mark.xfail(reason="K393", strict=True, raises=AssertionError)
 LATE_CALLS = [
-    pytest.param(*case, marks=[ADDS_UP] * (case == (0.99, 1, 0.1)))
-    for case in product([0.99, 1.001, 1.01, 1.02, 1.04], [0, 1], [0, 0.1])
+    pytest.param(*case, marks=[ADDS_UP] * (case == (0.99, 1, 0.1, "apart")))
+    for case in product([0.99, 1.001, 1.01, 1.02, 1.04], [0, 1], [0, 0.1], ["apart", "together"])
 ]
 
 
-@pytest.mark.parametrize(("late_s", "early", "hop_s"), LATE_CALLS)
-def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(late_s, early, hop_s):
-    clock = Clock(0)
+@pytest.mark.parametrize(("late_s", "early", "hop_s", "shape"), LATE_CALLS)
+def test_a_late_call_without_an_id_that_then_waits_itself_ends_within_2_s(
+    late_s, early, hop_s, shape
+):
+    clock = Clock(0, given={"shape": shape})
     with running(clock, Setup(ranks=2)) as world:
         world.wait_healthy()
         [replica] = world.replicas
