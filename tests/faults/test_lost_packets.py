@@ -6,7 +6,7 @@ import struct
 import time
 
 import pytest
-from cluster import agreed
+from cluster import agreed, together_and_apart
 from proxy import Proxy
 
 from kvpact import Reason
@@ -24,7 +24,8 @@ def slow_reload(cluster):
         proxy = cluster.enter_context(Proxy(cluster.node().address))
         replica = cluster.replica(ranks=4, slice_bytes=100_000 * seconds, store=proxy.address)
         assert replica.run("offload", [b"key"], [0]).ok[0]
-        proxy.piece_bytes, proxy.bytes_per_s = 2000, 100_000
+        carriers = sum(sent >= 100_000 for sent in proxy.sent_up.values())  # which share the link
+        proxy.piece_bytes, proxy.bytes_per_s = 2000, 400_000 / carriers
         if stall:
             proxy.stall(max(proxy.sent_up, key=proxy.sent_up.get))
         return proxy, replica.submit("reload", [b"key"], [0])
@@ -32,6 +33,7 @@ def slow_reload(cluster):
     return start
 
 
+@together_and_apart
 def test_a_silent_connection_on_a_slow_link_is_waited_for_while_peers_hear_the_node(slow_reload):
     proxy, reload = slow_reload(3, stall=True)
     time.sleep(NODE_SILENCE_S + PEERS_WORD_S / 3)
@@ -40,6 +42,7 @@ def test_a_silent_connection_on_a_slow_link_is_waited_for_while_peers_hear_the_n
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K36: it looks like a cut")
+@together_and_apart
 def test_so_is_one_that_is_silent_for_two_seconds(slow_reload):
     proxy, reload = slow_reload(3, stall=True)
     time.sleep(2.5 * NODE_SILENCE_S)
@@ -47,11 +50,13 @@ def test_so_is_one_that_is_silent_for_two_seconds(slow_reload):
     assert agreed(reload).ok[0]
 
 
+@together_and_apart
 def test_but_one_that_is_cut_ends_in_time(slow_reload):
     _, reload = slow_reload(20, stall=True)
     assert agreed(reload, VERDICT_S).reasons == (Reason.NODE_UNHEALTHY,)
 
 
+@together_and_apart
 def test_nor_if_no_rank_hears_the_node(slow_reload):
     proxy, reload = slow_reload(20)
     time.sleep(1)
