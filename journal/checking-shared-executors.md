@@ -51,4 +51,6 @@ Three checks allow more, each only in runs with drives or coded slices:
 | A block whose first part was plain took up to twice its size while staged, and failed as `store_full` (K433) | Fixed |
 | A call with a deadline waited up to a tick for its machine's other ranks: 11 of 2,400 seeds | Fixed |
 | A named call that failed on one machine was `peer_refused` on the others: 1 of 2,400 | Fixed |
+| An executor that lacked its lowest rank was told to probe a sick node. Its successor had another name, so the node stayed sick for good (K435): 1 of 3,000 | Fixed |
+| A node whose drain was undone as it exited stayed in the map for a minute (K434). This is older than these changes | Fixed |
 | Coded slices of under 2 KiB from several senders can take more memory than plain ones | Accepted: links still gain |

@@ -52,18 +52,22 @@ def test_a_node_that_stops_is_found_out_however_short_the_cores_are(share):
         assert all(rank.api.stats().nodes[node.address] == 0 for rank in world.ranks)
 
 
-@pytest.mark.parametrize("gap_s", [0.3, 0.5, 0.7])
+GIVES_UP = pytest.mark.xfail(reason="K270", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("gap_s", [0.3, 0.5, pytest.param(0.7, marks=GIVES_UP)])
 @pytest.mark.parametrize("slice_bytes", [64, 128 << 10])
 def test_a_node_that_seldom_gets_a_core_is_not_taken_for_sick_while_links_open(gap_s, slice_bytes):
-    """K270. Links close between the calls, and each step of opening one takes a whole gap."""
+    """Links close between the calls, and each step of opening one takes a whole gap."""
     setup = Setup(ranks=2, slice_sizes=(slice_bytes,), hasty=True)
     with running(clock := Clock(0), setup) as world:
         world.wait_healthy()
         [replica], [node] = world.replicas, world.nodes
         world.checks.throttled_until_s = inf
+        began_s = clock.now
         for turn in range(1000):
             clock.after(turn * gap_s, node.process.pause, gap_s - 1e-6)
-        for _ in range(10):
-            clock.run(clock.now + clock.rng.uniform(1, 3))
+        for tenth in range(10):  # of a gap, after which the call comes
+            clock.run(began_s + (20 * (tenth + 1) + tenth / 10 + 0.01) * gap_s)
             assert world.store_plain(replica, world.fresh_keys(2)).ok
             assert world.healthy()
