@@ -1,7 +1,7 @@
 # A drive is a ring of regions
 
-`src/kvpact/node/disk/` has the parts of a disk tier that concern one drive. **No node uses them yet.**
-[What a node will need](#what-a-node-will-need) lists the rest.
+The parts of the disk tier that concern one drive were built first, as this page describes. [disk-tier.md](disk-tier.md) has the rest,
+and [some of this changed](#what-changed-once-nodes-used-it) then.
 
 ## The problem
 
@@ -87,20 +87,15 @@ The tests cut the power of a fake device, which leaves each unsynced sector with
 in the source, they first missed two: no sync at a start, and a scan in the order of cells and not of age. Each has a test now.
 Not tried: a real power cut, a real device that fails or hangs, and several drives at once.
 
-## What a node will need
+## What changed once nodes used it
 
-- **Starting.** Open each `DriveFile` and `Drive` as a call of its `Worker`, so that memory is served meanwhile. A node without an id
-  takes the one that `read_label` finds. `Drive` refuses any other.
-- **The log on every disk.** A `LogFile` beside `kvpact.disk`, written by the worker. Merge all of them into `Published.revoked` before
-  the first search, and give that `Log` to each `DriveIndex`. If no copy is whole, the drives must start empty.
-- **Changes.** `tell` runs on the worker's thread. Post each `Change` to the loop, and apply only some in each turn.
-- **Writing.** Lend a published block's extents until its `append` has an outcome. Commit every second or two, and again if that call
-  is refused or expires. A block is on the drive once the index has it. Take its footprint from the `Budget`, and charge what
-  `written_bytes` shows beyond that. Which blocks deserve the budget is not decided here.
-- **Reading.** Reserve room, read into its extents, and adopt it as a handover does, which checks the log again. `discard` a block
-  that was not read. Call `Worker.expire` from a timer, and give each read a deadline of its own.
-- **Speed.** A call is direct only if its buffers' addresses and lengths are aligned, so compressed blocks should be padded to 512
-  bytes. One thread has one read in flight, and an NVMe drive may need more.
-- **Tenants and lifetimes.** The fields are stored and given back, and nothing acts on them. The ring reuses a retained block's region
-  like any other, and an erasure must still overwrite bytes. A handover will need a scan of the index.
-- **Import contracts.** `budget`, `index` and `layout` belong in the list of pure cores.
+| Was | Is | Why |
+|---|---|---|
+| A block is listed at its commit | It is listed when it is written | Memory may drop it within that second |
+| One thread a drive, which kept the queues and judged its health | Ten threads that only make calls. The loop keeps the queues | One read in flight is too few, a hung write stopped reads, and the simulation could not run that logic |
+| A call for each block | One for blocks that lie in a row | Reloads of 32 KiB went from 0.2 GB/s at the drive to 0.96 at the rank |
+| The budget starts empty | A new drive's is full, and each header saves it | A small drive wrote nothing for hours, so the tier seemed broken |
+| Entries of 105 bytes | 98, with a flag for fork points, and times in whole seconds | A real node's index took 10.4 MB for each TB. Now it takes 9.8 |
+| No bound on entries | One for each 32 KiB of the drive, or 524,288 | Tiny blocks would have taken 14% of a drive's size in memory |
+
+An entry's tenant, epoch and two times are stored and given back, and nothing acts on them yet.

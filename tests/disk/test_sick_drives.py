@@ -48,6 +48,18 @@ def test_a_sick_drive_costs_only_its_own_blocks(drive, cluster, sickness):
         eventually(lambda: all(chain.hits(replica) == 16 for chain in chains))
 
 
+def test_a_reload_that_gives_up_on_one_drive_still_gets_the_others_blocks(drive, cluster):
+    node = cluster.node("1MiB", *disk_flags(drive.folder, quiet_folder(cluster)))
+    replica = cluster.replica(2, 512)
+    eventually(lambda: node.stats().drives_well == 2)
+    keys = [key for _ in range(32) for key in Stored(replica, 16, node, at_once=16).exact_keys]
+    with drive.sick(Sickness(hung=True)):
+        time.sleep(0.2)
+        first = replica.run("reload", keys[:384], range(384))
+        assert 0 < sum(first.ok) < 384
+        assert first.ok == replica.run("reload", keys[:384], range(384)).ok
+
+
 def test_a_drive_that_is_slow_but_moves_gives_all_of_a_long_reload(drive, cluster):
     node = cluster.node("1GiB", *disk_flags(drive.folder))
     blocks = Stored(cluster.replica(2, 24, 1 << 19), 24, node)

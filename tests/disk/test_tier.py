@@ -51,6 +51,15 @@ def test_a_reload_may_be_many_times_as_large_as_memory(rng):
     assert rig.stats.disk_bytes_read <= 200 * 4096
 
 
+def test_only_a_block_that_no_drive_has_counts_as_skipped(rng):
+    rig, old = Rig(), run_of(rng, 4)
+    stamps = array("Q", [*rig.store(old).values(), 1])
+    push_out(rig, rng, old)
+    rig.tier.writer.offer_handed(b"".join(old + run_of(rng, 1)), stamps)
+    rig.settle()
+    assert rig.stats.disk_skipped == 1
+
+
 def test_a_prefetch_and_all_ranks_share_one_read_of_neighbours(rng):
     rig, chain = Rig(memory_blocks=1024), run_of(rng, 16)
     rig.store(chain)

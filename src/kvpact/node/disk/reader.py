@@ -74,15 +74,20 @@ class Reader:
         return self._fetches.get(entry[:2])
 
     def prefetch(self, blocks: list[bytes], stamps: "Numbers | None") -> None:
-        self.want(blocks, stamps, True, self.prefetch_bytes)
+        self.want(self.bays, blocks, stamps, True, self.prefetch_bytes)
 
     def want(
-        self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool, most_bytes: int
+        self,
+        bays: list[Bay],
+        blocks: list[bytes],
+        stamps: "Numbers | None",
+        is_use: bool,
+        most_bytes: int,
     ) -> None:
         """Line up the first of these that are only on a disk."""
         fetch, most_wanted = None, min(len(self._fetches) + AHEAD_BLOCKS, MOST_WANTED)
         for gap in self.published.gaps(blocks, stamps):
-            for _, spot in find(self.bays, blocks, stamps, gap):
+            for _, spot in find(bays, blocks, stamps, gap):
                 if most_bytes <= 0 or len(self._fetches) >= most_wanted:
                     return
                 most_bytes -= spot.entry.size
@@ -203,6 +208,7 @@ class Stream:
         self._reader, self._blocks, self._stamps, self._is_use = reader, blocks, stamps, is_use
         self._awaited: tuple[int, _Fetch] | None = None  # with the block that it has
         self._wanted = len(blocks)  # the blocks before this have been lined up, if need be
+        self._bays = reader.bays  # that it has not given up on
         self._window = 0  # of blocks that are read ahead
 
     def ready(self, first: int, most: int) -> int:
@@ -219,11 +225,18 @@ class Stream:
         stop = min(first + self._window, len(self._blocks))
         # It waits until there is much to add, so that reads stay large.
         if stop - self._wanted > (self._window // 4 if stop < len(self._blocks) else 0):
-            reader.want(*self._part(self._wanted, stop), self._is_use, reader.prefetch_bytes)
+            reader.want(
+                self._bays, *self._part(self._wanted, stop), self._is_use, reader.prefetch_bytes
+            )
             self._wanted = stop
         if spot and at == first:
             self._awaited = first, reader.hurry(spot, self._is_use)
         return at - first
+
+    def give_up(self) -> None:
+        assert self._awaited
+        self._bays = [bay for bay in self._bays if bay is not self._awaited[1].bay]
+        self._awaited = None
 
     def _part(self, start: int, stop: int) -> tuple[list[bytes], "Numbers | None"]:
         return self._blocks[start:stop], self._stamps and self._stamps[start:stop]
@@ -231,6 +244,6 @@ class Stream:
     def _first_on_disk(self, start: int, stop: int) -> tuple[int, Spot | None]:
         for gap in self._reader.published.gaps(*self._part(start, stop)):
             among = range(start + gap.start, start + gap.stop)
-            for found in find(self._reader.bays, self._blocks, self._stamps, among):
+            for found in find(self._bays, self._blocks, self._stamps, among):
                 return found
         return stop, None

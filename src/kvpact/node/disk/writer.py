@@ -117,8 +117,7 @@ class Writer:
 
     def keep(self, blocks: list[bytes]) -> None:
         """As `Below.keep`."""
-        for gap in self._published.gaps(blocks):
-            list(find(self._bays, blocks, None, gap, int(RETURNED_MERIT * MARKS_A_MERIT)))
+        self._mark_absent(blocks, None, RETURNED_MERIT)
 
     def turn(self, now: float, is_ending: bool) -> bool:
         """True if the next should follow at once."""
@@ -190,6 +189,11 @@ class Writer:
         held = {at for at, spot in spots if at != fork or spot.is_fork}
         return [at for at in range(start, stop) if at not in held]
 
+    def _mark_absent(self, blocks: list[bytes], stamps: "Numbers | None", merit: float) -> int:
+        """Those of them that have left memory. Returns how many are on no drive either."""
+        gaps, mark = self._published.gaps(blocks, stamps), int(merit * MARKS_A_MERIT)
+        return sum(len(gap) - len([*find(self._bays, blocks, stamps, gap, mark)]) for gap in gaps)
+
     def _carried(self, line: _Line, new_bytes: int) -> dict[Region, list[Entry]]:
         """The marked blocks that the ring is about to overwrite, as far as the budget allows."""
         index, carried, count, size_bytes = line.bay.index, dict[Region, list[Entry]](), 0, 0
@@ -249,7 +253,10 @@ class Writer:
             batch.parts.append((segment.ids[start:stop], segment.stamps[start:stop]))
             if rest:
                 break
-        self._stats.disk_skipped += len(ids) - dealt - (len(rest.stamps) if rest else 0)
+        if dealt < (count := len(ids) - (len(rest.stamps) if rest else 0)):
+            self._stats.disk_skipped += self._mark_absent(
+                ids[:count], offer.stamps[:count], offer.merit
+            )
         return rest
 
     def _written(self, line: _Line, batch: _Batch, error: Exception | None) -> None:

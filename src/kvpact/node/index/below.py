@@ -24,6 +24,9 @@ class Stream(Protocol):
         """How many blocks from this one on need no disk: they are in memory, or nowhere.
         If none, ask again once the tier has woken the node."""
 
+    def give_up(self) -> None:
+        """On the drive that `ready` has just waited for. Its blocks are nowhere from now on."""
+
 
 class Below(Protocol):
     """Stamps are as in `Published.exactly`. Revoked blocks and those of sick drives are absent."""

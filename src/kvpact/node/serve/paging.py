@@ -28,7 +28,6 @@ class PagedGet:
         self._count = len(get.blocks) // ID_BYTES
         self._next = 0
         self._owed = 0  # blocks that have had their turn
-        self._gave_up = False  # on the disks
         self._began_s = self._told_s = channel.node.loop.now
 
     @property
@@ -42,7 +41,7 @@ class PagedGet:
 
     def can_use(self, start: int, count: int) -> bool:
         """A turn for these of the portion's blocks. If not, the portion must end before them."""
-        if self._gave_up or self._stream.ready(self.first + start, count) == count:
+        if self._stream.ready(self.first + start, count) == count:
             return True
         self._next, self._owed = self.first + start, count
         return False
@@ -58,7 +57,8 @@ class PagedGet:
                         self._channel.send(Working())
                     return False
                 self._channel.node.index.stats.disk_late += 1
-                self._gave_up, self._owed, count = True, 0, self._count - self._next
+                self._stream.give_up()
+                continue
             count = min(count, self._owed or count)
             self.first, self._next, self._began_s = self._next, self._next + count, now
             is_answered, self._owed = self._serve(self._portion()), 0
