@@ -1,6 +1,5 @@
 """The volume of a listed node that has no data directory."""
 
-
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import NoVolume
 
