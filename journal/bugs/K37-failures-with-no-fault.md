@@ -25,6 +25,6 @@ slices have come. The test is in `tests/simulated/test_healthy_if_absent.py`.
 its connection. If that slice takes over 1.3 s, the question's operation failed as `overloaded`, however idle the link was otherwise. A claim now waits
 for up to 4 s more. The test is in `tests/simulated/test_capped_links.py`.
 
-**Still open.** A lookup or a match behind such a slice still misses as `overloaded`. A request waits for those, and a node that a fault has slowed looks
-the same, so they keep promise 3. It would take a second connection for questions. That test has the lookup, as expected to fail.
+**The last.** A lookup or a match behind such a slice still missed as `overloaded`. A request waits for those, and a node that a fault has slowed looks
+the same, so they could not wait longer. Large slices now have [connections of their own](../stripes.md), and that test's lookup passes.
 `tests/known_bugs/test_under_load.py` has the original run, which passes.

@@ -17,3 +17,6 @@ A swap *during* that round could still have one node answer for two addresses. S
 counts as a replacement too, and the round begins again.
 
 **Test.** The story `swap`, with its planted bug, and `tests/membership/test_late_verdicts.py`.
+
+**One more, found by reading.** If the second node came back late, it had been evicted, and all nodes of the map had acknowledged the verdict. Only the running executor
+still knew it. Such a verdict now stays in the table for 10 minutes, and a courier waits for as long while the map has an evicted node.
