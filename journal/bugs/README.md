@@ -29,7 +29,7 @@ The ids have gaps. K394 to K400 have no file: [the review of the tests](../write
 | [K21](K21-trickling-links.md) | Fixed | A link that trickles holds operations, and their rivals, without bound |
 | [K22](K22-no-majority.md) | Open | Without a majority, a rank waits without bound or ends `undecided` |
 | [K23](K149-valkey-jobs-keep-their-slots.md) | Fixed | Ended work on Valkey kept its slots, and a failed migration its hash slots |
-| [K24](K24-directory-on-a-disk.md) | Open | A directory on a disk could kill its node, and makes it slow to exit |
+| [K24](K24-directory-on-a-disk.md) | Fixed | A directory on a disk could kill its node, and makes it slow to exit |
 | [K25](K25-executor-grew.md) | Open | An executor once grew from 381 to 754 MB |
 | [K26](K26-other-users.md) | Open | With no secret, any local user could read and replace blocks |
 | [K27](K27-floods.md) | Open | In simulated floods goodput falls under 90% |
@@ -289,7 +289,7 @@ The ids have gaps. K394 to K400 have no file: [the review of the tests](../write
 | [K358](K358-upgrade-in-a-reshard.md) | Open | An upgrade during a reshard lost most blocks of the source server |
 | [K359](K359-failed-member-at-an-upgrade.md) | Fixed | A Valkey member that is marked as failed during an upgrade is emptied on its return |
 | [K360](K360-late-requests-pass-for-a-snapshot.md) | Fixed | Two pauses of ranks passed for a snapshot, and stored plain keys were dropped |
-| [K365](K365-cancel-comes-too-late.md) | Open | A Valkey migration that was cancelled too late lost stored blocks |
+| [K365](K365-cancel-comes-too-late.md) | Fixed | A Valkey migration that was cancelled too late lost stored blocks |
 | [K370](K370-buffered-backups-hold-the-flush.md) | Fixed | In SGLang's buffer mode, open backups still kept an update from flushing |
 | [K371](K371-open-prefetch-holds-the-flush.md) | Fixed | An open prefetch kept a paused SGLang from flushing after an update |
 | [K372](K372-relative-imports-not-counted.md) | Fixed | A helper's relative import was not in the fingerprint |
@@ -317,4 +317,4 @@ The ids have gaps. K394 to K400 have no file: [the review of the tests](../write
 | [K401](K401-late-verdict-in-a-handover.md) | Fixed | A drain lost a write whose verdict was over 15 s late |
 | [K402](K402-verdict-for-another-node.md) | Fixed | After a swap of addresses, another node acknowledged a verdict |
 | [K403](K403-idle-link-dies-unnoticed.md) | Fixed | A link that had died while it was idle failed its next operation |
-| [K404](K404-rivals-in-a-drain.md) | Open | Replicas that race during a drain can each fail a block |
+| [K404](K404-rivals-in-a-drain.md) | Fixed | Replicas that race during a drain can each fail a block |
