@@ -20,9 +20,9 @@ SHAPES = {
     "640KiB": LARGE,
     "64KiB": {
         "kvpact": [
-            "--stores 6 --depth 14",
+            "--depth 16 --replicas 3",
             "--stores 6 --depth 20",
-            "--stores 6 --depth 10 --replicas 4",
+            "--depth 14 --replicas 4",
         ],
         "valkey": ["--stores 8 --depth 4", "--stores 16 --depth 4"],
         "bare": BARE[:1],

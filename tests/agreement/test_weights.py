@@ -38,6 +38,18 @@ def test_the_death_of_the_process_with_most_ranks_loses_no_verdict(ranks):
     assert replica.wait(0.5) == [f"{ranks[0]}: learned stored", "5: stored"]
 
 
+def test_a_successor_keeps_to_what_its_predecessor_accepted_even_against_a_longer_log():
+    replica = all_voted(3, blocked=[(0, 1), (0, 2)])
+    replica.wait()
+    replica.blocked |= {(1, 0), (2, 0)}
+    replica.lost = (Sealed,)
+    replica.members[1].link_down(0, replica.now)
+    assert replica.wait(0.01) == ["2: replica_incomplete"]
+    replica.kill(2), replica.start(1, after=replica.kill(1))
+    replica.blocked, replica.lost = set(), ()
+    assert replica.wait(0.5) == ["0: replica_incomplete"]
+
+
 def test_a_member_is_gone_only_once_all_its_ranks_are_spoken_for():
     replica = all_voted([FIVE, THREE], blocked=[(0, 5)])
     replica.wait(), replica.kill(0), replica.start(0, 1, 2, 3)
