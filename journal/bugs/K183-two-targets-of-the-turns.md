@@ -17,5 +17,12 @@ Where both directions share one limit, reloads should move 1.2 times as much as 
 promises as much as offloads, which holds on all of them.
 
 A log of the windows shows the cause. Offloads have a window of one turn, but may take a second to cover the round trip, so both directions have two.
-Denying it would leave a slow link that has a limit for each direction idle for a round trip in every turn, which promise 7 does not allow. That was
-not tried. `tests/simulated/test_load.py` has both bounds over eight seeds.
+Denying it always would leave a slow link that has a limit for each direction idle for a round trip in every turn, which promise 7 does not allow.
+
+**Fixed.** The second turn is denied only while reloads wait and little else is queued for the inbound link, so a backlog gets it back. `tests/simulated/test_load.py` holds
+eight seeds to 1.2.
+
+## Attempts at the first two
+
+Both can be met, and neither change was kept. Sharing the window only with a sign of a slow replica [failed other tests](../turns-for-machines.md). Turns of half a widened queue, in
+place of a third, meet the second target. But even whole-call turns gained no speed, and a longer turn keeps a short reload waiting.
