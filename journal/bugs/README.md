@@ -318,3 +318,4 @@ The ids have gaps. K394 to K400 have no file: [the review of the tests](../write
 | [K402](K402-verdict-for-another-node.md) | Fixed | After a swap of addresses, another node acknowledged a verdict |
 | [K403](K403-idle-link-dies-unnoticed.md) | Fixed | A link that had died while it was idle failed its next operation |
 | [K404](K404-rivals-in-a-drain.md) | Fixed | Replicas that race during a drain can each fail a block |
+| [K410](K410-empty-etcd-gets-revocations.md) | Fixed | A node brought its revocations to another, empty etcd |
