@@ -3,7 +3,7 @@
 import mmap
 from contextlib import suppress
 from random import Random
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec import msgpack
@@ -130,3 +130,18 @@ def test_a_rank_that_has_missed_a_whole_epoch_cannot_know_its_verdicts():
     Outcomes(machine.shared).put(1, outcome(1, STORED))
     Outcomes(machine.shared).begin(Epoch(78, RANKS, (1, 5, 6)))
     assert set(machine.close(4).values()) == {codes.UNDECIDED}
+
+
+@pytest.mark.parametrize("writes", range(3))
+def test_nor_does_it_take_a_verdict_for_failed_that_the_next_epoch_had_begun_to_clear(writes):
+    machine, write, left = Machine(), ring.write_record, iter(range(writes))
+    Outcomes(machine.shared).put(1, outcome(1, STORED))
+
+    def write_or_die(*arguments):
+        if next(left, None) is None:
+            raise KilledError
+        return write(*arguments)
+
+    with patch.object(ring, "write_record", write_or_die), pytest.raises(KilledError):
+        Outcomes(machine.shared).begin(Epoch(78, RANKS, (1, 5, 6)))
+    assert machine.close(4)[1] in (codes.STORED, codes.UNDECIDED)

@@ -1,12 +1,15 @@
 """Two replicas that offload the same blocks while the map changes."""
 
+from unittest.mock import patch
+
 import pytest
 
 from kvpact import Reason
+from kvpact.node.index.staging import Staging
 from simulation.membership import World
 from simulation.membership.stories import form
 
-BLOCKS, SEEDS = 3, (78, 93, 110)  # about one seed in fifty shows it
+BLOCKS = 3
 
 
 def failures(seed, drains):
@@ -34,12 +37,16 @@ def failures(seed, drains):
     return reasons
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_replicas_that_race_during_a_drain_do_not_wait_for_each_other(seed):
-    """K404."""
+def deadlocks_if_rivals_are_always_awaited(seed):
+    never = property(lambda _: False, lambda *_: None)
+    with patch.object(Staging, "beside_rivals", never):
+        return Reason.RIVAL_WRITE in failures(seed, drains=True)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(3))
+def test_replicas_that_race_during_a_drain_do_not_wait_for_each_other(first):
+    """K404. About one seed in fifty shows it, and any change of the code makes those others."""
+    seed = next(filter(deadlocks_if_rivals_are_always_awaited, range(first, 1500, 3)))
     assert Reason.RIVAL_WRITE not in failures(seed, drains=True)
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_the_same_races_fail_no_block_without_the_drain(seed):
     assert not failures(seed, drains=False)

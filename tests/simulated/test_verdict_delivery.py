@@ -350,3 +350,17 @@ def test_a_match_keeps_its_exact_hits_if_its_link_breaks_while_it_waits_for_a_ve
         assert list(map(stamp_of, exact_keys[:2])) == list(
             map(stamp_of, stored.first.completion.exact_keys)
         )
+
+
+def test_a_result_that_waits_for_its_node_is_reported_before_the_next_epoch():
+    """A successor would take its saved verdict for that of a new operation with the same id."""
+    with about_to_write(ranks=2) as (world, writer):
+        at_first_verdict(world, lambda: cut_from_node(world, writer, 0.7))
+        offload, leader = world.start(writer, Kind.OFFLOAD, KEYS), writer.ranks[0]
+        world.clock.run(world.clock.now + 0.05)
+        assert not any(call.completion for call in offload.calls.values())
+        epochs = len(leader.rosters)
+        Faults(world).strike("reset_peer_link", leader, 0)
+        world.clock.run(world.clock.now + 0.4)
+        assert len(leader.rosters) > epochs
+        assert all(call.completion and all(call.ok) for call in offload.calls.values())

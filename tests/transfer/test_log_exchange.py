@@ -2,13 +2,16 @@
 
 import threading
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from cluster import eventually
 from transfer.moving_store import Backend, Rank, Store, block_id
 
 from kvpact.backends.task import GET
+from kvpact.executor.transfer.log_exchange import LogExchange
 from kvpact.executor.transfer.log_file import LogFile
+from kvpact.protocol.messages import LogPage
 from kvpact.protocol.revocations import PAGE_ENTRIES, Log, retirement
 from kvpact.timing import LOG_POLL_S, NODE_SILENCE_S
 
@@ -142,3 +145,20 @@ def test_a_cache_folder_that_cannot_be_written_costs_only_a_warning(tmp_path, ca
     (tmp_path / "kvpact").write_text("no folder")
     LogFile("a:1").add(entries([1]))
     assert "cannot keep a copy" in caplog.text
+
+
+def test_a_reading_that_began_before_a_link_opened_does_not_count_for_it():
+    """Its answer may be from before the revocation that the link's node has lost."""
+    others = {"a": {"b": NODE_SILENCE_S}, "b": {}}
+    exchange = LogExchange(None, lambda: 0.0, lambda _: None, others.get)
+    a, b = Mock(log_sum=Log().sum), Mock(log_sum=b"unknown")
+
+    def answer_with(log):
+        b.read_log.call_args.args[-1](LogPage(0, log.sum, len(log.entries), log.page(0)))
+
+    exchange.compare("b", b, lambda: None)
+    exchange.compare("a", a, lambda: None)
+    answer_with(Log())
+    assert not exchange.is_informed("a")
+    answer_with(Log(entries([1])))
+    assert exchange.is_informed("a") and a.revoke.call_args.args[0] == entries([1])[0]
