@@ -56,3 +56,85 @@ Eight executors were also eight copies of each verdict. One process is one copy,
   `undecided` that eight executors would have decided. Counting processes and not ranks would mend that, and break the promise that a
   majority of ranks gets its completions.
 - **Adding and removing ranks in a running executor.** Every table would need a second path, used only at a restart.
+
+## What the model and the simulation added
+
+- A member that dies between offering its ticket and joining leaves no state of that epoch. Its peers would have given the epoch up as
+  `undecided`. So tickets are saved too, and a successor says which were never used.
+- A rank's memory names its epoch only while it has calls there. Otherwise a death in the middle of joining would give `undecided` on one machine.
+- A named call that failed among one executor's ranks reached the others as a refusal. It now carries its reason.
+
+## Following the bottleneck
+
+A *request* below is a match of 3 blocks, a reload of 1 and an offload of 2, by 8 ranks. Bytecodes were counted with a trace function in the executor,
+with 8 requests in flight to 3 nodes.
+
+| Change | Bytecodes a request | Time |
+|---|---|---|
+| The design as first built | 36,200 | |
+| A sole member's vote is the verdict, with no report, tally or log | 33,100 | |
+| Calls that are alike are taken from all rings in one step, and results are written through `map` | 27,300 | For both: idle medians of 3.14-4.00 ms became 3.05-3.46. At 4 KiB and 64 KiB no gain could be shown |
+| With the work on walks and transfers | 24,900 | |
+| The copier's buffers get their pages as they are used | | Making them stopped the loop once for 90-140 ms. Now 0.5 ms |
+
+The wrong guess was that time follows bytecodes. A quarter fewer changed the loop's CPU time by less than the noise. Probably a loop over eight ranks
+runs from the processor's cache, and the rest of a request, which is 800 calls of mostly different functions, does not.
+
+Leaving a call in its ring until all ranks had one brought a bug, which the simulation found: a rank that came to a call that had already failed
+waited for the next tick.
+
+### A flood
+
+Past its limit the first version collapsed. The loop began up to 256 calls in a turn, so turns took 100 ms, and offloads timed out after most of their work.
+The shortage of cores went unnoticed for 4 s. Now a turn begins 16 operations, those that follow a match first. How long the others wait is itself the evidence of
+an overload, and the rate that is carried is learned faster where it is high.
+
+`kvpact bench --replicas 2 --ranks 8 --slice-bytes 16KiB --request-blocks 3 --prompt-blocks 1 --slots 4096 --seconds 7` on 16 cores, three runs each in turn:
+
+| Blocks offered a second | Goodput before | After | Reloads on time before | After |
+|---|---|---|---|---|
+| 6,000 | 4,539; 3,688; 5,178 | 5,270; 5,699; 5,849 | 27%; 18%; 16% | 0%; 4%; 62% |
+| 13,500 | 916; 3,248; 4,759 | 4,820; 5,537; 5,251 | 0%; 4%; 9% | 0% |
+
+So goodput holds, at a price: the whole queue is now in the matches, which wait 0.35 s, and a reload that follows is late. A shorter queue was not tried.
+
+### Where it stops
+
+Single short runs at 2b38497, on 16 cores of an AMD EPYC VM. Valkey did not run beside them; earlier it made 132,000 blocks a second at 4 KiB, and 19,000 at 64 KiB.
+
+| | Measured | Target |
+|---|---|---|
+| Tiny requests with 99% on time | 4,500 blocks a second; 64% at 5,250 | 13,500 |
+| Goodput at 13,500 and 27,000, of that at 4,500 | 124% and 74% | 90% |
+| 4 KiB, 6 replicas | 72,300 blocks a second | Level with Valkey |
+| 64 KiB, 3 replicas | 28,700 | Twice Valkey |
+| Idle match and reload | 3.8-3.9 ms | 2 ms |
+
+**Tiny requests are bound by one loop.** It carries about 950 requests a second, and the target needs 2,250, or 0.44 ms each. The two replicas use two cores for
+that, where sixteen executors could use all. The profile is flat, by a sampling timer on a busy machine:
+
+| Share of the loop's CPU time | |
+|---|---|
+| Waiting, receiving, sending and the links | 35% |
+| Tasks, transfers and verdicts | 23% |
+| The match | 15% |
+| Reading eight rings, writing eight, and ringing eight bells | 14% |
+| An operation's life, the agreement and the tables in shared memory | 10% |
+
+**At 4 KiB all cores are the limit.** An operation of 16 blocks takes 3.2 ms of CPU time: 1.6 in the eight schedulers, 1.0 in the executor and 0.6 on the nodes. Valkey's rate
+leaves 1.9 ms, so a free executor would not reach it. At 64 KiB the figures are 1.9, 3.6 and 2.6 ms, and twice Valkey leaves 6.7.
+
+**An idle request runs on cold caches.** With two ranks it took 2.5 ms, of which the executor saw these steps:
+
+| Step | ms |
+|---|---|
+| Beginning the match | 0.52 |
+| The nodes | 0.34 |
+| Ending it | 0.35 |
+| The schedulers | 0.21 |
+| Beginning the reload | 0.22 |
+| The node | 0.29 |
+| Ending it | 0.24 |
+
+A match that reloads into lent slots would save an estimated 0.4 ms of that, and more with eight ranks. It was not built: it would not reach 2 ms by itself, and neither engine
+has slots to lend before the match.
