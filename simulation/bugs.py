@@ -275,7 +275,7 @@ def old_links_are_obeyed():
 
 def only_the_leader_publishes():
     def reticent(give, verdicts, task, verdict):
-        if not (verdicts._nodes._rank and codes.any_yes(verdict)):
+        if not (verdicts._nodes._ranks[0] and codes.any_yes(verdict)):
             give(verdicts, task, verdict)
 
     return _wrap(Verdicts, "give", reticent)
