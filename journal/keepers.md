@@ -62,3 +62,10 @@ The slowest rank is the one that lost its keeper, since it starts an interpreter
 | Closing, one rank after another | 0.09 s | 0.22 s |
 
 A load test found that a poll slept for 1.3 ms after a keeper was killed: `Thread.start` waits for the new thread.
+
+## Two holes that an independent check found
+
+If all keepers had died, nobody replaced their executor when it froze later. And a rank whose standby was frozen never joined the next
+executor. Both times a live rank got no completion. Now the rank is the last watcher: once the heartbeat is 1.15 s old, a call
+looks at the executor and at its own keeper. If one is dead and the other stands still, it ends both and starts a keeper.
+A scheduler that only waits on `fileno()` is not woken for that, so it learns at its next call.

@@ -147,7 +147,7 @@ FAULTS = {
     ),
     "it freezes, its keeper dead": lambda pid: (
         os.kill(keeper := os.getpgid(pid), signal.SIGKILL),
-        eventually(lambda: not is_alive(keeper)),  # or the kernel would wake the orphan
+        os.waitid(os.P_PID, keeper, os.WEXITED | os.WNOWAIT),  # or its exit would wake the orphan
         os.kill(pid, signal.SIGSTOP),
     ),
 }
@@ -177,6 +177,39 @@ def test_calls_end_in_time_and_no_slot_is_touched_afterwards_when(cluster, fault
     assert replica.holds(1, "reused")
     assert {rank.stats().executor_restarts for rank in sharers} == {1}
     round_trip(replica.wait_ready())
+
+
+def assert_recovers_in_time(replica, pid):
+    due_s = time.monotonic() + VERDICT_S
+    calls = replica.submit("offload", new_keys(1), [0])
+    eventually(lambda: sum(call.done() for call in calls) == len(calls))
+    assert time.monotonic() < due_s and not is_alive(pid)
+    assert not agreed(calls).undecided
+    executor_of(*replica.ranks)
+    round_trip(replica)
+
+
+@pytest.mark.cores(2)
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_an_executor_that_freezes_after_all_keepers_have_died_is_replaced(cluster, ranks):
+    replica = cluster.replica(ranks)
+    pid = executor_of(*replica.ranks)
+    for keeper in map(keeper_of, replica.ranks):
+        os.kill(keeper, signal.SIGKILL)
+        os.waitid(os.P_PID, keeper, os.WEXITED | os.WNOWAIT)
+    round_trip(replica)
+    os.kill(pid, signal.SIGSTOP)
+    assert_recovers_in_time(replica, pid)
+
+
+@pytest.mark.cores(2)
+@pytest.mark.parametrize("fault", ["both die", "both freeze"])
+def test_a_rank_whose_own_keeper_is_frozen_joins_the_next_executor_when(cluster, fault):
+    replica = cluster.replica(3)
+    pid = executor_of(*replica.ranks)
+    os.kill(max(set(map(keeper_of, replica.ranks)) - {os.getpgid(pid)}), signal.SIGSTOP)
+    FAULTS[fault](pid)
+    assert_recovers_in_time(replica, pid)
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

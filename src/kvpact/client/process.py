@@ -26,6 +26,8 @@ from kvpact.client.system import Options
 from kvpact.inherited import fill_standard_streams
 from kvpact.ipc.bells import Bell, EventBell, wait_readable
 from kvpact.ipc.channel import (
+    EXECUTOR_PID,
+    HEARTBEAT_NS,
     KEEPER_PID,
     MAX_RECORD_BYTES,
     RINGS_AT,
@@ -39,7 +41,7 @@ from kvpact.ipc.shared import SHARED_BYTES, Shared
 from kvpact.linux import memfd_create
 from kvpact.memory import memory_file
 from kvpact.net.address import listen_for_scrapes
-from kvpact.timing import OVERDUE_S, SUSPECT_S, TICK_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SUSPECT_S, TICK_S
 
 # Unlike `-m`, this also catches an import that fails. The rank reads the keeper's stdout.
 # The alarm ends a keeper whose traceback nobody reads.
@@ -162,12 +164,15 @@ class ExecutorProcess:
         return Shared(memoryview(mmap.mmap(fd, 0)))
 
     def revive(self) -> None:
-        """Start a new keeper if it was killed, and no executor serves the rank any more.
+        """Start a new keeper, if this one will not get the rank another executor.
 
         Starting a process takes longer than a submit may, so a short-lived thread does it.
         That is no `threading.Thread`, whose start waits until the thread has run.
         """
-        if self._may_revive and time.monotonic() >= self._revive_s and self._keeper.gone(0):
+        if not self._may_revive or time.monotonic() < self._revive_s:
+            return
+        self._revive_s = time.monotonic() + TICK_S
+        if self._keeper.gone(0) or self._is_stranded():
             self._revive_s = time.monotonic() + SUSPECT_S
             with suppress(RuntimeError):  # no thread can be had now, so a later call tries again
                 _thread.start_new_thread(self._revive, ())
@@ -205,8 +210,21 @@ class ExecutorProcess:
 
     def _revive(self) -> None:
         with self._reviving:
-            if self._may_revive and self._keeper.gone(0):
+            if self._may_revive and (self._keeper.gone(0) or self._is_stranded()):
+                self._keeper.end_holders()
                 self._replace_keeper()
+
+    def _is_stranded(self) -> bool:
+        """Whether the other ranks' keepers have had their chance, and of the executor and this
+        rank's keeper one is dead and the other stands still. If both stand still, they were paused
+        together, and will go on together."""
+        words = self.channel.words
+        if time.monotonic() < words[HEARTBEAT_NS] / 1e9 + SUSPECT_S + HEARTBEAT_S:
+            return False
+        executor = _state_of(words[EXECUTOR_PID])
+        if self._keeper.has_exited():
+            return executor != "R"
+        return executor in "ZX" and _state_of(self._keeper.pid) in "Tt"
 
     def _replace_keeper(self) -> None:
         dead = self._keeper
@@ -261,14 +279,18 @@ class _Keeper:
     def gone(self, timeout_s: float | None) -> bool:
         return self._closed or wait_readable([self.lifeline], timeout_s)
 
-    def kill(self) -> None:
+    def end_holders(self) -> None:
+        """Kills every process that has the rank's memory, and waits until they are gone."""
         if not self.gone(0):
             _kill_group(self.pid)
             while not self.gone(TICK_S):
                 # Only the acting keeper's group can still hold the lifeline. So it exists, and no
                 # other can have got its id.
-                if self._words[KEEPER_PID] and self._has_exited() and not self.gone(0):
+                if self._words[KEEPER_PID] and self.has_exited() and not self.gone(0):
                     _kill_group(self._words[KEEPER_PID])
+
+    def kill(self) -> None:
+        self.end_holders()
         if not self._closed:
             self._closed = True
             self._process.wait()
@@ -287,7 +309,7 @@ class _Keeper:
                 self._process.returncode = 1 if output else -signal.SIGKILL
         return self._process.wait(), output
 
-    def _has_exited(self) -> bool:
+    def has_exited(self) -> bool:
         try:
             return bool(os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG))
         except ChildProcessError:
@@ -296,6 +318,14 @@ class _Keeper:
     def _close(self) -> None:
         os.close(self.lifeline)
         os.close(self._output)
+
+
+def _state_of(pid: int) -> str:
+    """The kernel's letter for it, as `ps` shows it."""
+    try:
+        return chr(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2][0])
+    except OSError:
+        return "X"
 
 
 def _kill_group(leader: int) -> None:
