@@ -121,6 +121,21 @@ def test_a_frozen_executor_holds_no_request(before, ranks, monkeypatch):
             time.sleep(0.1)
 
 
+def test_a_shared_executor_that_freezes_with_its_keeper_holds_no_read():
+    settings = {"ranks": 3, "apart": False, "rank_class": Rank, "extra": {"deadline_margin_s": 2}}
+    with store_node() as node, Replica(node.address, **settings) as replica:
+        assert replica.backup([1], 4, "a") == [[4]] * 3
+        (frozen,) = set(replica.executor_pid())
+        replica.freeze_before_a_read(1)
+        whole = [["a"] * 4] * 3  # if the successor is the first to see the read
+        assert replica.prefetch(1, 4, "a") in ([[]] * 3, whole)
+        assert frozen not in replica.executor_pid()
+        deadline = time.monotonic() + RECOVERY_S
+        while replica.prefetch(1, 4, "a") != whole:
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+
+
 @pytest.mark.parametrize("apart", [True, False])
 def test_a_read_that_waits_for_a_late_peer_costs_no_executor(apart):
     settings = {"rank_class": Rank, "extra": {"deadline_margin_s": 0.5, "peer_timeout_s": 5}}

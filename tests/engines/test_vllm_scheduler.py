@@ -196,6 +196,22 @@ def test_a_local_hit_that_the_store_lost_is_offloaded_again(start, store):
     assert start().generate(PROMPT) == PREFIX
 
 
+def test_a_shared_executor_that_freezes_with_its_keeper_hangs_no_request(start):
+    start(ranks=3).generate(PROMPT)
+    engine = start(ranks=3, deadline_margin_s=3.0)
+    request, frozen = engine.add(PROMPT), engine.ranks[0].executor.stats().executor_pid
+    engine.run_until_matched(request)
+    engine.signal_executors(signal.SIGSTOP, [0])
+    engine.run()
+    assert request.num_output_tokens == 1  # the model checks each block that it is given
+    deadline = time.monotonic() + 10
+    engine.evict_local_blocks()
+    while engine.generate(PROMPT) != PREFIX:
+        assert time.monotonic() < deadline
+        engine.evict_local_blocks()
+    assert engine.ranks[0].executor.stats().executor_pid != frozen
+
+
 @pytest.mark.parametrize("frozen", [[2], [0, 1, 2]])
 def test_frozen_executors_do_not_hang_requests(start, monkeypatch, frozen):
     monkeypatch.setattr(operations, "STALL_S", 3.0)
