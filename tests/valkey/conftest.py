@@ -77,7 +77,7 @@ def version(binary):
 def rules(version):
     """The ACL rules that the manual gives for this version."""
     manual = (Path(__file__).parents[2] / "docs/valkey.md").read_text()
-    lists = [words.split() for words in re.findall(r"`\n?([~+][^`]*)`", manual)]
+    lists = [words.split() for words in re.findall(r"`\n?((?:~kvpact|\+)[^`]*)`", manual)]
     rules = dict(zip(("server", "cluster", "retire"), lists, strict=True))
     if version >= 9:
         rules["cluster"] += re.search(r"`ACL SETUSER USER ([^`]*)`", manual)[1].split()
