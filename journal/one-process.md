@@ -99,7 +99,7 @@ an overload, and the rate that is carried is learned faster where it is high.
 So goodput holds, at a price: the whole queue is now in the matches, which wait 0.35 s, and a reload that follows is late. A shorter queue was not tried.
 
 One disagreement is open (K405). If a flood begins with the run, the bench can count the first refusals as violations: 221 in one run at 27,000.
-The executor counts its wait for a core and its own backlog, while the checker counts only the time that the loop ran. That is the likely cause. It has no test.
+The executor counts its wait for a core and its own backlog, while the checker counts only the time that the loop ran. That is the likely cause. Its test is in `tests/known_bugs/test_under_load.py`.
 
 ### Where it stops
 

@@ -59,6 +59,12 @@ def case(bug, rule, options, faults=""):
             "--rate 0.3 --request-blocks 8 --mix 1:0 --plain-keys --warmup 1 --seconds 40",
         ),
         case("K37", "failed", f"{SMALL} --node-mbit 80 --rate 380 --think 2 --seconds 30"),
+        case(
+            "K405",
+            "failed",
+            "--replicas 2 --ranks 8 --slice-bytes 16KiB --request-blocks 3 --prompt-blocks 1 "
+            "--slots 4096 --rate 27000 --warmup 1 --seconds 3",
+        ),
     ],
 )
 def test_a_run_keeps_the_rule(rule, options, faults):
