@@ -12,4 +12,7 @@ rank has died. The check excuses such chains only where it sees the middle write
 Those seeds tell other stories since the simulation's workloads changed. With three replicas whose ranks are often late, and a node of three blocks,
 5 of 500 seeds fail an offload as `rival_write`.
 
+Two of 1,500 seeds with shared executors failed so too, and were only partly read. In seed 20364 at b7a20fa, offloads on a full node of 30 blocks
+stand still together for about a second. In seed 30824 at 487dd13, one fails at once, soon after its node was frozen and its address led elsewhere.
+
 **Test.** `tests/known_bugs/test_by_design.py`, expected to fail.
