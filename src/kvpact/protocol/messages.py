@@ -114,6 +114,7 @@ class NodeGreeting(Plain):
     volume: Id  # the node's id, which outlasts its address
     process: Id  # new at every start
     log_sum: bytes = b""  # of its log for the caller's store
+    unasked_bytes: int = 0  # as in `Answer`; or every new link would add a claim to a node's load
 
 
 class Tagged(Plain, tag=True):

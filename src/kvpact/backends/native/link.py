@@ -132,6 +132,7 @@ class NodeLink(ABC):
         for attempt in self._attempts:
             attempt.abandon()
         self._attempts, self._link = [winner], link
+        self._unasked_bytes = said.unasked_bytes
         self._greeted(said)
 
     # Signs of life.

@@ -194,7 +194,8 @@ class Node:
         if not self.context.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
         log_sum = self.logs.for_new_caller(store_id).sum
-        return msgpack.encode(NodeGreeting(self._volume.id, self._process, log_sum))
+        unasked_bytes = self.context.inbound.unasked_bytes
+        return msgpack.encode(NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes))
 
     def _opened(self, link: Link, greeting: bytes) -> None:
         store_id, executor = _caller_of(greeting)
