@@ -30,3 +30,29 @@ Now it hits at once, and its reload joins the queue. Over seeds 1 to 12 of `work
 
 Shorter turns gave 6.2 s for seed 0's 6.8. Shedding every job that has over 3 s ahead of it gave 3.3 to 7.2 s. A match could pass over a node on which transfers are slow,
 but it would then miss behind any long transfer, which is K37.
+
+## Two causes of that
+
+- **The node did not see that its link was full,** which is why shedding sooner did nothing. The usual time of a turn grew by at most 3/8 a turn, from 1 ms towards 200.
+  Meanwhile every turn lapsed and made room for another, until 25 were on the link. Seed 0 reckoned a wait of 0.06 s for a queue of 13 s, and first shed after 6.4 s.
+  Now a lapsed turn that none has passed sets the usual time at once, if another replica's is late too. With that rule the first job was shed after 1.5 s.
+- **A chain stayed on the slow node for good.** Its match hit and its reload was shed, again and again, while a stopped node's chains miss once and are stored elsewhere.
+  Now a node that is overloaded with reloads, and has over 0.5 s of them queued all the same, says that it is *jammed*. The match passes over it, and misses as `overloaded`.
+  One long transfer makes no overload, so this is not K37.
+
+`work_beside_a_slow_node(8, 10)` with one executor. Each cell has the goodput, and the node's longest transfer:
+
+| Seed | Before | The first rule | Both | If the node stops |
+|---|---|---|---|---|
+| 0 | 345, 6.8 s | 346, 3.9 s | 371, 4.8 s | 372 |
+| 1 | | 394, 3.7 s | 399, 3.6 s | 404 |
+| 2 | | 339, 4.8 s | 354, 2.7 s | 358 |
+| 3 | | 357, 5.5 s | 367, 3.6 s | 372 |
+
+These are of a prototype, whose node refused the walk. As shipped, seeds 0 to 10 have 98 to 100% of the goodput with a stopped node, and seed 0 has 366 and 3.5 s.
+The longest transfer has a median of 3.7 s. But seeds 5, 6 and 10 take 6.8, 5.9 and 6.5 s, where 5.67 s are allowed, and stay as a test that is expected to fail.
+With an executor for each rank, seed 4 takes 5.70 s.
+
+**Still open.** `slow_node(8, 10)` fails with one executor. Whenever the queue has drained, the node serves a reload, which takes 1.7 s and so sets the p99.
+To pass, a node would have to refuse work that it has room for, because it was once faster. And lapsed turns give no sample of the rate,
+so the old rate is believed for seconds, and one replica alone cannot show that the link is the node's.

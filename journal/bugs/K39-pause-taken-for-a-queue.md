@@ -28,3 +28,10 @@ echoes, for the writes that wait in the node's backlog. Both keep promise 2, so 
 
 Since every rank sends the verdict (K10), a node gets eight where it got one. With the capacity that the simulated node had before, 1,980
 frames a second, it is offered 2,400 with no fault at all. That run peaks at 1.12 (1.18 before), and stays as a test that is expected to fail.
+
+## A claim on every new link
+
+With one executor for all ranks, seed 0 peaked at 1.105, just after a restart of 0.3 s. That second had 166 transfers, 16 new connections and 13 claims,
+against a usual 176 messages. A new link learned only from its first answer that it may send slices without a turn, so its first offload took two requests.
+The node's greeting now says so. With one executor, seeds 0 to 11 peak at 1.05 to 1.09, and seed 0 at 1.076, before its first fault.
+Those twelve seeds were not run again with an executor for each rank.

@@ -3,6 +3,7 @@
 from statistics import mean, median
 
 import pytest
+from cluster import together_and_apart
 
 from simulation import bugs
 from simulation.checks import Violation
@@ -15,6 +16,8 @@ from simulation.overload import (
     work_beside_a_slow_node,
 )
 
+K29 = pytest.mark.xfail(reason="K29", strict=True, raises=(AssertionError, Violation))
+
 
 def missed(targets):
     return [line for line, met in targets.items() if not met]
@@ -22,6 +25,7 @@ def missed(targets):
 
 @pytest.mark.slow
 @pytest.mark.timeout(300)
+@together_and_apart
 def test_a_flapping_node_gets_no_storm_and_is_soon_used_again():
     result = flap(replicas=24, seed=0)
     assert result.peak_load <= MAX_LOAD
@@ -59,20 +63,29 @@ def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "factor"), [(8, 10), (16, 10)])
+@pytest.mark.parametrize("rank_layout", [pytest.param("together", marks=K29), "apart"])
 def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
     assert not missed(slow_node(ranks, factor))
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="K29", strict=True, raises=(AssertionError, Violation))
+@K29
 def test_a_slow_node_costs_no_more_than_a_stopped_one_whatever_the_seed():
     assert not any(missed(slow_node(1, 3, seed)) for seed in range(12))
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
+@together_and_apart
 def test_a_slow_node_costs_other_work_no_more_than_a_stopped_one(ranks, factor):
     assert not missed(work_beside_a_slow_node(ranks, factor))
+
+
+@pytest.mark.slow
+@K29
+@pytest.mark.parametrize("rank_layout", ["together"])
+def test_a_slow_node_admits_no_more_than_it_can_move_in_time_whatever_the_seed():
+    assert not any(missed(work_beside_a_slow_node(8, 10, seed)) for seed in (5, 6, 10))
 
 
 def test_reloads_get_most_of_a_link_that_offloads_would_fill():

@@ -346,6 +346,7 @@ class Reach(Tagged, tag=13):
     map_version: int = 0  # the node's
     marks: list[int] = []  # the blocks that a `Mark` has named, held or not
     on_disk: bool = False  # some of the HELD blocks are not in memory
+    jammed: bool = False  # it sheds reloads and has a long queue, so the blocks are out of reach
 
 
 class Working(Tagged, tag=14):

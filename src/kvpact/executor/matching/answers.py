@@ -124,7 +124,7 @@ class Answers:
         self.holders: list[Question] = []  # whose answers count, and have some block
         self.drawn_homes: set[int] = set()  # where this chain is to read a viral prefix
         self.arriving: set[bytes] = set()
-        self.any_pending = False  # in any answer so far
+        self.any_pending = self.any_jammed = False  # in any answer so far
         self.marked: set[Marked] = set()  # the fork points that either home of their run knows
         # Where runs can begin, whether or not there is a fork point.
         self._given_heads = {0, *range(self.first_boundary, len(hashes), self.groups.run_blocks)}
@@ -167,6 +167,8 @@ class Answers:
         return position + run_blocks - (position - self.first_boundary) % run_blocks
 
     def add(self, question: Question, reach: Reach | None) -> None:
+        if reach and reach.jammed:  # a hit would be shed every time; a miss is stored elsewhere
+            self.any_jammed, reach = True, None
         question.answered, question.reach = True, reach
         if reach is None:
             return

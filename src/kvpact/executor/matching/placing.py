@@ -46,7 +46,8 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     pieces = [(question.place, stop - start) for question, start, stop in sources]
     new_pieces, tail = _place_rest(answers)
     silent = [q for q in answers.questions if q.is_unsure and not q.spare and q.bears_on(hits)]
-    miss = cut_short or (codes.NODE_UNHEALTHY if silent else codes.ABSENT)
+    unreached = codes.OVERLOADED if answers.any_jammed else codes.NODE_UNHEALTHY
+    miss = cut_short or (unreached if silent else codes.ABSENT)
     stamps = b"".join([question.stamps(start, stop) for question, start, stop in sources])
     plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss, stamps)
     if plan.pieces:

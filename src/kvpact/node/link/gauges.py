@@ -168,6 +168,12 @@ class Path:
         if flying_bytes > size_bytes and took_s > 0:
             self._best[0] = max(self._best[0], size_bytes / took_s)
 
+    def slowed(self, took_s: float) -> None:
+        """Several replicas' turns are late, and none has passed them, so this is now the usual
+        time. Were it learned little by little, turn after turn would lapse and make room for more,
+        and the link would never seem full."""
+        self._turn_s = max(self._turn_s, min(took_s, LINK_MEMORY_S))
+
     def wants_round_trip(self, now: float) -> bool:
         """Ask when the link is empty. If so, the caller times one and gives it to `echoed`."""
         wanted = now - self._timed_s >= TICK_S

@@ -143,6 +143,11 @@ class Turns:
         return self._demand.overloaded
 
     @property
+    def is_jammed(self) -> bool:
+        """Whether it is overloaded, and shedding has not kept its queue short."""
+        return self.overloaded and self.wait_s > SHORT_WAIT_S
+
+    @property
     def unasked_bytes(self) -> int:
         """How much one rank may have in flight without a turn, which saves it a round trip."""
         return 0 if self._queue or self._crowded_s is not None else self.path.turn_bytes
@@ -286,6 +291,8 @@ class Turns:
             # The link also seems idle if it has become slower, but the replicas are then even.
             elsewhere = replicas.uneven and path.spare_s(meanwhile_bytes, took_s) > IDLE * took_s
             path.arrived(turn.size_bytes, turn.flying_bytes, took_s, turn.lapsed, elsewhere)
+            if turn.lapsed and any(j.lapsed and j.link is not link for j in self.jobs.values()):
+                path.slowed(took_s)
         if not turn.lapsed:
             self._arrived_from_s = max(self._arrived_from_s, turn.granted_s)
 

@@ -21,6 +21,7 @@ from kvpact.node.serve.paging import PagedGet
 from kvpact.node.serve.verdict_wait import VerdictWait
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
+    HELD,
     MAX_OPEN_REQUESTS,
     PENDING,
     SUCCESSOR_BYTES,
@@ -101,6 +102,7 @@ class Reloads:
         reach.offload_wait_s, reach.reload_wait_s = node.offload_wait_s, node.outbound.wait_s
         reach.arriving = sorted(tags & node.inbound.jobs.keys())
         reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
+        reach.jammed = node.outbound.is_jammed and HELD in held and not reach.pending
         self._channel.send(reach)
         if reach.pending:
             self._await_verdicts(walk, order, partial(self._walk_again, walk, reach, order))
