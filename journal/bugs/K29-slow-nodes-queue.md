@@ -49,9 +49,9 @@ but it would then miss behind any long transfer, which is K37.
 | 2 | | 339, 4.8 s | 354, 2.7 s | 358 |
 | 3 | | 357, 5.5 s | 367, 3.6 s | 372 |
 
-These are of a prototype, whose node refused the walk. As shipped, seeds 0 to 10 have 98 to 100% of the goodput with a stopped node, and seed 0 has 366 and 3.5 s.
-The longest transfer has a median of 3.7 s. But seeds 5, 6 and 10 take 6.8, 5.9 and 6.5 s, where 5.67 s are allowed, and stay as a test that is expected to fail.
-With an executor for each rank, seed 4 takes 5.70 s.
+These are of a prototype, whose node refused the walk. As shipped, seeds 0 to 11 have 98 to 100% of the goodput with a stopped node, and seed 0 has 366 and 3.5 s.
+The longest transfer has a median of 3.6 s. But seeds 5, 6 and 10 take 6.8, 5.9 and 6.5 s, where 5.67 s are allowed, and stay as a test that is expected to fail.
+With an executor for each rank, all twelve keep their goodput, but seeds 2 and 4 take 7.0 and 5.70 s. Before, those two took 6.1 and 3.0 s, and missed the goodput.
 
 **Still open.** `slow_node(8, 10)` fails with one executor. Whenever the queue has drained, the node serves a reload, which takes 1.7 s and so sets the p99.
 To pass, a node would have to refuse work that it has room for, because it was once faster. And lapsed turns give no sample of the rate,

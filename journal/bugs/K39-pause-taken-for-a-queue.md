@@ -34,4 +34,4 @@ frames a second, it is offered 2,400 with no fault at all. That run peaks at 1.1
 With one executor for all ranks, seed 0 peaked at 1.105, just after a restart of 0.3 s. That second had 166 transfers, 16 new connections and 13 claims,
 against a usual 176 messages. A new link learned only from its first answer that it may send slices without a turn, so its first offload took two requests.
 The node's greeting now says so. With one executor, seeds 0 to 11 peak at 1.05 to 1.09, and seed 0 at 1.076, before its first fault.
-Those twelve seeds were not run again with an executor for each rank.
+With an executor for each rank, only seeds 0 to 4 were run again. Seed 1 still fails, and the others pass.
