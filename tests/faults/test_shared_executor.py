@@ -1,5 +1,6 @@
 """The ranks of one machine share an executor process, which outlasts the loss of any part."""
 
+import asyncio
 import os
 import random
 import select
@@ -19,6 +20,7 @@ from proxy import DOWN, Proxy
 from writes import new_keys
 
 from kvpact import Namespace, ReplicaError
+from kvpact.aio import AsyncExecutor
 from kvpact.client.descriptors import Locker, leaves_last
 from kvpact.executor.keeper import meeting
 from kvpact.linux import memfd_create
@@ -200,6 +202,35 @@ def test_an_executor_that_freezes_after_all_keepers_have_died_is_replaced(cluste
     round_trip(replica)
     os.kill(pid, signal.SIGSTOP)
     assert_recovers_in_time(replica, pid)
+
+
+def freeze_with_no_keeper(rank):
+    pid = executor_of(rank)
+    os.kill(keeper := keeper_of(rank), signal.SIGKILL)
+    os.waitid(os.P_PID, keeper, os.WEXITED | os.WNOWAIT)
+    os.kill(pid, signal.SIGSTOP)
+
+
+@pytest.mark.cores(2)
+def test_an_awaited_call_ends_though_its_executor_freezes_with_no_keeper(cluster):
+    async def look_up(rank):
+        async with AsyncExecutor(rank) as executor:
+            freeze_with_no_keeper(rank)
+            call = asyncio.create_task(executor.lookup(new_keys(1)))
+            return (await asyncio.wait([call], timeout=VERDICT_S))[0]
+
+    assert asyncio.run(look_up(*cluster.replica(1).ranks))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K411")
+def test_fileno_wakes_a_rank_whose_executor_freezes_with_no_keeper(cluster):
+    (rank,) = cluster.replica(1).ranks
+    freeze_with_no_keeper(rank)
+    call, due_s = rank.lookup(None, new_keys(1)), time.monotonic() + VERDICT_S
+    completions = []
+    while not completions and select.select([rank], [], [], max(due_s - time.monotonic(), 0))[0]:
+        completions = rank.poll()
+    assert [completion.submission for completion in completions] == [call]
 
 
 @pytest.mark.cores(2)
