@@ -40,7 +40,7 @@ cut leaves each *sector* old or new. If a drive garbles one, a check fails and t
 On Linux a failed `fdatasync` forgets the writes, and the next one succeeds. So a failed commit ends its region. A failed write only
 skips that block's space, and a failed start of a region skips its cells, so one bad sector cannot stop a drive for good.
 
-A drive that is opened with another capacity starts empty, as a data directory does. If the new capacity does not fit, nothing is lost.
+A node refuses to start with a drive of another capacity, since `256MB` for `256MiB` once emptied one. A drive that answers only after the start is emptied in that case. If the new capacity does not fit, nothing is lost.
 
 ## The worker
 

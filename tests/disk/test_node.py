@@ -205,6 +205,16 @@ def test_a_generation_that_is_only_on_disks_is_listed_until_it_is_retired(cluste
     assert main(listing) == 0 and '"blocks"' not in capsys.readouterr().out
 
 
+def test_another_disk_capacity_is_refused_and_loses_nothing(cluster):
+    root = quiet_folder(cluster)
+    stop(cluster.node("1MiB", *disk_flags(root, capacity="16MiB")))
+    before = subprocess.check_output("cksum kvpact.*", shell=True, cwd=root)
+    mistaken = cluster.add_node("1MiB", *disk_flags(root, capacity="16MB"))
+    advised = refusal(mistaken).partition("--disk-capacity ")[2].partition(",")[0]
+    assert subprocess.check_output("cksum kvpact.*", shell=True, cwd=root) == before
+    cluster.node("1MiB", *disk_flags(root, capacity=advised))
+
+
 def test_a_mix_of_nodes_folders_is_refused_and_left_alone(cluster):
     root = quiet_folder(cluster)
     for name in "ab":

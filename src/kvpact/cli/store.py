@@ -167,7 +167,8 @@ def run(arguments: argparse.Namespace) -> None:
         from kvpact.metrics.server import serve_scrapes
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
-    mounts = Mounts([Path(path).expanduser() for path in arguments.disk], loop.call_from_thread)
+    folders = [Path(path).expanduser() for path in arguments.disk]
+    mounts = Mounts(folders, disk_options[0] if disk_options else 0, loop.call_from_thread)
     disks_id = only_id(mounts.ids)
     volume: Volume
     upgrade(data_dir, name, old_store)

@@ -35,7 +35,9 @@ class DriveFile(ExitStack):
             try:
                 fcntl.flock(self._cached, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                raise ValueError(f"{self.name} is in use; give each drive its own folder") from None
+                raise ValueError(
+                    f"{self.name} is in use; stop its node, or give each drive its own folder"
+                ) from None
             with suppress(OSError):  # not every file system has it
                 self._direct = self._open(os.O_DIRECT)
             os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_RANDOM)

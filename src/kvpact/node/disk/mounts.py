@@ -23,8 +23,13 @@ log = logging.getLogger(__name__)
 
 
 class Mounts:
-    def __init__(self, folders: Sequence[Path], post: Callable[[Callable[[], None]], None]) -> None:
-        """Raises ValueError for a folder that is not this node's to use."""
+    def __init__(
+        self,
+        folders: Sequence[Path],
+        capacity_bytes: int,
+        post: Callable[[Callable[[], None]], None],
+    ) -> None:
+        """Raises ValueError for a folder that is not this node's to use, or of another size."""
         self.ports = [
             Port(
                 str(path), cache(partial(DriveFile, path)), Workers(str(path), MOST_CALLS, post).run
@@ -35,7 +40,7 @@ class Mounts:
         self.records: list[Record] = []
         findings = {port: Future[_Finding]() for port in self.ports}
         for port, finding in findings.items():
-            port.run(partial(_survey, port, finding), lambda _: None)
+            port.run(partial(_survey, port, capacity_bytes, finding), lambda _: None)
         wait(findings.values(), SURVEY_S)
         for port, finding in findings.items():
             try:
@@ -50,9 +55,14 @@ class Mounts:
                 self.ids[port.name] = node_id
 
 
-def _survey(port: Port, finding: Future[_Finding]) -> None:
+def _survey(port: Port, capacity_bytes: int, finding: Future[_Finding]) -> None:
     try:
         label = read_label(device := port.open())
+        if label and label.capacity_bytes != capacity_bytes:
+            raise ValueError(
+                f"{device.name} was made with another capacity; give --disk-capacity "
+                f"{label.capacity_bytes}, or remove that file to start the drive empty"
+            )
         finding.set_result((label.node_id if label else b"", device.read_log()[0]))
     except (OSError, ValueError) as error:
         finding.set_exception(error)
