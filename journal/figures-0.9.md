@@ -90,6 +90,23 @@ The violations of `tiny` were all of the rule `failed`; the one example shown wa
 
 Beside the 2 MiB runs, a72ce54 replayed the trace without a disk on 8 cores. It hit 9.4%, with 72% of its reloads on time, and no violation.
 
+## The same rows again
+
+One run each at bae4c31, on a third VM, whose cores waited 2% of their time. The two trace rows had 8 cores each. Beside them `tiny --seconds 7`,
+and then `node-loop --seconds 5`, had the other 16.
+
+| Row | Blocks stored or hit a second | Stored | Hit | Hit on time | Reload p99, ms | Violations |
+|---|---|---|---|---|---|---|
+| `trace-25` | 9,751 | 100% | 20.8% | 19.6% | 51 | 0 |
+| `trace-50x` | 9,780 | 100% | 34.7% | 30.1% | 88 | 0 |
+| `tiny` at 4,500 | 3,628 | 84% | 82% | 0% | 955 | 0 |
+| At 6,000 | 3,520 | 58% | 55% | 0% | 668 | 218 |
+| At 13,500 | 3,395 | 22% | 23% | 0% | 1,408 | 1,686 |
+| At 27,000 | 1,890 | 7% | 3% | 0% | 2,600 | 1,581 |
+
+All violations were of the rule `failed`, and each run's example was a match refused as overloaded.
+A node's loop served 137 chats a second at 640 KiB with one node, and 68 with four, at 98% and 92% hits. At 4 KiB it served 826 and 362, and all hit.
+
 ## Rows taken earlier
 
 | Row | Target | Figure | Method |
