@@ -243,6 +243,16 @@ def test_a_rank_whose_own_keeper_is_frozen_joins_the_next_executor_when(cluster,
     assert_recovers_in_time(replica, pid)
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="K412")
+def test_calls_end_in_time_when_the_executor_and_all_keepers_but_one_freeze(cluster):
+    replica = cluster.replica(8)
+    pid = executor_of(*replica.ranks)
+    for keeper in sorted(set(map(keeper_of, replica.ranks)) - {os.getpgid(pid)})[1:]:
+        os.kill(keeper, signal.SIGSTOP)
+    FAULTS["both freeze"](pid)
+    assert_recovers_in_time(replica, pid)
+
+
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_no_keeper_is_needed_while_the_executor_is_well(cluster, number):
     replica = cluster.replica(3)
