@@ -107,6 +107,14 @@ and then `node-loop --seconds 5`, had the other 16.
 All violations were of the rule `failed`, and each run's example was a match refused as overloaded.
 A node's loop served 137 chats a second at 640 KiB with one node, and 68 with four, at 98% and 92% hits. At 4 KiB it served 826 and 362, and all hit.
 
+`tiny` had been on time at 4,500 before, so it then ran alone for 5 s on 16 cores, in turn with a72ce54. But that fourth VM was starved too: its cores waited
+about as long as they ran. No reload was on time in either release, so **whether 0.9 keeps up with a72ce54's 4,500 is not settled.**
+
+| Commit | Goodput at 3,500 | At 4,500 | Violations a run; their rules were not kept |
+|---|---|---|---|
+| bae4c31 | 1,516; 2,324; 2,066 | 1,766; 1,509; 2,775 | 1,203-4,367 |
+| a72ce54 | No report in 17 s; 310; 296 | 347; 378; no report | 1-2 |
+
 ## Rows taken earlier
 
 | Row | Target | Figure | Method |
