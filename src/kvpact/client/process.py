@@ -213,6 +213,8 @@ class ExecutorProcess:
             if self._may_revive and (self._keeper.gone(0) or self._is_stranded()):
                 self._keeper.end_holders()
                 self._replace_keeper()
+            else:  # an executor that another rank has just killed runs while it exits
+                self._revive_s = time.monotonic() + TICK_S
 
     def _is_stranded(self) -> bool:
         """Whether the other ranks' keepers have had their chance, and of the executor and this
