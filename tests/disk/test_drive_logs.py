@@ -7,16 +7,18 @@ from disk.devices import NODE
 from disk.tiers import Rig
 from indexes import run_of
 
+from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
 from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol.revocations import retirement
+from kvpact.protocol.version import LEVEL
 from kvpact.timing import COMMIT_S, DRIVE_REST_S
 
 STORE, ENTRY = bytes(16), retirement(b"o" * 16)
 
 
 def logs_of_a_listed_node(rig, volume):
-    logs = Logs(rig.index, volume, b"", lambda *_: None)
+    logs = Logs(rig.index, volume, b"", lambda *_: None, Level(LEVEL))
     logs.keep_on(rig.tier)
     return logs
 

@@ -14,6 +14,7 @@ from raw import GENERATION, RawClient, block_id, is_retired, retire, revoke
 
 from kvpact.keys.identity import generation_id
 from kvpact.node.index.index import Index
+from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
 from kvpact.node.volume.saved_logs import RECORD_BYTES
 from kvpact.node.volume.volume import NoVolume
@@ -36,6 +37,7 @@ from kvpact.protocol.revocations import (
     withdrawal,
 )
 from kvpact.protocol.stamps import first_stamp
+from kvpact.protocol.version import LEVEL
 
 OLD, OLDER = generation_id("old"), generation_id("older")
 ONE, ANOTHER = store_id("one"), store_id("another")
@@ -213,7 +215,7 @@ def test_a_revocation_for_no_store_or_in_pieces_is_not_confirmed(cluster, greeti
 def opened(volume, own_store=b""):
     index = Index(1 << 20)
     store(index, BLOCKS, generation=OLD)
-    return index, Logs(index, volume, own_store, lambda *_: None)
+    return index, Logs(index, volume, own_store, lambda *_: None, Level(LEVEL))
 
 
 @pytest.mark.parametrize(("own_store", "obeys"), [(b"", True), (ONE, True), (ANOTHER, False)])

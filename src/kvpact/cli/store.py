@@ -132,6 +132,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.volume import NoVolume, Volume, only_id
     from kvpact.protocol.revocations import store_id
+    from kvpact.protocol.version import LEVEL, OLDEST_LEVEL
     from kvpact.timing import SUBMIT_S, TICK_S
 
     inherited.start_afresh()
@@ -172,11 +173,13 @@ def run(arguments: argparse.Namespace) -> None:
     disks_id = only_id(mounts.ids)
     volume: Volume
     upgrade(data_dir, name, old_store)
+    level = OLDEST_LEVEL if location else LEVEL  # a member learns its store's before it serves
     if data_dir:
         with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(
-                data_dir, capacity_bytes, mounts.ids, Detacher().watch
+                data_dir, capacity_bytes, mounts.ids, Detacher().watch, level
             )
+        level = directory.level
         region, index = directory.region, Index(capacity_bytes, directory.ledger)
         index.restore(directory.saved)
         keep_few_pages_mapped(region)
@@ -194,8 +197,10 @@ def run(arguments: argparse.Namespace) -> None:
     own_store = store_id(location.scope) if location else b""
     disks = disk_options and Disks(volume.id, *disk_options, mounts.ports, mounts.records)
     node = Node(
-        network, listener, region, index, network.clock, addresses, volume, own_store, disks
+        network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
     )
+    if directory:
+        node.level.mark_with(directory.mark_level)
     if location:
         lasting_id = volume.id if directory or disks else b""
         agent = Agent(location, node, network, advertised, lasting_id, directory, old_etcd.upgrade)

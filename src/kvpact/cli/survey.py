@@ -34,6 +34,7 @@ class NodeStatus(Struct):
     rates: dict[str, float] | None = None  # a second, since the last look
     stats: dict[str, float | None] | None = None
     id: str | None = None  # of its directory, in a store in etcd
+    release: str | None = None
 
 
 class StoreStatus(Struct):
@@ -174,4 +175,5 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
         node = structs.replace(node, health="overloaded", cause=cause)
     elif node.health == "ok" and disk_trouble:
         node = structs.replace(node, health="degraded", cause=disk_trouble)
-    return structs.replace(node, fill=fill, rates=rates, stats=counters)
+    release = counters.pop("release")
+    return structs.replace(node, fill=fill, rates=rates, stats=counters, release=release)

@@ -23,6 +23,7 @@ from kvpact.cluster.map.storemap import MapId, StoreMap, Volume
 from kvpact.cluster.timing import CALL_TIMEOUT_S
 from kvpact.keys.identity import ID_BYTES
 from kvpact.protocol.revocations import retirement
+from kvpact.protocol.version import LEVEL
 
 MAP, NODES, DRAIN, RETIRED = "map", "nodes/", "drain/", "retired/"
 UNHEARD = b"unheard"  # a drained node may still be serving
@@ -104,4 +105,5 @@ def _converted(
         old.since,
         absent=tuple(map(volume, sorted(absent))),
         drained=tuple(map(volume, sorted(drains))),
+        first_level=LEVEL,
     )

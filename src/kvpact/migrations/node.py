@@ -8,7 +8,6 @@ loses nothing. Format 6 is today's without coded slices, and needs only a new he
 import logging
 import mmap
 import os
-import re
 import zlib
 from array import array
 from collections import Counter
@@ -40,6 +39,7 @@ from kvpact.node.volume.directory import (
     UNREADABLE,
     Header,
     Versioned,
+    renumber,
 )
 from kvpact.node.volume.folder import Folder
 from kvpact.node.volume.ledger import LEDGER_WORDS, RECORD_BLOCKS, Ledger, ledger_bytes
@@ -83,7 +83,7 @@ def _upgrade_directory(folder: Folder, address: str, old_store: OldStore | None)
     with suppress(*UNREADABLE):
         version = json.decode(text, type=Versioned).kvpact_data_version
     if version == PLAIN_FORMAT:
-        _renumber(folder, text)
+        _renumber(folder)
     elif 0 < version < PLAIN_FORMAT:
         # Without its header a directory has no blocks, but it still has its retirements.
         old = OldHeader(version, GRAIN_BYTES, address, os.urandom(ID_BYTES).hex())
@@ -104,16 +104,12 @@ def _failure(folder: Folder, error: OSError) -> OSError:
     return OSError(error.errno, message)
 
 
-def _renumber(folder: Folder, text: bytes) -> None:
-    """One digit changes, in place, so this cannot be torn and works on a full disk."""
-    if found := re.search(rb'"kvpact_data_version"\s*:\s*', text):
-        try:
-            with folder.open(HEADER) as file:
-                os.pwrite(file.fileno(), b"%d" % FORMAT_VERSION, found.end())
-                os.fsync(file.fileno())
-        except OSError as error:
-            raise _failure(folder, error) from None
-        log.info("upgraded %s from format %d", folder.path, PLAIN_FORMAT)
+def _renumber(folder: Folder) -> None:
+    try:
+        renumber(folder, FORMAT_VERSION)
+    except OSError as error:
+        raise _failure(folder, error) from None
+    log.info("upgraded %s from format %d", folder.path, PLAIN_FORMAT)
 
 
 def _convert(folder: Folder, old: OldHeader, old_store: OldStore | None) -> None:

@@ -31,6 +31,7 @@ DEADLINE: Final = 21  # the caller's deadline came first, so no node or peer is 
 WITHDRAWN: Final = 22  # within an executor only: a write that was `stored` is to be revoked
 REPEATED: Final = 23  # among executors only: all are to begin the offload again (`repeats.py`)
 MOVED: Final = 24  # from a node to an executor only: by the node's map, the block belongs elsewhere
+UNSUPPORTED: Final = 25  # the call has terms that the store cannot keep, or not before its upgrade
 
 
 def any_yes(codes: bytes | bytearray) -> bool:

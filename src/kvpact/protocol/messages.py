@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, ValidationError, msgpack
 from kvpact.keys.identity import ID_BYTES
 from kvpact.keys.layout_parts import MAX_PACKED_BYTES
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES
+from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 
 PURPOSE = "store node"
@@ -103,6 +104,7 @@ class ExecutorGreeting(Plain):
     serial: Serial
     store_id: Id
     origin: int = 0  # of its map, if it has one
+    level: int = OLDEST_LEVEL  # the highest that it speaks
 
     def encode(self) -> bytes:
         return FROM_EXECUTOR + msgpack.encode(self)
@@ -115,6 +117,8 @@ class NodeGreeting(Plain):
     process: Id  # new at every start
     log_sum: bytes = b""  # of its log for the caller's store
     unasked_bytes: int = 0  # as in `Answer`; or every new link would add a claim to a node's load
+    level: int = OLDEST_LEVEL  # the highest that it speaks
+    level_in_force: int = OLDEST_LEVEL
 
 
 class Tagged(Plain, tag=True):
@@ -535,6 +539,10 @@ class NodeStats(Struct, tag=11, array_like=True):
     # Estimates of the blocks that had to be stored again, and would have hit
     missed_for_space: int = 0  # with disks of twice the size
     missed_for_budget: int = 0  # with no limit on their writes
+    release: str = "0.9"
+    level: int = OLDEST_LEVEL  # as in `NodeGreeting`
+    level_in_force: int = OLDEST_LEVEL
+    older_links: int = 0  # open ones, from executors that speak only a lower level than the node
 
 
 HIT_RATIOS = {

@@ -16,6 +16,7 @@ from kvpact.sizes import MAX_KEYS
 ENTRY = struct.Struct(f"<Q{ID_BYTES}sQ")
 RETIREMENT = 1  # the subject is a generation's id
 WITHDRAWAL = 2  # the subject begins with an offload's first stamp; the number counts its blocks
+UPGRADE = 7  # no subject; the number is the level that is in force from now on
 PAGE_ENTRIES = 2048  # in one message
 MAX_ENTRIES = 1 << 20
 
@@ -32,6 +33,16 @@ def retirement(generation: bytes) -> bytes:
 def withdrawal(first_stamp: int, count: int) -> bytes:
     """Revokes the writes of one offload, wherever they have been copied to."""
     return ENTRY.pack(WITHDRAWAL, first_stamp.to_bytes(8, "little"), count)
+
+
+def upgrade_to(level: int) -> bytes:
+    return ENTRY.pack(UPGRADE, b"", level)
+
+
+def level_after(entries: Iterable[bytes]) -> int:
+    """The highest level that they put in force, or 0."""
+    found = map(ENTRY.unpack, entries)
+    return max((number for kind, _, number in found if kind == UPGRADE), default=0)
 
 
 def split_entries(packed: bytes) -> list[bytes]:

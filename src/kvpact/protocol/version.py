@@ -1,3 +1,16 @@
-"""Both ends of a link must speak the same version."""
+"""What lets neighbouring releases work together.
+
+Both ends of a link must have the same PROTOCOL_VERSION, which changes only if they cannot. All else
+is a matter of *levels*. A release that adds to the protocol or to the stored formats takes the next
+one. Each side's greeting, which is signed, says the highest that it speaks.
+
+A node also has a level *in force*, and stores nothing that a release of that level could not read.
+In an upgraded store that rises only with `kvpact upgrade`, so until then every node can go back.
+"""
 
 PROTOCOL_VERSION = 10
+
+RELEASE = "0.10.0"
+OLDEST_LEVEL = 10  # of release 0.9, whose greetings name none
+TERMS_LEVEL = 11  # a write may have terms, such as a tenant or an expiry
+LEVEL = 11

@@ -11,6 +11,7 @@ from kvpact.backends.task import Task
 from kvpact.keys.chains import WIDTH, Groups
 from kvpact.protocol.messages import ExecutorGreeting
 from kvpact.protocol.revocations import store_id
+from kvpact.protocol.version import LEVEL
 from kvpact.sizes import MIN_RANGES
 
 
@@ -48,7 +49,7 @@ class NativeBackend:
 
     def client(self, node: str) -> NativeClient:
         origin = self.maps.origin if self.maps else 0
-        greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin)
+        greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin, LEVEL)
         shared = self._context, self._occupants, self._ticking
         return NativeClient(node, greeting.encode(), *shared, checks_address=not self.maps)
 

@@ -40,7 +40,8 @@ from kvpact.protocol.messages import (
     Withdraw,
     Working,
 )
-from kvpact.protocol.revocations import ENTRY, split_entries
+from kvpact.protocol.revocations import ENTRY, level_after, split_entries
+from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
 MAX_IGNORED = 64  # they count towards the node's limit on open requests
@@ -56,6 +57,7 @@ class NodeLink(ABC):
     def __init__(self, node: str, introduction: bytes, context: Context) -> None:
         """`introduction` is what it greets the node with."""
         self.node = node
+        self.level = self.level_in_force = OLDEST_LEVEL  # the node's, as in `NodeGreeting`
         self.said_busy_s = -inf
         self.requests: dict[Batch, int] = {}  # their ids, until they end or are abandoned
         self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
@@ -133,6 +135,7 @@ class NodeLink(ABC):
             attempt.abandon()
         self._attempts, self._link = [winner], link
         self._unasked_bytes = said.unasked_bytes
+        self.level, self.level_in_force = said.level, said.level_in_force
         self._greeted(said)
 
     # Signs of life.
@@ -303,7 +306,9 @@ class NodeLink(ABC):
             raise ProtocolError("a page with a part of a revocation")
         if page.id == ANNOUNCEMENT_ID:
             self._unprompted = True
-            self._listener.revoked(self.node, split_entries(page.entries))
+            entries = split_entries(page.entries)
+            self.level_in_force = max(self.level_in_force, min(level_after(entries), self.level))
+            self._listener.revoked(self.node, entries)
         elif done := self._log_readers.pop(page.id, None):
             done(page)
 

@@ -12,6 +12,7 @@ from random import Random
 from msgspec import structs
 
 from kvpact.cluster.map.storemap import MAX_RANGES, Holding, MapId, StoreMap, Volume
+from kvpact.protocol.version import LEVEL
 from kvpact.sizes import MIN_RANGES
 
 RANGES_A_NODE = 24  # at least; so one range more or less changes a share by under 5%
@@ -38,7 +39,7 @@ def first_map(volumes: Collection[Volume], rng: Random) -> StoreMap:
         running += capacity
         owners += [index] * (ranges * running // total - len(owners))
     first = MapId(rng.getrandbits(64), 1, rng.getrandbits(32))
-    return StoreMap(first, members, tuple(owners), (1,) * ranges)
+    return StoreMap(first, members, tuple(owners), (1,) * ranges, first_level=LEVEL)
 
 
 def renumbered(old: StoreMap, after: int, rng: Random) -> StoreMap:

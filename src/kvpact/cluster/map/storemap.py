@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 from msgspec import DecodeError, Struct, convert, msgpack, structs
 
+from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.sizes import MIN_RANGES
 
 MAX_RANGES = 1 << 17  # the map must fit in one request to etcd
@@ -73,6 +74,7 @@ class StoreMap(Struct, frozen=True):
     absent: tuple[Volume, ...] = ()  # were evicted, and may return with their blocks
     drained: tuple[Volume, ...] = ()  # must hand over their blocks, leave and stay out
     unknown: dict[str, Any] = {}  # fields of a later release, which each new map keeps
+    first_level: int = OLDEST_LEVEL  # in force when the store was founded
 
     def __post_init__(self) -> None:
         count = len(self.owners)

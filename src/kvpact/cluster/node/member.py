@@ -196,6 +196,8 @@ class Member:
             self._latest = current.id
         self._map_id, self._packed_map = current.id, packed_map
         self._ranges.follow(current)
+        with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
+            self._logs.level.rise(current.first_level)
         name = self._record.volume.name
         is_in = name in names(current.members)
         self._was_in |= is_in

@@ -10,6 +10,7 @@ from kvpact.linux import descriptor_limit
 from kvpact.net.links import Link
 from kvpact.node.serve.identities import Use
 from kvpact.protocol.messages import Serial
+from kvpact.protocol.version import LEVEL, OLDEST_LEVEL
 from kvpact.timing import IDLE_LINK_S
 
 MAX_CLIENTS = 1 << 16
@@ -23,6 +24,7 @@ class Client(ABC):
     def __init__(self, link: Link, store_id: bytes) -> None:
         self.link = link
         self.store_id = store_id  # empty if it has named none
+        self.level = OLDEST_LEVEL  # the highest that it is known to speak
         self.use: Use | None = None  # once it has named an identity
         self.asked_s: float | None = None  # when it last sent a request
         self.waiting = 0  # its requests that wait for a verdict
@@ -45,6 +47,7 @@ class Clients:
         self._crowded = False
         self._callers: dict[Client, bytes] = {}
         self._numbers: dict[bytes, dict[Client, int]] = {}  # of each caller's links
+        self.older_count = 0  # links of executors of an earlier release
 
     def __len__(self) -> int:
         return len(self._backlogs)
@@ -83,6 +86,7 @@ class Clients:
                 if number < serial.number:
                     other.link.close("its rank has opened a newer link")
             self._callers[client] = serial.caller
+            self.older_count += client.level < LEVEL
             self._numbers.setdefault(serial.caller, {})[client] = serial.number
         self._backlogs[client] = 0
         self._silent[client] = None
@@ -91,6 +95,7 @@ class Clients:
         self._backlog_bytes -= self._backlogs.pop(client)
         self._silent.pop(client, None)
         if caller := self._callers.pop(client, None):
+            self.older_count -= client.level < LEVEL
             del self._numbers[caller][client]
             if not self._numbers[caller]:
                 del self._numbers[caller]

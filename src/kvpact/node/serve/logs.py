@@ -18,10 +18,11 @@ from collections.abc import Callable, Iterable
 from kvpact.node.disk.seam import Record
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
+from kvpact.node.serve.level import Level
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
 from kvpact.protocol.messages import LogPage
-from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log
+from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
 
 log = logging.getLogger(__name__)
 
@@ -33,11 +34,12 @@ class Logs:
         volume: Volume,
         own_store: bytes,
         announce: Callable[[bytes, LogPage], None],
+        level: Level,
     ) -> None:
         """Puts the saved ones in force. `own_store` is empty for a listed node.
         `announce` passes a store's new entries to its ranks, which can then refill any node."""
         self._index, self._volume, self._announce = index, volume, announce
-        self._own_store = own_store
+        self._own_store, self.level = own_store, level
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._by_store = {
@@ -45,7 +47,9 @@ class Logs:
             for store, entries in volume.logs.items()
             if not own_store or store == own_store
         }
-        index.revoke([entry for each in self._by_store.values() for entry in each.entries])
+        saved = [entry for each in self._by_store.values() for entry in each.entries]
+        index.revoke(saved)
+        level.rise(level_after(saved))
         self._of_address: SavedLogs | None = None
         self._left_here: dict[bytes, list[bytes]] = {}  # by earlier nodes at the address, by store
 
@@ -100,6 +104,7 @@ class Logs:
         self._index.revoke(new)
         try:
             self._volume.append_log(store_id, new)
+            self.level.rise(level_after(new))
         except OSError as error:
             log.error("cannot save a revocation, so it is not confirmed: %s", error)
             return False

@@ -15,6 +15,7 @@ from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.identities import Uses
+from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Member
 from kvpact.node.serve.session import Desk, Session
@@ -31,6 +32,7 @@ from kvpact.protocol.messages import (
     NodeGreeting,
     NodeStats,
 )
+from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, RELEASE
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 
 MAX_PEER_MESSAGE_BYTES = 1 << 20  # from another node of its map, which hands blocks over
@@ -70,9 +72,11 @@ class Node:
         volume: Volume | None = None,
         store_id: bytes = b"",
         disks: Disks | None = None,
+        level: int = LEVEL,
     ) -> None:
         """`clock` goes on through pauses of the process, unlike the loop's.
-        `store_id` is for a node in a map, which serves no other store. Call `join` next."""
+        `store_id` is for a node in a map, which serves no other store. Call `join` next.
+        `level` is in force until its log or its map names a higher one."""
         lead_s = network.date() - clock()
         # It begins at the date, so that the times of writes outlast a reboot.
         self.clock: Callable[[], float] = lambda: clock() + lead_s
@@ -80,7 +84,8 @@ class Node:
         self._process = network.rng.randbytes(ID_BYTES)
         self._volume = volume or NoVolume(self._process)
         self._store_id = store_id
-        self.logs = Logs(index, self._volume, store_id, self._announce)
+        self.level = Level(level)
+        self.logs = Logs(index, self._volume, store_id, self._announce, self.level)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self.context = Context(network, region, index, self.clock)
         self._desk = Desk(self.logs, Uses(), self.stats)
@@ -160,6 +165,8 @@ class Node:
     def stats(self) -> NodeStats:
         stats, context = self.index.snapshot(), self.context
         stats.connections = len(context.clients)
+        stats.release, stats.level, stats.level_in_force = RELEASE, LEVEL, self.level.in_force
+        stats.older_links = context.clients.older_count
         stats.obstacle = context.member.trouble if context.member else ""
         stats.uptime_s = self.clock() - self._started_s
         inbound, outbound = context.inbound, context.outbound
@@ -195,13 +202,16 @@ class Node:
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
         log_sum = self.logs.for_new_caller(store_id).sum
         unasked_bytes = self.context.inbound.unasked_bytes
-        return msgpack.encode(NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes))
+        own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
+        own.level, own.level_in_force = LEVEL, self.level.in_force
+        return msgpack.encode(own)
 
     def _opened(self, link: Link, greeting: bytes) -> None:
         store_id, executor = _caller_of(greeting)
         session = link.handler = Session(self.context, self._desk, link, store_id)
         is_peer = self._store_id and store_id and not executor
         link.max_message = MAX_PEER_MESSAGE_BYTES if is_peer else MAX_MESSAGE_BYTES
+        session.level = executor.level if executor else OLDEST_LEVEL
         self.context.clients.add(session, executor.serial if executor else None)
 
     def _announce(self, store_id: bytes, page: LogPage) -> None:

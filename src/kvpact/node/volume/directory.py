@@ -19,6 +19,7 @@ All files have mode 0600.
 import errno
 import logging
 import os
+import re
 from array import array
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack, suppress
@@ -47,9 +48,11 @@ from kvpact.node.volume.ledger import (
 )
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
 from kvpact.node.volume.volume import only_id
+from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import format_size
 
-FORMAT_VERSION = 7
+FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8}  # by the level in force
+FORMAT_VERSION = FORMATS[LEVEL]
 HEADER, BLOCKS, LEDGER, DIGEST, LOG = FILES = (
     "kvpact.json",
     "kvpact.blocks",
@@ -78,10 +81,19 @@ class Header(Versioned):
         folder.replace(HEADER, msgspec.json.encode(self) + b"\n")
 
 
+def renumber(folder: Folder, version: int) -> None:
+    """One digit changes, in place, so this cannot be torn and works on a full disk."""
+    if found := re.search(rb'"kvpact_data_version"\s*:\s*', folder.read(HEADER, MAX_HEADER_BYTES)):
+        with folder.open(HEADER) as file:
+            os.pwrite(file.fileno(), b"%d" % version, found.end())
+            os.fsync(file.fileno())
+
+
 class DataDirectory(ExitStack):
     """Locks the directory, and resumes from it or starts it afresh."""
 
     id: bytes
+    level: int
     earlier_address: str
     region: Region
     ledger: Ledger
@@ -94,11 +106,13 @@ class DataDirectory(ExitStack):
         capacity_bytes: int,
         disk_ids: Mapping[str, bytes] = {},
         watch: Callable[[Region], None] = lambda _: None,
+        first_level: int = LEVEL,
     ) -> None:
         """`disk_ids` are those on the node's disks, by folder. It takes theirs, or must have it.
-        `watch` gets each mapping before anything is written to it."""
+        `watch` gets each mapping before anything is written to it.
+        `first_level` is that of a new directory."""
         super().__init__()
-        self.path = path
+        self.path, self.level = path, first_level
         self._watch = watch
         self._capacity_bytes = capacity_bytes
         self._sizes = {
@@ -128,6 +142,12 @@ class DataDirectory(ExitStack):
         """Synced. Raises OSError."""
         self._saved_logs.append_log(store_id, entries)
 
+    def mark_level(self, level: int) -> None:
+        """Synced. Raises OSError."""
+        if level > self.level:
+            renumber(self._folder, FORMATS[level])
+            self.level = level
+
     def read_note(self, name: str) -> bytes:
         return self._folder.read(f"kvpact.note-{name}")
 
@@ -148,11 +168,12 @@ class DataDirectory(ExitStack):
             self.saved = self._resume(header, log_file)
             log.info("resuming with %d blocks from %s", self.saved.blocks, self.path)
         except Unproven as why:
-            header = header or Header(FORMAT_VERSION, node_id.hex(), 0)
+            header = header or Header(FORMATS[self.level], node_id.hex(), 0)
             self._start_afresh(header, log_file)
             self.saved = Saved(array("I"), 0, inf)
             log.warning("starting empty in %s: %s", self.path, why)
         self.id, self.earlier_address = bytes.fromhex(header.id), header.earlier_address
+        self.level = min(n for n in FORMATS if FORMATS[n] == header.kvpact_data_version)
         self._saved_logs = SavedLogs(log_file, spare_path(header.id))
         self.logs = self._saved_logs.logs
         self.region = self._map(BLOCKS)
@@ -162,7 +183,7 @@ class DataDirectory(ExitStack):
         text = self._folder.read(HEADER, MAX_HEADER_BYTES)
         try:
             version = msgspec.json.decode(text, type=Versioned).kvpact_data_version
-            if version == FORMAT_VERSION:
+            if version in FORMATS.values():
                 return msgspec.json.decode(text, type=Header)
         except UNREADABLE:
             if text and not any(map(self._folder.status, FILES[1:])):
