@@ -43,6 +43,7 @@ def _add_cluster(group: argparse._ArgumentGroup) -> None:
         help="deal each replica's ranks to this many staged machines; default 1",
     )
     add("--store-nodes", type=count(1, 1024), default=4, metavar="N", help="default 4")
+    add("--racks", type=count(1, 1024), metavar="N", help="deal the nodes to this many racks")
     add("--capacity", type=size, metavar="SIZE", help="of a node; default 1GiB")
     add("--slice-bytes", type=slice_size, default=2 << 20, metavar="SIZE", help="default 2MiB")
     add(

@@ -71,6 +71,8 @@ class Layout:
             node_addresses, rank_addresses = spread_addresses(plan, plan.spread)
         else:
             node_addresses = self._free_addresses(0 if plan.store else plan.store_nodes)
+            if plan.racks:
+                node_addresses.sort()  # so that a rack's addresses are consecutive
             for index in self._node_hosts:
                 if ("node", index) not in self._relayed:
                     (node_addresses[index],) = self._on_host(index, 1)
@@ -172,6 +174,8 @@ class Layout:
                 flags = [word.replace("{node}", str(index)) for word in self.plan.store_options]
                 storage = self._store.enter_context(Storage(self.plan, index, flags, self._context))
                 flags += storage.flags
+                if self.plan.racks:
+                    flags += ["--rack", f"rack-{self.plan.rack_of(index)}"]
                 if self.etcd:
                     flags += ["--join", self._store_for("node", index)]
                 if not self.plan.valkey and (self.etcd or listen != address):

@@ -87,9 +87,11 @@ def plan_from(args: argparse.Namespace) -> Plan:
         disk_capacity_bytes=args.disk_capacity or 0,
         disk_write_share=args.disk_write_share or 1.0,
         disk_dir=args.disk_dir and str(Path(args.disk_dir).expanduser()),
+        racks=args.racks or 0,
     )
     validate_machines(plan)
     _validate_disks(args)
+    _validate_racks(plan)
     _validate_links(args, plan)
     if args.faults is not None:
         plan = msgspec.structs.replace(plan, faults=read_schedule(args.faults, plan, args.seed))
@@ -111,6 +113,13 @@ def _validate_disks(args: argparse.Namespace) -> None:
         raise HarnessError("--disk-capacity is for the kvpact nodes that the run starts")
     if args.disk_dir and not Path(args.disk_dir).expanduser().is_dir():
         raise HarnessError(f"--disk-dir {args.disk_dir} is no folder")
+
+
+def _validate_racks(plan: Plan) -> None:
+    if plan.racks and (plan.store or plan.valkey):
+        raise HarnessError("--racks is for the kvpact nodes that the run starts")
+    if plan.racks > plan.store_nodes:
+        raise HarnessError(f"--racks is at most the number of nodes, {plan.store_nodes}")
 
 
 def _link(args: argparse.Namespace, mbit: float | None) -> Link | None:

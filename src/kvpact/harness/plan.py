@@ -125,6 +125,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     disk_capacity_bytes: int = 0  # of one node
     disk_write_share: float = 1.0  # of a node's new bytes, that its disk may take
     disk_dir: str | None = None  # in which the run makes a folder for its disks
+    racks: int = 0  # each has a stretch of the nodes; 0 if they name none
 
     @property
     def machines(self) -> list[str]:
@@ -161,6 +162,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def on_valkey(self) -> bool:
         return bool(self.valkey) or isinstance(self.named_store, ValkeyStore)
+
+    def rack_of(self, node: int) -> int:
+        return node * self.racks // self.store_nodes
+
+    def nodes_in(self, rack: int) -> list[int]:
+        return [node for node in range(self.store_nodes) if self.rack_of(node) == rack]
 
     def machine_ranks(self, replica: int, rank: int) -> list[int]:
         """The ranks that share this one's machine, and so its executor."""

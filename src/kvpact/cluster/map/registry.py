@@ -41,6 +41,7 @@ class Record(Struct, frozen=True):
     formerly: str = ""  # its directory's name in a map by addresses
     report: Report = Report()
     has_read_log: bool = False  # of etcd
+    rack: str = ""
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,7 @@
 """Fault schedules: read from text, or drawn from a seed.
 
-A line is `SECONDS ACTION TARGET [NAME=VALUE ...]`, as in `5 pause node:2 for=3`.
+A line is `SECONDS ACTION TARGET [NAME=VALUE ...]`, as in `5 pause node:2 for=3`. The target
+`rack:2` stands for all the nodes of that rack, at the same moment.
 """
 
 import math
@@ -75,6 +76,7 @@ def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
     if action not in ACTIONS:
         raise ValueError(f"unknown action {action!r}; there are {', '.join(ACTIONS)}")
     target, places = _parse_target(words[2], action, plan)
+    is_rack, target = target == "rack", "node" if target == "rack" else target
     options = _parse_options(words[3:], action, target)
     over_s = _seconds(options.pop("over", "0"))
     for_s = _seconds(options.pop("for")) if "for" in options else _default_for_s(action, target)
@@ -88,7 +90,8 @@ def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
                 f"the ranks of replica {index} share one machine, and have no link between them; "
                 "use from=store or --replica-machines"
             )
-        yield fault
+        for each in plan.nodes_in(index) if is_rack else [index]:
+            yield msgspec.structs.replace(fault, index=each)
 
 
 def _has_no_link(fault: Fault, plan: Plan) -> bool:
@@ -102,9 +105,10 @@ def _default_for_s(action: str, target: str) -> float | None:
 
 
 def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[int, int]]]:
-    match = _TARGET.fullmatch(word)
-    if not match or match[1] not in ACTIONS[action].targets:
-        forms = ", ".join(f"{target}:{_form(target)}" for target in ACTIONS[action].targets)
+    match, targets = _TARGET.fullmatch(word), ACTIONS[action].targets
+    targets += ("rack",) if "node" in targets else ()
+    if not match or match[1] not in targets:
+        forms = ", ".join(f"{target}:{_form(target)}" for target in targets)
         raise ValueError(f"{word!r} is no target for {action}; there are {forms}")
     target, indexes, ranks = match.groups()
     if (ranks is not None) != ("." in _form(target)):
@@ -112,6 +116,10 @@ def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[i
     group, count = "replica", plan.replicas
     if target in ("node", "disk"):
         group, count = "node", plan.store_nodes
+    if target == "rack":
+        if not plan.racks:
+            raise ValueError(f"{word!r} needs --racks")
+        group, count = "rack", plan.racks
     if target == "etcd":
         group, count = "etcd member", plan.etcd_members or MAX_ETCD_MEMBERS
     once_a_machine = ranks == "*" and target in ("executor", *SHARING_TARGETS)
@@ -125,7 +133,7 @@ def _parse_target(word: str, action: str, plan: Plan) -> tuple[str, list[tuple[i
 
 def _form(target: str) -> str:
     forms = {"node": "NODE", "etcd": "MEMBER", "leader": "REPLICA", "replica": "REPLICA"}
-    return forms.get("node" if target == "disk" else target, "REPLICA.RANK")
+    return (forms | {"disk": "NODE", "rack": "RACK"}).get(target, "REPLICA.RANK")
 
 
 def _choose(text: str, count: int, noun: str) -> range:
