@@ -209,8 +209,8 @@ def stripes_outlast_their_operation():
 def labels_are_ignored():
     """Calls with the same kind and keys are paired in the order made."""
 
-    def by_keys(name, executor, kind, label, keys):
-        return name(executor, kind, "", keys)
+    def by_keys(name, executor, kind, label, *call):
+        return name(executor, kind, "", *call)
 
     with _wrap(Executor, "_name", by_keys), _disable(UsedNames, "check"):
         yield

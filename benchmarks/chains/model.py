@@ -55,7 +55,7 @@ class Nodes:
     def usable(self, place):
         return True
 
-    def walk(self, place, ids, successors, answered):
+    def walk(self, place, ids, successors, answered, terms):
         self._questions.append((place, split_ids(ids), successors, answered))
 
     def mark_fork(self, place, block):

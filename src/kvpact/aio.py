@@ -76,11 +76,23 @@ class AsyncExecutor:
         hashes: Iterable[bytes],
         *,
         after: Completion | ChainEnd | None = None,
+        tenant: str | None = None,
+        retain_s: float | None = None,
+        wait_s: float | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Completion:
         return await self._result(
-            self.executor.match(None, hashes, after=after, label=label, deadline_s=deadline_s)
+            self.executor.match(
+                None,
+                hashes,
+                after=after,
+                tenant=tenant,
+                retain_s=retain_s,
+                wait_s=wait_s,
+                label=label,
+                deadline_s=deadline_s,
+            )
         )
 
     async def reload(
@@ -88,11 +100,14 @@ class AsyncExecutor:
         keys: Iterable[bytes],
         slots: Iterable[int],
         *,
+        tenant: str | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Completion:
         return await self._result(
-            self.executor.reload(None, keys, slots, label=label, deadline_s=deadline_s)
+            self.executor.reload(
+                None, keys, slots, tenant=tenant, label=label, deadline_s=deadline_s
+            )
         )
 
     async def offload(
@@ -102,6 +117,10 @@ class AsyncExecutor:
         *,
         if_absent: bool = False,
         generation: str | None = None,
+        tenant: str | None = None,
+        retain_s: float | None = None,
+        expire_s: float | None = None,
+        copies: int = 1,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Completion:
@@ -112,16 +131,25 @@ class AsyncExecutor:
                 slots,
                 if_absent=if_absent,
                 generation=generation,
+                tenant=tenant,
+                retain_s=retain_s,
+                expire_s=expire_s,
+                copies=copies,
                 label=label,
                 deadline_s=deadline_s,
             )
         )
 
     async def lookup(
-        self, keys: Iterable[bytes], *, label: Label = None, deadline_s: float | None = None
+        self,
+        keys: Iterable[bytes],
+        *,
+        tenant: str | None = None,
+        label: Label = None,
+        deadline_s: float | None = None,
     ) -> Completion:
         return await self._result(
-            self.executor.lookup(None, keys, label=label, deadline_s=deadline_s)
+            self.executor.lookup(None, keys, tenant=tenant, label=label, deadline_s=deadline_s)
         )
 
     def switch_generation(

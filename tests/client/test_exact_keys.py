@@ -179,12 +179,21 @@ def test_placed_keys_that_release_0_7_made_are_read(cluster):
 def test_any_bytes_are_keys_that_mean_the_same_in_c_and_python_or_are_refused(seed):
     rng = Random(seed)
     for _ in range(2000):
-        starts = (b"", MARK, MARK + b"\0", MARK + b"\1", MARK + b"\2", MARK[:-1] + b"2\0")
+        starts = (
+            b"",
+            MARK,
+            MARK + b"\0",
+            MARK + b"\1",
+            MARK + b"\2",
+            MARK + b"\3",
+            MARK + b"\4",
+            MARK[:-1] + b"2\0",
+        )
         keys = [
             (rng.choice(starts) + rng.randbytes(130))[: rng.choice((0, 1, 64, 65, 128, 129))]
             for _ in range(rng.randint(1, 2))
         ]
-        forms = {key[len(MARK)] if len(key) > 64 else 1 for key in keys}
+        forms = {key[len(MARK)] % 2 if len(key) > 64 else 1 for key in keys}
         valid = all(0 < len(key) <= 64 or key != hash_of(key) for key in keys) and len(forms) == 1
         given = map(rng.choice((bytes, bytearray)), keys)
         if not valid:

@@ -57,7 +57,7 @@ class Nodes:
     def usable(self, place):
         return self.node(place) not in self.away
 
-    def walk(self, place, ids, successors, answered):
+    def walk(self, place, ids, successors, answered, terms):
         if not self.usable(place):
             return answered(None)
         self.asked[node := self.node(place)] += 1

@@ -111,7 +111,7 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
     slots = [rng.randrange(70_000) for _ in keys]
     kind, numbers = rng.choice((bytes, bytearray, memoryview)), rng.choice((int, numpy.int64))
     lengths, joined = bytes(map(len, keys)), b"".join(keys)
-    assert checked_keys(map(kind, keys)) == (tuple(keys), lengths, joined, b"", None, b"")
+    assert checked_keys(map(kind, keys)) == (tuple(keys), lengths, joined, b"", None, b"", b"", 0)
     cuts = sorted({0, len(keys), *rng.choices(range(len(keys)), k=3)})
     runs = [(rng.getrandbits(32), end - start) for start, end in pairwise(cuts)]
     generation = rng.randbytes(ORIGIN_BYTES)
@@ -124,6 +124,8 @@ def test_keys_and_slots_are_packed_whatever_their_type(seed):
         packed_runs,
         generation,
         b"",
+        b"",
+        len(keys),
     )
     stamps, cut = rng.randbytes(8 * len(keys)), rng.randrange(len(keys))
     exact = placed_keys(generation, runs, tuple(keys), stamps)

@@ -15,6 +15,7 @@ from kvpact.keys.identity import ID_BYTES
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Identify, Job, Offload
 from kvpact.protocol.stamps import first_stamp, stamps_from
+from kvpact.protocol.terms import Terms
 from kvpact.sizes import MAX_KEYS
 
 _NUMBERS = array("Q", range(MAX_KEYS))  # a stretch is copied in one step, unlike one of a range
@@ -52,6 +53,7 @@ class Task(Struct, frozen=True, eq=False, gc=False):
     slices: Slices | None = None
     job: Job | None = None  # as if it had only one block
     operation: tuple[int, int, int] = (0, 0, 0)  # its epoch, series and id
+    terms: Terms | None = None
 
     # What becomes of it. `Transfers.start` gives each block a code and a stamp.
     codes: bytearray = field(default_factory=bytearray)

@@ -14,11 +14,11 @@
 #define MAX_COPIED_BYTES (2 * MAX_KEY_BYTES) /* which a key with a header fits */
 #define KEYS_AHEAD 8
 
-/* As in keys.py. The caller's own bytes follow it. */
+/* As in forms.py. The caller's own bytes follow it. */
 #define MARK "kvpact placed key 1"
-enum { PLACED, OF_PLAIN };
+enum { OF_PLAIN = 1, OF_TENANT = 2 }; /* bits of the form */
 typedef struct {
-    char mark[sizeof MARK - 1], form, stamp[8], reserved[12], visit[4], generation[16], place[4];
+    char mark[sizeof MARK - 1], form, stamp[8], tenant[12], visit[4], generation[16], place[4];
 } Header;
 _Static_assert(sizeof(Header) == MAX_KEY_BYTES, "a key with a header is longer than any plain one");
 #define DIFFER(one, other, part) memcmp((one)->part, (other)->part, sizeof (one)->part)
@@ -40,8 +40,8 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
         return NULL;
     if (!copy) count = PyTuple_Size(keys);
     const Header *last = NULL;
-    Py_ssize_t origin_bytes = 0;
-    int one_generation = 1;
+    Py_ssize_t origin_bytes = 0, headed = 0;
+    int one_generation = 1, one_tenant = 1;
     uint64_t any_stamp = 0;
     if (count > MAX_KEYS) Py_RETURN_NONE;
     for (Py_ssize_t i = 0; i < count && !copy; i++) items[i] = PyTuple_GetItem(keys, i);
@@ -68,11 +68,14 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
         stamps[i] = 0;
         if (!header) continue;
         if (memcmp(header->mark, MARK, sizeof header->mark)) Py_RETURN_NONE;
-        if (header->form != PLACED && header->form != OF_PLAIN) Py_RETURN_NONE;
+        if (header->form & ~(OF_PLAIN | OF_TENANT)) Py_RETURN_NONE;
+        headed++;
         memcpy(&stamps[i], header->stamp, STAMP_BYTES);
         any_stamp |= stamps[i];
         if (last && DIFFER(header, last, generation)) one_generation = 0;
-        if (header->form == PLACED) {
+        if (last && (header->form | last->form) & OF_TENANT)
+            one_tenant &= header->form & last->form & OF_TENANT && !DIFFER(header, last, tenant);
+        if (!(header->form & OF_PLAIN)) {
             if (!placed || DIFFER(header, last, visit)) {
                 memcpy(origin + origin_bytes, header->visit, sizeof header->visit);
                 origin_bytes += sizeof header->visit;
@@ -88,11 +91,13 @@ static PyObject *pack_keys(PyObject *module, PyObject *args) {
     if (placed && placed < count) Py_RETURN_NONE;
     if (last) memcpy(origin + origin_bytes, last->generation, sizeof last->generation);
     origin_bytes = one_generation ? origin_bytes + sizeof last->generation : 0;
+    Py_ssize_t tenant_bytes = last && last->form & OF_TENANT ? sizeof last->tenant : 0;
     return Py_BuildValue(
-        "y#y#y#y#y#", lengths, count, joined, total,
+        "y#y#y#y#y#y#n", lengths, count, joined, total,
         (char *)runs, run_count * (Py_ssize_t)sizeof *runs,
         last ? origin : NULL, origin_bytes,
-        (char *)stamps, any_stamp ? count * STAMP_BYTES : 0);
+        (char *)stamps, any_stamp ? count * STAMP_BYTES : 0,
+        !one_tenant ? NULL : last ? last->tenant : "", tenant_bytes, headed);
 }
 
 /* The key's size. 0 for what is no key or is too long, and -1 with an error set. It runs no Python

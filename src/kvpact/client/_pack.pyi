@@ -3,7 +3,7 @@ from typing import overload
 
 def pack_keys(
     keys: tuple[object, ...], lengths: bytes = ..., joined: bytes = ..., /
-) -> tuple[bytes, bytes, bytes, bytes | None, bytes] | None:
+) -> tuple[bytes, bytes, bytes, bytes | None, bytes, bytes | None, int] | None:
     """The fields of `arguments.Keys` that follow the keys. None unless each is a valid key of the
     type `bytes`, all or none are placed, and there are at most MAX_KEYS. `lengths` and `joined`,
     from `copy_keys`, stand in for `keys`."""

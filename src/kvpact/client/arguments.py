@@ -38,6 +38,8 @@ class Keys(NamedTuple):
     # their generations differ.
     origin: bytes | None
     wanted: bytes  # each key's stamp, or 0. Empty if no key is exact
+    tenant: bytes | None  # the id in the headers, if they have one. None if they differ in that
+    headed: int  # the keys that have a header
 
 
 def checked_keys(keys: Iterable[bytes]) -> Keys:
@@ -74,11 +76,15 @@ def checked_hashes(hashes: Iterable[bytes]) -> tuple[bytes, ...]:
 
 
 def placed_keys(
-    origin: bytes, pieces: Sequence[Piece], hashes: tuple[bytes, ...], stamps: bytes = b""
+    origin: bytes,
+    pieces: Sequence[Piece],
+    hashes: tuple[bytes, ...],
+    stamps: bytes = b"",
+    tenant: bytes = b"",
 ) -> tuple[bytes, ...]:
     """Build placed keys from the parts that `checked_keys` takes them apart into. Those that have
     a stamp, which are the first ones, are exact."""
-    placeless = _placeless_header(origin)
+    placeless = _placeless_header(origin, tenant)
     if len(pieces) == 1:
         return make_keys(placeless + pieces[0][0].to_bytes(4, "little"), hashes, stamps)
     keys: list[bytes] = []
@@ -90,8 +96,8 @@ def placed_keys(
 
 
 @lru_cache(16)
-def _placeless_header(origin: bytes) -> bytes:
-    return header(PLACED, origin)[: PLACE_FIELD.start]
+def _placeless_header(origin: bytes, tenant: bytes) -> bytes:
+    return header(PLACED, origin, tenant=tenant)[: PLACE_FIELD.start]
 
 
 def _pack_copy(keys: tuple[bytes, ...]) -> Keys | None:
@@ -100,7 +106,7 @@ def _pack_copy(keys: tuple[bytes, ...]) -> Keys | None:
     lengths, joined, longest = copied
     copy = CopiedKeys(lengths, joined)
     if longest <= MAX_KEY_BYTES:
-        return Keys(copy, lengths, joined, b"", None, b"")
+        return Keys(copy, lengths, joined, b"", None, b"", b"", 0)
     packed = pack_keys((), lengths, joined)
     return Keys(copy, *packed) if packed else None
 

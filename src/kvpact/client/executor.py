@@ -41,6 +41,7 @@ from kvpact.client.shedding import Conversations, lot
 from kvpact.client.slots import SlotInUseError
 from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
+from kvpact.client.terms import checked_terms
 from kvpact.ipc import records
 from kvpact.ipc.channel import GENERATION_RETIRED, QUEUED, SWITCHING, TURNED_AWAY
 from kvpact.ipc.records import (
@@ -62,6 +63,7 @@ from kvpact.keys.identity import ID_BYTES, Namespace
 from kvpact.keys.layout_parts import pack
 from kvpact.net.address import parse_addresses, resolve_secret
 from kvpact.net.compression import compression_mode
+from kvpact.protocol.terms import Terms
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 from kvpact.store_option.locator import normalize_store
 from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
@@ -96,6 +98,7 @@ class Executor:
     Calls with the same `op_id` on all ranks are one operation. With `op_id=None` a call is named by
     its kind, its keys and its `label`, and calls may come in any order. A name, like an id, stands
     for one attempt. A call's `deadline_s` brings this rank's vote forward to that long after it.
+    Calls for different values of `tenant` share no block. Placed and exact keys carry theirs.
     See docs/api.md.
     """
 
@@ -213,6 +216,9 @@ class Executor:
         hashes: Iterable[bytes],
         *,
         after: Completion | ChainEnd | None = None,
+        tenant: str | None = None,
+        retain_s: float | None = None,
+        wait_s: float | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Submission:
@@ -227,8 +233,11 @@ class Executor:
                 end = after.end if isinstance(after, Completion) else after
                 if not isinstance(end, ChainEnd):
                     raise TypeError("after= takes the completion of a match, or its end")
-                chain, cursor = chain._replace(origin=end._origin), end._cursor
-            return self._submit(MATCH, op_id, label, deadline_s, chain, (), after=cursor)
+                if tenant not in (None, end.tenant):
+                    raise ValueError(f"after= continues a chain of tenant {end.tenant!r}")
+                chain, cursor, tenant = chain._replace(origin=end._origin), end._cursor, end.tenant
+            terms = checked_terms(chain, tenant, retain_s, wait_s=wait_s)
+            return self._submit(MATCH, op_id, label, deadline_s, chain, terms, (), after=cursor)
         finally:
             release_collections()
 
@@ -240,6 +249,10 @@ class Executor:
         *,
         if_absent: bool = False,
         generation: str | None = None,
+        tenant: str | None = None,
+        retain_s: float | None = None,
+        expire_s: float | None = None,
+        copies: int = 1,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Submission:
@@ -255,7 +268,10 @@ class Executor:
                 raise TypeError(f"a generation is a str or None, not {type(generation).__name__}")
             if not (if_absent or checked.pieces):
                 raise ValueError(_REPLACING)
-            return self._submit(OFFLOAD, op_id, label, deadline_s, checked, slots, generation)
+            terms = checked_terms(checked, tenant, retain_s, expire_s, copies)
+            return self._submit(
+                OFFLOAD, op_id, label, deadline_s, checked, terms, slots, generation
+            )
         finally:
             release_collections()
 
@@ -265,13 +281,15 @@ class Executor:
         keys: Iterable[bytes],
         slots: Iterable[int],
         *,
+        tenant: str | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Submission:
         """Fill the slots. After a miss a slot's content is undefined."""
         try:
             hold_collections()
-            return self._submit(RELOAD, op_id, label, deadline_s, checked_keys(keys), slots)
+            terms = checked_terms(checked := checked_keys(keys), tenant)
+            return self._submit(RELOAD, op_id, label, deadline_s, checked, terms, slots)
         finally:
             release_collections()
 
@@ -280,13 +298,15 @@ class Executor:
         op_id: int | None,
         keys: Iterable[bytes],
         *,
+        tenant: str | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Submission:
         """Ask which blocks the store holds. It reserves nothing."""
         try:
             hold_collections()
-            return self._submit(LOOKUP, op_id, label, deadline_s, checked_keys(keys), ())
+            terms = checked_terms(checked := checked_keys(keys), tenant)
+            return self._submit(LOOKUP, op_id, label, deadline_s, checked, terms, ())
         finally:
             release_collections()
 
@@ -383,11 +403,12 @@ class Executor:
         label: Label,
         deadline_s: float | None,
         checked: Keys,
+        terms: Terms | None,
         slots: Iterable[int],
         computed_under: str | None = None,
         after: Cursor | None = None,
     ) -> Submission:
-        keys, lengths, joined, pieces, origin, wanted = checked
+        keys, lengths, joined, pieces, origin, wanted, _, _ = checked
         count = len(keys)
         slots, packed = (
             checked_slots(slots, count, self.pool.slots) if kind <= RELOAD else ((), b"")
@@ -397,7 +418,7 @@ class Executor:
         )
         if op_id is not None and label is not None:
             raise TypeError("label= is for calls whose op_id is None")
-        name = self._name(kind, label, checked) if op_id is None else b""
+        name = self._name(kind, label, checked, terms) if op_id is None else b""
         calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
             self._require_open()
@@ -420,8 +441,9 @@ class Executor:
                     self._used_names.add(name)
                 number = None if op_id is None else agreed_id(op_id)
                 submission = Submission(
-                    calls, KINDS[kind], op_id, keys, slots, generations.name, generations.switches
-                )
+                    calls, KINDS[kind], op_id, keys, slots, generations.name,
+                    generations.switches, terms,
+                )  # fmt: skip
                 pressure = self._pressure()
                 if origin is not None or computed_under is not None:
                     pressure = pressure or self._objection(origin, computed_under)
@@ -435,7 +457,7 @@ class Executor:
                 ):
                     submit = Submit(
                         kind, number, name, generations.id, lengths, joined, pieces, packed,
-                        wanted, after, generations.draw, deadline_ns,
+                        wanted, after, generations.draw, deadline_ns, terms,
                     )  # fmt: skip
                     if calls.accept(submission, submit):
                         return submission
@@ -458,8 +480,8 @@ class Executor:
             number = None if op_id is None else agreed_id(op_id)
             self._calls.send(Repeated(Submit(OFFLOAD, number, name, *call)))
 
-    def _name(self, kind: int, label: Label, keys: Keys) -> bytes:
-        """For a call without an id: a digest of the kind, the keys and the label."""
+    def _name(self, kind: int, label: Label, keys: Keys, terms: Terms | None) -> bytes:
+        """For a call without an id: a digest of the kind, the keys, their tenant and the label."""
         if label is None and len(self.ranks) > 1:
             raise ValueError(
                 "in a replica of several ranks a call needs an op_id or a label=, such as the "
@@ -467,6 +489,7 @@ class Executor:
             )
         origin = (keys.origin or b"") if keys.pieces else b""  # is part of a placed key
         rest = kind.to_bytes() + checked_label(label) + origin + keys.wanted
+        rest += terms.tenant if terms else b""
         return keys_digest(keys.lengths, keys.joined, keys.pieces, rest)
 
     def _objection(self, origin: bytes | None, computed_under: str | None) -> Pressure | None:

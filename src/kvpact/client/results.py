@@ -10,7 +10,9 @@ from kvpact.client._pack import make_keys
 from kvpact.client.arguments import checked_hashes, placed_keys
 from kvpact.keys.chains import Cursor, Piece, Plan
 from kvpact.keys.forms import NO_ORIGIN, OF_PLAIN, header, origin_of
+from kvpact.keys.identity import tenant_id
 from kvpact.protocol import codes
+from kvpact.protocol.terms import Terms
 
 
 class GenerationError(RuntimeError):
@@ -69,6 +71,7 @@ class Reason(StrEnum):
     REFUSED = auto()  # this rank's submit was refused; see its pressure
     OVERLOADED = auto()  # it was shed
     DEADLINE = auto()  # `deadline_s` came first, on this rank or another
+    UNSUPPORTED = auto()  # the store cannot keep the call's terms, or not before `kvpact upgrade`
 
 
 class Pressure(StrEnum):
@@ -108,6 +111,7 @@ class ChainEnd:
     generation: str
     _cursor: Cursor | None
     _visit: int = 0
+    tenant: str | None = None
 
     @property
     def placed(self) -> bool:
@@ -123,16 +127,18 @@ class ChainEnd:
         hashes = checked_hashes(hashes)
         if self._cursor is None or not hashes:
             return self._keys(hashes, []), self
-        pieces, tail = self._cursor.tail.grow(hashes)
+        pieces, tail = self._cursor.tail.grow(hashes, tenant_id(self.tenant))
         cursor = Cursor.at_end(self._cursor, hashes, tail)
-        return self._keys(hashes, pieces), ChainEnd(self.generation, cursor, self._visit)
+        end = ChainEnd(self.generation, cursor, self._visit, self.tenant)
+        return self._keys(hashes, pieces), end
 
     @property
     def _origin(self) -> bytes:
         return origin_of(self.generation, self._visit) if self.placed else NO_ORIGIN
 
     def _keys(self, hashes: tuple[bytes, ...], pieces: list[Piece]) -> tuple[bytes, ...]:
-        return placed_keys(self._origin, pieces or [(0, len(hashes))], hashes)
+        pieces = pieces or [(0, len(hashes))]
+        return placed_keys(self._origin, pieces, hashes, tenant=tenant_id(self.tenant))
 
 
 class Completion:
@@ -169,7 +175,7 @@ class Completion:
             hashes, plan = self.submission.keys, self.submission._plan
             if plan:
                 origin = origin_of(self.generation, plan.visit)
-                self._keys = placed_keys(origin, plan.pieces, hashes, plan.stamps)
+                self._keys = placed_keys(origin, plan.pieces, hashes, plan.stamps, self._tenant)
             else:
                 self._keys = self.end.extend(hashes)
         return self._keys
@@ -182,10 +188,14 @@ class Completion:
                 hits = self.leading_hits
                 self._exact_keys = self.keys[:hits] + (None,) * (len(self._codes) - hits)
             else:
-                of_plain = header(OF_PLAIN, origin_of(self.generation, 0))
+                of_plain = header(OF_PLAIN, origin_of(self.generation, 0), tenant=self._tenant)
                 stamps = self.submission._stamps
                 self._exact_keys = make_keys(of_plain, self.keys, stamps, self._codes)
         return self._exact_keys
+
+    @property
+    def _tenant(self) -> bytes:
+        return terms.tenant if (terms := self.submission._terms) else b""
 
     @property
     def end(self) -> "ChainEnd":
@@ -193,10 +203,11 @@ class Completion:
         if self.kind is not Kind.MATCH:
             raise TypeError(f"only a match has a chain, and this is of kind {self.kind}")
         match = self.submission
+        tenant = (match._terms.tenant_name or None) if match._terms else None
         if match._plan is None:
-            return ChainEnd(self.generation, None)
+            return ChainEnd(self.generation, None, 0, tenant)
         cursor = Cursor.at_end(match._after, match.keys, match._plan.tail)
-        return ChainEnd(self.generation, cursor, match._plan.visit)
+        return ChainEnd(self.generation, cursor, match._plan.visit, tenant)
 
     def extend(self, hashes: Iterable[bytes]) -> tuple[bytes, ...]:
         """Placed keys for blocks that follow a match's chain. It asks no node and remembers
@@ -274,6 +285,7 @@ class Submission:
         "_retry_after_s",
         "_stamps",
         "_switches",
+        "_terms",
         "generation",
         "kind",
         "op_id",
@@ -290,6 +302,7 @@ class Submission:
         slots: tuple[int, ...],
         generation: str,
         switches: int,
+        terms: Terms | None = None,
     ) -> None:
         self.kind = kind
         self.op_id = op_id
@@ -299,6 +312,7 @@ class Submission:
         self.pressure: Pressure | None = None
         self._calls = calls
         self._switches = switches  # that the rank had made
+        self._terms = terms
         self._handle = 0
         self._name = b""  # as in `Submit`
         self._cancelled = False

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from xxhash import xxh3_128_digest
 
 from kvpact.keys.chains import Cursor, Plan
+from kvpact.protocol.terms import Terms
 
 OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
 
@@ -43,6 +44,7 @@ class Submit(RingRecord, tag=0):
     after: Cursor | None = None
     draw: int = 0  # this rank's part in the visit that a match's keys will name
     deadline_ns: int = 0  # on the scheduler's clock; 0 for none
+    terms: Terms | None = None
 
 
 class Refused(RingRecord, tag=1):

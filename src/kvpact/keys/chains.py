@@ -7,7 +7,8 @@ A *run* is a stretch of one chain that is kept on one group of nodes. It is deal
 *pieces* of 16 blocks, so that a reload uses all their links at once. With four nodes, the run's
 blocks 0-15 are on the first, 16-31 on the second, and 64-79 on the first again. What one node gets
 is a *lane*. The hash of a run's first block, its *head*, names two groups, the run's *homes*. Any
-piece may be in its lane at either home, and a walk finds it at both.
+piece may be in its lane at either home, and a walk finds it at both. A tenant's id is put before
+that hash, so tenants that store the same document do not share its homes.
 
 Every writer starts a run at each multiple of the run length, counted from the chain's first block.
 Such a position is a *boundary*. A walk can begin at one, and needs nothing that comes before it.
@@ -81,7 +82,7 @@ class Tail(Struct, array_like=True, gc=False):
     later: tuple[int, ...] = ()
     last_place: int | None = None  # of the chain so far
 
-    def grow(self, hashes: Sequence[bytes]) -> "tuple[list[Piece], Tail]":
+    def grow(self, hashes: Sequence[bytes], tenant: bytes = b"") -> "tuple[list[Piece], Tail]":
         """The pieces of the blocks that follow, and the tail after those."""
         groups, lanes, in_run = self.groups, self.lanes, self.in_run
         offset, overhang, later = self.offset, self.overhang, self.later
@@ -89,7 +90,7 @@ class Tail(Struct, array_like=True, gc=False):
         at = 0
         while at < len(hashes):
             if not lanes:
-                lanes, in_run = self._new_lanes(hashes[at]), 0
+                lanes, in_run = self._new_lanes(tenant + hashes[at]), 0
             count = min(groups.run_blocks - offset, len(hashes) - at)
             pieces += lay_out(lanes, later, in_run, in_run + count)
             at, in_run, offset = at + count, in_run + count, offset + count

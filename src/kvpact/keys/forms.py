@@ -6,9 +6,9 @@ A *plain* key is the caller's own bytes. Every other key is a header and then th
 | Field      | Bytes | Meaning                                                           |
 |------------|-------|-------------------------------------------------------------------|
 | mark       | 19    | MARK                                                              |
-| form       | 1     | PLACED, or OF_PLAIN for the exact key of a plain one              |
+| form       | 1     | PLACED, or OF_PLAIN for the exact key of a plain one; + OF_TENANT |
 | stamp      | 8     | Of the one write that will do, or 0 for any                       |
-| reserved   | 12    | Not read. A form that gives these a meaning must take a new value |
+| tenant     | 12    | Its id. It is read only if the form has OF_TENANT                 |
 | visit      | 4     | Of a placed key. See `client/generations.py`                      |
 | generation | 16    | Its id                                                            |
 | place      | 4     | See `chains.py`                                                   |
@@ -17,11 +17,12 @@ The header has MAX_KEY_BYTES, so such a key is longer than any plain one. Caller
 their keys, so the fields never move. `client/_pack.c` has the same layout.
 """
 
-from kvpact.keys.identity import ID_BYTES, generation_id
+from kvpact.keys.identity import ID_BYTES, TENANT_BYTES, generation_id
 from kvpact.sizes import MAX_KEY_BYTES
 
 MARK = b"kvpact placed key 1"
 PLACED, OF_PLAIN = b"\0", b"\1"
+OF_TENANT = 2
 STAMP_BYTES = 8
 VISIT_BYTES = 4
 ORIGIN_BYTES = VISIT_BYTES + ID_BYTES
@@ -29,7 +30,11 @@ NO_ORIGIN = bytes(ORIGIN_BYTES)
 """The origin in the keys of a match that was refused or failed. Calls with them are refused."""
 
 STAMP_FIELD = slice(len(MARK) + 1, len(MARK) + 1 + STAMP_BYTES)
+TENANT_FIELD = slice(STAMP_FIELD.stop, STAMP_FIELD.stop + TENANT_BYTES)
 PLACE_FIELD = slice(MAX_KEY_BYTES - 4, MAX_KEY_BYTES)
+
+_STARTS = tuple(MARK + form.to_bytes() for form in range(2 * OF_TENANT))
+_PLACED_STARTS, _TENANT_STARTS = _STARTS[::OF_TENANT], _STARTS[OF_TENANT:]
 
 
 def origin_of(generation: str, visit: int) -> bytes:
@@ -37,19 +42,19 @@ def origin_of(generation: str, visit: int) -> bytes:
     return visit.to_bytes(VISIT_BYTES, "little") + generation_id(generation)
 
 
-def header(form: bytes, origin: bytes, place: int = 0) -> bytes:
+def header(form: bytes, origin: bytes, place: int = 0, tenant: bytes = b"") -> bytes:
     """With no stamp."""
-    start = (MARK + form).ljust(PLACE_FIELD.start - ORIGIN_BYTES, b"\0")
-    return start + origin + place.to_bytes(4, "little")
+    start = _STARTS[form[0] + (OF_TENANT if tenant else 0)] + bytes(STAMP_BYTES)
+    return start + (tenant or bytes(TENANT_BYTES)) + origin + place.to_bytes(4, "little")
 
 
 def has_header(key: bytes) -> bool:
     fits = MAX_KEY_BYTES < len(key) <= 2 * MAX_KEY_BYTES
-    return fits and key.startswith((MARK + PLACED, MARK + OF_PLAIN))
+    return fits and key.startswith(_STARTS)
 
 
 def is_placed(key: bytes) -> bool:
-    return has_header(key) and key.startswith(MARK + PLACED)
+    return has_header(key) and key.startswith(_PLACED_STARTS)
 
 
 def hash_of(key: bytes) -> bytes:
@@ -63,13 +68,19 @@ def stamp_of(key: bytes) -> int:
     return int.from_bytes(stamp, "little")
 
 
+def tenant_of(key: bytes) -> bytes:
+    """The id that a key carries. Empty for a plain key."""
+    return key[TENANT_FIELD] if has_header(key) and key.startswith(_TENANT_STARTS) else b""
+
+
 def place_of(key: bytes) -> int:
     """0 unless the key is placed."""
     return int.from_bytes(key[PLACE_FIELD], "little") if is_placed(key) else 0
 
 
 def inexact(key: bytes) -> bytes:
-    """The placed or plain key that an exact one came from. Any other key is its own."""
+    """The placed or plain key that an exact one came from. Any other key is its own. A plain key
+    carries no tenant, so a call with it must name that again."""
     if not is_placed(key):
         return hash_of(key)
     return key[: STAMP_FIELD.start] + bytes(STAMP_BYTES) + key[STAMP_FIELD.stop :]

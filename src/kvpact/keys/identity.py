@@ -9,6 +9,8 @@ from functools import lru_cache
 from hashlib import blake2b
 
 ID_BYTES = 16
+TENANT_BYTES = 12
+MAX_TENANT_CHARS = 256
 
 Part = bytes | str | int
 
@@ -74,6 +76,27 @@ def block_hashes(
 @lru_cache(16)
 def generation_id(name: str) -> bytes:
     return digest("generation", name)
+
+
+def tenant_id(name: str | None) -> bytes:
+    """What keys and nodes know a tenant by. Empty for None. Raises for what is no name."""
+    if name is None:
+        return b""
+    if not isinstance(name, str):
+        raise TypeError(f"a tenant is a str or None, not {type(name).__name__}")
+    if not 0 < len(name) <= MAX_TENANT_CHARS:
+        raise ValueError(f"a tenant's name has 1 to {MAX_TENANT_CHARS} characters, not {len(name)}")
+    try:
+        return blake2b(name.encode(), digest_size=TENANT_BYTES, person=b"kvpact tenant").digest()
+    except UnicodeEncodeError:
+        raise ValueError(f"a tenant's name must be valid Unicode, unlike {name!r}") from None
+
+
+def tenant_scope(scope: bytes, tenant: bytes) -> bytes:
+    """What the ids of a tenant's blocks are derived from, given the digest of their identity."""
+    if not tenant:
+        return scope
+    return blake2b(scope + tenant, digest_size=ID_BYTES, person=b"kvpact scope").digest()
 
 
 def split_ids(packed: bytes) -> list[bytes]:

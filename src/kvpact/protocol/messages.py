@@ -11,6 +11,7 @@ from msgspec import Meta, Struct, ValidationError, msgpack
 from kvpact.keys.identity import ID_BYTES
 from kvpact.keys.layout_parts import MAX_PACKED_BYTES
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES
+from kvpact.protocol.terms import Tenant, Terms
 from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 
@@ -76,6 +77,7 @@ class Offload(Plain):
     count: Annotated[int, Meta(ge=1, le=MAX_KEYS)]
     ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
     block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
+    terms: Terms | None = None
 
 
 class Job(Plain):
@@ -88,6 +90,7 @@ class Job(Plain):
     width: Annotated[float, Meta(ge=1, le=MAX_KEYS)] = 1.0  # the whole operation, over this part
     flooded: bool = False  # nodes have lately shed many of its replica's offloads
     replica: int = 0  # its epoch. The ranks of one replica are taken to share a link
+    tenant: Tenant = b""
 
 
 class Serial(Plain):
@@ -312,6 +315,7 @@ class Walk(Tagged, tag=12):
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
     # For each, a few bytes that stand for the chain's next block, wherever it is. Zeros if none.
     successors: Annotated[bytes, Meta(max_length=MAX_WALK_BLOCKS * SUCCESSOR_BYTES)]
+    terms: Terms | None = None
 
 
 class Mark(Tagged, tag=29):

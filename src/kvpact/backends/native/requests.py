@@ -50,7 +50,7 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
     task, positions = batch.task, batch.positions
     blocks = task.ids_at(positions)
     if batch.step is WALK:
-        return Walk(request_id, blocks, task.chain)
+        return Walk(request_id, blocks, task.chain, task.terms)
     if task.offload is None:
         return Lookup(request_id, blocks, task.progress.patient, _wanted(task, positions))
     patience_s = max(task.progress.patient_until_s + OVERDUE_S - now, 0.0)
@@ -88,7 +88,8 @@ def _job(batch: Batch, now: float) -> Job:
     assert job
     patience_s = min(max(task.progress.deadline_s - now, 0.0), 1e12)
     size, width = blocks * job.size_bytes, task.count / blocks
-    return Job(job.name, size, patience_s, _ticket(batch), width, job.flooded, job.replica)
+    whose = job.flooded, job.replica, job.tenant
+    return Job(job.name, size, patience_s, _ticket(batch), width, *whose)
 
 
 def _ticket(batch: Batch) -> int:

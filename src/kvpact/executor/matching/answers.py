@@ -10,6 +10,7 @@ from kvpact.executor.matching.past_homes import PastHomes
 from kvpact.executor.matching.prompts import Marked
 from kvpact.keys.chains import Groups, Tail, homes
 from kvpact.protocol.messages import HELD, PENDING, Reach
+from kvpact.protocol.terms import Terms
 
 NOT_HELD = b"\0"
 
@@ -45,7 +46,12 @@ class Store(Protocol):
     def usable(self, place: int) -> bool: ...
 
     def walk(
-        self, place: int, ids: bytes, successors: bytes, answered: Callable[[Reach | None], None]
+        self,
+        place: int,
+        ids: bytes,
+        successors: bytes,
+        answered: Callable[[Reach | None], None],
+        terms: Terms | None,
     ) -> None: ...
 
     def withdraw(self, answered: Callable[[Reach | None], None]) -> None:

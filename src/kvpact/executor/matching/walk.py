@@ -21,6 +21,7 @@ from kvpact.executor.matching.prompts import Prompts
 from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Plan, Tail, candidates, deal, owner
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, MAX_WALK_BLOCKS, PENDING, SUCCESSOR_BYTES, Reach
+from kvpact.protocol.terms import Terms
 from kvpact.timing import TICK_S
 
 MAX_SPARE_HOMES = 32
@@ -40,6 +41,7 @@ class Walk:
         names: list[bytes],
         after: Tail | None,
         done: Callable[[MatchResult], None],
+        terms: Terms | None = None,
     ) -> None:
         """`names` has each block's id less its place. With `after`, the first blocks belong to the
         earlier match that this one continues."""
@@ -51,6 +53,7 @@ class Walk:
         self._names = names
         self._successors = [name[:SUCCESSOR_BYTES] for name in names[1:]] + [_NO_SUCCESSOR]
         self._done = done
+        self._terms = terms
         self._answers = Answers(store, hashes, after)
         self._width = self._answers.groups.width
         self._expected_forks, self._expected_viral = prompts.expect(names)
@@ -291,4 +294,4 @@ class Walk:
             place = question.place.to_bytes(4, "little")
             ids, answered = place + place.join(names), partial(self._answered, question)
             self._callbacks.append(answered)
-            self._store.walk(question.place, ids, packed_successors, answered)
+            self._store.walk(question.place, ids, packed_successors, answered, self._terms)

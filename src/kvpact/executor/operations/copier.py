@@ -17,6 +17,7 @@ from kvpact.backends.slices import Slots
 from kvpact.executor.matching.placing import Copy
 from kvpact.ipc.records import OFFLOAD, RELOAD
 from kvpact.protocol import codes
+from kvpact.protocol.terms import Terms
 
 BUFFER_BYTES = 8 << 20
 MAX_BUFFER_SLOTS = 256
@@ -33,6 +34,7 @@ class CopyStep:
     op_id: int
     kind: int
     generation: bytes
+    terms: Terms | None
     places: list[int]
     names: list[bytes]
     slots: list[int]
@@ -44,6 +46,7 @@ class CopyStep:
 class _CopyJob:
     op_id: int
     generation: bytes
+    terms: Terms | None
     names: Sequence[bytes]  # by position in the chain
     slots: int  # as many on every rank
     left: deque[Copy]
@@ -63,12 +66,19 @@ class Copier:
         self._job: _CopyJob | None = None
 
     def start(
-        self, index: int, generation: bytes, names: Sequence[bytes], copies: list[Copy], widest: int
+        self,
+        index: int,
+        generation: bytes,
+        terms: Terms | None,
+        names: Sequence[bytes],
+        copies: list[Copy],
+        widest: int,
     ) -> None:
         """Start on the copies, unless others are under way. `widest` is the largest slice size."""
         if self._job is None:
             slots = max(1, min(BUFFER_BYTES // widest, MAX_BUFFER_SLOTS))
-            self._job = _CopyJob(index << STEP_BITS, generation, names, slots, deque(copies), {})
+            op_id = index << STEP_BITS
+            self._job = _CopyJob(op_id, generation, terms, names, slots, deque(copies), {})
             self._load(self._job)
 
     def ended(self, verdict: bytes) -> None:
@@ -110,4 +120,5 @@ class Copier:
         job.op_id += 1
         places, positions, slots, stamps = map(list, zip(*blocks, strict=True))
         names, buffer = [job.names[position] for position in positions], self._buffers[job.slots]
-        self._run(CopyStep(job.op_id, kind, job.generation, places, names, slots, stamps, buffer))
+        call = job.op_id, kind, job.generation, job.terms
+        self._run(CopyStep(*call, places, names, slots, stamps, buffer))

@@ -58,6 +58,7 @@ from kvpact.ipc.writes import RepeatCounts, Writes
 from kvpact.keys.chains import Plan
 from kvpact.net.links import EventLoop
 from kvpact.protocol import codes
+from kvpact.protocol.terms import Terms
 from kvpact.timing import (
     BRIEF_WAIT_S,
     HEARTBEAT_S,
@@ -236,7 +237,8 @@ class Operations:
         elif self._transfers.backend.owners:
             assert isinstance(call, Submit)
             after, done = call.after.tail if call.after else None, partial(self._walked, operation)
-            walk = Walk(self._transfers.walks, self._prompts, *self._tasks.chain(call), after, done)
+            chain = self._tasks.chain(call)
+            walk = Walk(self._transfers.walks, self._prompts, *chain, after, done, call.terms)
             self._walks[operation.handle] = walk
             walk.start()
         else:
@@ -509,7 +511,8 @@ class Operations:
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
         elif result and result.copies and same_epoch and verdict.index is not None:
             names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
-            self._copier.start(verdict.index, call.generation, names, result.copies, widest)
+            terms = Terms(call.terms.tenant) if call.terms and call.terms.tenant else None
+            self._copier.start(verdict.index, call.generation, terms, names, result.copies, widest)
 
     def _wait_for_nodes_until_s(self, operation: _Operation, verdict: Decided) -> float:
         """Once the nodes have the verdict, any reload hits, even if the whole replica dies."""
@@ -551,5 +554,5 @@ def match_result(verdict: Decided | messages.Entry) -> MatchResult:
 
 def _digest(submit: Submit) -> bytes:
     keys = submit.name or (submit.lengths, submit.keys, submit.pieces, submit.wanted)
-    call = (submit.kind, submit.generation, keys, submit.after)
+    call = (submit.kind, submit.generation, keys, submit.after, submit.terms)
     return xxh3_128_digest(_encode(call))

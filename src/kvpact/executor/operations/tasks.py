@@ -18,7 +18,7 @@ from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
 from kvpact.keys.chains import PIECE
-from kvpact.keys.identity import ID_BYTES
+from kvpact.keys.identity import ID_BYTES, tenant_scope
 from kvpact.protocol.messages import Job, Offload
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
@@ -45,13 +45,18 @@ class Tasks:
         self.layout, self._scopes, self._pools = layout, {}, {}
 
     def chain(self, match: Submit) -> tuple[list[bytes], list[bytes]]:
-        """The hashes that a match walks, from a boundary on, and their blocks' names."""
+        """The hashes that a match walks, from a boundary on, and their blocks' names. The hashes
+        choose homes, so each follows the tenant's id."""
         lengths, keys = match.lengths, match.keys
+        tenant = match.terms.tenant if match.terms else b""
         if match.after:
             lengths = bytes(map(len, match.after.hashes)) + lengths
             keys = b"".join(match.after.hashes) + keys
         hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
-        ids = block_ids(self.scope(match.generation), lengths, keys, PIECE.pack(0, len(lengths)))
+        if tenant:
+            hashes = list(map(tenant.__add__, hashes))
+        scope = tenant_scope(self.scope(match.generation), tenant)
+        ids = block_ids(scope, lengths, keys, PIECE.pack(0, len(lengths)))
         return hashes, list(struct.unpack(_NAME_IN_ID * len(lengths), ids))
 
     def build(
@@ -68,6 +73,7 @@ class Tasks:
         """`slots` are those of each rank's call. `name` and `draw` are the same for all executors,
         and `name` belongs to no other operation."""
         layout, transfers, scope = self.layout, self._transfers, self.scope(call.generation)
+        terms, tenant = call.terms, call.terms.tenant if call.terms else b""
         if isinstance(call, CopyStep):
             pieces = [(place, len(list(same))) for place, same in groupby(call.places)]
             places = [place.to_bytes(4, "little") for place in call.places]
@@ -76,7 +82,7 @@ class Tasks:
             slots = [array("I", call.slots).tobytes()] * len(pools)
         else:
             pieces = list(PIECE.iter_unpack(call.pieces))
-            ids = block_ids(scope, call.lengths, call.keys, call.pieces)
+            ids = block_ids(tenant_scope(scope, tenant), call.lengths, call.keys, call.pieces)
             pools, chain = transfers.pools, self._earlier(call, pieces)
             wanted = array("Q", b"" if call.kind == OFFLOAD else call.wanted)
         stretches, start = [], 0
@@ -87,15 +93,17 @@ class Tasks:
         tag, moved_bytes = blake2b(name, digest_size=ID_BYTES).digest(), layout.reloaded_bytes
         if call.kind == OFFLOAD:
             count, moved_bytes = len(ids) // ID_BYTES, layout.block_bytes
-            offload = Offload(tag, call.generation, count, len(layout.sizes), moved_bytes)
+            offload = Offload(tag, call.generation, count, len(layout.sizes), moved_bytes, terms)
             slices = self._slices(pools, slots, layout.senders(draw))
             step = CLAIM if slices else None
         elif call.kind == RELOAD:
             step, slices = GET, self._slices(pools, slots, layout.indexes)
-        job = Job(tag, moved_bytes, 0.0, flooded=transfers.is_flooded, replica=operation[0])
+        flooded = transfers.is_flooded
+        job = Job(tag, moved_bytes, 0.0, flooded=flooded, replica=operation[0], tenant=tenant)
         blocks = ids, stretches, wanted, chain, transfers.walks.identity
         progress = Progress(taken_s, deadline_s)
-        return Task(handle, step, *blocks, offload, slices, job, operation, progress=progress)
+        work = offload, slices, job, operation, terms
+        return Task(handle, step, *blocks, *work, progress=progress)
 
     def _earlier(self, call: Submit, pieces: Sequence[tuple[int, int]]) -> bytes:
         """As `Put.earlier`. The order of plain keys is learned from lookups."""

@@ -12,6 +12,7 @@ from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
 from kvpact.keys.chains import Groups, owner
 from kvpact.protocol.messages import HELD, Identify, Reach
+from kvpact.protocol.terms import Terms
 
 MAX_AWAY = 8  # nodes that a match names to its scheduler
 
@@ -97,9 +98,16 @@ class Walks:
             return bool(owners)
         return is_admitted([owner(owners, place)], place, True, shares)
 
-    def walk(self, place: int, ids: bytes, successors: bytes, answered: Answered) -> None:
+    def walk(
+        self,
+        place: int,
+        ids: bytes,
+        successors: bytes,
+        answered: Answered,
+        terms: Terms | None = None,
+    ) -> None:
         """Ask which of the blocks are stored at the place. None means that nobody can say."""
-        task = Task(0, WALK, ids, (), (), successors, self.identity)
+        task = Task(0, WALK, ids, (), (), successors, self.identity, terms=terms)
         question = self._questions[answered] = _Question(place, task, answered)
         backend, maps = self._backend, self._backend.maps
         if self._nodes.shares or not (owners := backend.owners) or (maps and maps.is_moving):

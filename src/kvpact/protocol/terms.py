@@ -1,0 +1,36 @@
+"""What a call says beyond its keys."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from kvpact.keys.identity import MAX_TENANT_CHARS, TENANT_BYTES
+
+MAX_TERM_S = 365 * 86400
+MAX_COPIES = 2
+
+Tenant = Annotated[bytes, Meta(max_length=TENANT_BYTES)]
+"""A `tenant_id`, or nothing for the calls that name no tenant."""
+Era = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+_Seconds = Annotated[float, Meta(ge=0, le=MAX_TERM_S)]
+
+
+class Terms(Struct, array_like=True, frozen=True, gc=False):
+    """All ranks must give the same. A call that says nothing has None in place of this."""
+
+    tenant: Tenant = b""
+    # For people. It is empty if the keys carry the tenant, since they have only its id.
+    tenant_name: Annotated[str, Meta(max_length=MAX_TENANT_CHARS)] = ""
+    retain_s: _Seconds = 0.0
+    expire_s: _Seconds | None = None
+    copies: Annotated[int, Meta(ge=1, le=MAX_COPIES)] = 1
+    wait_s: _Seconds = 0.0
+    era: Era | None = None  # only of a copy. A new write gets its era from the node
+
+    def __post_init__(self) -> None:
+        if len(self.tenant) not in (0, TENANT_BYTES):
+            raise ValueError(f"a tenant's id has {TENANT_BYTES} bytes")
+
+
+NO_TERMS = Terms()
+"""What None stands for."""
