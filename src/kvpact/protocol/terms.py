@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from kvpact.keys.identity import MAX_TENANT_CHARS, TENANT_BYTES
+from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
 
 MAX_TERM_S = 365 * 86400
 MAX_COPIES = 2
@@ -26,10 +27,18 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     copies: Annotated[int, Meta(ge=1, le=MAX_COPIES)] = 1
     wait_s: _Seconds = 0.0
     era: Era | None = None  # only of a copy. A new write gets its era from the node
+    is_peek: bool = False  # of a walk that is to change nothing
 
     def __post_init__(self) -> None:
         if len(self.tenant) not in (0, TENANT_BYTES):
             raise ValueError(f"a tenant's id has {TENANT_BYTES} bytes")
+
+    @property
+    def least_level(self) -> int:
+        """That must be in force on a node, for it to keep these with a write. Retention needs
+        none, since a node may always refuse that."""
+        binds = self.tenant or self.expire_s is not None or self.copies > 1
+        return TERMS_LEVEL if binds else OLDEST_LEVEL
 
 
 NO_TERMS = Terms()

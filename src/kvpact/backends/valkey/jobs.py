@@ -35,6 +35,8 @@ GIVE_UP = 255  # and for a rival that is not worth waiting for
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 MAX_DETOURS = 4  # of a reload, after a write that is renamed each time just as it is fetched
 
+_NO_TOUCH, _TOUCH = (command(b"CLIENT", b"NO-TOUCH", word) for word in (b"ON", b"OFF"))
+
 
 class LinkJob:
     then: Callable[[], None]  # set by the link
@@ -348,9 +350,25 @@ class WalkJob(_Read):
     def send(self, stream: Stream) -> None:
         keys = b" ".join(block_keys(split_ids(self._task.ids), placed=True))
         patient = time.monotonic() < self._patient_until_s
-        stream.send([_on_link(self._serial, b"walk", keys, b"wait" if patient else b"go")])
+        words = b"walk", keys, b"wait" if patient else b"go"
+        if self._is_peek:
+            stream.send([_NO_TOUCH, _on_link(self._serial, *words, b"peek"), _TOUCH])
+        else:
+            stream.send([_on_link(self._serial, *words)])
 
     def receive(self, stream: Stream) -> bool:
+        if not self._is_peek:
+            return self._read_reach(stream)
+        stream.line()  # if an ACL refuses it, the peek only counts as a use of its keys
+        has_ended = self._read_reach(stream)
+        stream.line()
+        return has_ended
+
+    @property
+    def _is_peek(self) -> bool:
+        return bool(self._task.terms and self._task.terms.is_peek)
+
+    def _read_reach(self, stream: Stream) -> bool:
         if (length := stream.number(b"*")) == 1:
             stream.skip_reply()
         elif length:

@@ -61,7 +61,17 @@ local function pass(block, next_key)
   return fork, #fork == SHARED_CHAINS and now_ms - fork[1].at_ms < SHARED_WINDOW_MS
 end
 
-local function walk(blocks, waits)
+local function with_marks(answer, blocks, renews)
+  for count, block in ipairs(any_marks and blocks or {}) do
+    if marks.get(block) then
+      if renews then marks.set(block, true) end
+      answer[#answer + 1] = -count
+    end
+  end
+  return answer
+end
+
+local function walk(blocks, waits, is_peek)
   local forks, stamps, last_key, last_ways = {}, {}, nil, FORK
   for count, block in ipairs(blocks) do
     local key, stamp, ways = find_any(block)
@@ -73,6 +83,7 @@ local function walk(blocks, waits)
     if last_ways == FORK then forks[#forks + 1] = count end
   end
   local held = #stamps
+  if is_peek then return with_marks({table.concat(stamps), 0, 0, 0, unpack(forks)}, blocks) end
   if last_ways ~= FORK and becomes_fork(blocks[held], last_key, last_ways, blocks[held + 1]) then
     forks[#forks + 1] = held
   end
@@ -89,25 +100,19 @@ local function walk(blocks, waits)
   if longest_shared and math.abs(now_ms - longest_shared.copied_ms) >= COPY_GAP_MS then
     copy, longest_shared.copied_ms = 1, now_ms
   end
-  local answer = {table.concat(stamps), shared, viral, copy, unpack(forks)}
-  for count, block in ipairs(any_marks and blocks or {}) do
-    if marks.get(block) then
-      marks.set(block, true)
-      answer[#answer + 1] = -count
-    end
-  end
-  return answer
+  return with_marks({table.concat(stamps), shared, viral, copy, unpack(forks)}, blocks, true)
 end
 
 -- `arguments[2]` is the chain's keys. With 'wait' after it, a walk that comes to a block whose
 -- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is the held
 -- blocks' stamps, shared, viral and copy, the fork points, and the marks, negated, as `Reach`
 -- describes them. It is a lone 0 if the walk comes to a block whose slot is elsewhere.
+-- If `arguments[4]` is 'peek', the walk is not counted.
 function requests.walk(arguments)
   read_clock()
   local blocks = {}
   for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
-  local done, answer = pcall(walk, blocks, arguments[3] == 'wait')
+  local done, answer = pcall(walk, blocks, arguments[3] == 'wait', arguments[4] == 'peek')
   if done then return answer end
   excuse(answer)
   return {0}

@@ -113,7 +113,7 @@ class Published:
         self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
         self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
         self._walks = Walks()
-        self._absent = AbsentBranches()
+        self.absent = AbsentBranches()
         self.marks = Marks()
         self._listed_blocks = self._sums = 0
         self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
@@ -265,7 +265,7 @@ class Published:
         """List blocks that were read from a disk, unless they have been revoked meanwhile."""
         if self.is_revoked(segment.origin.generation, segment.stamps):
             return self._free(segment)
-        blocks, absent = segment.ids, self._absent.by_block
+        blocks, absent = segment.ids, self.absent.by_block
         parts = [part for new in self._make_way(segment) for part in self.policy.sort(new)]
         self.policy.bring_back(parts)
         for part in parts:
@@ -341,8 +341,8 @@ class Published:
         on_disk = self.only_on_disk(found) if 0 in stamps else []
         for at, write in on_disk:
             stamps[at], number = write.stamp, numbers[at]
-            if write.is_fork or number == last or found[at] in self._absent.by_block:
-                branches = self._absent.of(found[at])
+            if write.is_fork or number == last or found[at] in self.absent.by_block:
+                branches = self.absent.of(found[at])
                 branches.is_fork |= write.is_fork
                 if number == last and not branches.is_fork:
                     branches.stopped(successor(successors, number), now)
@@ -698,7 +698,7 @@ class Published:
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
         if victim.branches and victim.on_disk:
-            self._absent.put(victim.last_id, victim.branches)
+            self.absent.put(victim.last_id, victim.branches)
         self._remove(victim, evicted=True)
 
     @property

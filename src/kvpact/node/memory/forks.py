@@ -97,10 +97,14 @@ class Marks:
         if len(self._blocks) > MAX_MARKS:
             self._blocks.popitem(last=False)
 
-    def among(self, blocks: list[bytes]) -> list[int]:
+    def peek(self, blocks: list[bytes]) -> list[int]:
         """As `Reach.marks`."""
         marked = filter(self._blocks.__contains__, blocks) if self._blocks else ()
-        numbers = sorted([blocks.index(block) + 1 for block in marked])
+        return sorted([blocks.index(block) + 1 for block in marked])
+
+    def among(self, blocks: list[bytes]) -> list[int]:
+        """The same, and they count as met."""
+        numbers = self.peek(blocks)
         for number in numbers:
             self._blocks.move_to_end(blocks[number - 1])
         return numbers

@@ -9,6 +9,7 @@ from operator import not_
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.node.index.peeks import peek
 from kvpact.node.index.published import Loan, Stretch, stamps_in
 from kvpact.node.link.turns import Rank, Transfer, Turn
 from kvpact.node.memory.arena import Numbers
@@ -97,7 +98,11 @@ class Reloads:
         if len(walk.successors) != SUCCESSOR_BYTES * len(blocks):
             raise ProtocolError("a walk that does not add up")
         held, tags = index.holdings(blocks, order, node.inbound.jobs)
-        reach = index.published.walk(blocks, held, walk.successors, node.loop.now, index.clock_s)
+        if walk.terms and walk.terms.is_peek:
+            reach = peek(index.published, blocks, held)
+        else:
+            now = node.loop.now
+            reach = index.published.walk(blocks, held, walk.successors, now, index.clock_s)
         reach.id, reach.map_version = walk.id, node.map_version
         reach.offload_wait_s, reach.reload_wait_s = node.offload_wait_s, node.outbound.wait_s
         reach.arriving = sorted(tags & node.inbound.jobs.keys())
