@@ -126,7 +126,8 @@ def test_a_block_whose_sync_failed_is_not_listed():
 @pytest.mark.parametrize("size", [1, 511, 4096, 65_536, 300_001, 1_100_000])
 @pytest.mark.parametrize("ranks", [1, 64])
 def test_every_field_of_a_block_of_any_size_comes_back_in_one_read(size, ranks):
-    written = block(7, size, ranks, tenant=digest("acme"), epoch=3, expires_s=9, retained_s=4)
+    terms = {"padded_tenant": digest("acme")[:12], "era": 3, "expiry_second": 9, "retained_s": 4}
+    written = block(7, size, ranks, **terms)
     device = FakeDevice()
     Mounted(device, CAPACITY).store([written])
     mounted = Mounted(device, CAPACITY)

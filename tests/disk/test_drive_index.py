@@ -54,7 +54,7 @@ def test_a_terabyte_of_16_mb_blocks_takes_under_10_mb():
     """At worst: each is committed alone, and has the most ranks and a tenant of its own."""
     ids = list(map(digest, range(10**12 // 16_000_000)))
     entries = [
-        ENTRY.pack(*Entry(each, 1, GENERATION, IDENTITY, 16_000_000, 64, each)) for each in ids
+        ENTRY.pack(*Entry(each, 1, GENERATION, IDENTITY, 16_000_000, 64, 0, each)) for each in ids
     ]
     tracemalloc.start()
     try:

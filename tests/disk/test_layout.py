@@ -28,11 +28,10 @@ def test_the_bytes_of_version_1_do_not_change():
     assert (LABEL.cells, LABEL.header_at(1), LABEL.cell_at(1)) == (4, 8192, 86_016)
 
 
-def test_a_later_version_is_refused(monkeypatch):
-    with monkeypatch.context() as later:
-        later.setattr(layout, "VERSION", 2)
-        Mounted(device := FakeDevice(), CAPACITY)
-    with pytest.raises(ValueError, match="the fake drive: its format version is 2"):
+def test_a_later_version_is_refused():
+    label = Mounted(device := FakeDevice(), CAPACITY).drive.label
+    device.write(0, [layout.pack_label(label._replace(version=3))])
+    with pytest.raises(ValueError, match="the fake drive: its format version is 3"):
         Mounted(device, CAPACITY)
 
 

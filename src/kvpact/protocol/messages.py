@@ -10,6 +10,7 @@ from msgspec import Meta, Struct, ValidationError, msgpack
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.keys.layout_parts import MAX_PACKED_BYTES
+from kvpact.protocol.keeping import Amendment
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES
 from kvpact.protocol.terms import Tenant, Terms
 from kvpact.protocol.version import OLDEST_LEVEL
@@ -445,6 +446,9 @@ class Piece(Plain):
     unsettled: Unsettled | None = None  # unless they are known to be `stored`
     sizes: bytes = b""  # array("I"): the stored bytes of each slice. Empty if all are plain
     on_disk: bool = False  # at the giver
+    tenant: Annotated[bytes, Meta(max_length=12)] = b""
+    era: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    keeping: Amendment | None = None
 
 
 class Hand(Tagged, tag=42):

@@ -18,6 +18,7 @@ from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import footprint
 from kvpact.node.memory.segment import Origin, Segment, block_sizes
 from kvpact.node.serve.node import Node
+from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import MAX_PIECES, PIECE_BYTES, SAVING, Piece
 
 SCANNED_BLOCKS = 2048  # at a time
@@ -178,6 +179,9 @@ class Shelf:
             self._index.doubt_about(segment, start, stop),
             segment.sizes[start * origin.ranks : stop * origin.ranks].tobytes(),
             on_disk=self._tier is not None and self._tier.holds_any(segment.ids[start:stop]),
+            tenant=origin.tenant,
+            era=origin.era,
+            keeping=segment.keeping.to_wire(self._node.clock()) if segment.has_terms else None,
         )
 
     def _room_for(self, giver: object, piece: Piece) -> tuple[Staging, Writes] | None:
@@ -191,6 +195,8 @@ class Shelf:
             return None
         written_s = index.clock_s - piece.age_s
         origin = Origin(piece.generation, piece.identity, piece.block_bytes, piece.ranks, written_s)
+        keeping = piece.keeping.on_arrival(index.clock_s) if piece.keeping else Keeping()
+        origin = Origin(*origin[:5], piece.tenant, piece.era, keeping.pair, keeping.expires_s)
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
         sizes = array("I", piece.sizes)
         return index.reserve(origin, blocks, stamps, now, bool(piece.unsettled), sizes)
@@ -243,6 +249,7 @@ def _checked_sizes(piece: Piece) -> list[int]:
     size = sum(_lengths(stored, piece.offset))
     lengths = len(piece.stamps), len(piece.sums), len(piece.forks), len(piece.data)
     fits = lengths == (8 * count, SUM_BYTES * count * piece.ranks, count, size)
+    fits &= len(piece.tenant) in (0, 12)
     if fits and (doubt := piece.unsettled):
         positions = set(array("H", doubt.positions)) if len(doubt.positions) == 2 * count else set()
         fits = len(positions) == count and all(at < doubt.count for at in positions)

@@ -20,7 +20,7 @@ def views(memory: memoryview, arena: Arena, start: int, size: int) -> list[memor
 def blocks_of(
     segment: Segment, numbers: list[int], memory: memoryview, arena: Arena
 ) -> list[Block]:
-    generation, identity, plain_bytes, ranks, written_s = segment.origin
+    generation, identity, plain_bytes, ranks, written_s = segment.origin[:5]
     ids, sums, sizes = segment.ids, segment.sums.tobytes(), segment.sizes.tobytes()
     stored, blocks = segment.stored_sizes(0, segment.count), list[Block]()
     fork = segment.count - 1 if segment.is_fork else -1
@@ -30,12 +30,21 @@ def blocks_of(
         each = sums[8 * ranks * n : 8 * ranks * (n + 1)], sizes[4 * ranks * n : 4 * ranks * (n + 1)]
         trailer = Trailer(written_s, segment.depth, plain_bytes, *each)
         blocks.append((entry, trailer, views(memory, arena, segment.starts[n], stored[n])))
+    if segment.has_terms:
+        return [(_with_terms(entry, segment), trailer, data) for entry, trailer, data in blocks]
     return blocks
 
 
-def origin_of(entry: Entry, trailer: Trailer) -> tuple[bytes, bytes, int, int, float]:
-    """The fields of an `Origin`."""
-    return entry.generation, entry.identity, trailer.plain_bytes, entry.ranks, trailer.written_s
+def _with_terms(entry: Entry, segment: Segment) -> Entry:
+    tenant = segment.origin.tenant or entry.padded_tenant
+    return entry._replace(padded_tenant=tenant, era=segment.origin.era).kept(segment.keeping)
+
+
+def origin_of(entry: Entry, trailer: Trailer) -> Origin:
+    plain = entry.generation, entry.identity, trailer.plain_bytes, entry.ranks, trailer.written_s
+    if not entry.has_terms:
+        return Origin(*plain)
+    return Origin(*plain, entry.tenant, entry.era, entry.pair, entry.expires_s)
 
 
 def segment_of(
@@ -43,7 +52,7 @@ def segment_of(
 ) -> Segment:
     """For blocks that have been read, of one origin. All have sizes, or none has."""
     segment = Segment(
-        Origin(*origin_of(entries[0], trailers[0])),
+        origin_of(entries[0], trailers[0]),
         b"".join([entry.id for entry in entries]),
         array("Q", starts),
         array("Q", [entry.stamp for entry in entries]),

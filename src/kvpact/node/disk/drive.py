@@ -96,6 +96,9 @@ class Drive:
             _check_size(entry, data)
             if not self.label.fits(entry.footprint):
                 raise ValueError(f"a block of {entry.size} bytes is too large for the drive")
+        if self.label.version < layout.VERSION and any(entry.has_terms for entry, _, _ in blocks):
+            self._write_label(label := self.label._replace(version=layout.VERSION))
+            self.label = label
         while blocks:
             if not (count := self._append_in_a_row(blocks)):
                 self.commit()
@@ -203,13 +206,16 @@ class Drive:
         try:
             if device.size() != label.capacity_bytes:
                 device.resize(label.capacity_bytes)
-            for at in (0, label.capacity_bytes - PAGE_BYTES):
-                self._write(at, [memoryview(layout.pack_label(label))])
-                device.sync()  # also of all that a killed process has left in the cache
+            self._write_label(label)
         except OSError:
             if label is not found:  # or it can still give its blocks, though it takes no more
                 raise
         return label
+
+    def _write_label(self, label: Label) -> None:
+        for at in (0, label.capacity_bytes - PAGE_BYTES):
+            self._write(at, [memoryview(layout.pack_label(label))])
+            self._device.sync()  # also of all that a killed process has left in the cache
 
     def _scan(self) -> None:
         label, device = self.label, self._device

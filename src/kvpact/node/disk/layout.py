@@ -12,27 +12,34 @@ Numbers are little-endian, and the structs below follow the order of the classes
 written under an earlier label counts. A label ends with its own check, and a header with its
 summary's and then its own. A trailer begins with one of the entry and its own rest, which is seeded
 with one of the slices.
+
+A label has version 1 until the drive is to get an entry with terms, and 2 from then on. Nothing
+else differs. A release that would ignore those terms thus refuses the drive.
 """
 
 import struct
 from collections.abc import Sequence
 from functools import lru_cache
-from math import inf
+from math import ceil, inf
 from typing import NamedTuple
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol.keeping import Keeping
 from kvpact.sizes import MAX_RANKS, format_size
 
-MAGIC, VERSION = b"kvpact.d", 1
+MAGIC, PLAIN_VERSION, VERSION = b"kvpact.d", 1, 2
 SECTOR_BYTES, PAGE_BYTES = 512, 4096
 LEAST_CELL_BYTES, MOST_CELL_BYTES, WANTED_CELLS = 64 << 10, 1 << 30, 64
 PAGED_BYTES = 256 << 10  # blocks of this size and more take whole pages, and others whole sectors
 
 LONG_HASH_BYTES = 256 << 10  # worth giving up the GIL for, and waiting to get it back
 
-ENTRY = struct.Struct("<16sQ16s16sQB?16sIIII")
+ENTRY = struct.Struct("<16sQ16s16sQBB12sIIIII")
+TICKS = 128  # in a second
+NEVER = (1 << 32) - 1
+_NO_TERMS = bytes(12), 0, 0, NEVER, 0
 WRITE = struct.Struct("<16sQ")  # what an entry begins with
 HOLDING = struct.Struct("<24x16s16sQ34x")  # its generation, identity and size
 _EXTENT = struct.Struct("<56xQB29xI")  # its size, ranks and sector
@@ -47,6 +54,7 @@ class Label(NamedTuple):
     salt: int
     capacity_bytes: int
     cell_bytes: int
+    version: int = PLAIN_VERSION
 
     @property
     def cells(self) -> int:
@@ -101,12 +109,41 @@ class Entry(NamedTuple):
     identity: bytes
     size: int  # of all its slices, as they lie in memory
     ranks: int
-    is_fork: bool = False
-    tenant: bytes = bytes(ID_BYTES)
-    epoch: int = 0  # the tenant's
-    expires_s: int = (1 << 32) - 1  # in Unix time, like the next
+    flags: int = 0  # 1 for a fork point, plus twice the ticks after its `expiry_second`
+    padded_tenant: bytes = bytes(12)
+    era: int = 0  # the tenant's
+    pair: int = 0
+    expiry_second: int = NEVER  # in Unix time, like the next
     retained_s: int = 0
     sector: int = 0  # where it begins in its region; the drive chooses
+
+    @property
+    def is_fork(self) -> bool:
+        return bool(self.flags & 1)
+
+    @property
+    def tenant(self) -> bytes:
+        return self.padded_tenant if any(self.padded_tenant) else b""
+
+    @property
+    def keeping(self) -> Keeping:
+        return Keeping(self.expires_s, self.retained_s, self.pair)
+
+    @property
+    def expires_s(self) -> float:
+        second = self.expiry_second
+        return inf if second == NEVER else second + (self.flags >> 1) / TICKS
+
+    @property
+    def has_terms(self) -> bool:
+        return self.flags > 1 or self[7:12] != _NO_TERMS
+
+    def kept(self, keeping: Keeping) -> "Entry":
+        """With these terms. Each time is rounded to its safe side."""
+        expires_s, retained_s, pair = keeping
+        second, ticks = divmod(int(max(min(expires_s, NEVER), 0) * TICKS), TICKS)
+        flags, retained_s = self.flags & 1 | ticks << 1, ceil(min(retained_s, NEVER))
+        return self._replace(flags=flags, pair=pair, expiry_second=second, retained_s=retained_s)
 
     @property
     def footprint(self) -> int:
@@ -154,7 +191,7 @@ def new_label(node_id: bytes, salt: int, capacity_bytes: int) -> Label:
 
 
 def pack_label(label: Label) -> bytes:
-    return _seal(_LABEL.pack(MAGIC, VERSION, *label), 0)
+    return _seal(_LABEL.pack(MAGIC, label.version, *label[:-1]), 0)
 
 
 def parse_label(page: bytes) -> Label | None:
@@ -162,9 +199,9 @@ def parse_label(page: bytes) -> Label | None:
     if not page.startswith(MAGIC) or not _is_sealed(page, 0):
         return None
     _, version, *fields = _LABEL.unpack_from(page)
-    if version != VERSION:
-        raise ValueError(f"its format version is {version}, and this kvpact reads {VERSION}")
-    label = Label(*fields)
+    if version not in (PLAIN_VERSION, VERSION):
+        raise ValueError(f"its format version is {version}, and this kvpact reads 1 to {VERSION}")
+    label = Label(*fields)._replace(version=version)
     is_sound = label.cell_bytes and not label.cell_bytes % PAGE_BYTES and label.cells > 0
     return label if is_sound else None
 
@@ -198,8 +235,8 @@ def parse_summary(label: Label, region: Region, summary: bytes, check: int) -> i
 
 def pack_trailer(label: Label, entry: Entry, trailer: Trailer, data: Sequence[memoryview]) -> bytes:
     """Zeros follow it, to the end of the block's footprint."""
-    names = len(entry.id), len(entry.generation), len(entry.identity), len(entry.tenant)
-    if names != (ID_BYTES,) * 4 or not 0 < entry.ranks <= MAX_RANKS:
+    names = len(entry.id), len(entry.generation), len(entry.identity)
+    if names != (ID_BYTES,) * 3 or not 0 < entry.ranks <= MAX_RANKS:
         raise ValueError(f"a block needs ids of {ID_BYTES} bytes, and 1 to {MAX_RANKS} ranks")
     if len(trailer.sums) != 8 * entry.ranks or len(trailer.sizes) not in (0, 4 * entry.ranks):
         raise ValueError("a block needs a checksum for each rank, and a size for each or for none")

@@ -8,6 +8,7 @@ from array import array
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from itertools import compress
+from math import inf
 from mmap import mmap
 from operator import ne
 from typing import NamedTuple, Protocol
@@ -19,6 +20,7 @@ from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.node.memory._native import untrack
 from kvpact.node.memory.arena import Arena, Lengths, Numbers, footprint
 from kvpact.node.memory.forks import Branches
+from kvpact.protocol.keeping import Keeping
 from kvpact.sizes import ALL_PLAIN
 
 MAX_SEGMENT_BLOCKS = 256
@@ -46,6 +48,14 @@ class Origin(NamedTuple):
     size: int  # of a plain block, in bytes
     ranks: int
     written_s: float  # when the offload began here, in Unix time
+    # Its terms. Stored formats leave them out while they are as here.
+    tenant: bytes = b""
+    era: int = 0  # the tenant's. It has 32 bits, like the next
+    pair: int = 0  # as in `Terms`
+    expires_s: float = inf  # in Unix time, by this node's clock
+
+
+_NO_TERMS = tuple(Origin._field_defaults.values())
 
 
 class Period(Struct, eq=False, gc=False):
@@ -67,6 +77,7 @@ class Segment(Struct, eq=False, gc=False):
     # than plain ones. Unless some slice here is, both of these are empty.
     sizes: Numbers = ALL_PLAIN  # `ranks` for each block
     footprints: Numbers = ALL_PLAIN  # of each block, in the arena
+    retained_s: float = 0.0  # it is not evicted before this Unix time
     branches: Branches | None = None  # of the last block
     place: bytes = b""  # of the run under which it is listed
     published: bool = True  # False once it has gone
@@ -140,6 +151,14 @@ class Segment(Struct, eq=False, gc=False):
     def is_fork(self) -> bool:
         """Whether its last block is a fork point."""
         return self.branches is not None and self.branches.is_fork
+
+    @property
+    def has_terms(self) -> bool:
+        return self.retained_s > 0 or self.origin[-len(_NO_TERMS) :] != _NO_TERMS
+
+    @property
+    def keeping(self) -> Keeping:
+        return Keeping(self.origin.expires_s, self.retained_s, self.origin.pair)
 
     def untrack(self) -> None:
         untrack(self.origin, self.starts, self.stamps, self.sums, self.entries)

@@ -25,10 +25,12 @@ otherwise 0.
     two states              each a bitmap of the shown blocks and one of the fork points
     generation, identity    16 bytes each; the body begins here
     plain block bytes       u64
-    ranks, flags            u8 each. Flag 1: it has sizes. Any other is for a later format, which
-                            can thus add fields to some records, and leave the rest as they are
+    ranks, flags            u8 each. Flag 1: it has sizes. Flag 2: it has terms. A release that
+                            meets a flag that it does not know starts empty
     when it was written     f64, in seconds
     scattered extents       u32
+    terms, if any           the tenant (12 bytes, zeros for none), its era and the pair (u32 each),
+                            and when it expires and until when it is retained (f64 each)
     ids                     16 bytes a block
     starts in the arena     u64 a block
     stamps                  u64 a block
@@ -86,7 +88,8 @@ _LAST = 0xFFFF_FFFF
 _PIECE_BYTES = CELL_BYTES - 4  # of a record, in one cell
 _STATES_AT = 1  # after the number of blocks
 _BODY = struct.Struct("<16s16sQBBdI")  # an Origin with the flags, and the scattered extents
-_HAS_SIZES = 1
+_HAS_SIZES, _HAS_TERMS = 1, 2
+_TERMS = struct.Struct("<12sIIdd")
 _DOUBT = struct.Struct("<16sQ")
 _SCATTERED_BYTES = 24  # a block's start, and one of its extents
 
@@ -370,6 +373,8 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes =
     """A record with empty states. `rest` follows its extents."""
     starts, ranks = segment.starts[start:stop], segment.origin.ranks
     origin, flags, scattered = segment.origin, _HAS_SIZES if segment.sizes else 0, array("Q")
+    terms = _TERMS.pack(*origin[5:], segment.retained_s) if segment.has_terms else b""
+    flags |= _HAS_TERMS if terms else 0
     for block_start in filter(arena.scattered.__contains__, starts):
         extents = arena.scattered[block_start]
         numbers = array("Q", [block_start]) * (len(extents) // 2 * 3)
@@ -379,6 +384,7 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes =
         [
             bytes([stop - start]) + bytes(4 * _mask_bytes(stop - start)),
             _BODY.pack(*origin[:4], flags, origin.written_s, len(scattered) // 3),
+            terms,
             segment.packed_ids[start * ID_BYTES : stop * ID_BYTES],
             starts,
             segment.stamps[start:stop],
@@ -396,13 +402,16 @@ def _decode(record: _Record, data: bytes, arena: Arena) -> tuple[list[Segment], 
     body = _body(data)
     generation, identity, size, ranks, flags, written_s, extents = _BODY.unpack_from(body)
     origin, count = Origin(generation, identity, size, ranks, written_s), record.blocks
-    at = _BODY.size + count * ID_BYTES
-    ids = body[_BODY.size : at]
+    at, retained_s = _BODY.size, 0.0
+    if flags & _HAS_TERMS:
+        tenant, *terms, retained_s = _TERMS.unpack_from(body, at)
+        origin, at = Origin(*origin[:5], tenant if any(tenant) else b"", *terms), at + _TERMS.size
+    ids = body[at : (at := at + count * ID_BYTES)]
     sizes_at = at + count * 8 * (2 + ranks)
     end = sizes_at + (4 * count * ranks if flags & _HAS_SIZES else 0)
     numbers, rest_at = array("Q", body[at:sizes_at]), end + extents * _SCATTERED_BYTES
     starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
-    segment = Segment(origin, ids, starts, stamps, sums, _entries(record))
+    segment = Segment(origin, ids, starts, stamps, sums, _entries(record), retained_s=retained_s)
     if extents:
         _decode_scattered(array("Q", body[end:rest_at]), starts, record.shown, arena)
     if flags & _HAS_SIZES:

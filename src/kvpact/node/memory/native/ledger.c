@@ -13,6 +13,8 @@
 #define RECORD_BLOCKS 128
 #define BODY_HEAD_BYTES 54
 #define HAS_SIZES 1
+#define HAS_TERMS 2
+#define TERMS_BYTES 36
 #define DOUBT_BYTES 24
 #define EXTENT_BYTES 24 /* a block's start, and the offset and length of a part of it */
 enum { UNMARKED, FIRST_COPY = 2, SECOND_COPY, FIRST_IN_DOUBT, SECOND_IN_DOUBT, DRAFT };
@@ -94,9 +96,10 @@ static int read_record(Reader *reader, uint64_t cell, Record *record, int with_d
     size_t blocks = (unsigned char)data[0], mask_bytes = (blocks + 7) / 8;
     if (mark < FIRST_COPY || mark > SECOND_IN_DOUBT || !blocks || blocks > RECORD_BLOCKS)
         return damaged();
-    const char *body = data + 1 + 4 * mask_bytes, *ids = body + BODY_HEAD_BYTES;
+    const char *body = data + 1 + 4 * mask_bytes;
     size_t ranks = number_at(body + 40, 1), flags = number_at(body + 41, 1);
-    if (flags & ~HAS_SIZES) return damaged();
+    if (flags & ~(HAS_SIZES | HAS_TERMS)) return damaged();
+    const char *ids = body + BODY_HEAD_BYTES + (flags & HAS_TERMS ? TERMS_BYTES : 0);
     size_t block_fields = ID_BYTES + 16 + (flags & HAS_SIZES ? 12 : 8) * ranks;
     *record = (Record){
         .blocks = blocks, .extents = number_at(body + 50, 4),

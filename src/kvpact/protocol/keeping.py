@@ -1,0 +1,50 @@
+"""The terms of a stored write that can still change. Pure: no I/O and no clock.
+
+Each changes in one direction only. So changes merge in any order and any number of times, and a
+copy of the write that has heard of them all has the same terms as the original.
+"""
+
+from math import inf
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct
+
+_Seconds = Annotated[float, Meta(ge=0, le=1e12)]
+
+
+class Keeping(NamedTuple):
+    """As a node has them. Times are Unix times, by its own clock."""
+
+    expires_s: float = inf  # the write is never served after this
+    retained_s: float = 0.0  # and not evicted before this
+    pair: int = 0  # as in `Terms`
+
+    def merged(self, other: "Keeping") -> "Keeping":
+        return Keeping(
+            min(self.expires_s, other.expires_s),
+            max(self.retained_s, other.retained_s),
+            self.pair or other.pair,
+        )
+
+    def to_wire(self, clock_s: float) -> "Amendment":
+        retain_s = max(self.retained_s - clock_s, 0.0)
+        if self.expires_s == inf:
+            return Amendment(retain_s, pair=self.pair)
+        expire_s, expires_s = max(self.expires_s - clock_s, 0.0), max(self.expires_s, 0.0)
+        return Amendment(retain_s, expire_s, self.pair, expires_s)
+
+
+class Amendment(Struct, array_like=True, frozen=True, gc=False):
+    """As they travel. Times count from the message's arrival."""
+
+    retain_s: _Seconds = 0.0
+    expire_s: _Seconds | None = None
+    pair: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
+    # A node also gives its own date of the expiry, so that a message that is held up adds no time.
+    expires_s: _Seconds | None = None
+
+    def on_arrival(self, clock_s: float) -> Keeping:
+        expires_s = inf if self.expire_s is None else clock_s + self.expire_s
+        if self.expires_s is not None:
+            expires_s = min(expires_s, self.expires_s)
+        return Keeping(expires_s, self.retain_s and clock_s + self.retain_s, self.pair)
