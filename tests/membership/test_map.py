@@ -164,9 +164,9 @@ def test_a_node_with_blocks_that_no_map_knows_of_is_listed_as_their_holder():
 
 
 def test_an_editor_keeps_the_fields_of_a_later_release():
-    fields = msgpack.decode(zlib.decompress(encode_map(founded(equal(1))))) | {"racks": {"n0": "a"}}
+    fields = msgpack.decode(zlib.decompress(encode_map(founded(equal(1))))) | {"zones": {"n0": "a"}}
     current, _ = settle(unpack_map(zlib.compress(msgpack.encode(fields))), equal(2))
-    assert msgpack.decode(zlib.decompress(encode_map(current)))["racks"] == {"n0": "a"}
+    assert msgpack.decode(zlib.decompress(encode_map(current)))["zones"] == {"n0": "a"}
 
 
 def test_a_mangled_map_is_refused_or_can_be_used():

@@ -5,7 +5,7 @@ node owns a place, and gives a `NodeClient` for each, which moves batches and pa
 Everything is called on the loop's thread, and the listener is never called back from inside a call.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -168,6 +168,11 @@ class Backend(Protocol):
     @property
     def owners(self) -> Sequence[str]:
         """A place belongs to `owners[place % len(owners)]`. Empty while `nodes` is."""
+
+    @property
+    def racks(self) -> Mapping[str, str]:
+        """By address, of the nodes that name one. Without `maps`, only of those that have greeted
+        this executor."""
 
     @property
     def maps(self) -> Maps | None:

@@ -20,6 +20,10 @@ class Maps(Protocol):
         """For each entry of `owners`, the version of the map that assigned it."""
 
     @property
+    def racks_since(self) -> int:
+        """No node has changed its rack after the map of this version. 0 if none ever had one."""
+
+    @property
     def is_moving(self) -> bool:
         """Whether any place has `holders`. Usually none has."""
 
@@ -48,6 +52,9 @@ class Placement(Protocol):
     def owners(self) -> Sequence[str]: ...
 
     @property
+    def racks(self) -> dict[str, str]: ...
+
+    @property
     def maps(self) -> Maps | None: ...
 
     @property
@@ -66,3 +73,4 @@ class FixedList:
     def __init__(self, nodes: Sequence[str]) -> None:
         self.nodes = self.owners = nodes
         self.scope = ",".join(nodes)
+        self.racks: dict[str, str] = {}  # filled from the nodes' greetings

@@ -56,6 +56,7 @@ def add_parser(subparsers: Any) -> None:
         help="the bytes that each drive may take in a day (default: three times its capacity), "
         "`unlimited`, or a share of what the node stores, as in 10%%",
     )
+    parser.add_argument("--rack", metavar="NAME", help="shared by nodes that may be lost together")
     parser.add_argument("--join", metavar="etcd://HOST:PORT,.../NAME", help="be part of this store")
     parser.add_argument(
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
@@ -113,6 +114,7 @@ def _disk_options(arguments: argparse.Namespace) -> "tuple[int, Allowance] | Non
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints, inherited, logs
     from kvpact.keys.identity import ID_BYTES
+    from kvpact.keys.racks import checked_name
     from kvpact.lifetime import exit_with_parent
     from kvpact.memory import Region, available_bytes
     from kvpact.migrations.node import upgrade
@@ -144,6 +146,7 @@ def run(arguments: argparse.Namespace) -> None:
     if not 1 <= arguments.threads <= 256:
         raise ValueError(f"--threads is 1 to 256, not {arguments.threads}")
     disk_options = _disk_options(arguments)
+    rack = "" if arguments.rack is None else checked_name(arguments.rack)
     signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # until it serves
     if arguments.exit_with_parent is not False:
         exit_with_parent(arguments.exit_with_parent)
@@ -199,6 +202,7 @@ def run(arguments: argparse.Namespace) -> None:
     node = Node(
         network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
     )
+    node.rack = rack
     if directory:
         node.level.mark_with(directory.mark_level)
     if location:

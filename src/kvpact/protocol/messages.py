@@ -123,6 +123,7 @@ class NodeGreeting(Plain):
     unasked_bytes: int = 0  # as in `Answer`; or every new link would add a claim to a node's load
     level: int = OLDEST_LEVEL  # the highest that it speaks
     level_in_force: int = OLDEST_LEVEL
+    rack: str = ""
 
 
 class Tagged(Plain, tag=True):
@@ -551,6 +552,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     level: int = OLDEST_LEVEL  # as in `NodeGreeting`
     level_in_force: int = OLDEST_LEVEL
     older_links: int = 0  # open ones, from executors that speak only a lower level than the node
+    rack: str = ""
 
 
 HIT_RATIOS = {

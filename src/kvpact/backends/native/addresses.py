@@ -14,9 +14,16 @@ class Occupants:
     """Which node last answered at each address. Between two surprises no node answers at two
     addresses, so the answers of n addresses are those of n nodes."""
 
-    def __init__(self) -> None:
+    def __init__(self, racks: dict[str, str]) -> None:
+        """It keeps `racks` up to date, by address."""
+        self._racks = racks
         self._volumes: dict[str, bytes] = {}
         self._addresses: dict[bytes, str] = {}
+
+    def note_rack(self, address: str, rack: str) -> None:
+        self._racks.pop(address, None)
+        if rack:
+            self._racks[address] = rack
 
     def is_surprise(self, address: str, volume: bytes) -> bool:
         """Notes who has answered. True if another node had that address, or this one another."""

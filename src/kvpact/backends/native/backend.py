@@ -25,7 +25,7 @@ class NativeBackend:
         entries = len(placement.nodes) if isinstance(placement, FixedList) else MIN_RANGES
         self.groups = Groups(entries, min(WIDTH, entries))
         self._store_id = store_id(placement.scope)
-        self._occupants = Occupants()
+        self._occupants = Occupants({} if self.maps else placement.racks)
         self._ticking: dict[NativeClient, float] = {}  # with when each is next due
 
     @property
@@ -35,6 +35,10 @@ class NativeBackend:
     @property
     def owners(self) -> Sequence[str]:
         return self._placement.owners
+
+    @property
+    def racks(self) -> dict[str, str]:
+        return self._placement.racks
 
     @property
     def obstacle(self) -> str:

@@ -187,6 +187,7 @@ class NativeClient(NodeLink):
             moved = partial(self._listener.moved, self.node)
             self._address_check = AddressCheck(self._network, self.node, process, moved)
             self._ticking[self] = -inf
+        self._occupants.note_rack(self.node, greeting.rack)
         if self._occupants.is_surprise(self.node, greeting.volume):
             self._listener.replaced(self.node)
         self._listener.answered(self.node)

@@ -33,6 +33,7 @@ class ValkeyBackend:
         self.location, self.context = location, context
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
+        self.racks: dict[str, str] = {}
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop

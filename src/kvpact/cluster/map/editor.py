@@ -41,7 +41,8 @@ class MapEditor:
             volumes = [record.volume for record in snapshot.records.values()]
             if not (may_step and volumes):
                 return None
-            return publish(snapshot, first_map(volumes, self._rng), "the store is new")
+            racks = {name: record.rack for name, record in snapshot.records.items()}
+            return publish(snapshot, first_map(volumes, self._rng, racks), "the store is new")
         records = _running(snapshot, findings)
         self._silences.note([m.name for m in current.members if m.name not in records], now)
         overdue = [n for n in self._silences.overdue(findings) if n not in snapshot.restarting]
@@ -93,6 +94,7 @@ def _admit(draft: Draft, records: Records) -> dict[str, str]:
             newcomers[record.volume.address] = name
         if name in draft.members or name in draft.absent or name not in draft.drained:
             draft.admit(record.volume)
+            draft.set_rack(name, record.rack)
     return newcomers
 
 
@@ -103,10 +105,14 @@ def _evict(
     running = [name for name in draft.members if name in records]
     heirs = [name for name in running if name not in draft.drained] or running
     taken = {record.volume.address for record in records.values()}
+    evicted = []
     for name, member in list(draft.members.items()):
         if heirs and name not in records and (name in overdue or member.address in taken):
-            successor = newcomers.get(member.address)
-            draft.evict(name, [successor] if successor else heirs)
+            if successor := newcomers.get(member.address):
+                draft.evict(name, [successor])
+            else:
+                evicted.append(name)
+    draft.evict_all(evicted, heirs)
     for name, volume in list(draft.absent.items()):
         if volume.address in taken and not volume.has_directory:
             draft.forget(name)

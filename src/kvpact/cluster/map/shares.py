@@ -3,6 +3,7 @@
 Whoever loses a range is listed as its holder, so no change has to wait for blocks to move.
 """
 
+import copy
 import heapq
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from random import Random
 
 from msgspec import structs
 
+from kvpact.cluster.map.dealing import deal_by_racks, groups_of
 from kvpact.cluster.map.storemap import MAX_RANGES, Holding, MapId, StoreMap, Volume
 from kvpact.protocol.version import LEVEL
 from kvpact.sizes import MIN_RANGES
@@ -30,7 +32,10 @@ def capacities_of(volumes: Collection[Volume]) -> dict[str, int]:
     return {volume.name: max(volume.capacity_bytes, 0) or mean for volume in volumes}
 
 
-def first_map(volumes: Collection[Volume], rng: Random) -> StoreMap:
+def first_map(
+    volumes: Collection[Volume], rng: Random, racks: Mapping[str, str] | None = None
+) -> StoreMap:
+    """`racks` is by name."""
     members = tuple(sorted(volumes, key=lambda volume: volume.address))
     capacities = capacities_of(members)
     ranges, total, running = _ranges_for(capacities), sum(capacities.values()), 0
@@ -39,7 +44,12 @@ def first_map(volumes: Collection[Volume], rng: Random) -> StoreMap:
         running += capacity
         owners += [index] * (ranges * running // total - len(owners))
     first = MapId(rng.getrandbits(64), 1, rng.getrandbits(32))
-    return StoreMap(first, members, tuple(owners), (1,) * ranges, first_level=LEVEL)
+    plain = StoreMap(first, members, tuple(owners), (1,) * ranges, first_level=LEVEL)
+    if not (named := {name: rack for name, rack in (racks or {}).items() if rack}):
+        return plain
+    numbers = {member.name: number for number, member in enumerate(members)}
+    dealt = deal_by_racks([""] * ranges, plain.shares() | {"": 0}, named)
+    return structs.replace(plain, owners=tuple(map(numbers.get, dealt)), racks=named, racks_since=1)
 
 
 def renumbered(old: StoreMap, after: int, rng: Random) -> StoreMap:
@@ -85,6 +95,7 @@ class Draft:
         self.absent = {volume.name: volume for volume in old.absent}
         self.drained = {volume.name: volume for volume in old.drained}
         self._old, self._version = old, old.version + 1
+        self._racks, self._racks_since = dict(old.racks), old.racks_since
         self._since = list(old.since)
         self._fair: dict[str, float] = {}
         self._holdings: dict[str, dict[int, _Listing]] = {}  # by node and range
@@ -133,6 +144,22 @@ class Draft:
                     for index in filter(owed.__contains__, ranges):
                         self._pass(index, heir, name)
 
+    def set_rack(self, name: str, rack: str) -> None:
+        """Of a member. Empty for none."""
+        if rack != self._racks.get(name, "") and (self._owned[name] or not self._racks_since):
+            self._racks_since = self._version
+        self._racks[name] = rack
+
+    def evict_all(self, evicted: Collection[str], heirs: Collection[str]) -> None:
+        trial = self._trial() if evicted else self
+        for name in evicted:
+            trial.evict(name, heirs)
+        if trial is not self:
+            self._deal_by_racks(trial, [*heirs, *evicted])
+            for name in evicted:
+                del self._owned[name]
+                self.absent[name] = self.members.pop(name)
+
     def evict(self, name: str, heirs: Collection[str]) -> None:
         """A range is owed to the first node that was evicted with it, which has most of it."""
         staying = [volume for other, volume in self.members.items() if other != name]
@@ -171,6 +198,11 @@ class Draft:
         capacities = capacities_of([self.members[name] for name in wanted])
         while len(self._since) < _ranges_for(capacities):
             self._double()
+        (trial := self._trial())._step_towards(capacities, ready)
+        if trial is not self:
+            self._deal_by_racks(trial, ready)
+
+    def _step_towards(self, capacities: Capacities, ready: Sequence[str]) -> None:
         self._fair = _fair(capacities, len(self._since))
         small = floor(len(self._since) * SMALL_STEP)
         mean = len(self._since) / len(self._fair)
@@ -227,8 +259,40 @@ class Draft:
             ),
             absent=tuple(self.absent.values()),
             drained=tuple(self.drained.values())[-MAX_REMEMBERED:],
+            racks={m.name: rack for m in members if (rack := self._racks.get(m.name))},
+            racks_since=self._racks_since,
         )
         return None if new == self._old else renumbered(new, 0, rng)
+
+    def _trial(self) -> "Draft":
+        """Where a change is made first. With racks that is a copy, which only shows how many ranges
+        each node is to have. So an editor that knows no racks finds nothing to even out."""
+        if not any(self._racks.get(name) for name in self.members):
+            return self
+        trial = copy.copy(self)
+        trial.members, trial.absent = dict(self.members), {}
+        trial._since, trial._owed = list(self._since), set()
+        trial._owned = {name: list(ranges) for name, ranges in self._owned.items()}
+        trial._holdings = {}
+        return trial
+
+    def _deal_by_racks(self, trial: "Draft", nodes: Iterable[str]) -> None:
+        """A group waits while one of its takers still holds the range; `_take_for` says why."""
+        owners = [""] * len(self._since)
+        for name, ranges in self._owned.items():
+            for index in ranges:
+                owners[index] = name
+        counts = {name: len(trial._owned.get(name, ())) for name in sorted(nodes)}
+        dealt = deal_by_racks(owners, counts, self._racks)
+        for group in groups_of(len(owners)) if dealt != owners else ():
+            moves = [(i, owners[i], dealt[i]) for i in group if owners[i] != dealt[i]]
+            must_wait = any(i in self._holdings.get(taker, ()) for i, _, taker in moves)
+            for index, giver, taker in moves:
+                if (is_evicted := giver not in trial.members) or not must_wait:
+                    self._owned[giver].remove(index)
+                    self._pass(index, giver, taker, is_evicted and index not in self._owed)
+                if is_evicted:
+                    self._owed.add(index)
 
     def _take_for(self, taker: str, giver: str) -> int | None:
         """Not a range that the taker still holds. Two maps would then put the two nodes in opposite

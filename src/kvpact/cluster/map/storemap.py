@@ -75,6 +75,9 @@ class StoreMap(Struct, frozen=True):
     drained: tuple[Volume, ...] = ()  # must hand over their blocks, leave and stay out
     unknown: dict[str, Any] = {}  # fields of a later release, which each new map keeps
     first_level: int = OLDEST_LEVEL  # in force when the store was founded
+    # Not in `Volume`, since an editor of release 0.9 keeps unknown fields only at this level.
+    racks: dict[str, str] = {}  # of the members that name one, by name
+    racks_since: int = 0  # no member has changed its rack after this version; 0 if none had one
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -101,6 +104,9 @@ class StoreMap(Struct, frozen=True):
     def nodes(self) -> tuple[str, ...]:
         """The members' addresses."""
         return tuple(member.address for member in self.members)
+
+    def racks_by_address(self) -> dict[str, str]:
+        return {m.address: self.racks[m.name] for m in self.members if m.name in self.racks}
 
     def shares(self) -> dict[str, int]:
         """How many ranges each member owns, by name."""

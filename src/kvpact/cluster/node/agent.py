@@ -78,7 +78,7 @@ class Agent:
         name = node_id.hex() or address
         volume = Volume(name, address, node.index.arena.capacity_bytes, bool(node_id))
         formerly = directory.earlier_address if directory else ""
-        self._record = Record(volume, os.urandom(12).hex(), formerly)
+        self._record = Record(volume, os.urandom(12).hex(), formerly, rack=node.rack)
         last = self._maps.get(location.name, _Saved(location.endpoints, b""))
         known = last.packed_map, read_seeds(location)
         store, shelf = store_id(location.scope), Shelf(node)

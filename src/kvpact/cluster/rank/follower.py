@@ -58,6 +58,8 @@ class Follower:
         self.nodes: Sequence[str] = ()
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self.since: Sequence[int] = ()  # the version that assigned each range
+        self.racks: dict[str, str] = {}
+        self.current: StoreMap | None = None
         self.origin, self.version, self.is_moving, self.has_absent = 0, 0, False, False
         self.obstacle = f"{location} has not answered yet"
         self.scope, self._store_id = location.scope, store_id(location.scope)
@@ -72,6 +74,10 @@ class Follower:
         self._ask_s = 0.0
         self._look_s = -inf  # in etcd, unless a node that is in touch with it answers first
         self._finder = make_finder(location, network.loop, self._found, self._not_found)
+
+    @property
+    def racks_since(self) -> int:
+        return self.current.racks_since if self.current else 0
 
     def holders(self, place: int) -> Sequence[str]:
         return self._holders.get(place % len(self.owners), ())
@@ -182,6 +188,7 @@ class Follower:
         self.origin, self.version, _ = store_map.id
         self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
         self.since, self._holders = store_map.since, store_map.holders()
+        self.current, self.racks = store_map, store_map.racks_by_address()
         self.is_moving, self.has_absent = bool(self._holders), bool(store_map.absent)
         log.info("map %d has %d store nodes", store_map.version, len(nodes))
         self._changed()

@@ -84,6 +84,7 @@ class Node:
         self._process = network.rng.randbytes(ID_BYTES)
         self._volume = volume or NoVolume(self._process)
         self._store_id = store_id
+        self.rack = ""  # set it before the first link opens
         self.level = Level(level)
         self.logs = Logs(index, self._volume, store_id, self._announce, self.level)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
@@ -166,6 +167,7 @@ class Node:
         stats, context = self.index.snapshot(), self.context
         stats.connections = len(context.clients)
         stats.release, stats.level, stats.level_in_force = RELEASE, LEVEL, self.level.in_force
+        stats.rack = self.rack
         stats.older_links = context.clients.older_count
         stats.obstacle = context.member.trouble if context.member else ""
         stats.uptime_s = self.clock() - self._started_s
@@ -204,6 +206,7 @@ class Node:
         unasked_bytes = self.context.inbound.unasked_bytes
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
+        own.rack = self.rack
         return msgpack.encode(own)
 
     def _opened(self, link: Link, greeting: bytes) -> None:
