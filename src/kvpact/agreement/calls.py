@@ -5,7 +5,8 @@ it. After a yes vote only the log decides.
 """
 
 from collections import OrderedDict, deque
-from itertools import compress
+from collections.abc import Mapping
+from itertools import compress, takewhile
 
 from msgspec import structs
 
@@ -62,6 +63,11 @@ class Calls:
 
     def oldest_age_s(self, now: float) -> float:
         return now - next(iter(self.opened_s.values()), now)
+
+    def any_due_before(self, time_s: float, wait_ends_s: Mapping[int, float]) -> bool:
+        """A call is due once it is open, or else at the end of its wait."""
+        older = takewhile(lambda call: call[1] < time_s, self.opened_s.items())
+        return any(wait_ends_s.get(handle, opened_s) < time_s for handle, opened_s in older)
 
     def open(self, handle: int, call: Operation | Offer, now: float) -> None:
         assert handle not in self.opened_s

@@ -100,6 +100,8 @@ class Member:
         self.outbox: Outbox = []
         self.phase = SETTLED
         self.starved = False  # set by the caller, while this process has to wait for a core
+        # Kept by the caller: until when each call that is meant to wait may do so, by handle.
+        self.wait_ends_s: dict[int, float] = {}
         self._peer_timeout_s = peer_timeout_s
         self._rng = rng
         self._saved = Saved(memory)
@@ -298,7 +300,7 @@ class Member:
         if self._leader:
             self._leader.tick(now)
         # Links that are slow but hold nothing up for long are left alone.
-        held_up = self._calls.oldest_age_s(now) > SUSPECT_S
+        held_up = self._calls.any_due_before(now - SUSPECT_S, self.wait_ends_s)
         for peer, contact in self._contacts.items():
             if now - contact.heard_s > SUSPECT_S:
                 self._freeze(f"rank {peer} has been silent for {SUSPECT_S:g} s", now)

@@ -361,9 +361,7 @@ class Service:
 
     def _review_load(self, at_s: float) -> None:
         use = LoopUse(*self.core_use(), self._turns, self.operations.behind_s)
-        operations, now = self.operations.open, self._loop.now
-        oldest_s = now - next(iter(operations.values())).taken_s if operations else 0.0
-        news = self.operations.welcome.review(at_s, len(operations), oldest_s, use)
+        news = self.operations.welcome.review(at_s, *self.operations.measure_queue(), use)
         if news != self._load_news:
             self._announce(news)
             self._peers.send(range(1, self.member.size), news)

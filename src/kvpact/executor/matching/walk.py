@@ -111,6 +111,28 @@ class Walk:
         while self._callbacks:
             self._store.withdraw(self._callbacks.pop())
 
+    @property
+    def found_all(self) -> bool:
+        return self._answers.hits == len(self._hashes)
+
+    @property
+    def question_count(self) -> int:
+        return len(self._answers.questions)
+
+    def next_places(self) -> set[int]:
+        """Where the first missing block may come to lie."""
+        hits = self._answers.hits
+        return {q.place for q in self._answers.questions if q.covers(hits) and not q.spare}
+
+    def look_for_next(self, place: int, answered: Callable[[Reach | None], None]) -> None:
+        """After the walk has ended, ask about that block alone. `abandon` withdraws this too."""
+        hits = self._answers.hits
+        if answered not in self._callbacks:
+            self._callbacks.append(answered)
+        block = place.to_bytes(4, "little") + self._names[hits]
+        peek = Terms(self._terms.tenant if self._terms else b"", is_peek=True)
+        self._store.walk(place, block, _NO_SUCCESSOR, answered, peek)
+
     def _prefetch(self, plan: Plan) -> None:
         """No node can tell which of its blocks are part of the prefix, or which copy is read."""
         names = {q.place: [b""] for q in self._answers.holders if q.reach and q.reach.on_disk}

@@ -16,7 +16,7 @@ Until it has voted, an operation has one deadline. It is the earlier of:
 
 - the `deadline_s` that any rank's caller gave;
 - STILL_S after the last progress. Moving bytes is progress, and so is waiting in the queue of a
-  node that still answers.
+  node that still answers, or for the rest of a chain during `wait_s`.
 
 At the deadline it votes for what it has. After the vote, only the agreement ends it.
 """
@@ -42,6 +42,7 @@ from kvpact.backends.task import Task
 from kvpact.executor.gathering import Call
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
+from kvpact.executor.matching.waiting import Wait, Waits
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations.backlog import Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
@@ -141,7 +142,9 @@ class Operations:
         self._copier = Copier(new_buffer, self._take_copy)
         self._copy_handles = itertools.count(-1, -1)
         self._deadlines: list[tuple[float, int]] = []  # a heap of the callers', with handles
-        self._walks: dict[int, Walk] = {}
+        self._walks: dict[int, Walk | Wait] = {}
+        self._waits = Waits(lambda: loop.now)
+        self._wait_ends_s = member.wait_ends_s
         self._prompts = Prompts()
         self._backlog = Backlog()
         self._summing: OrderedDict[int, Iterator[None]] = OrderedDict()
@@ -165,7 +168,10 @@ class Operations:
             self._set_deadline(operation, call.deadline_s)
         moved_bytes = len(call.slots[0]) // 4 * self._pools[0].slice_bytes
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
-        self.welcome.arrived()
+        if submit.terms and submit.terms.wait_s:
+            self._wait_ends_s[handle] = call.first_s + submit.terms.wait_s
+        else:
+            self.welcome.arrived()
         if submit.op_id is not None:
             return self._member.open(handle, (submit.kind, submit.op_id), self._loop.now)
         doubtful = submit.kind == OFFLOAD and self.repeats.doubts(submit)
@@ -192,6 +198,12 @@ class Operations:
         """For how long an operation has been waiting for the loop."""
         now = self._loop.now
         return now - min([self.open[each].moved_s for each in self._backlog.firsts()], default=now)
+
+    def measure_queue(self) -> tuple[int, float]:
+        """How many operations are open, and the oldest's age. A match that waits is no load."""
+        waits, now = self._wait_ends_s, self._loop.now
+        taken_s = (each.taken_s for each in self.open.values() if each.handle not in waits)
+        return len(self.open) - len(waits), now - next(taken_s, now)
 
     def _line_up(self, operation: _Operation) -> None:
         call = operation.call
@@ -236,13 +248,18 @@ class Operations:
             self._transfers.start(self._build(operation, call.op_id))
         elif self._transfers.backend.owners:
             assert isinstance(call, Submit)
-            after, done = call.after.tail if call.after else None, partial(self._walked, operation)
-            chain = self._tasks.chain(call)
-            walk = Walk(self._transfers.walks, self._prompts, *chain, after, done, call.terms)
-            self._walks[operation.handle] = walk
-            walk.start()
+            self._walk(operation, call)
         else:
             member.cancel(operation.handle, codes.NODE_UNHEALTHY)
+
+    def _walk(self, operation: _Operation, match: Submit) -> None:
+        after, done = match.after.tail if match.after else None, partial(self._walked, operation)
+        store, chain = self._transfers.walks, self._tasks.chain(match)
+        new_walk = partial(Walk, store, self._prompts, *chain, after, terms=match.terms)
+        until_s = self._wait_ends_s.get(operation.handle)
+        walk = new_walk(done) if until_s is None else Wait(self._waits, new_walk, until_s, done)
+        self._walks[operation.handle] = walk
+        walk.start()
 
     def _prepare_offload(self, operation: _Operation) -> None:
         call, layout = operation.call, self._tasks.layout
@@ -321,7 +338,7 @@ class Operations:
         """When `work` next has something to do."""
         if self._summing or self._backlog.waiting:
             return 0.0
-        return self._deadlines[0][0] if self._deadlines else inf
+        return min(self._deadlines[0][0] if self._deadlines else inf, self._waits.due_s)
 
     def work(self) -> None:
         """Meet the deadlines that have come, begin some operations, and take a few checksums."""
@@ -330,6 +347,7 @@ class Operations:
             self._member.hasten(handle)
         for handle in self._backlog.take_some():
             self._begin(handle)
+        self._waits.work()
         if self._summing:
             handle, steps = next(iter(self._summing.items()))
             operation = self.open[handle]
@@ -419,7 +437,8 @@ class Operations:
         self._review_s = now + HEARTBEAT_S / 2
         for operation in [op for op in self.open.values() if op.stage is not VOTED]:
             moved_s = self._moved_s(operation)
-            if operation.stage is WAITING or self._transfers.claims.current(operation.task):
+            waits = operation.stage is WAITING or operation.handle in self._wait_ends_s
+            if waits or self._transfers.claims.current(operation.task):
                 self._announce_delay(operation)
             if operation.handle not in self.open or now - moved_s <= NODE_SILENCE_S:
                 continue
@@ -536,6 +555,8 @@ class Operations:
 
     def _report(self, operation: _Operation, verdict: Decided, plan: Plan | None) -> None:
         del self.open[verdict.handle]
+        if self._wait_ends_s:
+            self._wait_ends_s.pop(verdict.handle, None)
         if not self.open:
             self._deadlines.clear()
         if operation.handles:

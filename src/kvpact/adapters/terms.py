@@ -1,0 +1,91 @@
+"""The tenant, retention, expiry and copies that a server or one of its requests asks for.
+
+A request's values come from a client. One that is wrong must neither stop the server nor be
+ignored, since a tenant that is ignored shares its blocks with everyone. So such a request is
+served without the store, and shares nothing through the engine's own cache either.
+"""
+
+import json
+import logging
+import time
+from collections.abc import Mapping
+from math import inf
+from typing import Annotated, Any
+
+import msgspec
+
+from kvpact.keys.identity import tenant_id
+from kvpact.protocol.terms import MAX_COPIES, MAX_TERM_S
+
+PREFIX = "kvpact_"  # of these names in a request
+SALT_PREFIX = "kvpact:"
+WARNING_GAP_S = 60.0
+
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_TERM_S)]
+
+
+class EngineTerms(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """As the arguments of `Executor.offload`. Each adapter's settings begin with these."""
+
+    tenant: str | None = None
+    retain_s: Seconds | None = None
+    expire_s: Seconds | None = None
+    copies: Annotated[int, msgspec.Meta(ge=1, le=MAX_COPIES)] = 1
+
+    def __post_init__(self) -> None:
+        tenant_id(self.tenant)
+
+    def as_arguments(self) -> dict[str, Any]:
+        return {name: getattr(self, name) for name in EngineTerms.__struct_fields__}
+
+
+def terms_of_request(server: EngineTerms, arguments: Mapping[Any, object]) -> EngineTerms:
+    """The server's terms, as the request's `kvpact_` arguments change them. Raises ValueError.
+
+    A request cannot get around its server's tenant, nor make a block outlast its server's expiry.
+    """
+    own = {
+        name.removeprefix(PREFIX): value
+        for name, value in arguments.items()
+        if isinstance(name, str) and name.startswith(PREFIX)
+    }
+    if None in own.values():
+        raise ValueError(f"a {PREFIX} argument is null: give a value, or leave it out")
+    try:
+        terms = msgspec.convert(server.as_arguments() | own, EngineTerms)
+    except (msgspec.ValidationError, OverflowError) as cause:
+        names = ", ".join(PREFIX + name for name in EngineTerms.__struct_fields__)
+        raise ValueError(f"{cause!s:.200}. A request may give {names}") from None
+    if server.tenant not in (None, terms.tenant):
+        raise ValueError("this server has a tenant, and the request names another")
+    if server.expire_s is not None and (terms.expire_s or 0) > server.expire_s:
+        return msgspec.structs.replace(terms, expire_s=server.expire_s)
+    return terms
+
+
+def salt_for(tenant: str | None, salt: str | None, *more: object) -> str | None:
+    """What the engine is to hash in place of a request's own salt, so that its own cache keeps
+    tenants apart. Different arguments never give the same, whatever salt a client makes up."""
+    if tenant is None and not more and not (salt or "").startswith(SALT_PREFIX):
+        return salt
+    return f"{SALT_PREFIX}{json.dumps([tenant, *more])}{salt or ''}"
+
+
+def read_salt(salt: str | None) -> list[Any]:
+    """The `tenant` and the `more` that `salt_for` was given."""
+    if not (salt and salt.startswith(SALT_PREFIX)):
+        return [None]
+    return list(json.JSONDecoder().raw_decode(salt, len(SALT_PREFIX))[0])
+
+
+class RareWarning:
+    """For what any number of requests can cause."""
+
+    def __init__(self, logger: logging.Logger, message: str) -> None:
+        self._logger, self._message = logger, message
+        self._quiet_until = -inf
+
+    def __call__(self, *arguments: object) -> None:
+        if (now := time.monotonic()) >= self._quiet_until:
+            self._quiet_until = now + WARNING_GAP_S
+            self._logger.warning(self._message, *arguments)
