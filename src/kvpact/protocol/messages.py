@@ -412,6 +412,9 @@ class AskMap(Tagged, tag=40):
     """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
 
     known_map_id: bytes
+    editor: str = ""  # the asker's address, if this is a poll, which is answered at once
+    log_sum: bytes = b""  # the editor's
+    takes_difference: bool = False  # see `MapNews`
 
 
 class MapNews(Tagged, tag=41):
@@ -419,6 +422,7 @@ class MapNews(Tagged, tag=41):
     map_id: bytes
     packed_map: bytes  # empty unless it is later than the known one
     record: bytes  # what the node says of itself in etcd
+    difference: bytes = b""  # from the known map, in place of `packed_map`
 
 
 class Unsettled(Plain):
