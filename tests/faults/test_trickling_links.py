@@ -12,6 +12,7 @@ from raw import GENERATION, RawClient, block_id, encode_frame
 from writes import new_keys
 
 from kvpact import Reason
+from kvpact.executor.transfer.transfers import WINS_BEFORE_OFFERS
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Claim, Offload, Part, Put
 from kvpact.timing import RECOVERY_S, VERDICT_S
@@ -54,6 +55,14 @@ def test_a_replica_whose_link_trickles_keeps_no_other_from_storing_its_blocks(cl
 @pytest.mark.parametrize("kind", ["offload", "reload"])
 @pytest.mark.parametrize(("ranks", "nodes"), [(6, 1), (1, 6)])
 def test_slow_connections_that_share_a_faster_link_are_waited_for(cluster, ranks, nodes, kind):
+    _share_a_link(cluster, ranks, nodes, kind)
+
+
+def test_so_are_those_of_an_offload_that_expects_to_win_its_claims(cluster):
+    _share_a_link(cluster, ranks=1, nodes=3, kind="offload", claims_won=WINS_BEFORE_OFFERS)
+
+
+def _share_a_link(cluster, ranks, nodes, kind, claims_won=0):
     addresses = [cluster.node().address for _ in range(nodes)]
     proxies = [cluster.enter_context(Proxy(address)) for address in addresses]
     store = ",".join(proxy.address for proxy in proxies)
@@ -68,6 +77,8 @@ def test_slow_connections_that_share_a_faster_link_are_waited_for(cluster, ranks
         if len(keys) == nodes:
             break
     while not all(node.stats().slices_in for node in cluster.nodes):  # so that each link is in use
+        assert replica.run("offload", new_keys(1), [0]).ok[0]
+    for _ in range(claims_won):
         assert replica.run("offload", new_keys(1), [0]).ok[0]
     if kind == "reload":
         assert all(replica.run("offload", list(keys.values()), range(nodes)).ok)

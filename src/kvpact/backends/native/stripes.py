@@ -108,8 +108,12 @@ class Stripes:
         return any(stripe.load_bytes for stripe in self.links)
 
     def takes_offer(self, batch: Batch) -> bool:
-        """An offer is never divided, since a node may take one part and turn the next away."""
-        stripe = self._least_loaded() if _count_of_parts(batch) == 1 else None
+        """An offer is never divided, since a node may take one part and turn the next away.
+
+        And it is only for an offload's last node. The next claim would wait for all its slices, so
+        the nodes would get theirs one after another, each at the speed of one connection."""
+        is_last = all(node <= batch.node for node in batch.task.nodes)
+        stripe = self._least_loaded() if is_last and _count_of_parts(batch) == 1 else None
         return stripe is not None and stripe.takes_unasked(batch)
 
     def send(self, batch: Batch) -> None:
