@@ -23,7 +23,8 @@ from kvpact import Executor, HostPool, Namespace
 
 RELEASES = {"aed237f": 1, "d101ca9": 2, "10c6a28": 3, "3996df4": 4, "a72ce54": 5}  # and formats
 WITH_WITNESSES = list(RELEASES)
-RELEASES |= {"162b8f6": 6}
+RELEASES |= {"162b8f6": 6, "cb55796": 7}
+WITH_DRIVES = ["cb55796"]  # their nodes of a list also have a drive each
 ROLLED_BACK = "80f26a1"  # release 0.5
 FORMATS = RELEASES | {ROLLED_BACK: 5}
 HOST, CAPACITY = "127.77.3.1", "1MiB"
@@ -45,6 +46,10 @@ def archive_of(release):
 
 def flags_of(kind, n):
     return {"list": [], "names": ["--advertise", NAMES[n]], "etcd": ["--join", STORES[kind]]}[kind]
+
+
+def drive_flags(folder, n):
+    return ["--disk", folder / f"drive-{n}", "--disk-capacity", "2MiB"]
 
 
 def content(key, rank, size, version=2):
@@ -111,6 +116,7 @@ def _write(kind, folder):
     def start_node(n, python=sys.executable):
         flags = ["--listen", NODES[n], "--capacity", CAPACITY, "--data-dir", folder / f"node-{n}"]
         flags += flags_of(kind, n) if kind != "names" or FORMATS[sys.argv[1]] > 1 else []
+        flags += drive_flags(folder, n) if kind == "list" and sys.argv[1] in WITH_DRIVES else []
         running.append(subprocess.Popen([python, *kvpact[1:], "store", *flags]))
 
     def stop_nodes():

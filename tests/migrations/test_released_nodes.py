@@ -28,9 +28,11 @@ from released_nodes import (
     RELEASES,
     ROLLED_BACK,
     STORES,
+    WITH_DRIVES,
     WITH_WITNESSES,
     Replica,
     archive_of,
+    drive_flags,
     flags_of,
 )
 from xxhash import xxh3_64_intdigest
@@ -141,6 +143,18 @@ def test_it_opens_whole_and_stays_so_after_a_restart(unpack, cluster, release, k
         names = {path.name for path in directory.iterdir() if ".note-" not in path.name}
         assert names == set(FILES)
     assert not [name for name in old.outside if os.path.exists(f"/dev/shm/{name}")]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("release", WITH_DRIVES)
+def test_its_drives_alone_open_whole(unpack, cluster, release):
+    old = unpack(release, "list")
+    for n, address in enumerate(NODES):
+        cluster.add_node(CAPACITY, *drive_flags(old.folder, n), address=address).start()
+    eventually(lambda: all(node.stats().drives_well for node in cluster.nodes), 30)
+    old.assert_holds()
+    with old.replica(LAYOUTS[0], "retired") as replica:
+        assert replica.reloaded(PLAIN, PLAIN) == NO_PLAIN
 
 
 @pytest.mark.slow

@@ -1,7 +1,7 @@
 """What each earlier release stored on Valkey, as in the snapshots of released*.tar.xz.
 
 To make those again, run this file in a clone. It installs each release from git's history, or takes
-it from FOLDER/COMMIT/.venv if it is given a folder. With `0.8` after the folder it makes that
+it from FOLDER/COMMIT/.venv if it is given a folder. With `0.8` or `0.9` after that it makes that
 release's own archive. A release's own Python runs this file too.
 """
 
@@ -26,7 +26,7 @@ RELEASES = {
     "0.4": "3996df4",
     "0.7": "a72ce54",
 }
-WRITE_ONCE = {"0.8": "162b8f6"}
+WRITE_ONCE = {"0.8": "162b8f6", "0.9": "cb55796"}
 SERVERS = 1, 2
 RANKS, SLICE_BYTES = 2, 40
 CENTURY_MS = 100 * 365 * 86_400_000

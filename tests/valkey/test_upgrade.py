@@ -128,10 +128,11 @@ def test_what_a_release_stored_opens_whole(restored, join, release, servers):
 
 
 @pytest.mark.parametrize("servers", released.SERVERS)
-def test_a_snapshot_of_release_0_8_opens_whole(start, version, join, servers):
+@pytest.mark.parametrize("release", released.WRITE_ONCE)
+def test_a_snapshot_of_release_0_8_or_later_opens_whole(start, version, join, release, servers):
     if version < 9:
         pytest.skip("the snapshots are of Valkey 9")
-    released.restore(store := start(servers), "0.8")
+    released.restore(store := start(servers), release)
     assert_whole(join(store))
     straggler = join(store, generation="old")
     assert not any(straggler.run("lookup", RETIRED).ok)
