@@ -9,7 +9,7 @@ from kvpact.memory import Region
 from kvpact.net.address import tune
 from kvpact.net.connection import Connection
 from kvpact.net.loop import Loop
-from kvpact.net.proofs import FRAME_MAC_BYTES
+from kvpact.net.proofs import FRAME_MAC_BYTES, TAG_KEY_BYTES
 from kvpact.net.pump import Pump
 
 SLOTS = 6
@@ -49,6 +49,7 @@ def carry(rng, sent, received, macs=False):
         if macs:  # as on a link with a secret
             sender.link.sent_hash = blake2b(key=b"key", digest_size=FRAME_MAC_BYTES)
             receiver.link.received_hash = sender.link.sent_hash.copy()
+            sender.link.sent_tag_key = receiver.link.received_tag_key = bytes(TAG_KEY_BYTES)
         receiver.expected.append(received)
         passed = 0
         for message, payload in ((b"before", None), (b"slices", sent), (b"after", None)):

@@ -32,6 +32,7 @@ _COUNTERS = {
     "published": ("published_writes", "Writes whose verdict was stored."),
     "aborted": ("aborted_writes", "Writes whose verdict was failed."),
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
+    "wrong_tags": ("wrong_tags", "Frames of slices that had changed since they were sent."),
     "evicted": ("evicted_blocks", "Blocks dropped to make room."),
 }
 _DISK_GAUGES = {

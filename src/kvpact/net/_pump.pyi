@@ -4,7 +4,7 @@ from hashlib import blake2b
 from typing import TypeAlias
 
 from kvpact.net.links import Handler
-from kvpact.net.transfer import Payload
+from kvpact.net.transfer import Binding, Payload
 
 # See `Extents` in transfer.py.
 _Memory: TypeAlias = memoryview | tuple[memoryview, ...]
@@ -48,6 +48,32 @@ def decode(
 ) -> None:
     """The reverse, as far as `data` goes. Damage shows only in the sums."""
 
+def encrypt(
+    memory: _Memory,
+    extents: _Extents,
+    slice_bytes: int,
+    sums: array[int],
+    number_type: int,
+    binding: Binding,
+    /,
+) -> tuple[bytes, bytes]:
+    """As `encode`, but the checksums are the ciphertext's. With no type there are no sizes."""
+
+def decrypt(
+    memory: _Memory,
+    extents: _Extents,
+    slice_bytes: int,
+    sums: array[int],
+    sizes: array[int],
+    data: bytes | memoryview,
+    binding: Binding,
+    /,
+) -> None:
+    """The reverse, as far as `data` goes. The sum of each whole slice becomes a `Decrypted`."""
+
+def tag_of(memory: _Memory, extents: _Extents, key: bytes, nonce: bytes, /) -> bytes:
+    """AEGISMAC-128X4. Never make known the tags of two texts under one key and nonce."""
+
 def use_coder(name: str | None, /) -> str | None:
     """For tests: "avx512", "avx2", "portable", or None for the fastest. Returns its name, or None
     if this processor cannot run it."""
@@ -88,6 +114,22 @@ class Transfer:
 
     def decode(self, sizes: array[int], data: memoryview, /) -> None:
         """The slices come with these stored sizes, and `data` has been read of them already."""
+
+    def encrypt(self, binding: Binding, /) -> None:
+        """Send the slices encrypted, after any encoding."""
+
+    def decrypt(self, binding: Binding, sizes: array[int], data: memoryview, /) -> None:
+        """As `decode`, for encrypted slices. `sizes` is empty if none is coded."""
+
+    def take_rest(self) -> bytes:
+        """A copy of all that is unsent. This ends a transfer that takes no checksums."""
+
+    def discard_rest(self) -> None:
+        """Throw away the slices that are yet to come. No worker may have the transfer."""
+
+    @property
+    def has_wrong_tag(self) -> bool:
+        """Of a receiver that has finished."""
 
     def step(self) -> int | None:
         """Move what the socket allows, on this thread. Returns `outcome`."""
@@ -131,6 +173,8 @@ class Framer:
     handler: Handler
     sent_hash: blake2b  # once these are set, each frame has a MAC: see `proofs.frame_hashes`
     received_hash: blake2b
+    sent_tag_key: bytes  # with these too, each frame with slices ends in a tag
+    received_tag_key: bytes
     max_message: int
     closed: bool
     sizes: array[int]
@@ -138,6 +182,7 @@ class Framer:
     _sent: int
     _received: int
     _partial: bytearray  # the start of a frame's head
+    _has_wrong_tag: bool  # the frame that is being handed over has come whole, and changed
     _takes_slices: bool  # so input is left to `_on_slices`
 
     def __init__(
@@ -165,6 +210,9 @@ class Framer:
         /,
     ) -> None: ...
     def _queue_slices(self, memory: _Memory, extents: _Extents, /) -> None: ...
+    def _pass_tag(self, transfer: Transfer, /) -> None:
+        """It moves the slices of the head that was last queued, or is being handed over."""
+
     def _take_unsent(self) -> bytes: ...
     def _on_events(self, events: int, /) -> None:
         """Reads once, and gives each frame to the handler. A payload then goes to `_receive`, a

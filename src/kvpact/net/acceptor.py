@@ -1,7 +1,6 @@
 """The listener's side of a new link: accept callers, and hand on those that prove a secret."""
 
 import logging
-import os
 import socket
 from array import array
 from collections.abc import Sequence
@@ -141,7 +140,7 @@ class _Caller:
         self._acceptor = acceptor
         self._accepted_at = numeric_address(sock.getsockname())
         self._hello: Hello | None = None
-        self._challenge = Challenge(os.urandom(proofs.NONCE_BYTES))
+        self._challenge = Challenge(proofs.new_nonce())
         self._secret = b""  # the one that it has proved
         network = acceptor.network
         self.connection = Connection(
@@ -170,8 +169,7 @@ class _Caller:
         del self._acceptor.unproven[self]
         connection.reached = hello.reached
         if self._secret:
-            hashes = proofs.frame_hashes(self._secret, hello, self._challenge)
-            connection.received_hash, connection.sent_hash = hashes
+            proofs.authenticate(connection, "listener", self._secret, hello, self._challenge)
         self._acceptor.opened(connection, greeting)
 
     def on_close(self, cause: str) -> None:

@@ -5,7 +5,7 @@ slice, and the slices. Small slices are copied through a buffer with their neigh
 straight between the socket and shared memory, on a worker thread if there is enough to move. A
 sender that takes large slices' checksums does so as it sends them, so there the sums follow the
 slices, and a flag says so. Another flag says that slices may be coded: then each one's stored size,
-in 4 bytes, comes just before the first slice.
+in 4 bytes, comes just before the first slice. With a secret, a frame that has slices ends in a tag.
 
 `native/framer.c` writes and reads the frames' heads. This file moves the slices.
 """
@@ -22,11 +22,11 @@ from select import EPOLLIN
 
 from msgspec import DecodeError
 
-from kvpact.net._pump import Framer, Transfer, decode, encode, gather, scatter
+from kvpact.net._pump import Framer, Transfer, decode, decrypt, encode, scatter
 from kvpact.net.links import Handler, ProtocolError
 from kvpact.net.loop import READ_BYTES, Loop
 from kvpact.net.pump import Pump
-from kvpact.net.transfer import Payload, sending_bytes
+from kvpact.net.transfer import ENCRYPTION_BYTES, Payload, sending_bytes
 
 MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024
@@ -102,11 +102,14 @@ class Connection(Framer):
             return self._queue_slices(payload.region.view, payload.extents)
         head = self._take_unsent()
         if not lent:
-            return self._send_copy(head, payload, size)
+            return self._send_copy(head, payload)
         transfer = payload.lending(self._fd, bytearray(head) if number_type else head)
+        self._pass_tag(transfer)
+        if payload.binding:
+            transfer.encrypt(payload.binding)
         if number_type:
             self._pump.encode(transfer, number_type)
-        for_worker = self._pump.takes(payload, bool(number_type))
+        for_worker = self._pump.takes(payload, bool(number_type or payload.binding))
         if sums_follow and not for_worker:
             # Reading the slices empties the caches, so it waits for the end of the turn.
             self._sending.append((transfer, len(head)))
@@ -131,21 +134,19 @@ class Connection(Framer):
         while put_off:
             self._start_sending(*put_off.pop(), False)
 
-    def _send_copy(self, head: bytes, payload: Payload, size: int) -> None:
+    def _send_copy(self, head: bytes, payload: Payload) -> None:
         """The kernel copies what it has room for, and we copy only the rest."""
         self._catch_up()
         transfer = payload.copying(self._fd, head)
+        self._pass_tag(transfer)
         if not self._sending:
             transfer.step()
         self._sent += transfer.moved
-        if transfer.moved < len(head):
-            self._send_rest(head, transfer.moved)
-        if transfer.moved < len(head) + size:
-            body = gather(payload.region.view, payload.extents, size)
-            self._send_rest(body, max(0, transfer.moved - len(head)))
+        if rest := transfer.take_rest():
+            self._send_rest(rest)
 
-    def _send_rest(self, data: bytes, start: int) -> None:
-        self._start_sending(sending_bytes(self._fd, memoryview(data)[start:]), len(data), False)
+    def _send_rest(self, data: bytes) -> None:
+        self._start_sending(sending_bytes(self._fd, data), len(data), False)
 
     def _flush_behind(self) -> None:
         had_transfers = bool(self._sending)
@@ -153,7 +154,7 @@ class Connection(Framer):
         if had_transfers and not self._sending:
             return self.flush()
         if data := self._take_unsent():
-            self._send_rest(data, 0)
+            self._send_rest(data)
         if self._sending:
             self._check_sending()
 
@@ -164,12 +165,9 @@ class Connection(Framer):
         self._pump.receiving.workers.forget(self._fd)
         payload.discard()
         if transfer.outcome is None:
-            # The old transfer may have asked the kernel to gather bytes before it wakes anybody.
-            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-            rest = payload.receiving(self._fd, False, transfer.moved)
-            self._receiving = (rest, payload)
+            transfer.discard_rest()
             if not self._reading:
-                self._pump.receiving.add(rest)
+                self._pump.receiving.add(transfer)
 
     def close(self, cause: str, reset: bool = True) -> None:
         """After this nothing touches a payload's memory. A reset also tells the other side to
@@ -239,6 +237,8 @@ class Connection(Framer):
         """`data` is as much of what follows the frame's head as has been read."""
         if sums_follow and payload.checksummed:
             raise ProtocolError("sums that come too late to be checked")
+        if payload.binding:
+            return self._receive_encrypted(payload, data, whole)
         if self.sizes and payload.checksummed:
             return self._receive_coded(payload, data, whole)
         if payload.sizes != self.sizes:
@@ -252,9 +252,7 @@ class Connection(Framer):
         if whole:
             if payload.checksummed:
                 payload.mix_checksums()
-            if payload.arrived:
-                payload.arrived(True)
-            return
+            return self._end_frame(payload, self._has_wrong_tag)
         self._receive_rest(payload, payload.receiving(self._fd, sums_follow, len(data)), False)
 
     def _receive_coded(self, payload: Payload, data: memoryview, whole: bool) -> None:
@@ -262,14 +260,26 @@ class Connection(Framer):
         if whole:
             memory = payload.region.view
             decode(memory, payload.extents, payload.slice_bytes, payload.sums, sizes, data)
-            if payload.arrived:
-                payload.arrived(True)
-            return
+            return self._end_frame(payload, self._has_wrong_tag)
         transfer = payload.receiving(self._fd, False, 0)
         transfer.decode(sizes, data)
         self._receive_rest(payload, transfer, True)
 
+    def _receive_encrypted(self, payload: Payload, data: memoryview, whole: bool) -> None:
+        assert payload.binding
+        payload.sizes = sizes = self.sizes
+        if sizes and min(sizes) <= ENCRYPTION_BYTES:
+            raise ProtocolError("a slice of an impossible size")
+        if whole:
+            slices = payload.region.view, payload.extents, payload.plain_bytes, payload.sums
+            decrypt(*slices, sizes, data, payload.binding)
+            return self._end_frame(payload, self._has_wrong_tag)
+        transfer = payload.receiving(self._fd, False, 0)
+        transfer.decrypt(payload.binding, sizes, data)
+        self._receive_rest(payload, transfer, bool(sizes))
+
     def _receive_rest(self, payload: Payload, transfer: Transfer, coding: bool) -> None:
+        self._pass_tag(transfer)
         self._received -= transfer.moved
         self._receiving, self._takes_slices = (transfer, payload), True
         if not self._pump.takes(payload, coding):
@@ -290,5 +300,10 @@ class Connection(Framer):
             if not self._reading:
                 self._reading = True
                 self._loop.modify(self._fd, EPOLLIN)
-            if payload.arrived:
-                payload.arrived(True)
+            self._end_frame(payload, transfer.has_wrong_tag)
+
+    def _end_frame(self, payload: Payload, has_wrong_tag: bool) -> None:
+        if payload.arrived:
+            payload.arrived(not has_wrong_tag)
+        if has_wrong_tag and not payload.survives_wrong_tag:
+            self.close("wrong tag: slices were changed on their way")

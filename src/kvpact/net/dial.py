@@ -40,7 +40,7 @@ class Dial:
     ) -> None:
         self._network = network
         self._host, self._port = split_address(address)
-        nonce = os.urandom(proofs.NONCE_BYTES)
+        nonce = proofs.new_nonce()
         self._hello = Hello(PROTOCOL_VERSION, purpose, nonce, address)
         self._challenge: Challenge | None = None
         self._stranger: Refusal | None = None  # why the empty secret would not do
@@ -149,8 +149,7 @@ class Dial:
             self._fail(self._stranger)
         else:
             if secret:
-                hashes = proofs.frame_hashes(secret, hello, challenge)
-                connection.sent_hash, connection.received_hash = hashes
+                proofs.authenticate(connection, "caller", secret, hello, challenge)
             self._opened(connection, step.greeting)
 
     def on_close(self, cause: str) -> None:

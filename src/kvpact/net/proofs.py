@@ -12,20 +12,26 @@ dialled cannot pass it on: another listener has another purpose or address. With
 is empty, and `same_user.py` decides.
 
 With a secret, each later frame has a MAC of its lengths and its message, so whoever is on the
-link's path cannot add, change or repeat one. Slices have only checksums. Nothing is encrypted.
+link's path cannot add, change or repeat one. Its slices have a tag (`native/tags.c`), if both
+sides know tags. Each says so by the end of its nonce, which release 0.9 takes for random bytes. The
+proofs cover the nonces, so nobody on the path can make a side seem older than it is.
 """
 
 import hmac
+import os
 from collections.abc import Sequence
 from hashlib import blake2b
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, msgpack
 
+from kvpact.net._pump import Framer
 from kvpact.net.links import Refusal
 
 NONCE_BYTES = 16
+KNOWS_TAGS = b"tags"
 FRAME_MAC_BYTES = 16
+TAG_KEY_BYTES = 16
 MAX_HANDSHAKE_BYTES = 16 << 10
 MAX_SECRETS = 2
 
@@ -58,6 +64,10 @@ class Proof(_Step):
 decode_step = msgpack.Decoder(Hello | Challenge | Proof | Refusal).decode
 
 
+def new_nonce() -> bytes:
+    return os.urandom(NONCE_BYTES - len(KNOWS_TAGS)) + KNOWS_TAGS
+
+
 def prove(
     secrets: Sequence[bytes], role: Role, hello: Hello, challenge: Challenge, greeting: bytes
 ) -> Proof:
@@ -84,3 +94,16 @@ def frame_hashes(secret: bytes, hello: Hello, challenge: Challenge) -> tuple[bla
         return blake2b(key=key, digest_size=FRAME_MAC_BYTES)
 
     return keyed("caller"), keyed("listener")
+
+
+def authenticate(
+    link: Framer, role: Role, secret: bytes, hello: Hello, challenge: Challenge
+) -> None:
+    """Have the link authenticate all later frames. `role` is ours."""
+    own = role == "listener"
+    hashes = frame_hashes(secret, hello, challenge)
+    link.sent_hash, link.received_hash = hashes[own], hashes[not own]
+    if hello.nonce.endswith(KNOWS_TAGS) and challenge.nonce.endswith(KNOWS_TAGS):
+        both = hmac.digest(secret, msgpack.encode(("tags", hello, challenge)), "sha256")
+        keys = both[:TAG_KEY_BYTES], both[TAG_KEY_BYTES:]
+        link.sent_tag_key, link.received_tag_key = keys[own], keys[not own]

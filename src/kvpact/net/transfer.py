@@ -2,7 +2,9 @@
 
 from array import array
 from collections.abc import Callable, Iterable, Sequence
+from enum import IntEnum
 from itertools import chain
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -14,6 +16,7 @@ DISCARD = -1
 """The offset of bytes that are read and thrown away."""
 ZERO_COPY_BYTES = 32 << 10
 LONG_OFFLOAD_BYTES = 256 << 10
+ENCRYPTION_BYTES = 64  # are added to each slice, as in native/pump.h
 _NO_MEMORY = memoryview(bytearray())
 _NO_SUMS = array("Q")
 
@@ -47,6 +50,24 @@ def is_lent(slice_bytes: int, offloaded: int) -> bool:
     return slice_bytes >= ZERO_COPY_BYTES or slice_bytes * offloaded >= LONG_OFFLOAD_BYTES
 
 
+class Binding(NamedTuple):
+    """What some blocks' slices are encrypted with, and what they can be decrypted as."""
+
+    keys: bytes  # as `Keyring.packed`
+    ids: bytes
+    stamps: bytes
+    shards: bytes  # of each block's slices
+
+
+class Decrypted(IntEnum):
+    """What has become of a slice. After the last two, its memory is zeros."""
+
+    BY_FIRST_KEY = 0
+    BY_OTHER_KEY = 1
+    UNKNOWN_KEY = 2
+    DAMAGED = 3
+
+
 class Payload(Struct, gc=False):
     """Equal slices and one sum for each.
 
@@ -55,7 +76,12 @@ class Payload(Struct, gc=False):
     `sums` only once the payload has `arrived`.
 
     Slices may travel coded. The memory of a `checksummed` payload holds them plain, so its link
-    encodes and decodes. That of any other holds them as they travel.
+    encodes and decodes. That of any other holds them as they travel. With a `binding` the link also
+    encrypts and decrypts, and each of a receiver's sums becomes a `Decrypted`.
+
+    On a link with a secret, slices that have changed on their way close the link. So do lent ones
+    that their sender has changed. If the receiver `survives_wrong_tag`, the link stays open, and
+    they have merely not arrived.
     """
 
     region: Region | Regions
@@ -66,6 +92,13 @@ class Payload(Struct, gc=False):
     arrived: Callable[[bool], None] | None = None  # told whether all of it came
     sizes: "array[int]" = ALL_PLAIN  # as they travel; a link that decodes fills them in
     compress: bool = False  # for a sender that takes checksums: code them if they shrink
+    binding: Binding | None = None  # `slice_bytes` then includes ENCRYPTION_BYTES
+    survives_wrong_tag: bool = False
+
+    @property
+    def plain_bytes(self) -> int:
+        """Of a slice."""
+        return self.slice_bytes - ENCRYPTION_BYTES if self.binding else self.slice_bytes
 
     @property
     def size(self) -> int:
@@ -74,6 +107,8 @@ class Payload(Struct, gc=False):
     @property
     def lent(self) -> bool:
         """For a sender. Only an offload's takes checksums."""
+        if self.binding:
+            return True
         return is_lent(self.slice_bytes, len(self.sums) if self.checksummed else 0)
 
     def mix_checksums(self) -> None:
@@ -85,16 +120,16 @@ class Payload(Struct, gc=False):
 
     def number_type(self) -> int:
         """What to code the slices as. 0 if they are better sent plain."""
-        return number_type(self.region.view, self.extents, self.slice_bytes)
+        return number_type(self.region.view, self.extents, self.plain_bytes)
 
     def discard(self) -> None:
         """For a receiver that no longer wants the slices."""
-        self.extents, self.checksummed = [(DISCARD, self.size)], False
+        self.extents, self.checksummed, self.binding = [(DISCARD, self.size)], False, None
 
     def lending(self, fd: int, head: bytes | bytearray) -> Transfer:
         """The sums follow the slices if they are checksummed, and else belong in `head`."""
         region, follow = self.region, bool(self.checksummed)
-        hashed_bytes = self.slice_bytes * follow
+        hashed_bytes = self.plain_bytes * follow
         each = region.each if isinstance(region, Regions) else [region]
         files = tuple([one.fd for one in each if one.sendable])
         if len(files) < len(each):
@@ -108,7 +143,7 @@ class Payload(Struct, gc=False):
         return Transfer(fd, (), head, self.region.view, self.extents, _NO_SUMS, 0, False, 0)
 
     def receiving(self, fd: int, sums_follow: bool, skip: int) -> Transfer:
-        memory, hashed_bytes = self.region.view, self.slice_bytes if self.checksummed else 0
+        memory, hashed_bytes = self.region.view, self.plain_bytes if self.checksummed else 0
         return Transfer(
             fd, (), None, memory, self.extents, self.sums, hashed_bytes, sums_follow, skip
         )

@@ -557,6 +557,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     level_in_force: int = OLDEST_LEVEL
     older_links: int = 0  # open ones, from executors that speak only a lower level than the node
     rack: str = ""
+    wrong_tags: int = 0  # frames of offloads whose slices were not those that had been sent
 
 
 HIT_RATIOS = {

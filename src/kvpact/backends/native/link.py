@@ -384,6 +384,7 @@ class NodeLink(ABC):
         self._receiving = batch
         payload = slices.payload(positions, sums)
         payload.arrived = partial(self._verify, answer, hits, positions, sums)
+        payload.survives_wrong_tag = True
         return payload
 
     def _verify(
@@ -396,13 +397,15 @@ class NodeLink(ABC):
     ) -> None:
         """With each slice's checksum mixed into it again, a sum is its writer's salt."""
         self._receiving = None
-        if not whole:
+        if not whole and (self._link is None or self._link.closed):
             return
         self._release(answer)
         if (found := self._batches.get(answer.id)) is None:
             return
         task, stamps = found[0].task, pick(array("Q", answer.stamps), hits)
-        if sums != (expected := task.salts(task.ids_at(positions), stamps)):
+        if not whole:
+            answer.codes = answer.codes.replace(codes.whole(codes.HIT), codes.whole(codes.CHECKSUM))
+        elif sums != (expected := task.salts(task.ids_at(positions), stamps)):
             assert task.slices
             marked, pools = bytearray(answer.codes), task.slices.pools
             for at in compress(count(), map(int.__ne__, sums, expected)):

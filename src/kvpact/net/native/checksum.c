@@ -27,8 +27,10 @@ void checksum_add(Checksum *checksum, const void *data, size_t size) {
     UPDATE(&checksum->state, data, size);
 }
 
+uint64_t checksum_so_far(const Checksum *checksum) { return XXH3_64bits_digest(&checksum->state); }
+
 uint64_t checksum_take(Checksum *checksum) {
-    uint64_t sum = XXH3_64bits_digest(&checksum->state);
+    uint64_t sum = checksum_so_far(checksum);
     XXH3_64bits_reset(&checksum->state);
     return sum;
 }

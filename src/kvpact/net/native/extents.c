@@ -181,6 +181,7 @@ void prefetch(Mixer *mixer, const Extents *extents, int64_t distance, CacheLevel
 }
 
 void mix_in(Mixer *mixer, Py_ssize_t slice, uint64_t checksum) {
+    if (!mixer->sums.buf) return;
     uint64_t sum;
     char *at = (char *)mixer->sums.buf + slice * sizeof sum;
     memcpy(&sum, at, sizeof sum);

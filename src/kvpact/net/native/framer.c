@@ -30,9 +30,13 @@ typedef struct {
     PyObject *transfers; /* a deque of those that have not been seen to end; frames go behind them */
     PyObject *partial;   /* a bytearray with the start of a frame's head */
     PyObject *sent_hash, *received_hash; /* keyed, and fed each frame; NULL while there are no MACs */
+    PyObject *sent_tag_key, *received_tag_key; /* NULL while slices have no tags */
+    char sent_mac[MAC_BYTES]; /* of the last head, */
+    Py_ssize_t tagged_head_bytes; /* and how many have been queued behind it. -1 if it gets no tag */
+    Tag *arriving_tag; /* of the frame that is being handed over, unless that has come whole */
     PyObject *sizes; /* of the frame that is being handed over */
     int socket;
-    char closed, takes_slices, flush_due;
+    char closed, takes_slices, flush_due, has_wrong_tag;
     long long max_message, written, sent, received;
     Py_ssize_t wanted_bytes; /* of `partial`, before there is any use in parsing it */
     Py_ssize_t read_bytes;
@@ -100,6 +104,11 @@ static int queue_head(Framer *framer, PyObject *message, uint32_t slices, uint32
     return mac_bytes ? next_mac(framer->sent_hash, to, head_bytes, to + head_bytes) : 0;
 }
 
+static Tag *new_tag(PyObject *key, const char *mac, int64_t covered_bytes) {
+    if (PyBytes_Size(key) != TAG_BYTES) return fail("a tag's key has 16 bytes"), NULL;
+    return tag_new(PyBytes_AsString(key), mac, covered_bytes);
+}
+
 static PyObject *framer_send(Framer *framer, PyObject *const *args, Py_ssize_t count) {
     if (count < 1 || count > 2) return PyErr_Format(PyExc_TypeError, "send takes 1 or 2 arguments");
     if (framer->closed) Py_RETURN_NONE;
@@ -124,11 +133,43 @@ static PyObject *framer_queue_head(Framer *framer, PyObject *args) {
     if (to) {
         memcpy(to, sums.buf, sums_bytes);
         memcpy(to + sums_bytes, sizes.buf, sizes.len);
-        framer->written += sums.len + sizes.len + size;
+        int has_tag = framer->sent_hash && framer->sent_tag_key && sums.len;
+        if (has_tag) memcpy(framer->sent_mac, to - MAC_BYTES, MAC_BYTES);
+        framer->tagged_head_bytes = has_tag ? sums_bytes + sizes.len : -1;
+        framer->written += sums.len + sizes.len + size + has_tag * TAG_BYTES;
     }
     PyBuffer_Release(&sizes);
     PyBuffer_Release(&sums);
     return to ? Py_NewRef(Py_None) : NULL;
+}
+
+/* For the frame whose `size` bytes of slices have just been queued. */
+static int queue_tag(Framer *framer, int64_t size) {
+    if (framer->tagged_head_bytes < 0) return 0;
+    char *to = extend(framer, TAG_BYTES);
+    Tag *tag = to ? new_tag(framer->sent_tag_key, framer->sent_mac, 0) : NULL;
+    if (!tag) return -1;
+    size += framer->tagged_head_bytes;
+    memcpy(to, tag_value(tag, to - size, size), TAG_BYTES);
+    free(tag);
+    return 0;
+}
+
+/* The transfer moves the slices of the head that was last queued, or is being handed over. */
+static PyObject *framer_pass_tag(Framer *framer, PyObject *argument) {
+    Transfer *t = (Transfer *)argument;
+    if (Py_TYPE(argument) != transfer_type || t->tag) return fail("not a transfer that lacks a tag"), NULL;
+    if (t->head.buf && framer->tagged_head_bytes >= 0) {
+        if (t->head.len < framer->tagged_head_bytes) return fail("the transfer lacks its head"), NULL;
+        if (!(t->tag = new_tag(framer->sent_tag_key, framer->sent_mac, 0))) return NULL;
+        t->tag_bytes = TAG_BYTES, t->tagged_head_bytes = framer->tagged_head_bytes;
+    } else if (!t->head.buf && framer->arriving_tag) {
+        int64_t of_tag = tag_awaited_bytes(framer->arriving_tag) - (t->body_bytes + t->tail_bytes - t->moved);
+        if (of_tag < 1 || of_tag > TAG_BYTES) return fail("the transfer does not fit its frame"), NULL;
+        t->tag = framer->arriving_tag, t->tag_bytes = of_tag;
+        framer->arriving_tag = NULL;
+    }
+    Py_RETURN_NONE;
 }
 
 static PyObject *framer_queue_slices(Framer *framer, PyObject *args) {
@@ -138,7 +179,7 @@ static PyObject *framer_queue_slices(Framer *framer, PyObject *args) {
     char *to = extents_open(&extents, memory, description, READ) ? NULL : extend(framer, extents.size);
     if (to) extents_copy(&extents, to, extents.size, 0);
     extents_close(&extents);
-    return to ? Py_NewRef(Py_None) : NULL;
+    return to && !queue_tag(framer, extents.size) ? Py_NewRef(Py_None) : NULL;
 }
 
 static PyObject *framer_take_unsent(Framer *framer, PyObject *unused) {
@@ -196,6 +237,17 @@ static int check_mac(Framer *framer, const char *head, Py_ssize_t size) {
     return difference ? broken_protocol("wrong MAC: a frame was changed on its way") : 0;
 }
 
+/* `size` bytes follow the MAC in its frame, the tag's included, and `at_hand` have been read. */
+static int begin_tag(Framer *framer, const char *mac, int64_t size, int64_t at_hand) {
+    Tag *tag = new_tag(framer->received_tag_key, mac, size - TAG_BYTES);
+    if (!tag) return -1;
+    tag_receive(tag, mac + MAC_BYTES, Py_MIN(size, at_hand));
+    free(framer->arriving_tag);
+    framer->arriving_tag = at_hand < size ? tag : NULL;
+    if (at_hand >= size) framer->has_wrong_tag = !tag_is_right(tag), free(tag);
+    return 0;
+}
+
 /* What the handler returns for a frame. `packed_sums` is NULL if they follow the slices. */
 static PyObject *hand_over(Framer *framer, Prefix prefix, const char *text, const char *packed_sums) {
     if (!framer->handler) return PyErr_Format(PyExc_AttributeError, "the link has no handler");
@@ -244,12 +296,15 @@ static int parse(Framer *framer, PyObject *view, const char *data, int64_t end, 
         int64_t size = take_sizes(framer, prefix, has_sizes ? data + sizes_at : NULL);
         if (size < 0) return -1;
         if (prefix.slices) framer->read_bytes = size < inbox_bytes ? inbox_bytes : HEAD_READ_BYTES;
+        int has_tag = framer->received_hash && framer->received_tag_key && prefix.slices;
+        int64_t tag_at = slices_at + size + (sums_follow ? 8 * prefix.slices : 0);
+        start = tag_at + has_tag * TAG_BYTES, framer->has_wrong_tag = 0;
+        if (has_tag && begin_tag(framer, data + mac_at, start - sums_at, end - sums_at)) return -1;
         PyObject *payload = hand_over(framer, prefix, data + text_at, sums_follow ? NULL : data + sums_at);
         if (!payload) return -1;
-        start = slices_at + size + (sums_follow ? 8 * prefix.slices : 0);
         int failed = 0;
         if (payload != Py_None) {
-            PyObject *rest = PySequence_GetSlice(view, slices_at, Py_MIN(start, end));
+            PyObject *rest = PySequence_GetSlice(view, slices_at, Py_MIN(tag_at, end));
             failed = !rest || call_failed(PyObject_CallMethodObjArgs(
                 (PyObject *)framer, receive_name, payload, rest, start <= end ? Py_True : Py_False,
                 sums_follow ? Py_True : Py_False, NULL));
@@ -317,6 +372,7 @@ static PyObject *framer_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     Framer *framer = (Framer *)PyType_GenericAlloc(type, 0);
     if (!framer) return NULL;
     framer->sizes = Py_NewRef(no_sizes);
+    framer->tagged_head_bytes = -1;
     framer->closed = 1; /* until `__init__` */
     if (!(framer->partial = PyByteArray_FromStringAndSize(NULL, 0))) Py_CLEAR(framer);
     return (PyObject *)framer;
@@ -359,6 +415,9 @@ static void framer_free(Framer *framer) {
     Py_XDECREF(framer->sizes);
     Py_XDECREF(framer->sent_hash);
     Py_XDECREF(framer->received_hash);
+    Py_XDECREF(framer->sent_tag_key);
+    Py_XDECREF(framer->received_tag_key);
+    free(framer->arriving_tag);
     free(framer->unsent);
     PyObject_GC_Del(framer);
     Py_DECREF(type);
@@ -392,6 +451,7 @@ static PyMethodDef methods[] = {
     {"flush", (PyCFunction)framer_flush, METH_NOARGS},
     {"_queue_head", (PyCFunction)framer_queue_head, METH_VARARGS},
     {"_queue_slices", (PyCFunction)framer_queue_slices, METH_VARARGS},
+    {"_pass_tag", (PyCFunction)framer_pass_tag, METH_O},
     {"_take_unsent", (PyCFunction)framer_take_unsent, METH_NOARGS},
     {"_on_events", (PyCFunction)framer_on_events, METH_O},
     {0}};
@@ -399,6 +459,9 @@ static PyMemberDef members[] = {
     {"handler", T_OBJECT_EX, offsetof(Framer, handler)},
     {"sent_hash", T_OBJECT_EX, offsetof(Framer, sent_hash)},
     {"received_hash", T_OBJECT_EX, offsetof(Framer, received_hash)},
+    {"sent_tag_key", T_OBJECT_EX, offsetof(Framer, sent_tag_key)},
+    {"received_tag_key", T_OBJECT_EX, offsetof(Framer, received_tag_key)},
+    {"_has_wrong_tag", T_BOOL, offsetof(Framer, has_wrong_tag), READONLY},
     {"sizes", T_OBJECT_EX, offsetof(Framer, sizes), READONLY},
     {"max_message", T_LONGLONG, offsetof(Framer, max_message)},
     {"closed", T_BOOL, offsetof(Framer, closed)},

@@ -1,6 +1,6 @@
 /* The byte pump: it moves ranges of shared memory to and from non-blocking sockets, and takes their
- * checksums and codes them on the way, without the GIL. It also cuts frames, but knows nothing of
- * messages or blocks. ../_pump.pyi describes the interface. */
+ * checksums and tags, codes and encrypts them on the way, without the GIL. It also cuts frames, but
+ * knows nothing of messages. ../_pump.pyi describes the interface. */
 
 #define PY_SSIZE_T_CLEAN
 #define Py_LIMITED_API 0x030B0000
@@ -29,6 +29,7 @@ typedef struct Checksum Checksum;
 uint64_t checksum_of(const void *data, size_t size);
 Checksum *checksum_new(void); /* NULL if there is no memory; release it with free() */
 void checksum_add(Checksum *checksum, const void *data, size_t size);
+uint64_t checksum_so_far(const Checksum *checksum);
 uint64_t checksum_take(Checksum *checksum); /* and start again */
 
 /* extents.c: where a payload's bytes lie */
@@ -77,6 +78,8 @@ void mix_in(Mixer *mixer, Py_ssize_t slice, uint64_t checksum);
 /* slices.c: coded slices. `sizes` has each one's stored size, in 4 bytes. Whether slices are
  * encoded, decoded or only checked, their mixer is given the checksums of the plain bytes. */
 
+typedef struct { uint64_t of_plain, of_all_before; } Trailer; /* checksums, which end a coded slice */
+
 static inline uint32_t size_at(const void *sizes, Py_ssize_t slice) {
     uint32_t size;
     memcpy(&size, (const char *)sizes + slice * sizeof size, sizeof size);
@@ -95,6 +98,35 @@ Decoder *decoder_new(const Extents *plain, Mixer *mixer, const Py_buffer *sizes)
 char *decoder_room(Decoder *decoder, int64_t *size); /* put bytes there, and then say how many */
 void decoder_took(Decoder *decoder, int64_t count);
 void decoder_feed(Decoder *decoder, const char *data, int64_t size);
+
+/* tags.c: what authenticates a frame's slices. Release a `Tag` with free(). */
+
+#define TAG_BYTES 16 /* and so many has its key, and its nonce */
+
+typedef struct Tag Tag;
+Tag *tag_new(const char *key, const char *nonce, int64_t covered_bytes); /* a sender may give 0 */
+void tag_add(Tag *tag, const char *data, int64_t size);
+void tag_up_to(Tag *tag, Cursor *cursor, const Extents *extents, int64_t end);
+char *tag_value(Tag *tag, const char *last, int64_t size); /* the first call adds `last`, and ends it */
+void tag_receive(Tag *tag, const char *data, int64_t size); /* what it covers, and then the sender's */
+int64_t tag_awaited_bytes(const Tag *tag);
+int tag_is_right(Tag *tag); /* ask only once */
+
+/* cipher.c: encrypted slices. Their mixer has the plain size. An encryptor mixes the checksums of the
+ * stored bytes into its sums, and a decryptor replaces each sum by one of these. */
+
+enum { BY_FIRST_KEY, BY_OTHER_KEY, UNKNOWN_KEY, DAMAGED };
+#define ENCRYPTION_BYTES 64 /* are added to each slice */
+
+typedef struct Cipher Cipher;
+Cipher *encryptor_new(PyObject *binding, const Extents *source, Mixer *mixer);
+/* As `encode_slices`. The caller then makes `source` those coded bytes. */
+int64_t encryptor_encode(Cipher *cipher, NumberType type, char *sizes, char *to);
+int64_t encryptor_fill(Cipher *cipher, char *to, int64_t room); /* returns how many it has made */
+Cipher *decryptor_new(PyObject *binding, const Extents *plain, Mixer *mixer, const Py_buffer *sizes);
+void decryptor_feed(Cipher *cipher, const char *data, int64_t size);
+int64_t cipher_stored_bytes(const Cipher *cipher);
+void cipher_free(Cipher *cipher);
 
 /* scratch.c: memory for coded frames, for any thread */
 
@@ -124,14 +156,22 @@ typedef struct Transfer {
     NumberType encode_as; /* until `body` has been replaced by its coded form */
     char *scratch;        /* where that lies */
     Decoder *decoder;     /* between the socket and `body` */
+    Cipher *cipher;       /* likewise */
+    char *ciphertext;     /* a chunk that is being sent, */
+    int64_t unsent_at, unsent_bytes; /* and what is left of it */
+    Tag *tag;
+    int64_t tag_bytes, tagged_head_bytes; /* the second, at the end of `head`, are yet to be added */
+    Cursor tagged;        /* how much of `body` a sender has added */
+    int has_wrong_tag;
     _Atomic int64_t saved; /* by encoding */
     int corked, low_water;
     _Atomic int outcome;   /* UNFINISHED, 0 or an errno */
-    _Atomic int64_t moved; /* of the head, the body and the tail, in that order */
+    _Atomic int64_t moved; /* of the head, the body, the tail and the tag, in that order */
 } Transfer;
 
 int transfer_step(Transfer *transfer); /* call it without the GIL */
 extern PyType_Spec transfer_spec;
+extern PyTypeObject *transfer_type;
 
 /* framer.c and poller.c: what a connection does for every frame, and a loop in every turn */
 

@@ -17,8 +17,6 @@
 #define MAX_SAMPLES 4
 #define LEAST_GAIN 16 /* a frame is coded if its samples shrink by one part in this many */
 
-typedef struct { uint64_t of_plain, of_all_before; } Trailer; /* checksums */
-
 static const TileCoder *const CODERS[] = {
 #ifdef __x86_64__
     &avx512_coder, &avx2_coder,

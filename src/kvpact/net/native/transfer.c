@@ -1,7 +1,8 @@
-/* One payload on its way through one socket: a head, a body in shared memory, and perhaps the sums.
+/* One payload on its way through one socket: a head, a body in shared memory, and perhaps the sums
+ * and a tag.
  *
- * Checksums are taken a chunk at a time, just before a chunk is sent or just after it has arrived,
- * so that the copy and the hash read it from the processor's cache once between them.
+ * Checksums, tags and encryption go a chunk at a time, just before a chunk is sent or just after it has
+ * arrived, so that they and the copy fetch it into the processor's cache once between them.
  *
  * A body is decoded as it arrives. But it is encoded whole, since its sizes go in the head. That
  * waits for its first step, so a socket holds the scratch memory of one frame at most. */
@@ -26,12 +27,19 @@ static char sink[SINK_BYTES];
 static int is_sending(const Transfer *t) { return t->head.buf != NULL; }
 
 static int64_t bytes_left(const Transfer *t) {
-    return t->head.len + t->body_bytes + t->tail_bytes - t->moved;
+    return t->head.len + t->body_bytes + t->tail_bytes + t->tag_bytes - t->moved;
 }
 
 static int lends_pages(const Transfer *t, Py_ssize_t index) {
-    return t->files && !t->scratch && index < t->body.count
+    return t->files && !t->scratch && !t->cipher && index < t->body.count
            && t->body.items[index].length >= SENDFILE_BYTES;
+}
+
+/* sendfile cannot say that more follows, so each call would end in a short packet. */
+static void cork(Transfer *t, int on) {
+    if (on == t->corked) return;
+    t->corked = on;
+    setsockopt(t->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on);
 }
 
 static ssize_t lend(const Transfer *t, const char *data, int64_t count) {
@@ -41,11 +49,17 @@ static ssize_t lend(const Transfer *t, const char *data, int64_t count) {
     return sendfile(t->socket, t->files[memory - t->body.memories], &offset, count);
 }
 
+static int64_t moved_of_body(const Transfer *t) {
+    int64_t past_head = t->moved - t->head.len;
+    return Py_MIN(Py_MAX(past_head, 0), t->body_bytes);
+}
+
 static void advance(Transfer *t, int64_t count) {
+    int64_t before = moved_of_body(t);
     t->moved += count;
-    if (t->decoder) return decoder_took(t->decoder, count);
-    int64_t of_body = Py_MIN(Py_MAX(t->moved - t->head.len, 0), t->body.size);
-    cursor_advance(&t->cursor, &t->body, of_body - t->cursor.passed);
+    count = moved_of_body(t) - before;
+    if (t->ciphertext) t->unsent_at += count, t->unsent_bytes -= count;
+    else cursor_advance(&t->cursor, &t->body, count);
 }
 
 /* Where a write of the process's own would raise SIGBUS, the kernel's only fails. A node can mend
@@ -60,12 +74,31 @@ static ssize_t receive_into(int socket, struct msghdr *message) {
     return recvmsg(socket, message, 0);
 }
 
+static ssize_t receive_vectors(Transfer *t, struct msghdr *message) {
+    ssize_t count = receive_into(t->socket, message), left = t->tag ? count : 0;
+    for (struct iovec *v = message->msg_iov; left > 0; left -= v++->iov_len)
+        tag_receive(t->tag, v->iov_base, Py_MIN(left, (ssize_t)v->iov_len));
+    return count;
+}
+
+/* Adds what is left of the sums and the tag. A receiver gives `room` for the tag. */
+static struct iovec *add_ending(Transfer *t, struct iovec *vector, char *room) {
+    int64_t left = bytes_left(t), of_tag = Py_MIN(left, t->tag_bytes);
+    int64_t of_tail = Py_MIN(left - of_tag, t->tail_bytes);
+    if (of_tail) *vector++ = (struct iovec){(char *)t->mixer.sums.buf + t->tail_bytes - of_tail, of_tail};
+    if (of_tag && is_sending(t)) room = tag_value(t->tag, t->mixer.sums.buf, t->tail_bytes);
+    if (of_tag) *vector++ = (struct iovec){room + TAG_BYTES - of_tag, of_tag};
+    return vector;
+}
+
 /* One system call, which moves the body no further than to `end`. */
 static ssize_t move_once(Transfer *t, int64_t end) {
-    struct iovec vectors[MAX_VECTORS + 1], *vector = vectors;
+    struct iovec vectors[MAX_VECTORS + 2], *vector = vectors;
+    char tag[TAG_BYTES];
     Cursor at = t->cursor;
-    int64_t head_left = Py_MAX(t->head.len - t->moved, 0), offered = head_left;
+    int64_t head_left = Py_MAX(t->head.len - t->moved, 0), reach = moved_of_body(t) + t->unsent_bytes;
     if (head_left) *vector++ = (struct iovec){(char *)t->head.buf + t->moved, head_left};
+    if (t->unsent_bytes) *vector++ = (struct iovec){t->ciphertext + t->unsent_at, t->unsent_bytes};
     while (at.passed < end && vector < vectors + MAX_VECTORS) {
         Extent extent = t->body.items[at.index];
         int64_t count = Py_MIN(extent.length - at.within, end - at.passed);
@@ -73,25 +106,73 @@ static ssize_t move_once(Transfer *t, int64_t end) {
             if (vector > vectors) break;
             return lend(t, extent.data + at.within, count);
         }
+        if (!extent.data && t->tag) break; /* see `receive_by_buffer` */
         if (!extent.data) *vector++ = (struct iovec){sink, count = Py_MIN(count, SINK_BYTES)};
         else *vector++ = (struct iovec){extent.data + at.within, count};
         cursor_advance(&at, &t->body, count);
-        offered += count;
+        reach += count;
     }
-    if (at.passed == t->body.size && t->tail_bytes) {
-        int64_t count = Py_MIN(bytes_left(t), t->tail_bytes);
-        *vector++ = (struct iovec){(char *)t->mixer.sums.buf + t->tail_bytes - count, count};
-        offered += count;
-    }
+    if (reach == t->body_bytes) vector = add_ending(t, vector, tag);
     struct msghdr message = {.msg_iov = vectors, .msg_iovlen = vector - vectors};
-    if (!is_sending(t)) return receive_into(t->socket, &message);
-    return sendmsg(t->socket, &message, MSG_NOSIGNAL | (offered < bytes_left(t) ? MSG_MORE : 0));
+    if (!is_sending(t)) return receive_vectors(t, &message);
+    return sendmsg(t->socket, &message, MSG_NOSIGNAL | (reach < t->body_bytes ? MSG_MORE : 0));
 }
 
-static ssize_t receive_coded(Transfer *t) {
-    int64_t size;
-    char *room = decoder_room(t->decoder, &size);
-    return recv(t->socket, room, Py_MIN(size, bytes_left(t)), 0);
+/* For bytes that do not stay as they come. Those that are thrown away still count for a tag, so they
+   cannot go to the sink, which all threads share. */
+static __attribute__((noinline)) ssize_t receive_by_buffer(Transfer *t, int64_t most) {
+    _Alignas(64) char buffer[CHUNK_BYTES];
+    char tag[TAG_BYTES];
+    int64_t size = CHUNK_BYTES;
+    char *room = t->decoder ? decoder_room(t->decoder, &size) : buffer;
+    struct iovec vectors[3] = {{room, size = Py_MIN(size, most)}}, *end = vectors + 1;
+    if (moved_of_body(t) + size == t->body_bytes) end = add_ending(t, end, tag);
+    ssize_t count = receive_vectors(t, &(struct msghdr){.msg_iov = vectors, .msg_iovlen = end - vectors});
+    if (count > 0 && t->decoder) decoder_took(t->decoder, Py_MIN(count, size));
+    if (count > 0 && t->cipher) decryptor_feed(t->cipher, room, Py_MIN(count, size));
+    return count;
+}
+
+static ssize_t receive_once(Transfer *t) {
+    int64_t left = t->body_bytes - moved_of_body(t);
+    ssize_t count;
+    if (t->decoder || t->cipher) {
+        if ((count = receive_by_buffer(t, left)) > 0) t->moved += count;
+        return count;
+    }
+    const Extent *next = &t->body.items[t->cursor.index];
+    if (left && t->tag && !next->data) count = receive_by_buffer(t, next->length - t->cursor.within);
+    else count = move_once(t, t->cursor.passed + (t->mixer.slice_bytes || t->tag ? Py_MIN(left, CHUNK_BYTES) : left));
+    if (count > 0) advance(t, count);
+    return count;
+}
+
+/* Returns how far the body is ready to be sent. */
+static int64_t hash_ahead(Transfer *t) {
+    int mixes = t->mixer.slice_bytes && !t->scratch, hashes = mixes || t->tag;
+    int lends = lends_pages(t, t->cursor.index);
+    int64_t end = t->body.size;
+    if (hashes && !(end <= UNCUT_BYTES && lends)) end = Py_MIN(t->cursor.passed + CHUNK_BYTES, end);
+    if (mixes) mix_up_to(&t->mixer, &t->body, end, 0);
+    if (t->tag) tag_up_to(t->tag, &t->tagged, &t->body, end);
+    if (lends && (hashes || t->body.count > 1)) cork(t, 1);
+    return end;
+}
+
+static int encrypt_ahead(Transfer *t) {
+    int64_t room = Py_MIN(t->body_bytes, CHUNK_BYTES);
+    if (!t->ciphertext && !(t->ciphertext = malloc(room))) return -1;
+    if (t->unsent_bytes) return 0;
+    t->unsent_at = 0, t->unsent_bytes = encryptor_fill(t->cipher, t->ciphertext, room);
+    if (t->tag) tag_add(t->tag, t->ciphertext, t->unsent_bytes);
+    return 0;
+}
+
+static ssize_t send_once(Transfer *t) {
+    if (t->cipher && encrypt_ahead(t)) return -1;
+    ssize_t count = move_once(t, t->cipher ? 0 : hash_ahead(t));
+    if (count > 0) advance(t, count);
+    return count;
 }
 
 /* Without scratch memory the slices go plain, as the sizes in the head already say. */
@@ -99,19 +180,20 @@ static void encode_body(Transfer *t) {
     int64_t room = encoding_room(t->body.size);
     if ((t->scratch = scratch_take(room))) {
         char *sizes = (char *)t->head.buf + t->head.len - t->mixer.sums.len / 2;
-        t->body_bytes = encode_slices(t->encode_as, &t->body, &t->mixer, sizes, t->scratch);
-        scratch_shrink(t->scratch, room, t->body_bytes);
-        t->saved = t->body.size - t->body_bytes;
-        t->body.items[0] = (Extent){t->scratch, t->body.size = t->body_bytes};
+        int64_t size = t->cipher ? encryptor_encode(t->cipher, t->encode_as, sizes, t->scratch)
+                                 : encode_slices(t->encode_as, &t->body, &t->mixer, sizes, t->scratch);
+        scratch_shrink(t->scratch, room, size);
+        t->body_bytes -= t->saved = t->body.size - size;
+        t->body.items[0] = (Extent){t->scratch, t->body.size = size};
         t->body.count = 1;
-        t->mixer.slice_bytes = 0;
     }
     t->encode_as = PLAIN;
 }
 
 static void release_scratch(Transfer *t) {
-    if (t->scratch) scratch_shrink(t->scratch, t->body_bytes, 0);
-    t->scratch = NULL;
+    if (t->scratch) scratch_shrink(t->scratch, t->body.size, 0);
+    free(t->ciphertext);
+    t->scratch = t->ciphertext = NULL;
 }
 
 /* Without this a receiver that keeps up is woken for every packet. */
@@ -121,31 +203,27 @@ static int wake_at(Transfer *t, int bytes) {
     return setsockopt(t->socket, SOL_SOCKET, SO_RCVLOWAT, &bytes, sizeof bytes);
 }
 
-/* sendfile cannot say that more follows, so each call would end in a short packet. */
-static void cork(Transfer *t, int on) {
-    if (on == t->corked) return;
-    t->corked = on;
-    setsockopt(t->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+/* Not before the body is encoded, which changes the sizes there. */
+static void tag_head(Transfer *t) {
+    int64_t count = t->tagged_head_bytes;
+    if (count) tag_add(t->tag, (char *)t->head.buf + t->head.len - count, count);
+    t->tagged_head_bytes = 0;
 }
 
 int transfer_step(Transfer *t) {
     if (t->encode_as) encode_body(t);
-    int mixes = t->mixer.slice_bytes > 0 && !t->decoder;
+    tag_head(t);
+    int mixes = t->mixer.slice_bytes > 0 && !t->decoder && !t->cipher;
     while (1) {
         if (mixes && !is_sending(t)) mix_up_to(&t->mixer, &t->body, t->cursor.passed, 1);
         if (!bytes_left(t)) break;
-        int64_t end = t->body.size;
-        if (mixes && !(end <= UNCUT_BYTES && lends_pages(t, t->cursor.index)))
-            end = Py_MIN(t->cursor.passed + CHUNK_BYTES, end);
-        if (mixes && is_sending(t)) mix_up_to(&t->mixer, &t->body, end, 0);
-        if (lends_pages(t, t->cursor.index) && (mixes || t->body.count > 1)) cork(t, 1);
-        ssize_t count = t->decoder ? receive_coded(t) : move_once(t, end);
-        if (count > 0) advance(t, count);
-        else if (count == 0) return ECONNRESET;
-        else if (errno == EAGAIN) break;
-        else if (errno != EINTR) return errno;
+        ssize_t count = is_sending(t) ? send_once(t) : receive_once(t);
+        if (count == 0) return ECONNRESET;
+        if (count < 0 && errno == EAGAIN) break;
+        if (count < 0 && errno != EINTR) return errno;
     }
     if (bytes_left(t)) return wake_at(t, Py_MIN(bytes_left(t), WAKE_BYTES)) ? errno : UNFINISHED;
+    if (t->tag && !is_sending(t)) t->has_wrong_tag = !tag_is_right(t->tag);
     release_scratch(t);
     cork(t, 0);
     return wake_at(t, 1) ? errno : 0;
@@ -195,6 +273,8 @@ static void transfer_free(Transfer *t) {
     release_scratch(t);
     PyMem_Free(t->files);
     free(t->decoder);
+    free(t->tag);
+    cipher_free(t->cipher);
     PyBuffer_Release(&t->head);
     extents_close(&t->body);
     mixer_close(&t->mixer);
@@ -235,6 +315,59 @@ static PyObject *decode(Transfer *t, PyObject *args) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *encrypt_body(Transfer *t, PyObject *binding) {
+    if (!is_sending(t) || !t->mixer.slice_bytes || !t->body.size || t->moved || t->cipher)
+        return PyErr_Format(PyExc_ValueError, "this transfer cannot encrypt");
+    if (!(t->cipher = encryptor_new(binding, &t->body, &t->mixer))) return NULL;
+    t->body_bytes = cipher_stored_bytes(t->cipher);
+    Py_RETURN_NONE;
+}
+
+static PyObject *decrypt_body(Transfer *t, PyObject *args) {
+    PyObject *binding;
+    Py_buffer sizes, data;
+    if (!PyArg_ParseTuple(args, "Oy*y*", &binding, &sizes, &data)) return NULL;
+    if (is_sending(t) || !t->mixer.slice_bytes || t->moved || t->decoder || t->cipher) {
+        fail("this transfer cannot decrypt");
+    } else if ((t->cipher = decryptor_new(binding, &t->body, &t->mixer, &sizes))) {
+        decryptor_feed(t->cipher, data.buf, data.len);
+        t->body_bytes = cipher_stored_bytes(t->cipher);
+        t->moved = Py_MIN(data.len, t->body_bytes);
+    }
+    PyBuffer_Release(&sizes);
+    PyBuffer_Release(&data);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *take_rest(Transfer *t, PyObject *unused) {
+    if (!is_sending(t) || t->mixer.slice_bytes) return PyErr_Format(PyExc_ValueError, "it is no plain copy");
+    int64_t head_left = Py_MAX(t->head.len - t->moved, 0), left = bytes_left(t);
+    int64_t of_tag = Py_MIN(left, t->tag_bytes);
+    PyObject *rest = PyBytes_FromStringAndSize(NULL, left);
+    if (!rest) return NULL;
+    char *to = PyBytes_AsString(rest);
+    memcpy(to, (char *)t->head.buf + t->head.len - head_left, head_left);
+    cursor_copy(&t->cursor, &t->body, to + head_left, t->body.size - t->cursor.passed, 0);
+    if (!of_tag) return rest;
+    tag_head(t);
+    tag_up_to(t->tag, &t->tagged, &t->body, t->body.size);
+    memcpy(to + left - of_tag, tag_value(t->tag, NULL, 0) + TAG_BYTES - of_tag, of_tag);
+    return rest;
+}
+
+static PyObject *discard_rest(Transfer *t, PyObject *unused) {
+    if (is_sending(t)) return PyErr_Format(PyExc_ValueError, "only a receiver can discard");
+    if (!t->body.count) Py_RETURN_NONE;
+    free(t->decoder), cipher_free(t->cipher);
+    t->decoder = NULL, t->cipher = NULL, t->mixer.slice_bytes = 0;
+    t->body.items[0] = (Extent){NULL, t->body.size = t->body_bytes};
+    t->body.count = 1, t->cursor = (Cursor){0};
+    cursor_advance(&t->cursor, &t->body, moved_of_body(t));
+    Py_RETURN_NONE;
+}
+
+static PyObject *get_has_wrong_tag(Transfer *t, void *unused) { return PyBool_FromLong(t->has_wrong_tag); }
+
 static PyObject *step(Transfer *t, PyObject *unused) {
     Py_BEGIN_ALLOW_THREADS
     t->outcome = transfer_step(t);
@@ -244,8 +377,12 @@ static PyObject *step(Transfer *t, PyObject *unused) {
 
 static PyMethodDef methods[] = {
     {"step", (PyCFunction)step, METH_NOARGS}, {"encode", (PyCFunction)encode, METH_VARARGS},
-    {"decode", (PyCFunction)decode, METH_VARARGS}, {0}};
-static PyGetSetDef fields[] = {{"outcome", (getter)get_outcome}, {"moved", (getter)get_moved}, {0}};
+    {"decode", (PyCFunction)decode, METH_VARARGS}, {"encrypt", (PyCFunction)encrypt_body, METH_O},
+    {"decrypt", (PyCFunction)decrypt_body, METH_VARARGS}, {"take_rest", (PyCFunction)take_rest, METH_NOARGS},
+    {"discard_rest", (PyCFunction)discard_rest, METH_NOARGS}, {0}};
+static PyGetSetDef fields[] = {
+    {"outcome", (getter)get_outcome}, {"moved", (getter)get_moved},
+    {"has_wrong_tag", (getter)get_has_wrong_tag}, {0}};
 static PyType_Slot slots[] = {
     {Py_tp_new, transfer_new}, {Py_tp_dealloc, transfer_free},
     {Py_tp_methods, methods}, {Py_tp_getset, fields}, {0}};

@@ -24,7 +24,7 @@ typedef struct {
     Queue *queues; /* by socket */
 } Workers;
 
-static PyTypeObject *transfer_type;
+PyTypeObject *transfer_type;
 
 static int arm(Workers *workers, int socket) {
     Queue *queue = &workers->queues[socket];

@@ -123,6 +123,7 @@ class Offloads:
         now = node.loop.now
         answer, batch = Answer(put.id, start=put.start), (positions, blocks, part, now)
         payload = Payload(node.region, [], slice_bytes, sums, sizes=sizes)
+        payload.survives_wrong_tag = True  # the slots of an abandoned offload may be used again
         if not (arrival := None if node.stopping or sizes else index.join(put.offload, *batch)):
             if isinstance(staging := self._begin(put), int):
                 answer.codes, answer.stamps = bytes([staging]) * count, bytes(8 * count)
@@ -215,10 +216,12 @@ class Offloads:
         node, index = self._node, self._index
         node.receiving.pop(self, None)
         node.slow_puts.pop(self, None)
-        if not whole:
-            if arrival:
-                index.broken_off(arrival)
+        if arrival and not whole:
+            index.broken_off(arrival)
+            answer.codes, arrival = codes.whole(codes.CHECKSUM) * len(arrival.outcome), None
+        if not whole and self._channel.link.closed:
             return
+        index.stats.wrong_tags += not whole
         # The node's own pause is no queue, and turns would add to the work that it has left.
         paused = index.clock_s - node.loop.now > self._clock_lead_s + TICK_S
         if node.loop.now - self._arriving_s > LONGEST_QUEUE_S and not paused:
