@@ -33,7 +33,9 @@ def node_of(key, operation):
         shards = [setup.shard_of(rank) for rank in range(setup.ranks)]
         layout = ShardLayout([0], shards, [setup.slice_sizes[shard] for shard in shards])
         generation = generation_id(operation.first.completion.generation)
-        scope = layout.scope(NAMESPACE.fields(), generation, ",".join(n.address for n in nodes))
+        scope = layout.shape.scope(
+            NAMESPACE.fields(), generation, ",".join(n.address for n in nodes)
+        )
         place = block_ids(scope, bytes([len(key)]), key, b"")[:8]
     return owner(nodes, int.from_bytes(place, "little")).name
 

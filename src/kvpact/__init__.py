@@ -1,5 +1,7 @@
 """Offload KV-cache blocks to a shared store, with one agreed verdict across a replica's ranks."""
 
+from kvpact.catalog.catalog import Catalog
+from kvpact.catalog.peeks import Peek
 from kvpact.client.allocator import SlotAllocator
 from kvpact.client.executor import Executor
 from kvpact.client.pool import HostPool, Span
@@ -18,6 +20,7 @@ from kvpact.client.stats import Stats
 from kvpact.keys.identity import Namespace, block_hashes, derive_key
 
 __all__ = [
+    "Catalog",
     "ChainEnd",
     "Completion",
     "Executor",
@@ -25,6 +28,7 @@ __all__ = [
     "HostPool",
     "Kind",
     "Namespace",
+    "Peek",
     "Pressure",
     "Reason",
     "ReplicaError",

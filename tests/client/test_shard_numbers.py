@@ -9,7 +9,7 @@ from kvpact.keys.identity import digest
 
 
 def scope(shards):
-    return ShardLayout([0], shards, [64] * len(shards)).scope(("model",), b"weights", "store")
+    return ShardLayout([0], shards, [64] * len(shards)).shape.scope(("model",), b"weights", "store")
 
 
 def test_no_two_numberings_have_one_identity():

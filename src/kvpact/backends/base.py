@@ -210,3 +210,6 @@ class Backend(Protocol):
 
     def tick(self) -> None:
         """Called every few tens of milliseconds while a probe or a batch is under way."""
+
+    def close(self) -> None:
+        """End its own links and threads. Its clients have been closed."""

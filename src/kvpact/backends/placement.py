@@ -41,6 +41,8 @@ class Maps(Protocol):
 
     def tick(self) -> None: ...
 
+    def close(self) -> None: ...
+
 
 class Placement(Protocol):
     """The members of `Backend` that describe the store, which `Backend` explains."""

@@ -14,6 +14,7 @@ COMMANDS = (
     "status",
     "drain",
     "retire",
+    "gateway",
     "bench",
     "check",
     "timeline",

@@ -166,7 +166,7 @@ class Executor:
         self._last_ids: list[int | None] = [None] * len(KINDS)
         self._used_names = UsedNames()
         self._conversations = Conversations()
-        self._last_readiness = Readiness()
+        self._namespace, self._last_readiness = config.namespace, Readiness()
         self._patient_until_ns = system.now_ns() + OPENING_S * 1e9
         _open_executors.add(self)
 
@@ -175,6 +175,18 @@ class Executor:
         """The name of the current weights."""
         with self._calls.lock:
             return self._generations.name
+
+    @property
+    def identity(self) -> str:
+        """Names all that must be equal for replicas to share blocks, the generation included. A
+        `Catalog` takes it. It depends on every rank, so this raises `ReplicaError` until the
+        replica has formed."""
+        with self._calls.lock:
+            self._require_open()
+            readiness, generation = self._readiness(), self._generations.id
+        if readiness.shape is None:
+            raise ReplicaError("the identity is unknown until the replica has formed")
+        return readiness.shape.scope(self._namespace, generation, readiness.store_scope).hex()
 
     @property
     def _switching(self) -> bool:
@@ -530,7 +542,11 @@ class Executor:
 
     def _readiness(self) -> Readiness:
         if data := self._calls.channel.readiness.get():
-            self._last_readiness = msgpack.decode(data, type=Readiness)
+            readiness = msgpack.decode(data, type=Readiness)
+            readiness.shape = (
+                readiness.shape or self._last_readiness.shape
+            )  # a new executor has none
+            self._last_readiness = readiness
         return self._last_readiness
 
 

@@ -6,13 +6,16 @@ from kvpact.executor.replica.peers import Peers
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.ipc import records
 from kvpact.ipc.records import Readiness
+from kvpact.keys.identity import Shape
 
 MAX_CAUSES = 4
 
 _Cause = tuple[bool, str]  # whether waiting cannot help, and what is wrong
 
 
-def assess(member: Member, peers: Peers, nodes: Nodes) -> tuple[int, Readiness]:
+def assess(
+    member: Member, peers: Peers, nodes: Nodes, shape: Shape | None
+) -> tuple[int, Readiness]:
     """The executor's state, and the reasons for it."""
     troubles = nodes.troubles()
     shares = dict.fromkeys(nodes.backend.nodes, 1.0)
@@ -41,7 +44,8 @@ def assess(member: Member, peers: Peers, nodes: Nodes) -> tuple[int, Readiness]:
     causes.sort(key=lambda cause: not cause[0])
     obstacle = "; ".join(text for _, text in causes[:MAX_CAUSES])
     obstacle += "; and more" if causes[MAX_CAUSES:] else ""
-    return state, Readiness(member.epoch, shares, obstacle, bool(causes) and causes[0][0])
+    is_final = bool(causes) and causes[0][0]
+    return state, Readiness(member.epoch, shares, obstacle, is_final, shape, nodes.backend.scope)
 
 
 def _why_away(peers: Peers, peer: int) -> _Cause:

@@ -67,7 +67,7 @@ from kvpact.ipc.records import (
 from kvpact.ipc.shared import CLOSED_RANKS, JOINED_NS, NAME, OWES_VERDICTS, Shared
 from kvpact.ipc.table import Table
 from kvpact.ipc.writes import Writes
-from kvpact.keys.identity import digest
+from kvpact.keys.identity import Shape, digest
 from kvpact.memory import Region
 from kvpact.net.links import Network, ProtocolError
 from kvpact.protocol import codes
@@ -101,6 +101,7 @@ class Service:
         self._loop = network.loop
         self._now_ns = now_ns
         self._readiness_stale = True
+        self._shape: Shape | None = None
         self._tick_s = self._frozen_s = 0.0
         self._stop_by_s = inf
         self._abandoned = False  # a rank has ended without closing
@@ -299,7 +300,7 @@ class Service:
                 self._act()
             if self._readiness_stale or self._nodes.changed:
                 self._readiness_stale = self._nodes.changed = False
-                self.schedulers.publish(*assess(member, self._peers, self._nodes))
+                self.schedulers.publish(*assess(member, self._peers, self._nodes, self._shape))
             outbox, member.outbox = member.outbox, []
             for peers, message in outbox:
                 self._peers.send(peers, message)
@@ -349,7 +350,8 @@ class Service:
         by_rank = {each.rank: (each, g.slice_bytes) for g in greetings for each in g.served}
         served, sizes = zip(*map(by_rank.__getitem__, range(member.size)), strict=True)
         shards = [each.shard for each in served]
-        self.operations.join(ShardLayout(member.ranks, shards, sizes))
+        self.operations.join(layout := ShardLayout(member.ranks, shards, sizes))
+        self._shape = layout.shape
         self._recovery.end(codes.UNDECIDED)  # what is left is of ranks that have all gone
         self.schedulers.set(EPOCH, 0)
         self._words[JOINED_NS], self._words[CLOSED_RANKS] = self._now_ns(), 0

@@ -7,6 +7,7 @@ from msgspec import Struct, field
 from xxhash import xxh3_128_digest
 
 from kvpact.keys.chains import Cursor, Plan
+from kvpact.keys.identity import Shape
 from kvpact.protocol.terms import Terms
 
 OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
@@ -117,3 +118,5 @@ class Readiness(Struct):
     nodes: dict[str, float] = field(default_factory=dict)  # the share of its blocks that each gets
     obstacle: str = "the executor process has not started"  # what `wait_ready` waits for
     obstacle_is_final: bool = False  # waiting cannot help, as when the secret is wrong
+    shape: Shape | None = None  # once the replica has formed
+    store_scope: str = ""

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from hashlib import blake2b
+from typing import NamedTuple
 
 ID_BYTES = 16
 TENANT_BYTES = 12
@@ -102,6 +103,19 @@ def tenant_scope(scope: bytes, tenant: bytes) -> bytes:
 def split_ids(packed: bytes) -> list[bytes]:
     """Ids that lie end to end, one by one."""
     return list(struct.unpack(f"{ID_BYTES}s" * (len(packed) // ID_BYTES), packed))
+
+
+class Shape(NamedTuple):
+    """How a replica's ranks make up a block."""
+
+    sizes: tuple[int, ...]  # of each shard's slice
+    shards: tuple[int, ...]  # of each rank, as it gave it
+
+    def scope(self, namespace: Sequence[str], generation: bytes, store: str) -> bytes:
+        """A digest of the whole identity, from which every block's id is derived."""
+        scope = digest("blocks", *namespace, generation, store, *self.sizes)
+        is_default = self.shards == tuple(range(len(self.shards)))
+        return scope if is_default else digest("shards", scope, *self.shards)
 
 
 @dataclass(frozen=True)

@@ -131,12 +131,16 @@ def listen_for_scrapes(address: str | int) -> tuple[socket.socket, str]:
     """A listener for metrics, and the address that it got. A port alone is on loopback."""
     text = str(address).strip().removeprefix(":")
     where = join_address(*split_address(f"127.0.0.1:{text}" if text.isdigit() else text))
-    try:
-        family, target = _own_address(where)
-        listener = socket.create_server(target, family=family)
-    except OSError as error:
-        raise OSError(error.errno, f"cannot serve metrics on {where}: {error.strerror}") from None
+    listener = listen_for_http(where, "metrics")
     return listener, bound_address(where, listener)
+
+
+def listen_for_http(address: str, what: str) -> socket.socket:
+    try:
+        family, target = _own_address(address)
+        return socket.create_server(target, family=family)
+    except OSError as error:
+        raise OSError(error.errno, f"cannot serve {what} on {address}: {error.strerror}") from None
 
 
 def _own_address(address: str) -> tuple[socket.AddressFamily, tuple[Any, ...]]:

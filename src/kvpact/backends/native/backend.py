@@ -57,6 +57,10 @@ class NativeBackend:
         shared = self._context, self._occupants, self._ticking
         return NativeClient(node, greeting.encode(), *shared, checks_address=not self.maps)
 
+    def close(self) -> None:
+        if self.maps:
+            self.maps.close()
+
     def tick(self) -> None:
         if self.maps:
             self.maps.tick()

@@ -108,8 +108,10 @@ class NativeClient(NodeLink):
         return self.takes_unasked(batch)
 
     def send(self, batch: Batch) -> None:
-        step = batch.step
-        if (step is GET or step is PUT or step is OFFER) and self._is_striped(batch):
+        step, offload = batch.step, batch.task.offload
+        if offload and offload.terms and offload.terms.least_level > self.level_in_force:
+            self._turn_away(batch)
+        elif (step is GET or step is PUT or step is OFFER) and self._is_striped(batch):
             self._ticking[self] = -inf
             self._stripes.send(batch)
         else:
@@ -118,6 +120,11 @@ class NativeClient(NodeLink):
     def abandon(self, batch: Batch) -> bool:
         self._stripes.withdraw(batch)
         return True
+
+    def _turn_away(self, batch: Batch) -> None:
+        """The node would store the write without its terms. The ping is only there because the
+        listener may not be called from inside `send`."""
+        self.tell(Ping(self.expect(lambda _: self._listener.shed(batch, codes.UNSUPPORTED))))
 
     def _is_striped(self, batch: Batch) -> bool:
         """No batch may overtake a revocation."""

@@ -54,6 +54,9 @@ class ValkeyBackend:
     def tick(self) -> None:
         pass
 
+    def close(self) -> None:
+        self._follower.is_wanted = False
+
     def client(self, node: str) -> ValkeyClient:
         self._clients[node] = ValkeyClient(node, self.location, self.context, self)
         return self._clients[node]

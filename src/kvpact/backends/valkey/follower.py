@@ -32,6 +32,7 @@ class TopologyFollower:
         self._location, self._call_loop = location, loop.call_from_thread
         self._servers, self._adopt, self._reached = servers, adopt, reached
         self._redirecting: Queue[str] = Queue(maxsize=1)
+        self.is_wanted = True
 
     def redirected(self, address: str) -> None:
         """The server has turned a block away, so it knows more than this executor."""
@@ -39,7 +40,7 @@ class TopologyFollower:
             self._redirecting.put_nowait(address)
 
     def run(self) -> None:
-        while True:
+        while self.is_wanted:
             try:
                 addresses = [self._redirecting.get(timeout=random.uniform(*TOPOLOGY_GAP_S))]
             except Empty:  # a server that is gone cannot say so itself

@@ -59,7 +59,7 @@ class Finder:
         """The two are called on the loop's thread. The second is given the cause, and seeds."""
         self._location, self._loop = location, loop
         self._found, self._not_found = found, not_found
-        self._jobs = SimpleQueue[Callable[[], None]]()
+        self._jobs = SimpleQueue[Callable[[], None] | None]()
         self._client = Client(location)
         self._turns = LoginTurns(seeds_path(location).with_suffix(".lock") if login() else None)
         self._look_s = inf  # when etcd may be asked again
@@ -76,9 +76,12 @@ class Finder:
     def remember(self, nodes: Sequence[str]) -> None:
         self._jobs.put(partial(self._write_seeds, nodes))
 
+    def close(self) -> None:
+        self._jobs.put(None)
+
     def _work(self) -> None:
-        while True:
-            self._jobs.get()()
+        while job := self._jobs.get():
+            job()
 
     def _look(self) -> None:
         self._gap_s = min(GAP_GROWTH * self._gap_s, LONGEST_GAP_S)

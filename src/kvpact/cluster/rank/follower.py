@@ -41,6 +41,8 @@ class Finds(Protocol):
 
     def remember(self, nodes: Sequence[str]) -> None: ...
 
+    def close(self) -> None: ...
+
 
 MakeFinder = Callable[
     [Location, EventLoop, Callable[[StoreMap], None], Callable[[str, Sequence[str]], None]], Finds
@@ -106,6 +108,11 @@ class Follower:
             heard, lost = self._heard, self._lost_source
             self._source = _Source(address, self._network, self._store_id, heard, lost)
             self._source.ask(self._id)
+
+    def close(self) -> None:
+        for source in filter(None, (self._source, *self._overdue)):
+            source.close()
+        self._finder.close()
 
     def _pass_over_silent_source(self) -> None:
         """A wanted map is due before a silent node would be given up, so the next one is asked too.

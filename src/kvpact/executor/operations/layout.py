@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from kvpact.keys.identity import digest
+from kvpact.keys.identity import Shape
 from kvpact.protocol.messages import Part
 
 
@@ -17,6 +17,7 @@ class ShardLayout:
         names = sorted(set(shards))
         self.ranks = ranks
         self.sizes = [slice_sizes[shards.index(name)] for name in names]  # one for each shard
+        self.shape = Shape(tuple(self.sizes), tuple(shards))
         self.block_bytes = sum(self.sizes)
         self.reloaded_bytes = sum(slice_sizes)  # of one block; twins each read their slice
         self.shared = len(names) < len(shards)  # some ranks have *twins*, whose slices are equal
@@ -43,12 +44,6 @@ class ShardLayout:
 
     def _ranks_of(self, shard: int) -> list[int]:
         return [rank for rank, own in enumerate(self._shards) if own == shard]
-
-    def scope(self, namespace: Sequence[str], generation: bytes, store: str) -> bytes:
-        """A digest of the whole identity, from which every block's id is derived."""
-        scope = digest("blocks", *namespace, generation, store, *self.sizes)
-        default = list(self._numbers) == list(range(len(self._numbers)))
-        return scope if default else digest("shards", scope, *self._numbers)
 
     def __str__(self) -> str:
         sizes = self.sizes if len(set(self.sizes)) > 1 else self.sizes[0]

@@ -45,19 +45,13 @@ class Tasks:
         self.layout, self._scopes, self._pools = layout, {}, {}
 
     def chain(self, match: Submit) -> tuple[list[bytes], list[bytes]]:
-        """The hashes that a match walks, from a boundary on, and their blocks' names. The hashes
-        choose homes, so each follows the tenant's id."""
+        """The hashes that a match walks, from a boundary on, and their blocks' names."""
         lengths, keys = match.lengths, match.keys
         tenant = match.terms.tenant if match.terms else b""
         if match.after:
             lengths = bytes(map(len, match.after.hashes)) + lengths
             keys = b"".join(match.after.hashes) + keys
-        hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
-        if tenant:
-            hashes = list(map(tenant.__add__, hashes))
-        scope = tenant_scope(self.scope(match.generation), tenant)
-        ids = block_ids(scope, lengths, keys, PIECE.pack(0, len(lengths)))
-        return hashes, list(struct.unpack(_NAME_IN_ID * len(lengths), ids))
+        return name_chain(self.scope(match.generation), tenant, lengths, keys)
 
     def build(
         self,
@@ -132,7 +126,7 @@ class Tasks:
         key = (generation, self._transfers.backend.scope)
         if key not in self._scopes:
             model, dtype, revision, layout = namespace = self._config.namespace
-            scope = self.layout.scope(namespace, *key)
+            scope = self.layout.shape.scope(namespace, *key)
             parts = (
                 f"model {model!r:.200}, dtype {dtype!r:.40}, revision {revision!r:.150}, layout "
                 f"{layout!r:.200}, generation {self._generation_name()!r:.200}, {self.layout}"
@@ -142,6 +136,18 @@ class Tasks:
             if 0 in self.layout.ranks:
                 log.info("blocks have identity %s: %s, store %.300s", scope.hex(), parts, key[1])
         return self._scopes[key]
+
+
+def name_chain(
+    scope: bytes, tenant: bytes, lengths: bytes, keys: bytes
+) -> tuple[list[bytes], list[bytes]]:
+    """A chain's hashes and its blocks' names, for a walk. The hashes choose homes, so each follows
+    the tenant's id."""
+    hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
+    if tenant:
+        hashes = list(map(tenant.__add__, hashes))
+    ids = block_ids(tenant_scope(scope, tenant), lengths, keys, PIECE.pack(0, len(lengths)))
+    return hashes, list(struct.unpack(_NAME_IN_ID * len(lengths), ids))
 
 
 def checksums(pool: Slots, slots: Sequence[int], sums: "array[int]") -> Iterator[None]:

@@ -315,6 +315,12 @@ class Nodes:
                 if now > node.keep_until_s and address not in self._watched:
                     self._forget(node)
 
+    def close(self) -> None:
+        """For a process that goes on without the store."""
+        while self.in_use:
+            self.in_use.popitem()[1].client.close()
+        self.backend.close()
+
     # What the backend reports.
 
     def nodes_changed(self) -> None:

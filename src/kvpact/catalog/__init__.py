@@ -1,0 +1,1 @@
+"""What a router asks of a store, without being a replica."""

@@ -1,0 +1,1 @@
+"""`Catalog` over HTTP, for routers that are not written in Python."""
