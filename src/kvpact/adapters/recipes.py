@@ -71,9 +71,8 @@ class SglangRecipe(_Recipe, frozen=True, tag="sglang", forbid_unknown_fields=Tru
         self, tokens: Sequence[int], tenant: str | None = None, cache_salt: str | None = None
     ) -> list[bytes]:
         ids, last, hashes = _checked(tokens), b"", []
-        if (salt := salt_for(tenant, cache_salt)) is not None:
-            text = len(salt.encode()).to_bytes(8, "little") + salt.encode()
-            last = sha256(b"sglang-cache-namespace-v1\0\1" + text).digest()
+        if (salts := (salt_for(tenant, None), cache_salt)) != (None, None):
+            last = sha256(b"sglang-cache-namespace-v1" + b"".join(map(_optional, salts))).digest()
         data, step = struct.pack(f"<{len(ids)}I", *ids), 4 * self.block_tokens
         weights = bytes.fromhex(self.weights)
         for stop in range(step, len(data) + 1, step):
@@ -115,6 +114,13 @@ class Publisher:
                 write_note(Path(self._path).expanduser(), recipe)
         except OSError as error:
             self._log.warning("kvpact: cannot write the recipe_file: %s", error)
+
+
+def _optional(text: str | None) -> bytes:
+    """As SGLang packs a request's `extra_key` and its `cache_salt`."""
+    if text is None:
+        return b"\0"
+    return b"\1" + len(text.encode()).to_bytes(8, "little") + text.encode()
 
 
 def _checked(tokens: Sequence[int]) -> tuple[int, ...]:
