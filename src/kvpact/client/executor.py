@@ -134,7 +134,7 @@ class Executor:
         if shard is not None and not 0 <= operator.index(shard) < MAX_RANKS:
             raise ValueError(f"shard is 0 to {MAX_RANKS - 1}, not {shard}")
         compression_mode()  # a mistake there is best raised in the process that the user started
-        self.pool, self.rank = pool, operator.index(rank)
+        self.pool, self.rank, self.namespace = pool, operator.index(rank), namespace
         system = self._system
         config = Config(
             rank=self.rank,
