@@ -1,172 +1,200 @@
 """What a fleet costs etcd, and how soon it follows a change.
 
-The nodes' rounds are the shipped ones, on many threads of a few processes. The nodes hold no
-blocks. Executors ask etcd only as they start, so there are none.
+Three real members of etcd, and the shipped nodes over TCP, each on threads of its own in one of a
+few processes. They hold no blocks. Executors ask etcd only as they start, so there are none. A
+change has ended once the shares are fair, no range has a holder, and every node has that map.
 
-python -m benchmarks.etcd_load [--nodes 48]
+python -m benchmarks.etcd_load [--nodes 1000] [--changed 100] [SCENE...]
 """
 
 import argparse
 import contextlib
+import json
+import logging
 import multiprocessing
 import os
 import resource
 import threading
 import time
-from random import SystemRandom
 
 import psutil
 
-from kvpact.cluster.etcd.client import Client
+from kvpact.cluster.etcd.client import Client, EtcdError
 from kvpact.cluster.etcd.location import parse_location
 from kvpact.cluster.etcd.store import Etcd
-from kvpact.cluster.map.registry import Record, Report
-from kvpact.cluster.map.storemap import MapId, Volume, encode_map, names
-from kvpact.cluster.node.member import View
-from kvpact.cluster.node.rounds import Rounds
-from kvpact.cluster.timing import LONGEST_ROUND_S
+from kvpact.cluster.map.shares import is_even
+from kvpact.cluster.map.storemap import decode_map
+from kvpact.cluster.node.agent import Agent
 from kvpact.harness.cluster import LocalStore
 from kvpact.lifetime import exit_with_parent
-from kvpact.protocol.revocations import Log
+from kvpact.memory import Region
+from kvpact.migrations.etcd import upgrade
+from kvpact.net.address import listen
+from kvpact.net.loop import Loop, spare_the_collector
+from kvpact.net.pump import Pump
+from kvpact.net.tcp import TcpNetwork
+from kvpact.node.index.index import Index
+from kvpact.node.serve.node import Node
+from kvpact.node.volume.volume import NoVolume
+from kvpact.protocol.revocations import store_id
 
-PROCESSES = 16
-SAMPLE_S = 15
-PATIENCE_S = 120
+CAPACITY_BYTES = 1 << 20
+REST_S, OUTAGE_S, PATIENCE_S = 15, 10, 60
+CALM_S = 8  # between two scenes
 _spawn = multiprocessing.get_context("spawn")
 
 
 def address_of(number):
-    return f"node{number:04}:7400"
+    return f"127.1.{100 + number // 100}.{100 + number % 100}:7400"
 
 
-class EmptyNode:
-    """All that `Rounds` asks of a member and of its host. It has no blocks, and no port."""
+class NoDirectory:
+    earlier_address = ""
 
-    now = staticmethod(time.monotonic)
+    def read_note(self, name):
+        return b""
 
-    def __init__(self, address):
-        self.log, self.etcd_trouble, self.map, self._packed_map = Log(), "", None, b""
-        self._volume = Volume(address, address, 1)
-
-    @property
-    def has_left(self):
-        return self.map and self._volume.name in names(self.map.drained) - names(self.map.members)
-
-    def view(self):
-        map_id = self.map.id if self.map else MapId()
-        record = Record(self._volume, self._volume.name, report=Report(map_id.version))
-        return View(record, self.map, self._packed_map, map_id, self.log.sum, 0)
-
-    def hear_etcd(self, current, packed_map, entries):
-        self.map, self._packed_map, self.etcd_trouble = current, packed_map, ""
-
-    def probe(self, addresses):
-        return {}
-
-    def on_loop(self, call):
-        return call()
-
-    def save_map(self, packed_map):
-        pass
-
-    def prepare(self, etcd):
+    def write_note(self, name, data):
         pass
 
 
-def be_nodes(url, numbers, running, troubles):
-    """Each node starts and stops with its entry in `running`."""
+def be_nodes(url, numbers, running, versions):
+    """Each node starts with its entry in `running`, and falls silent when that is cleared. Its
+    entry in `versions` is that of its map, while it has no trouble."""
 
     def be_node(number):
+        address, node_id, loop = address_of(number), number.to_bytes(2) + os.urandom(14), Loop()
+        network = TcpNetwork(loop, Pump(loop, 1), b"a secret")
+        parts = Region.create("arena", CAPACITY_BYTES), Index(CAPACITY_BYTES), network.clock
         while not running[number]:
-            time.sleep(0.1)
-        node = EmptyNode(address_of(number))
-        rounds = Rounds(Etcd(Client(location), location.name), node, node, SystemRandom())
-        while running[number] and not node.has_left:
-            time.sleep(rounds.run_one())
-            troubles[number] += bool(node.etcd_trouble)
+            time.sleep(0.2)
+        listener, volume = listen(address, b"a secret"), NoVolume(node_id)
+        node = Node(network, listener, *parts, [], volume, store_id(location.scope))
+        member = Agent(location, node, network, address, node_id, NoDirectory(), upgrade).member
+        while running[number] and not member.has_left:
+            loop.run_once(node.turn())
+            versions[number] = 0 if member.trouble else member.map_version
+        threading.Event().wait()
 
     exit_with_parent()
+    logging.disable()
+    spare_the_collector()
     location = parse_location(url)
     for number in numbers:
         threading.Thread(target=be_node, args=(number,)).start()
 
 
-def start(target, *arguments):
-    process = _spawn.Process(target=target, args=arguments, daemon=True)
-    process.start()
-    return psutil.Process(process.pid)
+class Fleet:
+    """The nodes' names are in the order of their numbers, so the first three are the editors."""
 
+    def __init__(self, store, count, changed):
+        self._count, self._changed, total = count, changed, count + changed
+        self._etcd = store.add_etcd([store.address() for _ in range(3)])
+        for member in self._etcd.members.values():
+            member.start()
+        location = parse_location(self._etcd.url)
+        self._keys = Etcd(Client(location), location.name)
+        shared = self._running, self._versions = [_spawn.RawArray("q", total) for _ in range(2)]
+        step, self._hosts = 4 * len(os.sched_getaffinity(0)), []
+        for first in range(step):
+            arguments = self._etcd.url, range(first, total, step), *shared
+            (process := _spawn.Process(target=be_nodes, args=arguments, daemon=True)).start()
+            self._hosts.append(psutil.Process(process.pid))
 
-def measure(store, nodes):
-    etcd = store.add_etcd([store.address() for _ in range(3)])
-    for member in etcd.members.values():
-        member.start()
-    admin = etcd.admin()
-    running, troubles = (_spawn.Array("q", nodes + 1, lock=False) for _ in range(2))
-    groups = {"etcd": [p for member in etcd.members.values() for p in member.itself()]}
-    groups["nodes"] = [
-        start(be_nodes, etcd.url, range(index, nodes + 1, PROCESSES), running, troubles)
-        for index in range(PROCESSES)
-    ]
+    def measure(self, scene):
+        time.sleep(CALM_S)
+        if scene == "outage":
+            self._interrupt_etcd()
+        began_s, before, first = time.monotonic(), self._cpu_s(), max(self._versions)
+        getattr(self, scene)()
+        has_ended = self._wait_until_all_follow()
+        took_s, packed = time.monotonic() - began_s, self._packed_map()
+        return {
+            "scene": scene,
+            "ended": has_ended,
+            "seconds": round(took_s, 1),
+            **{k: round((used - before[k]) / took_s, 2) for k, used in self._cpu_s().items()},
+            "maps": max(self._versions) - first,
+            "map_bytes": len(packed),
+            "evicted": len(decode_map(packed).absent) if packed else 0,
+        }
 
-    def cpu_s():
-        return {name: sum(sum(p.cpu_times()[:2]) for p in group) for name, group in groups.items()}
+    def start(self):
+        self._running[: self._count] = [1] * self._count
 
-    @contextlib.contextmanager
-    def sample(label):
-        began_s, before, first = time.monotonic(), cpu_s(), admin.snapshot().map
-        yield
-        took_s, last = time.monotonic() - began_s, admin.snapshot().map
-        cores = [
-            f"{name} {(now - before.get(name, 0)) / took_s:.2f}" for name, now in cpu_s().items()
-        ]
-        shares = last.shares().values()
-        print(
-            f"{label}: {took_s:.1f} s, {last.version - (first.version if first else 0)} maps; "
-            f"cores: {', '.join(cores)}; etcd up to "
-            f"{max(p.memory_info().rss for p in groups['etcd']) >> 20} MiB a member; map of "
-            f"{len(encode_map(last)):,} bytes, shares {max(shares) / min(shares) - 1:.1%} apart; "
-            f"{sum(troubles)} rounds in trouble so far; load average {os.getloadavg()[0]:.0f}",
-            flush=True,
-        )
+    def rest(self):
+        time.sleep(REST_S)
 
-    def until_all_follow(members):
-        while len(admin.snapshot().map.nodes) != members:
+    def join(self):
+        self._running[self._count :] = [1] * self._changed
+
+    def die(self):
+        """Silently, as in a power cut."""
+        self._running[self._count - self._changed : self._count] = [0] * self._changed
+
+    def editors_die(self):
+        """The same, with all three editors among them."""
+        self._running[: self._changed] = [0] * self._changed
+
+    def drain(self):
+        number = self._count // 2
+        (admin := self._etcd.admin()).start_drain(address_of(number))
+        admin.wait_drained(address_of(number), PATIENCE_S)
+        self._running[number] = 0
+
+    def outage(self):
+        """From etcd's return on."""
+
+    def _interrupt_etcd(self):
+        for member in self._etcd.members.values():
+            member.kill()
+        time.sleep(OUTAGE_S)
+        for member in self._etcd.members.values():
+            member.start()
+
+    def _wait_until_all_follow(self):
+        numbers = [number for number, runs in enumerate(self._running) if runs]
+        wanted, end_s = set(map(address_of, numbers)), time.monotonic() + PATIENCE_S
+        while time.monotonic() < end_s:
+            versions = {self._versions[number] for number in numbers}
+            if len(versions) == 1 and (packed := self._packed_map()):
+                current = decode_map(packed)
+                is_theirs = versions == {current.version} and set(current.nodes) == wanted
+                if is_theirs and not current.holders() and is_even(current):
+                    return True
             time.sleep(0.1)
-        admin.wait_even(members, PATIENCE_S)
+        return False
 
-    with sample("all nodes start"):
-        running[:nodes] = [1] * nodes
-        admin.wait_even(nodes, PATIENCE_S)
-    with sample("at rest"):
-        time.sleep(SAMPLE_S)
-    with sample("an editor falls silent, until all know"):
-        running[0] = 0
-        until_all_follow(nodes - 1)
-    with sample("a join, until all know"):
-        running[nodes] = 1
-        until_all_follow(nodes)
-    with sample("a drain, until all know"):
-        admin.start_drain(address_of(nodes // 2))
-        until_all_follow(nodes - 1)
-    for member in etcd.members.values():
-        member.kill()
-    time.sleep(10)
-    for member in etcd.members.values():
-        member.start()
-    groups["etcd"] = [p for member in etcd.members.values() for p in member.itself()]
-    with sample("etcd returns after 10 s, until all have reached it"):
-        rounds = None
-        while rounds != (rounds := sum(troubles)):
-            time.sleep(LONGEST_ROUND_S)
-        until_all_follow(nodes - 1)
+    def _packed_map(self):
+        with contextlib.suppress(EtcdError):
+            return self._keys.recent_map()
+        return b""
+
+    def _cpu_s(self):
+        members = [process for each in self._etcd.members.values() for process in each.itself()]
+        groups = {"etcd_cores": members, "node_cores": self._hosts}
+        return {k: sum(sum(p.cpu_times()[:2]) for p in group) for k, group in groups.items()}
 
 
-if __name__ == "__main__":
+def main():
+    scenes = ["rest", "join", "die", "editors_die", "drain", "outage"]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=48)
+    parser.add_argument("scenes", nargs="*", metavar="SCENE", help=f"of {', '.join(scenes)}")
+    parser.add_argument("--nodes", type=int, default=1000)
+    parser.add_argument("--changed", type=int, help="how many join or die; default: a tenth")
     args = parser.parse_args()
+    changed = args.changed or max(args.nodes // 10, 1)
+    if not (set(args.scenes) <= set(scenes) and 0 < 3 * changed <= args.nodes <= 10_000):
+        parser.error("name known scenes, and change up to a third of up to 10,000 nodes")
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with LocalStore() as local:
-        measure(local, args.nodes)
+        fleet = Fleet(local, args.nodes, changed)
+        for scene in ["start", *(args.scenes or scenes)]:
+            print(json.dumps(result := fleet.measure(scene)), flush=True)
+            if not result["ended"]:
+                raise SystemExit(f"{scene} has not ended within {PATIENCE_S} s")
+
+
+if __name__ == "__main__":
+    main()

@@ -40,10 +40,25 @@ BUGS = {
         "volume.address in taken and not volume.has_directory", "True",
     ),
     "evicted node is owed nothing": (
-        stories.rack, "steady map", shares.Draft, "evict", "index not in self._owed", "False",
+        stories.comeback, "steady map", shares.Draft, "evict", "index not in self._owed", "False",
     ),
     "node that has only lost etcd is evicted": (
         stories.nuisance, "steady map", editor, "_running", "answered | ", "",
+    ),
+    "minority evicts": (
+        stories.minority, "steady map", editor, "_is_outnumbered",
+        "len(unreached) <= len(running)", "True",
+    ),
+    "minority's count goes on": (
+        stories.minority, "steady map", silences.Silences, "overdue",
+        "max(since_s, self._outnumbered_s) >", "since_s > 0 < self._now - self._outnumbered_s and self._now - since_s >",  # noqa: E501
+    ),
+    "half may not evict": (
+        stories.power_cut, "recovery", editor, "_is_outnumbered",
+        "len(unreached) <= len(running)", "len(unreached) < len(running)",
+    ),
+    "replacements wait for the dead": (
+        stories.replaced, "recovery", editor, "_is_outnumbered", "return any(", "return 1 or any(",
     ),
     "outage of etcd counts as silence": (
         stories.straggler, "steady map", silences.Silences, "note",
@@ -57,7 +72,8 @@ BUGS = {
         stories.breaks, "recovery", silences.Finding, "rules_out", "self.refused or ", "",
     ),
     "silent node is not awaited": (
-        stories.breaks, "steady map", silences.Silences, "overdue", "RECOVERY_S", "CRASH_S",
+        stories.breaks, "steady map", silences.Silences, "overdue",
+        "_outnumbered_s) > RECOVERY_S", "_outnumbered_s) > CRASH_S",
     ),
     "leaver goes once it owns nothing": (
         stories.crossing, "lost", shares.Draft, "has_blocks", " or self._holdings.get(name)", "",

@@ -138,7 +138,7 @@ class Node:
         self.cut_until_s = max(self.cut_until_s, self.world.clock.now + seconds)
         self.cut_kind = self.world.rng.choice(CUTS)
 
-    def kill(self, loses_power=False):
+    def kill(self, loses_power=False, silent_s=30.0):
         """Without power its address is silent, and otherwise it refuses connections."""
         if not self.alive:
             return
@@ -148,7 +148,7 @@ class Node:
                 drive.interrupt()
         elif not self.has_left:
             self.world.excuse(self.stamps())
-        self.process.kill(silent_s=30.0 * loses_power)
+        self.process.kill(silent_s=silent_s * loses_power)
         if not loses_power:
             self._listener.close()
 

@@ -7,7 +7,7 @@ destroyed. `traffic.py` has the checks on the way.
 from functools import partial
 from math import inf
 
-from kvpact.cluster.timing import RESTART_S
+from kvpact.cluster.timing import RESTART_S, VISIT_S
 from kvpact.protocol.messages import PURPOSE, Settle
 from kvpact.timing import EXPIRY_S
 from simulation.checks import Violation
@@ -23,6 +23,8 @@ FAILOVER_S = 10.0  # for a process that is gone
 SILENT_FAILOVER_S = 13.5  # for a node that may only be cut off
 BREAK_S = 10.0  # promise 2: a shorter one changes nothing
 RECOVERY_S = 8.5  # promise 6 allows 10 s, and the rest is for a busy machine
+REBOOT_S = 5.0  # from the start of all nodes until offloads work
+SUCCESSION_S = 7.0  # in a large store, until others stand in for editors that died together
 LOST_S = 22.0  # from a backup to its restore
 FAULTS = (
     *("pause", "freeze", "cut", "cut", "isolate", "slow", "stale", "restart", "restart", "move"),
@@ -40,11 +42,13 @@ def simulate(seed, trace=None, story=None):
 def form(world, count=None, durable=None, replicas=2):
     """Nodes, replicas and some blocks. By default some nodes have no directory."""
     rng = world.rng
-    for _ in range(count or rng.randint(2, 5)):
+    for _ in range(count or rng.randint(*world.sizes)):
         world.join(rng.random() < 0.8 if durable is None else durable, weight=rng.choice([1, 1, 2]))
     for _ in range(replicas):
         world.replica()
     world.settle()
+    if world.direct().snapshot().is_large:
+        world.wait(2 * VISIT_S)  # so that the founders have given up their records
     for kind in ("plain", "plain", "chain", "chain"):
         world.finish(world.replicas[0], world.traffic.write(world.replicas[0], kind, SLOTS))
     return world.living()
@@ -472,6 +476,74 @@ def rack(world):
         raise Violation("steady map", "the nodes that were cut off have not got their ranges back")
 
 
+def minority(world):
+    """etcd's rack is cut off with a minority of the nodes, which must evict none of the others.
+    Those return one by one. Ranks may reach both sides throughout, and then notice nothing."""
+    nodes, rng = form(world, max(world.sizes[1], world.rng.randint(3, 8)), durable=True), world.rng
+    inside = rng.sample(nodes, rng.randint(1, (len(nodes) - 1) // 2))
+    seconds, before = rng.uniform(16, 30), world.map
+    if world.clock.chance(0.5):
+        world.disturb()
+        world.part([node.host for node in inside], world.rank_hosts(), seconds)
+    world.load(seconds, write_chance=0.05)
+    for node in [node for node in nodes if node not in inside]:
+        cut_s = seconds + rng.uniform(0, 6)
+        world.part([node.host], [other.host for other in inside], cut_s)
+        node.cut_until_s, node.cut_kind = world.clock.now + cut_s, "lost"
+    world.wait(seconds + 6 + BREAK_S)
+    heal(world)
+    if world.map != before:
+        raise Violation("steady map", "a minority has evicted nodes")
+
+
+def power_cut(world):
+    """Up to half of the nodes fall silent for good, and are evicted. If more do, the operator has
+    to give up on some."""
+    nodes, rng = form(world, max(world.sizes[1], world.rng.randint(3, 9)), durable=True), world.rng
+    victims = rng.sample(nodes, rng.choice([len(nodes) // 3, len(nodes) // 2, len(nodes) - 2]))
+    world.disturb()
+    world.load(5)
+    for node in victims:
+        node.kill(loses_power=True)
+    for node in victims[: max(2 * len(victims) - len(nodes), 0)]:
+        world.drain(node)
+    limit_s = SILENT_FAILOVER_S + SUCCESSION_S * _are_all_editors_in(world, victims)
+    are_evicted = lambda: len(world.map.absent) == len(victims)  # noqa: E731
+    world.until(are_evicted, limit_s, "recovery", "the dead nodes are not evicted")
+    require_writes(world, RECOVERY_S)
+    heal(world)
+
+
+def _are_all_editors_in(world, nodes):
+    return set(world.direct().snapshot().editors) <= {node.name for node in nodes}
+
+
+def reboot(world):
+    """All nodes lose their memory together. Only those with drives still know who they are."""
+    world.has_drives = world.clock.chance(0.3)
+    nodes, rng = form(world, durable=world.clock.chance(0.5)), world.rng
+    down_s, loses_power = rng.choice([0.5, rng.uniform(0, 12), 40]), world.clock.chance(0.5)
+    world.disturb()
+    world.load(down_s)
+    for node in nodes:
+        node.kill(loses_power, silent_s=down_s)
+        if node.directory:
+            world.excuse(node.directory.stamps)
+            node.directory.lose_power()
+    world.cached_maps.clear()
+    world.wait(down_s)
+    for node in nodes:
+        if world.has_drives or not node.directory:
+            world.start(node)
+        else:
+            world.join(host=node.host)
+    began_s = world.clock.now
+    require_writes(world, REBOOT_S)
+    world.counts["ms until offloads work"] += int(1000 * (world.clock.now - began_s))
+    world.settle()
+    world.require_all_blocks()
+
+
 def comeback(world):
     """Nodes are evicted, flap, and return. They get their very ranges back, and no more."""
     nodes, rng = form(world, world.rng.choice([2, 3, 6]), durable=True), world.rng
@@ -756,6 +828,20 @@ STORIES = {
         *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, old_directory),
         *(missed_retirement, rack, comeback, nuisance, breaks, blackout, last_map, new_login),
         *(replaced, straggler, long_load, crossing, stopped_leaver, twins, late_verdict, swap),
-        on_disks,
+        *(on_disks, minority, power_cut, reboot),
+    )
+}
+
+
+def _in_a_large_store(story, world):
+    world.make_large()
+    story(world)
+
+
+STORIES |= {
+    f"large_{story.__name__}": partial(_in_a_large_store, story)
+    for story in (
+        *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, missed_retirement),
+        *(nuisance, breaks, blackout, straggler, twins, minority, power_cut, reboot),
     )
 }

@@ -13,9 +13,11 @@ from unittest.mock import patch
 from kvpact.cluster.errands import Errands
 from kvpact.cluster.etcd.log import EtcdLog
 from kvpact.cluster.etcd.store import Etcd
+from kvpact.cluster.map import registry
 from kvpact.cluster.map.registry import RESTARTING, Change, publish
 from kvpact.cluster.map.shares import Draft, is_even
 from kvpact.cluster.map.storemap import names
+from kvpact.cluster.node import attendance
 from kvpact.cluster.operator.confirmations import confirm, who_must_confirm
 from kvpact.cluster.rank import follower
 from kvpact.keys.identity import generation_id
@@ -59,6 +61,7 @@ class World(ExitStack):
         super().__init__()
         self.shape = shape
         self.has_drives = False  # nodes that join have little memory, a directory and a drive
+        self.sizes = 2, 5  # the fewest and the most nodes that a story begins with, by default
         self.clock = Clock(seed, trace)
         self.rng, self.etcd, self.counts = self.clock.rng, Server(self.clock), Counter()
         self.network = Network(self.clock, _NO_TAP, delay_s=0.001, backs_off=False)
@@ -80,6 +83,12 @@ class World(ExitStack):
         following = partial(follower.Follower, make_finder=partial(Finder, self))
         self.enter_context(patch.object(follower, "Follower", following))
         self._watch()
+
+    def make_large(self):
+        """A dozen nodes stand for a thousand: most keep no record in etcd, and are polled."""
+        self.sizes = 10, 12
+        self.enter_context(patch.object(registry, "SMALL_STORE", 6))
+        self.enter_context(patch.object(attendance, "FEWEST_REGULARS", 4))
 
     def wait(self, seconds):
         self.clock.run(self.clock.now + seconds)

@@ -14,8 +14,10 @@ from simulation.membership.stories import FAILOVER_S, RECOVERY_S, STORIES, form,
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize("story", STORIES)
+@pytest.mark.parametrize(
+    ("story", "seed"),
+    [(story, seed) for story in STORIES for seed in range(2 if story.startswith("large") else 10)],
+)
 def test_the_promises_hold(story, seed):
     counts = simulate(seed, story=STORIES[story])
     assert counts["stored"] and counts["hit"]

@@ -116,7 +116,7 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
         node = NodeStatus(volume.address, share=ranges.get(name, 0) / all_ranges, id=_id(volume))
         if name in snapshot.restarting:
             node.health, node.cause = "restarting", "it was stopped, and its share waits for it"
-        elif name not in snapshot.records:
+        elif name not in snapshot.running:
             node.health = SILENT
         elif name in drained:
             node.health = "draining"

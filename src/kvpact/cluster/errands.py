@@ -5,8 +5,11 @@ for so many seconds. It has one link at a time, which stays open until it asks a
 or yields None.
 """
 
+import heapq
 from array import array
-from collections.abc import Generator
+from collections.abc import Callable, Generator
+from itertools import count
+from math import inf
 from typing import Any, NamedTuple, TypeVar
 
 from msgspec import Struct, msgpack
@@ -33,22 +36,36 @@ Errand = Generator[Question | float | None, Any, T]
 class Errands:
     def __init__(self, network: Network, store_id: bytes) -> None:
         self._network, self._store_id = network, store_id
-        self._running: list[_Runner] = []
+        self._due_s: dict[_Runner, float] = {}  # of each errand that runs
+        self._timers: list[tuple[float, int, _Runner]] = []  # a heap, with outdated times too
+        self._timer_ids = count()
 
     def __len__(self) -> int:
-        return len(self._running)
+        return len(self._due_s)
 
     def start(self, errand: Errand[None]) -> None:
         """It begins in the next turn."""
-        self._running.append(_Runner(errand, self._network, self._store_id))
+        self._set(_Runner(errand, self._network, self._store_id, self._set), 0.0)
         self._network.loop.call_from_thread(_wake)
 
     def turn(self) -> None:
         """Call it after every batch of input, and at least once a tick."""
-        now = self._network.loop.now
-        for runner in [runner for runner in self._running if now >= runner.due_s]:
-            if not runner.advance():
-                self._running.remove(runner)
+        loop, timers, rung = self._network.loop, self._timers, []
+        while timers and timers[0][0] <= loop.now:
+            rung.append(heapq.heappop(timers)[2])
+        for runner in dict.fromkeys(rung) if rung else ():
+            if self._due_s.get(runner, inf) > loop.now:
+                continue
+            if (due_s := runner.advance()) is None:
+                del self._due_s[runner]
+                continue
+            self._set(runner, due_s)
+            if due_s <= loop.now:
+                loop.call_from_thread(_wake)
+
+    def _set(self, runner: "_Runner", due_s: float) -> None:
+        self._due_s[runner] = due_s
+        heapq.heappush(self._timers, (due_s, next(self._timer_ids), runner))
 
 
 def _wake() -> None:
@@ -56,21 +73,27 @@ def _wake() -> None:
 
 
 class _Runner:
-    def __init__(self, errand: Errand[None], network: Network, store_id: bytes) -> None:
-        self.due_s = 0.0
+    def __init__(
+        self,
+        errand: Errand[None],
+        network: Network,
+        store_id: bytes,
+        set_timer: Callable[["_Runner", float], None],
+    ) -> None:
+        self.due_s, self._set_timer = 0.0, set_timer
         self._errand, self._network, self._store_id = errand, network, store_id
         self._call: _Call | None = None
         self._question: Question | None = None  # that is open
         self._reply: Struct | None = None
 
-    def advance(self) -> bool:
-        """False once the errand has ended."""
+    def advance(self) -> float | None:
+        """Returns when it is due next, or None once the errand has ended."""
         loop, question, reply = self._network.loop, self._question, self._reply
         if question and reply is None and self._call:
             if question.awaits_name:
                 self.due_s = self._call.attempt.started_s + question.timeout_s
             if loop.now < self.due_s:
-                return True
+                return self.due_s
             reply = Refusal(f"no answer within {question.timeout_s:g} s", final=False)
         if isinstance(reply, Refusal):
             self._hang_up()
@@ -82,18 +105,17 @@ class _Runner:
                 step = next(self._errand)
         except StopIteration:
             self._hang_up()
-            return False
+            return None
         if isinstance(step, Question):
             self._ask(step)
         else:
             self.due_s = loop.now + step
-        if self.due_s <= loop.now:
-            loop.call_from_thread(_wake)
-        return True
+        return self.due_s
 
     def hear(self, reply: Struct) -> None:
         if self._question and self._reply is None:
             self._reply, self.due_s = reply, 0.0
+            self._set_timer(self, 0.0)
         elif not isinstance(reply, Refusal):
             raise ProtocolError("an answer that was not asked for")
 

@@ -9,7 +9,15 @@ ROUND_S: Final = 0.4
 HURRIED_ROUND_S: Final = 0.05
 """This often while something is about to change."""
 LONGEST_ROUND_S: Final = 2 * ROUND_S
-"""In the largest stores, where etcd could not bear more."""
+"""Every node has a new map within this time."""
+POLL_S: Final = LONGEST_ROUND_S
+"""Each editor of a large store asks each member this often."""
+UNPOLLED_S: Final = 3.0
+"""A member that no editor has polled for so long turns to etcd itself."""
+VISIT_S: Final = 3.0
+"""It does so within this time, and then at least this often. So does a newcomer."""
+VISITOR_TTL_S: Final = 8
+"""etcd keeps such a node's keys this long, so that one visit may fail."""
 CALL_TIMEOUT_S: Final = 1.0
 """A member of etcd, or another node, that has not answered by then is given up on."""
 SLOW_CALL_S: Final = CALL_TIMEOUT_S / 2
@@ -37,3 +45,5 @@ SHORTEST_REST_S: Final = 0.025
 assert LONGEST_ROUND_S < CALL_TIMEOUT_S, "every node has read a new map within a call's time"
 assert CALL_TIMEOUT_S < ALIVE_TTL_S - LONGEST_ROUND_S, "a call lost as a break ends evicts no node"
 assert ALIVE_TTL_S + CRASH_S + 2 * LONGEST_ROUND_S < RECOVERY_S, "heirs serve in time"
+assert UNPOLLED_S + VISIT_S + POLL_S < ALIVE_TTL_S + CRASH_S, "a node that reaches etcd stays"
+assert 2 * VISIT_S + CALL_TIMEOUT_S < VISITOR_TTL_S

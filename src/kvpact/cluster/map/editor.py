@@ -22,6 +22,7 @@ Records = Mapping[str, Record]  # of the nodes that are running, by name
 class MapEditor:
     def __init__(self, rng: Random) -> None:
         self.busy = False  # the map is about to change, so the next snapshot is wanted soon
+        self.out_of_reach = 0  # members that it does not evict, since they are the most
         self._silences, self._rng = Silences(), rng
         self._step_s = -inf
         self._stepped_from: object = None
@@ -30,7 +31,7 @@ class MapEditor:
     def propose(
         self, snapshot: Snapshot, findings: Mapping[str, Finding], now: float
     ) -> Change | None:
-        """For a snapshot with every record. `findings` are of the members that have none."""
+        """For a snapshot with every record. `findings` are by the name of the member asked."""
         current = snapshot.map
         start = current.id if current else set(snapshot.records)
         if start != self._stepped_from:
@@ -44,8 +45,16 @@ class MapEditor:
             racks = {name: record.rack for name, record in snapshot.records.items()}
             return publish(snapshot, first_map(volumes, self._rng, racks), "the store is new")
         records = _running(snapshot, findings)
-        self._silences.note([m.name for m in current.members if m.name not in records], now)
-        overdue = [n for n in self._silences.overdue(findings) if n not in snapshot.restarting]
+        silent = [member.name for member in current.members if member.name not in records]
+        unreached = {n for n in silent if n in findings and not findings[n].rules_out(n)}
+        unreached -= snapshot.restarting | names(current.drained)
+        self.out_of_reach = len(unreached) * _is_outnumbered(current, records, unreached)
+        self._silences.note(silent, now, bool(self.out_of_reach))
+        overdue = self._silences.overdue(findings, names(current.drained))
+        overdue = [n for n in overdue if n not in snapshot.restarting]
+        overdue = [n for n in overdue if n not in snapshot.running]  # they answer another editor
+        if snapshot.is_large and not (may_step and all(name in findings for name in silent)):
+            return None  # each map costs every node and rank, so it waits to hear more
         if (state := (current.id, records, overdue, may_step)) == self._at_rest:
             return None
         if new := next_map(current, records, overdue, may_step, self._rng):
@@ -55,11 +64,21 @@ class MapEditor:
         return None
 
 
+def _is_outnumbered(current: StoreMap, records: Records, unreached: Collection[str]) -> bool:
+    """Nodes that have never been handed a whole range are no part of a store that has split. They
+    have come to replace one that has died."""
+    running = {n for n, member in enumerate(current.members) if member.name in records}
+    if len(unreached) <= len(running):
+        return False
+    awaited = {i for each in current.holdings if each.name not in records for i in each.ranges}
+    return any(owner in running and i not in awaited for i, owner in enumerate(current.owners))
+
+
 def _running(snapshot: Snapshot, findings: Mapping[str, Finding]) -> Records:
     taken = {record.volume.address for record in snapshot.records.values()}
     answered = {
         name: record
-        for name, (record, _) in findings.items()
+        for name, (record, _, _) in findings.items()
         if record and record.volume.name == name and record.volume.address not in taken
     }
     return answered | dict(snapshot.records)

@@ -5,11 +5,12 @@ Nothing is only there: nodes remember the map and the log, and put back whatever
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 from msgspec import DecodeError, Struct, json
 
 from kvpact.cluster.map.storemap import StoreMap, Volume, decode_map, encode_map, names
+from kvpact.protocol.version import OLDEST_LEVEL
 
 MAP = "volumes"
 MAP_ID = "volumes-id"  # so that the map, which is large, is read only when it has changed
@@ -19,8 +20,10 @@ LOG_PAGES = "log/"
 LIVE = "live/"  # a node's record, by its name
 AT = "at/"  # the same, by its address, and without its report
 RESTARTING = "restarting/"  # a node that has stopped for a planned restart, by its name
+MISSING = "missing/"  # by an editor's name: the members that do not answer its polls
 
 EDITORS = 3  # the first live nodes by name read every record, and change the map
+SMALL_STORE = 64  # nodes. In a larger one most keep no record; see `node.attendance`
 
 Entries = Mapping[str, tuple[bytes, int]]  # each key's value, and the revision of its last change
 
@@ -42,6 +45,7 @@ class Record(Struct, frozen=True):
     report: Report = Report()
     has_read_log: bool = False  # of etcd
     rack: str = ""
+    level: int = OLDEST_LEVEL  # the highest that it speaks
 
 
 @dataclass(frozen=True)
@@ -56,6 +60,7 @@ class Snapshot:
     restarting: frozenset[str]
     live_count: int
     log_head: bytes
+    missing: Mapping[str, frozenset[str]] = field(default_factory=dict)  # see MISSING
 
     def unchanged(self, *keys: str) -> dict[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}
@@ -63,6 +68,18 @@ class Snapshot:
     @property
     def editors(self) -> list[str]:
         return sorted(self.records)[:EDITORS]
+
+    @property
+    def is_large(self) -> bool:
+        return self.live_count > SMALL_STORE or is_large(self.map)
+
+    @cached_property
+    def running(self) -> dict[str, Volume]:
+        """By name, the nodes that have a record or answer an editor. Needs every record."""
+        lists = [self.missing[e] for e in self.editors if e in self.missing]
+        polled = self.map.members if self.map and is_large(self.map) else ()
+        answering = {m.name: m for m in polled if any(m.name not in each for each in lists)}
+        return answering | {name: record.volume for name, record in self.records.items()}
 
     @property
     def nodes(self) -> list[str]:
@@ -95,6 +112,10 @@ class Change:
     lease: int = 0  # with which the keys that it puts vanish
 
 
+def is_large(store_map: StoreMap | None) -> bool:
+    return store_map is not None and len(store_map.members) > SMALL_STORE
+
+
 def publish(snapshot: Snapshot, new: StoreMap, cause: str = "") -> Change:
     """It fails if the map has changed since the snapshot."""
     put = {MAP: encode_map(new), MAP_ID: new.id.pack()}
@@ -106,8 +127,9 @@ def small_keys(node: Volume | None) -> list[tuple[str, int]]:
     first, since its count is wanted."""
     shared = [(MAP_ID, 0), (LOG_HEAD, 0)]
     if node is None:
-        return [(LIVE, 0), (RESTARTING, 0), *shared]
-    return [(LIVE, EDITORS), (LIVE + node.name, 0), (AT + node.address, 0), *shared]
+        return [(LIVE, 0), (RESTARTING, 0), (MISSING, 0), *shared]
+    own = [(LIVE + node.name, 0), (AT + node.address, 0), (RESTARTING + node.name, 0)]
+    return [(LIVE, EDITORS), *own, *shared]
 
 
 def read_snapshot(entries: Entries, packed_map: bytes, live_count: int) -> Snapshot:
@@ -126,8 +148,9 @@ def read_snapshot(entries: Entries, packed_map: bytes, live_count: int) -> Snaps
             frozenset(under(RESTARTING)),
             live_count,
             entries.get(LOG_HEAD, (b"", 0))[0],
+            {e: json.decode(value, type=frozenset[str]) for e, value in under(MISSING).items()},
         )
-    except ValueError as error:
+    except (ValueError, DecodeError) as error:
         raise ValueError(f"its keys in etcd are not a kvpact store's: {error}") from None
 
 

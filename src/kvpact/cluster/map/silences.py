@@ -6,6 +6,9 @@ record in etcd and does not answer the editor. One that has only lost etcd there
 A link that is broken for under 10 s must leave the map as it is. The count starts only when the
 node's record ends, at least 1.2 s into the break. That margin covers a call to etcd that is lost at
 the very end of the break.
+
+If most members are out of reach, it is likelier that the editor is, together with etcd. Ranks may
+still be using them, so the count stands at zero for as long as that lasts.
 """
 
 from collections.abc import Collection, Mapping
@@ -22,6 +25,7 @@ class Finding(NamedTuple):
 
     record: Record | None = None  # of whoever answered
     refused: bool = False  # the connection, or this store
+    in_touch: bool = False  # it says that it hears from etcd, or from its store's editors
 
     def rules_out(self, name: str) -> bool:
         """Whether that node has certainly no process there."""
@@ -30,19 +34,23 @@ class Finding(NamedTuple):
 
 class Silences:
     def __init__(self) -> None:
-        self._now = -inf
+        self._now = self._outnumbered_s = -inf
         self._since_s: dict[str, float] = {}
 
-    def note(self, silent: Collection[str], now: float) -> None:
+    def note(self, silent: Collection[str], now: float, is_outnumbered: bool) -> None:
+        if is_outnumbered:
+            self._outnumbered_s = now
         if now - self._now > ALIVE_TTL_S:  # whatever kept this node from etcd may have kept others
             self._since_s = {}
         self._now, self._since_s = now, {name: self._since_s.get(name, now) for name in silent}
 
-    def overdue(self, findings: Mapping[str, Finding]) -> list[str]:
-        """`findings` are by the name of the member whose address was asked."""
+    def overdue(self, findings: Mapping[str, Finding], unwanted: Collection[str]) -> list[str]:
+        """`findings` are by the name of the member whose address was asked. The operator has
+        drained the `unwanted`, so even a minority may evict those."""
         return [
             name
             for name, since_s in self._since_s.items()
-            if self._now - since_s
-            > (CRASH_S if findings.get(name, Finding()).rules_out(name) else RECOVERY_S)
+            if self._now - max(since_s, self._outnumbered_s) > RECOVERY_S
+            or (self._now - since_s > RECOVERY_S and name in unwanted)
+            or (self._now - since_s > CRASH_S and findings.get(name, Finding()).rules_out(name))
         ]

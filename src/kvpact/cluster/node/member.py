@@ -8,7 +8,7 @@ copy, may hold revoked blocks. So it serves none until it has merged the log of 
 of most of its map's nodes.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from math import inf
 from typing import NamedTuple
@@ -18,10 +18,18 @@ from msgspec import Struct, json, structs
 from kvpact.cluster.errands import Errand, Errands, Question
 from kvpact.cluster.map.registry import Record, read_record
 from kvpact.cluster.map.silences import Finding
-from kvpact.cluster.map.storemap import MapId, StoreMap, names, unpack_map
+from kvpact.cluster.map.storemap import MapId, StoreMap, decode_map, names
 from kvpact.cluster.node.followers import Followers
 from kvpact.cluster.node.handover import Giver, Ranges, Taker
-from kvpact.cluster.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, PARTING_S, PATIENCE_S, ROUND_S
+from kvpact.cluster.node.probes import Probes
+from kvpact.cluster.timing import (
+    ALIVE_TTL_S,
+    CALL_TIMEOUT_S,
+    PARTING_S,
+    PATIENCE_S,
+    ROUND_S,
+    UNPOLLED_S,
+)
 from kvpact.net.links import REFUSED, Network, ProtocolError, Refusal
 from kvpact.node.copy.shelf import Shelf
 from kvpact.node.serve.logs import Logs
@@ -36,6 +44,7 @@ from kvpact.protocol.messages import (
     MapNews,
 )
 from kvpact.protocol.revocations import Log, split_entries
+from kvpact.protocol.version import LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
 PEERS_ASKED = 4  # for their maps and logs, about once a second while etcd is away
@@ -51,6 +60,7 @@ class View(NamedTuple):
     latest: MapId  # of that map, or a later one that it has heard of
     log_sum: bytes
     log_count: int
+    is_polled: bool = False  # lately, by an editor with the same map and log
 
 
 class Member:
@@ -79,7 +89,10 @@ class Member:
         self._has_etcds_log = self._has_tried_peers = self._is_caught_up = False
         self._merged_from: set[str] = set()  # addresses
         self._asking: set[str] = set()
-        self._findings: dict[str, Finding | None] = {}  # by address; None before the first
+        self._probes = Probes(network, self._errands, self._question, self._read_answer)
+        self._polled_s = -inf
+        self._agreed_s: dict[Asker, float] = {}  # when each editor last knew what the node knows
+        self._addresses: Collection[str] = ()  # of the members
         self._was_in = self._is_out = False  # by a map that was current; and as drained
         self._out_s = inf
         self._hear_map(packed_map)
@@ -133,7 +146,11 @@ class Member:
         if isinstance(request, AskMap):
             if (known := MapId.unpack(request.known_map_id)).follows(self._latest):
                 self._latest = known
-            self._followers.ask(asker, known)
+            if request.editor:
+                self._hear_poll(asker, request, known)
+                asker.send(self._news(known))
+            else:
+                self._followers.ask(asker, known)
         elif isinstance(request, Hand):
             asker.send(self._taker.answer(asker, request))
         else:
@@ -141,6 +158,7 @@ class Member:
 
     def forget(self, asker: Asker) -> None:
         self._followers.forget(asker)
+        self._agreed_s.pop(asker, None)
         self._taker.forget(asker)
 
     def turn(self, now: float) -> float:
@@ -152,10 +170,15 @@ class Member:
 
     def view(self) -> View:
         report = self._giver.report()
-        record = structs.replace(self._record, report=report, has_read_log=self._has_etcds_log)
+        record = structs.replace(
+            self._record, report=report, has_read_log=self._has_etcds_log, level=LEVEL
+        )
         self._packed_record = json.encode(record)
         log, current = self.log, self._ranges.map
-        return View(record, current, self._packed_map, self._latest, log.sum, len(log.entries))
+        is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S
+        return View(
+            record, current, self._packed_map, self._latest, log.sum, len(log.entries), is_polled
+        )
 
     def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:
         """`entries` are all that etcd's log has and the node's may lack."""
@@ -167,20 +190,18 @@ class Member:
             self._was_in |= self._record.volume.name in names(current.members)
         self._check_caught_up()
 
-    def probe(self, addresses: Iterable[str]) -> Mapping[str, Finding]:
-        """Keeps asking exactly these who is there. Returns what it has found so far."""
-        known, self._findings = self._findings, {}
-        for address in addresses:
-            self._findings[address] = known.get(address)
-            if address not in known:
-                self._errands.start(self._probe(address))
-        return {address: found for address, found in self._findings.items() if found is not None}
+    def probe(self, addresses: Collection[str], is_polling: bool) -> Mapping[str, Finding]:
+        return self._probes.keep(addresses, is_polling)
 
     # The map and the log.
 
     @property
     def _is_in_touch(self) -> bool:
-        return self._loop.now < self._etcd_s + ALIVE_TTL_S
+        return self._loop.now < self._news_s + ALIVE_TTL_S
+
+    @property
+    def _news_s(self) -> float:
+        return max(self._etcd_s, self._polled_s)
 
     def _news(self, known: MapId) -> MapNews:
         packed = self._packed_map if self._map_id.follows(known) else b""
@@ -188,7 +209,7 @@ class Member:
 
     def _hear_map(self, packed_map: bytes) -> None:
         with suppress(ValueError):
-            if packed_map and (heard := unpack_map(packed_map)).id.follows(self._map_id):
+            if packed_map and (heard := decode_map(packed_map)).id.follows(self._map_id):
                 self._adopt(heard, packed_map)
 
     def _adopt(self, current: StoreMap, packed_map: bytes) -> None:
@@ -196,6 +217,7 @@ class Member:
             self._latest = current.id
         self._map_id, self._packed_map = current.id, packed_map
         self._ranges.follow(current)
+        self._addresses = frozenset(current.nodes)
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.rise(current.first_level)
         name = self._record.volume.name
@@ -227,8 +249,8 @@ class Member:
         while True:
             self._check_caught_up()
             now, current = self._loop.now, self._ranges.map
-            if self._is_caught_up and now < self._etcd_s + CALL_TIMEOUT_S:
-                yield self._etcd_s + CALL_TIMEOUT_S - now
+            if self._is_caught_up and now < self._news_s + CALL_TIMEOUT_S:
+                yield self._news_s + CALL_TIMEOUT_S - now
                 continue
             peers = {*(current.nodes if current else ()), *self._seeds} - self._asking
             peers.discard(self._record.volume.address)
@@ -241,12 +263,12 @@ class Member:
                 self._errands.start(self._consult(address))
             yield CALL_TIMEOUT_S if self._is_caught_up else ROUND_S / 4
 
-    def _consult(self, address: str) -> Errand[None]:
+    def _consult(self, address: str, wants_log: bool = True) -> Errand[None]:
         news = yield Question(address, AskMap(self._map_id.pack()))
         if isinstance(news, MapNews):
             self._hear_map(news.packed_map)
-            is_kin = self.admits(MapId.unpack(news.map_id).origin)
-            if is_kin and (yield from self._merge_log_of(address)) and self._counts(news):
+            wants_log &= self.admits(MapId.unpack(news.map_id).origin)
+            if wants_log and (yield from self._merge_log_of(address)) and self._counts(news):
                 self._merged_from.add(address)
         self._asking.discard(address)
         self._has_tried_peers |= not self._asking
@@ -277,21 +299,38 @@ class Member:
                 return True
         return False
 
-    def _probe(self, address: str) -> Errand[None]:
-        while address in self._findings:
-            answer = yield Question(address, AskMap(self._map_id.pack()))
-            if address in self._findings:
-                origin = MapId.unpack(answer.map_id).origin if isinstance(answer, MapNews) else 0
-                found = finding_of(answer) if self.admits(origin) else Finding(refused=True)
-                self._findings[address] = found
-            yield None
-            yield ROUND_S
+    # Probes and polls.
+
+    def _question(self, is_poll: bool) -> AskMap:
+        speaks_for_etcd = is_poll and self._loop.now < self._etcd_s + ALIVE_TTL_S
+        editor = self._record.volume.address if speaks_for_etcd else ""
+        return AskMap(self._map_id.pack(), editor, self.log.sum)
+
+    def _read_answer(self, answer: object) -> Finding:
+        if isinstance(answer, MapNews):
+            if not self.admits((map_id := MapId.unpack(answer.map_id)).origin):
+                return Finding(refused=True)
+            if map_id.follows(self._map_id):
+                self._hear_map(answer.packed_map)
+        return finding_of(answer)
+
+    def _hear_poll(self, asker: Asker, poll: AskMap, known: MapId) -> None:
+        """It spares the node a visit to etcd only if it shows that the two have nothing to tell
+        each other. An editor that is no member may be of a drill, with a copy of etcd."""
+        if poll.editor not in self._addresses or known.origin != self._map_id.origin:
+            return
+        self._polled_s = self._loop.now
+        if poll.log_sum == self.log.sum and known == self._latest:
+            self._agreed_s[asker] = self._loop.now
+        if known.follows(self._map_id) and poll.editor not in self._asking:
+            self._asking.add(poll.editor)
+            self._errands.start(self._consult(poll.editor, wants_log=False))
 
 
 def finding_of(answer: object) -> Finding:
     """A reset is no refusal: a proxy gives one for a broken link too."""
     if isinstance(answer, MapNews):
         with suppress(ValueError):
-            return Finding(read_record(answer.record))
+            return Finding(read_record(answer.record), in_touch=answer.in_touch)
     is_foreign = isinstance(answer, Refusal) and answer.reason == OF_ANOTHER_STORE
     return Finding(refused=is_foreign or answer == REFUSED)

@@ -20,26 +20,29 @@ from kvpact.cluster.map.editor import MapEditor
 from kvpact.cluster.map.registry import (
     AT,
     LIVE,
+    MISSING,
     RESTARTING,
     Change,
     Record,
     Report,
     Snapshot,
+    is_large,
     publish,
 )
 from kvpact.cluster.map.shares import renumbered
 from kvpact.cluster.map.silences import Finding
-from kvpact.cluster.map.storemap import names
+from kvpact.cluster.map.storemap import Volume, names
+from kvpact.cluster.node.attendance import Attendance, Role
 from kvpact.cluster.node.member import Member, View
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
     HURRIED_ROUND_S,
-    LONGEST_ROUND_S,
     RESTART_S,
     ROUND_S,
 )
+from kvpact.protocol.version import OLDEST_LEVEL
 
-ROUNDS_A_SECOND = 1250  # of all nodes together; a larger store has longer gaps
+RECORDS_A_SECOND = 2500  # that one editor reads
 NO_SPACE = "database space exceeded"
 
 T = TypeVar("T")
@@ -78,10 +81,12 @@ class Rounds:
         self.trouble = ""  # why the node is not registered
         self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
         self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
+        self._attendance = Attendance(rng)
         self._has_begun = self._has_run_in_it = self._is_probing = self._edits = False
         self._seen, self._is_saved = b"", True  # the map
         self._asked_s = -inf
-        self._lease, self._kept_s = 0, -inf
+        self._lease, self._kept_s, self._registered_as = 0, -inf, Role.AWAY
+        self._listed_s = -inf  # when it last wrote who is missing
         self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
         self._crowd_gap_s = 0.0
         self._retry_gap_s = HURRIED_ROUND_S  # doubles with each failure in a row
@@ -89,15 +94,21 @@ class Rounds:
     def run_one(self) -> float:
         """Returns how long to wait until the next. Raises TwinError or ForeignStoreError."""
         host, member, began_s = self._host, self._member, self._host.now()
+        view, attendance = self._view(member.view), self._attendance
+        if not attendance.is_due(_has_reason_to_visit(view), began_s):
+            return ROUND_S
         try:
-            gap_s = self._round(self._view(member.view))
+            gap_s = self._round(view)
         except EtcdError as error:
             self.trouble = member.etcd_trouble = str(error)
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
             # Time that was spent on a timeout counts as the gap.
-            return max(max(gap_s, self._crowd_gap_s) - (host.now() - began_s), HURRIED_ROUND_S)
-        self._retry_gap_s = HURRIED_ROUND_S
-        return max(gap_s, self._crowd_gap_s / (4 if self._edits else 1))
+            gap_s = max(gap_s - (host.now() - began_s), HURRIED_ROUND_S)
+        else:
+            self._retry_gap_s = HURRIED_ROUND_S
+        members = len(view.map.members) if view.map and not self.trouble else 0
+        attendance.note_round(members, host.now())
+        return max(gap_s, self._crowd_gap_s * self._edits)
 
     def _view(self, look: Callable[[], View]) -> View:
         """The map is saved before the node reports anything by it."""
@@ -117,12 +128,13 @@ class Rounds:
             self._etcd.forget()
         snapshot, self._asked_s = self._etcd.snapshot(volume), asked_s
         self._check_origin(snapshot, before)
-        self._crowd_gap_s = min(snapshot.live_count / ROUNDS_A_SECOND, LONGEST_ROUND_S)
+        self._crowd_gap_s = min(snapshot.live_count / RECORDS_A_SECOND, ROUND_S)
+        role = self._attendance.choose(snapshot, volume.name, _needs_record(snapshot, before))
         own = snapshot.records.get(volume.name)
-        is_registered = own is not None and own.process == before.record.process
+        own = own if own and own.process == before.record.process else None
+        is_registered = own is not None and role is self._registered_as
         # Busy rounds may skip it, but never by more than LONGEST_ROUND_S (see `silences`).
-        due_s = self._kept_s + min(ROUND_S, LONGEST_ROUND_S - self._crowd_gap_s)
-        if is_registered and asked_s >= due_s:
+        if is_registered and asked_s >= self._kept_s + ROUND_S:
             self._etcd.keep_alive(self._lease)
             self._kept_s = asked_s
         view = self._view(partial(self._hand_over, snapshot, self._read_log(snapshot, before)))
@@ -131,11 +143,15 @@ class Rounds:
         change = self._put_back(snapshot, before)
         self._has_begun = True
         self._edits = is_registered and volume.name in snapshot.editors
-        if not (own and is_registered):
+        if role is Role.AWAY:
+            self.trouble = ""
+            self._probe([])
+            change = change or (_withdrawal(snapshot, volume) if own else None)
+        elif not (own and is_registered):
             change = change or self._register(snapshot, view.record)
         else:
             self.trouble = ""
-            change = change or self._rewrite(snapshot, own, view) or self._edit()
+            change = change or self._rewrite(snapshot, own, view) or self._edit(volume.name)
         if change and self._etcd.commit(change):
             if change.cause:
                 log.info("%s", change.cause)
@@ -209,8 +225,17 @@ class Rounds:
         name, address = record.volume.name, record.volume.address
         rivals = [snapshot.records.get(name), snapshot.occupants.get(address)]
         others = [rival for rival in rivals if rival and rival.process != record.process]
-        findings = self._probe([rival.volume.address for rival in others])
+        # In a large store a twin may have no record, so the map's word is checked too.
+        members = snapshot.map.members if snapshot.map and snapshot.is_large else ()
+        listed = [m.address for m in members if m.name == name or m.address == address]
+        listed *= not self._lease
+        findings = self._probe([*(rival.volume.address for rival in others), *listed])
         self.trouble = "it is registering"
+        for at in listed:
+            if at not in findings:
+                return None
+            if (other := findings[at].record) and other.process != record.process:
+                others += [other] * (other.volume.name == name or other.volume.address == address)
         for rival in others:
             found = findings.get(at := rival.volume.address, Finding())
             what = f"the address {at}" if at == address else f"this directory's id, at {at}"
@@ -227,7 +252,9 @@ class Rounds:
             AT + address: json.encode(structs.replace(record, report=Report())),
         }
         stale = {key for o in others for key in (LIVE + o.volume.name, AT + o.volume.address)}
-        self._lease, self._kept_s = self._etcd.grant(ALIVE_TTL_S), self._host.now()
+        role = self._attendance.role
+        self._lease, self._kept_s = self._etcd.grant(role.value), self._host.now()
+        self._registered_as = role
         delete = (RESTARTING + name, *sorted(stale - put.keys()))
         return Change(snapshot.unchanged(*put), put, delete, lease=self._lease)
 
@@ -244,34 +271,71 @@ class Rounds:
         put = {LIVE + name: json.encode(view.record)}
         return Change(snapshot.unchanged(*put), put, lease=self._lease)
 
-    def _edit(
-        self,
-    ) -> Change | None:
+    def _edit(self, name: str) -> Change | None:
         if not self._edits:
             self._probe([])
             return None
-        snapshot = self._etcd.snapshot()
-        members = snapshot.map.members if snapshot.map else ()
-        silent = {m.name: m.address for m in members if m.name not in snapshot.records}
-        found = self._probe(list(silent.values()))
-        findings = {other: found[at] for other, at in silent.items() if at in found}
-        return self._editor.propose(snapshot, findings, self._host.now())
+        snapshot, editor = self._etcd.snapshot(), self._editor
+        members, is_polling = snapshot.map.members if snapshot.map else (), is_large(snapshot.map)
+        unasked = [name] if is_polling else snapshot.records
+        asked = {m.name: m.address for m in members if m.name not in unasked}
+        found = self._probe(list(asked.values()), is_polling)
+        findings = {other: found[at] for other, at in asked.items() if at in found}
+        was_outnumbered = editor.out_of_reach
+        change = editor.propose(snapshot, findings, self._host.now())
+        if editor.out_of_reach and not was_outnumbered:
+            log.warning(
+                "%d of %d nodes are out of reach. This node may be the one that is cut off, so it "
+                "evicts none; give up on those that are dead with `kvpact drain --gone`",
+                editor.out_of_reach,
+                len(members),
+            )
+        return change or (self._list_missing(snapshot, name, findings) if is_polling else None)
 
-    def _probe(self, addresses: list[str]) -> Mapping[str, Finding]:
+    def _list_missing(
+        self, snapshot: Snapshot, name: str, findings: Mapping[str, Finding]
+    ) -> Change | None:
+        """For the operator's commands, which cannot tell from the records who is running."""
+        present = {f.record.volume for f in findings.values() if f.record and f.in_touch}
+        members = snapshot.map.members if snapshot.map else ()
+        missing = frozenset(m.name for m in members if m not in present) - set(snapshot.records)
+        if missing == snapshot.missing.get(name) or self._host.now() < self._listed_s + ROUND_S:
+            return None
+        self._listed_s = self._host.now()
+        return Change(put={MISSING + name: json.encode(sorted(missing))}, lease=self._lease)
+
+    def _probe(self, addresses: list[str], is_polling: bool = False) -> Mapping[str, Finding]:
         if not (addresses or self._is_probing):
             return {}
         self._is_probing = bool(addresses)
-        return self._host.on_loop(partial(self._member.probe, addresses))
+        return self._host.on_loop(partial(self._member.probe, addresses, is_polling))
+
+
+def _has_reason_to_visit(view: View) -> bool:
+    return not (view.is_polled and is_large(view.map))
+
+
+def _needs_record(snapshot: Snapshot, view: View) -> bool:
+    """An editor of release 0.9 does not poll."""
+    is_member = snapshot.map is not None and view.record.volume in snapshot.map.members
+    all_poll = all(snapshot.records[name].level > OLDEST_LEVEL for name in snapshot.editors)
+    is_awaited = view.record.volume.name in snapshot.restarting
+    return is_awaited or not (is_member and all_poll and view.is_polled)
+
+
+def _withdrawal(snapshot: Snapshot, volume: Volume) -> Change:
+    keys = LIVE + volume.name, AT + volume.address
+    return Change(snapshot.unchanged(*keys), delete=keys)
 
 
 def step_aside(etcd: Etcd, record: Record, was_drained: bool = False) -> None:
     """For a process that ends. A node with a directory is taken to be restarting, unless a drain
     has ended it. That drain may have been undone too late."""
-    name, address = record.volume.name, record.volume.address
-    snapshot = etcd.snapshot(record.volume)
-    if (own := snapshot.records.get(name)) and own.process == record.process:
-        is_member = snapshot.map is not None and name in names(snapshot.map.members)
-        waits = is_member and record.volume.has_directory and not was_drained
+    volume, name = record.volume, record.volume.name
+    snapshot = etcd.snapshot(volume)
+    members, own = snapshot.map.members if snapshot.map else (), snapshot.records.get(name)
+    if own.process == record.process if own else volume in members:
+        waits = name in names(members) and volume.has_directory and not was_drained
         put, lease = ({RESTARTING + name: b""}, etcd.grant(RESTART_S)) if waits else ({}, 0)
-        keys = LIVE + name, AT + address
-        etcd.commit(Change(snapshot.unchanged(AT + address), put, keys, lease=lease))
+        keys = (LIVE + name, AT + volume.address) if own else ()
+        etcd.commit(Change(snapshot.unchanged(AT + volume.address), put, keys, lease=lease))

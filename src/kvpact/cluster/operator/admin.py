@@ -49,7 +49,7 @@ class Admin:
         """Until `count` nodes serve their fair shares, and have all their blocks."""
 
         def even(now: Snapshot) -> bool:
-            running = {record.volume for record in now.records.values()}
+            running = set(now.running.values())
             if now.map is None or len(now.map.members) != count or now.map.holders():
                 return False
             return running.issuperset(now.map.members) and is_even(now.map)
@@ -94,7 +94,7 @@ class Admin:
             snapshot, current = self.existing(), self._map()
             others = names(current.members) | snapshot.records.keys()
             others -= {*names(current.drained), volume.name}
-            if volume.name not in names(current.members) or others & snapshot.records.keys():
+            if volume.name not in names(current.members) or others & snapshot.running.keys():
                 break
             # After a pause etcd drops all records, just before the nodes write them again.
             deadline_s = min(deadline_s, time.monotonic() + ELECTION_S)

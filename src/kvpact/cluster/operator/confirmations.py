@@ -49,7 +49,7 @@ def _recognize(volume: Volume, snapshot: Snapshot) -> Errand[Unconfirmed | None]
         return Unconfirmed(news.reason)
     if not ((record := finding_of(news).record) and record.volume.name == volume.name):
         return Unconfirmed("another node has its address")
-    if news.in_touch and volume.name not in snapshot.records:  # so this etcd may be a drill's copy
+    if news.in_touch and volume.name not in snapshot.running:  # so this etcd may be a drill's copy
         return Unconfirmed("it follows another etcd", may_pass=True)
     if MapId.unpack(news.map_id).follows(snapshot.map.id if snapshot.map else MapId()):
         return Unconfirmed("it has a later map, which may have other nodes", may_pass=True)
