@@ -10,12 +10,23 @@ from kvpact.net.links import Link, Network, Refusal
 from kvpact.net.loop import Loop
 from kvpact.net.pump import Pump
 from kvpact.net.tcp import TcpNetwork
-from kvpact.protocol.messages import PURPOSE, Answer, AskStats, Identities, NodeStats, Request
+from kvpact.protocol.messages import (
+    PURPOSE,
+    Answer,
+    AskStats,
+    Identities,
+    NodeStats,
+    Request,
+    Tenants,
+    Unsupported,
+    Wiped,
+)
 
 MAX_REPLY_BYTES = 8 << 20  # twice a page of identities with the longest descriptions
 
-Outcome = Answer | Identities | NodeStats | ConnectionError
-_decode = msgpack.Decoder(Answer | Identities | NodeStats).decode
+Reply = Answer | Identities | NodeStats | Tenants | Wiped
+Outcome = Reply | ConnectionError
+_decode = msgpack.Decoder(Reply | Unsupported).decode
 
 
 class _Question:
@@ -33,7 +44,9 @@ class _Question:
         self.on_close(refusal.reason)
 
     def on_frame(self, message: bytes, sums: "array[int]", slice_bytes: int) -> None:
-        self.outcome = _decode(message)
+        if isinstance(reply := _decode(message), Unsupported):
+            return self.on_close(reply.reason)
+        self.outcome = reply
 
     def on_close(self, cause: str) -> None:
         self.outcome = self.outcome or ConnectionError(f"{self._address}: {cause}")

@@ -32,6 +32,7 @@ MAX_PIECES = 32  # in that message, which keeps each node busy for a few millise
 MAX_HOLD_TAGS = 1024
 MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
+MAX_LISTED_TENANTS = 1024  # likewise
 MAX_COMPARED_IDENTITIES = 16  # whose layouts' parts one answer holds
 
 Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
@@ -408,6 +409,48 @@ class Identities(Tagged, tag=20):
     total: int
 
 
+class AskWiped(Tagged, tag=75):
+    """Are the writes that this entry of the log names overwritten? The answer is `Wiped`."""
+
+    id: int
+    entry: Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
+
+
+class Wiped(Tagged, tag=76):
+    id: int
+    is_done: bool
+    progress: int = 0  # changes for as long as the node gets further
+    trouble: str = ""  # what it is waiting for
+
+
+class AskTenants(Tagged, tag=77):
+    id: int
+    first: Tenant = b""  # only those with this id or a higher one
+    most: Annotated[int, Meta(ge=1, le=MAX_LISTED_TENANTS)] = MAX_LISTED_TENANTS
+
+
+class HeldTenant(Plain):
+    """The counts are of blocks, since the node started."""
+
+    tenant: Tenant
+    name: str = ""  # empty from a restart until a call names it again
+    era: int = 0
+    quota_version: int = 0
+    quota_bytes: int | None = None  # the node's part
+    blocks: int = 0
+    used_bytes: int = 0
+    disk_bytes: int = 0
+    hits: int = 0
+    stored: int = 0
+    evicted: int = 0
+    floods: bool = False
+
+
+class Tenants(Tagged, tag=78):
+    id: int
+    tenants: list[HeldTenant]  # in the order of their ids
+
+
 class AskMap(Tagged, tag=40):
     """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
 
@@ -558,6 +601,11 @@ class NodeStats(Struct, tag=11, array_like=True):
     older_links: int = 0  # open ones, from executors that speak only a lower level than the node
     rack: str = ""
     wrong_tags: int = 0  # frames of offloads whose slices were not those that had been sent
+    tenants: int = 0  # that have blocks in memory
+    flooding_tenants: int = 0
+    evicted_for_flooding: int = 0  # blocks that went in place of other tenants'
+    evicted_for_quota: int = 0
+    unwiped: int = 0  # erasures and retirements whose writes may not all be overwritten yet
 
 
 HIT_RATIOS = {
@@ -573,7 +621,8 @@ WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
 NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog
-Request = BlockRequest | NodeRequest | LogRequest
+TenantRequest = AskWiped | AskTenants
+Request = BlockRequest | NodeRequest | LogRequest | TenantRequest
 
 _REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}
 _decode_request = msgpack.Decoder(Request).decode

@@ -3,22 +3,56 @@
 Blocks never change, so a block is wrong only if it was revoked. A store's revocations form one
 *log*, which only grows. Copies of it merge by union, in any order and any number of times, so
 whoever has one may pass it to whoever lacks it, and no copy is ever too old to be believed.
+
+Each write of a tenant belongs to one *era* of that tenant, for good and in every copy. An erasure
+begins a new era, and revokes the writes of all earlier ones.
 """
 
 import struct
 from bisect import bisect_right
 from collections.abc import Iterable
+from typing import NamedTuple, Protocol
 
-from kvpact.keys.identity import ID_BYTES, digest
+from kvpact.keys.identity import ID_BYTES, TENANT_BYTES, digest
 from kvpact.sizes import MAX_KEYS
 
 # A kind, its subject and a number. Kinds that this release does not know are kept and passed on.
 ENTRY = struct.Struct(f"<Q{ID_BYTES}sQ")
 RETIREMENT = 1  # the subject is a generation's id
 WITHDRAWAL = 2  # the subject begins with an offload's first stamp; the number counts its blocks
+ERASURE = 3  # the subject is a tenant's id, and the era that begins
+QUOTA = 4  # the subject is a tenant's id and a version; the number is as `Quota.size_bytes`
+# A block does not say which model it is of. So a node that is told of an identity of that model
+# answers the first of these with the second.
+MODEL_RETIREMENT = 5  # the subject is a digest of a generation's id and a model's name
+IDENTITY_RETIREMENT = 6  # the subject is an identity
 UPGRADE = 7  # no subject; the number is the level that is in force from now on
 PAGE_ENTRIES = 2048  # in one message
 MAX_ENTRIES = 1 << 20
+MAX_ERA = (1 << 32) - 1  # or version of a quota
+NO_QUOTA = (1 << 64) - 1
+MAX_MODEL_CHARS = 200  # with quotes, in the description of an identity
+
+_OF_TENANT = struct.Struct(f"<{TENANT_BYTES}sI")
+
+
+class Quota(NamedTuple):
+    version: int  # the highest holds
+    # For a store with a map. A listed node cannot know its share, so there it is for each node.
+    size_bytes: int
+
+
+class Write(Protocol):
+    """What the log needs to know of a write, in memory or on a drive, apart from its stamp."""
+
+    @property
+    def generation(self) -> bytes: ...
+    @property
+    def identity(self) -> bytes: ...
+    @property
+    def tenant(self) -> bytes: ...
+    @property
+    def era(self) -> int: ...
 
 
 def store_id(scope: str) -> bytes:
@@ -33,6 +67,28 @@ def retirement(generation: bytes) -> bytes:
 def withdrawal(first_stamp: int, count: int) -> bytes:
     """Revokes the writes of one offload, wherever they have been copied to."""
     return ENTRY.pack(WITHDRAWAL, first_stamp.to_bytes(8, "little"), count)
+
+
+def erasure(tenant: bytes, era: int) -> bytes:
+    return ENTRY.pack(ERASURE, _OF_TENANT.pack(tenant, era), 0)
+
+
+def quota(tenant: bytes, version: int, size_bytes: int) -> bytes:
+    return ENTRY.pack(QUOTA, _OF_TENANT.pack(tenant, version), size_bytes)
+
+
+def model_retirement(generation: bytes, description: str) -> bytes:
+    """`description` is an identity's, or just its start, as `described_model` gives that."""
+    model = description.partition(", dtype ")[0]
+    return ENTRY.pack(MODEL_RETIREMENT, digest("model", generation, model), 0)
+
+
+def described_model(model: str) -> str:
+    return f"model {model!r:.{MAX_MODEL_CHARS}}"
+
+
+def identity_retirement(identity: bytes) -> bytes:
+    return ENTRY.pack(IDENTITY_RETIREMENT, identity, 0)
 
 
 def upgrade_to(level: int) -> bytes:
@@ -58,6 +114,11 @@ class Log:
     def __init__(self, entries: Iterable[bytes] = ()) -> None:
         self.entries: list[bytes] = []  # in the order in which this copy learned them
         self.retired: set[bytes] = set()  # generations
+        self.retired_identities: set[bytes] = set()
+        self.eras: dict[bytes, int] = {}  # by tenant. That of any other is 0
+        self.quotas: dict[bytes, Quota] = {}  # by tenant
+        # The entries whose writes are to be overwritten, each with how many came before it.
+        self.erasing: dict[bytes, int] = {}
         self._known: set[bytes] = set()
         self._sum = 0
         self._withdrawn: list[tuple[int, int]] = []  # the start and stop of stamps, sorted
@@ -84,8 +145,19 @@ class Log:
         for entry in new:
             kind, subject, number = ENTRY.unpack(entry)
             self._sum ^= int.from_bytes(digest(entry))
+            if kind in (RETIREMENT, IDENTITY_RETIREMENT, ERASURE):
+                self.erasing[entry] = len(self.erasing)
             if kind == RETIREMENT:
                 self.retired.add(subject)
+            elif kind == IDENTITY_RETIREMENT:
+                self.retired_identities.add(subject)
+            elif kind == ERASURE:
+                tenant, era = _OF_TENANT.unpack(subject)
+                self.eras[tenant] = max(era, self.eras.get(tenant, 0))
+            elif kind == QUOTA:
+                tenant, version = _OF_TENANT.unpack(subject)
+                given = Quota(version, number)
+                self.quotas[tenant] = max(given, self.quotas.get(tenant, given))
             elif kind == WITHDRAWAL:
                 start = int.from_bytes(subject[:8], "little")
                 self._withdrawn.append((start, start + min(number, MAX_KEYS)))
@@ -94,6 +166,14 @@ class Log:
         self._known.update(new)
         self.entries += new
         return new
+
+    def erases(self, write: Write) -> bool:
+        """Whether it is retired or erased. Any thread may ask."""
+        return (
+            write.generation in self.retired
+            or write.identity in self.retired_identities
+            or write.era < self.eras.get(write.tenant, 0)
+        )
 
     def page(self, skip: int) -> bytes:
         return b"".join(self.entries[skip : skip + PAGE_ENTRIES])

@@ -3,6 +3,7 @@
 -- A write is one hash: two fields for each rank, and once it is complete its `stamp` and its
 -- `generation`. It is staged under the block's key and its ticket. A `stored` verdict renames it to
 -- the block's key. If another write is there already, it stays under the block's key and its stamp.
+-- A tenant's write also has its `tenancy`, from its first slice on.
 --
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
@@ -32,9 +33,9 @@ end
 
 -- The stamp and the `ways` (see walk.lua) of the complete write under a key, unless it is revoked.
 local function write_at(key)
-  local fields = call('HMGET', key, 'stamp', 'generation', 'ways') -- which counts as a use
+  local fields = call('HMGET', key, 'stamp', 'generation', 'ways', 'tenancy') -- which counts as a use
   if not fields[1] then return end
-  if not is_revoked(fields[1], fields[2]) then return fields[1], fields[3] end
+  if not is_revoked(fields[1], fields[2], fields[4]) then return fields[1], fields[3] end
   discard(key)
   return write_at(key)
 end
@@ -90,19 +91,30 @@ function steps.claim(block, ticket, arguments)
   return fate == SETTLED and CANCELLED or STAGED
 end
 
+-- A new write gets the tenant's current era. A copy is given its `era`.
+local function tenancy_of(write, tenant, era)
+  local tenancy = call('HMGET', write, 'tenancy')[1]
+  if not tenancy then
+    tenancy = tenant .. string.format('%.0f', era or eras[tenant] or 0)
+    call('HSET', write, 'tenancy', tenancy)
+  end
+  return tenancy
+end
+
 -- After a rank has set its slice. The arguments go on with the generation, how many fields all ranks
--- set, the stamps if these are copies, and 'again' if the rank has asked before.
+-- set, the stamps if these are copies, 'again' if the rank has asked before, the tenant and the era.
 --
 -- Only one rank finds exactly that many fields, since it adds two more. The write is judged again
 -- then, since its claim may have been overtaken.
 function steps.put(block, ticket, arguments, number)
   local write, generation = block .. ticket, arguments[4]
-  local missing = tonumber(arguments[5]) - call('HLEN', write)
+  local tenancy = arguments[8] and tenancy_of(write, arguments[8], arguments[9])
+  local missing = tonumber(arguments[5]) + (tenancy and 1 or 0) - call('HLEN', write)
   -- The rank that completed it may be asking again, having lost the answer with its link.
-  if missing < 0 then return arguments[7] and STORED or STAGED end
+  if missing < 0 then return arguments[7] == 'again' and STORED or STAGED end
   local fate = fates.get(ticket)
   -- A verdict can overtake the slices, which come on another link or from another rank.
-  if retired[generation] or fate == SETTLED then
+  if retired[generation] or fate == SETTLED or is_erased(tenancy) then
     call('DEL', write)
     return retired[generation] and RETIRED or CANCELLED
   end

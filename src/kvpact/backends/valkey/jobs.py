@@ -298,6 +298,13 @@ class GetJob(_Read):
         return self._done_waiting()
 
 
+def _tenancy(task: Task) -> list[bytes]:
+    """The tenant, if there is one, and the era of a copy."""
+    if not ((terms := task.terms) and terms.tenant):
+        return []
+    return [terms.tenant.hex().encode(), *([] if terms.era is None else [b"%d" % terms.era])]
+
+
 class PutJob(BatchJob):
     """The slices are sent once. If the library cannot decide yet, only the question is repeated."""
 
@@ -319,8 +326,8 @@ class PutJob(BatchJob):
         if self._sent:
             fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
             details = task.offload.generation, fields, _hex(stamps if task.wanted else ())
-            again = [b"again"] * self.batch.repeated
-            stream.send([_on_link(self._serial, b"put", *_writes(keys, tickets), *details, *again)])
+            rest = b"again" * self.batch.repeated, *_tenancy(task)
+            stream.send([_on_link(self._serial, b"put", *_writes(keys, tickets), *details, *rest)])
 
     def receive(self, stream: Stream) -> bool:
         if not self._sent:

@@ -2,7 +2,8 @@
 -- Everything is in hex here.
 
 local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
-local ENTRY, SUM = 64, 32 -- characters
+local ERASURE = '0300000000000000'
+local ENTRY, SUM, TENANT = 64, 32, 24 -- characters
 local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 
 local entries, is_saved = {}, {} -- the latter has all the entries as its keys
@@ -11,6 +12,7 @@ local sum = {0, 0, 0, 0}
 local libraries_read = '' -- how many libraries the server had when its saved entries were read
 
 local retired = {} -- true by generation
+local eras = {} -- by tenant
 -- A stamp is too long for a Lua number. By its first 12 digits: ranges of its last four.
 local withdrawn = {}
 
@@ -34,8 +36,13 @@ local function withdraw(subject, count)
   end
 end
 
-local function is_revoked(stamp, generation)
-  if retired[generation] then return true end
+-- `tenancy` is a write's tenant and then its era, in decimal.
+local function is_erased(tenancy)
+  return tenancy and tonumber(sub(tenancy, TENANT + 1)) < (eras[sub(tenancy, 1, TENANT)] or 0)
+end
+
+local function is_revoked(stamp, generation, tenancy)
+  if retired[generation] or is_erased(tenancy) then return true end
   local ranges = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
   if not ranges then return false end
   local low = tonumber(sub(stamp, -4), 16)
@@ -53,6 +60,9 @@ local function add(entry, its_sum)
     retired[(string.gsub(subject, '..', from_hex))] = true
   elseif kind == WITHDRAWAL then
     withdraw(subject, little_endian(sub(entry, 49)))
+  elseif kind == ERASURE then
+    local tenant = sub(subject, 1, TENANT)
+    eras[tenant] = math.max(eras[tenant] or 0, little_endian(sub(subject, TENANT + 1)))
   end
 end
 
@@ -81,6 +91,11 @@ function requests.unsaved()
     if not is_saved[entry] and #page < PAGE_ENTRIES then page[#page + 1] = entry end
   end
   return table.concat(page)
+end
+
+-- Answers the era of tenant `arguments[2]`.
+function requests.era(arguments)
+  return eras[arguments[2]] or 0
 end
 
 -- The arguments and the answer are those of `AskLog` and `LogPage`.

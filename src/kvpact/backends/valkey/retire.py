@@ -1,8 +1,9 @@
-"""Retiring a generation: refuse it first, then delete what it left."""
+"""Retiring a generation or erasing a tenant: refuse it first, then delete what it left."""
 
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from typing import TypeVar
 
 from kvpact.backends.valkey import log
@@ -13,36 +14,55 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
 from kvpact.keys.identity import generation_id
-from kvpact.protocol.revocations import retirement
+from kvpact.protocol.revocations import erasure, retirement
 
 KEYS_A_SCAN = 500
+# Deletes the writes whose field ARGV[5] is ARGV[6], alone or followed by an era before ARGV[7].
 _SWEEP = """#!lua flags=allow-oom,allow-cross-slot-keys
 local found = redis.call('SCAN', ARGV[1], 'MATCH', ARGV[2], 'COUNT', ARGV[3], 'TYPE', 'hash')
 for _, key in ipairs(found[2]) do
   -- A key whose hash slot is not this server's cannot be touched, and is not served.
-  local generation = redis.pcall('HGET', key, 'generation')
-  local failure = type(generation) == 'table' and generation
+  local value = redis.pcall('HGET', key, ARGV[5])
+  local failure = type(value) == 'table' and value
   if failure and not string.find(failure.err, 'non local key') then return failure end
-  if generation == ARGV[4] then redis.call('UNLINK', key) end
-  redis.pcall('EXPIRE', key, ARGV[5], 'NX') -- a sender died between a slice and its life
+  if not failure and value and string.sub(value, 1, #ARGV[6]) == ARGV[6] then
+    local era = tonumber(string.sub(value, #ARGV[6] + 1))
+    if not era or era < tonumber(ARGV[7]) then redis.call('UNLINK', key) end
+  end
+  redis.pcall('EXPIRE', key, ARGV[4], 'NX') -- a sender died between a slice and its life
 end
 return found[1]"""
 
 Outcome = TypeVar("Outcome")
+_Writes = tuple[bytes, bytes, int]
+"""The last arguments of a sweep."""
 
 
 def retire(location: ValkeyLocation, generation: str) -> list[ConnectionError | None]:
     """The outcome on each server."""
-    return _on_each_server(location, _retire_on, generation)
+    name = generation_id(generation)
+    return _on_each_server(location, partial(_revoke, retirement(name), (b"generation", name, 0)))
+
+
+def erase(location: ValkeyLocation, tenant: bytes, era: int) -> list[ConnectionError | None]:
+    """The outcome on each server. `era` is the one that begins."""
+    writes = b"tenancy", tenant.hex().encode(), era
+    return _on_each_server(location, partial(_revoke, erasure(tenant, era), writes))
+
+
+def latest_era(location: ValkeyLocation, tenant: bytes) -> int:
+    """That any server in reach knows."""
+    outcomes = _on_each_server(location, partial(_era, tenant))
+    return max((era for era in outcomes if isinstance(era, int)), default=0)
 
 
 def idle_times(location: ValkeyLocation, generation: str) -> list[ConnectionError | float | None]:
     """For each server, the seconds since the generation was offloaded there, or None if never."""
-    return _on_each_server(location, _idle_s, generation)
+    return _on_each_server(location, partial(_idle_s, generation_id(generation)))
 
 
 def _on_each_server(
-    location: ValkeyLocation, act: Callable[[Server, bytes], Outcome], generation: str
+    location: ValkeyLocation, act: Callable[[Server], Outcome]
 ) -> list[ConnectionError | Outcome]:
     outcomes: list[ConnectionError | Outcome] = []
     members, unseen = _members(location)
@@ -53,7 +73,7 @@ def _on_each_server(
     for name, addresses in members.items():
         try:
             with _reach(location, name, addresses) as server:
-                outcomes.append(act(server, generation_id(generation)))
+                outcomes.append(act(server))
         except ServerError as error:
             outcomes.append(ConnectionError(f"{addresses[0]}: {error}"))
     return outcomes
@@ -74,7 +94,11 @@ def _reach(location: ValkeyLocation, name: str, addresses: list[str]) -> Server:
     raise cause
 
 
-def _idle_s(server: Server, generation: bytes) -> float | None:
+def _era(tenant: bytes, server: Server) -> int:
+    return int(server.call("era", tenant.hex())) if server.has_library(FUNCTION) else 0
+
+
+def _idle_s(generation: bytes, server: Server) -> float | None:
     idle_ms = server.call("idle", generation) if server.has_library(FUNCTION) else -1
     return idle_ms / 1000 if idle_ms >= 0 else None
 
@@ -100,28 +124,28 @@ def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
     return members, HASH_SLOTS - len(slots)
 
 
-def _retire_on(server: Server, generation: bytes) -> None:
+def _revoke(entry: bytes, writes: _Writes, server: Server) -> None:
     try:
-        _refuse(server, generation)
+        _refuse(server, entry)
     except ServerError as error:
         if str(error) != FULL:
             raise
-        _sweep(server, generation)  # to make room
-        _refuse(server, generation)
-    _sweep(server, generation)
-    _sweep(server, generation)  # publishing renames a key, which a scan may then miss
+        _sweep(server, writes)  # to make room
+        _refuse(server, entry)
+    _sweep(server, writes)
+    _sweep(server, writes)  # publishing renames a key, which a scan may then miss
 
 
-def _refuse(server: Server, generation: bytes) -> None:
+def _refuse(server: Server, entry: bytes) -> None:
     server.load_library()
-    log.bring(server, [retirement(generation)])
+    log.bring(server, [entry])
     log.save(server)
 
 
-def _sweep(server: Server, generation: bytes) -> None:
+def _sweep(server: Server, writes: _Writes) -> None:
     cursor = b"0"
     while True:
-        details = KEY_PATTERN, KEYS_A_SCAN, generation, STAGING_LIFE_S
+        details = KEY_PATTERN, KEYS_A_SCAN, STAGING_LIFE_S, *writes
         cursor = server.ask("EVAL", _SWEEP, 0, cursor, *details)
         if cursor == b"0":
             return

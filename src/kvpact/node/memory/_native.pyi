@@ -56,6 +56,13 @@ class Space:
     def give_extents(self, extents: array[int], /) -> None:
         """Every unit that they touch."""
 
+    def wipe_gaps(self, memory: memoryview, other: Space, start: int, most_bytes: int, /) -> int:
+        """Zeroes and takes some units from `start` on that are free both here and in `other`.
+        Returns where to go on, or -1 at the end."""
+
+    def wipe_around(self, memory: memoryview, extents: array[int], /) -> None:
+        """Takes the free units that they touch, and zeroes what they leave of those."""
+
 def cut(extents: array[int], offset: int, size: int, /) -> list[tuple[int, int]]:
     """The `size` bytes at `offset` in a block that lies in these extents."""
 

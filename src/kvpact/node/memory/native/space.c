@@ -9,6 +9,7 @@
 #include "store.h"
 
 #define LEAF_UNITS 512
+#define SEARCH_UNITS 8 /* that could be wiped in the time that it takes to find a gap */
 
 typedef struct { int64_t head, tail, longest; } Gaps; /* at the start, at the end, and anywhere */
 
@@ -246,6 +247,57 @@ static PyObject *space_give_extents(Space *space, PyObject *args) {
     return failed ? NULL : Py_NewRef(Py_None);
 }
 
+/* Pages that are zero already are only read, so they take no memory and are not written back. */
+static void zero(char *bytes, int64_t length) {
+    static const char zeros[4096];
+    for (int64_t part; length; bytes += part, length -= part) {
+        part = Py_MIN(length, (int64_t)sizeof zeros);
+        if (memcmp(bytes, zeros, part)) memset(bytes, 0, part);
+    }
+}
+
+static PyObject *space_wipe_gaps(Space *space, PyObject *args) {
+    Space *other;
+    Py_buffer memory;
+    long long start, most_bytes;
+    if (!PyArg_ParseTuple(args, "w*O!LL", &memory, Py_TYPE((PyObject *)space), &other, &start,
+                          &most_bytes))
+        return NULL;
+    int64_t unit = space->unit_bytes, at = start / unit, left = most_bytes / unit;
+    int fits = other->units == space->units && other->unit_bytes == unit && start >= 0 &&
+               memory.len >= space->units * unit;
+    while (fits && left > 0 && (at = find(other, at, 1)) >= 0 && (at = find(space, at, 1)) >= 0) {
+        int64_t count = gap_at(space, at, gap_at(other, at, left));
+        if (count) {
+            zero((char *)memory.buf + at * unit, count * unit);
+            set(space, at * unit, count * unit, 1);
+        }
+        at += count, left -= count + SEARCH_UNITS;
+    }
+    PyBuffer_Release(&memory);
+    if (!fits) return fail("the spaces and the memory differ in size"), NULL;
+    return PyLong_FromLongLong(at < 0 ? -1 : at * unit);
+}
+
+static PyObject *space_wipe_around(Space *space, PyObject *args) {
+    Py_buffer memory, buffer;
+    if (!PyArg_ParseTuple(args, "w*y*", &memory, &buffer)) return NULL;
+    const uint64_t *extent = buffer.buf, *end = extent + buffer.len / (2 * sizeof *extent) * 2;
+    uint64_t unit = space->unit_bytes, size = space->units * unit;
+    int fits = (uint64_t)memory.len >= size;
+    for (; extent < end && (fits &= extent[0] <= size && extent[1] <= size - extent[0]); extent += 2) {
+        uint64_t after = extent[0] + extent[1];
+        int64_t first = extent[0] / unit, stop = units_of(space, after);
+        if (next_unit(space, first, stop, 0) == stop) continue;
+        zero((char *)memory.buf + first * unit, extent[0] - first * unit);
+        zero((char *)memory.buf + after, stop * unit - after);
+        for (int64_t at = first; (at = next_unit(space, at, stop, 0)) < stop;)
+            set(space, at * unit, gap_at(space, at, stop - at) * unit, 1);
+    }
+    PyBuffer_Release(&memory), PyBuffer_Release(&buffer);
+    return fits ? Py_NewRef(Py_None) : (fail("an extent lies outside the space"), NULL);
+}
+
 static PyObject *cut(PyObject *module, PyObject *args) {
     Py_buffer buffer;
     unsigned long long offset, size;
@@ -270,6 +322,8 @@ static PyMethodDef space_methods[] = {
     {"bytes_in_gaps", (PyCFunction)space_bytes_in_gaps, METH_VARARGS, NULL},
     {"give", (PyCFunction)space_give, METH_VARARGS, NULL},
     {"give_extents", (PyCFunction)space_give_extents, METH_VARARGS, NULL},
+    {"wipe_gaps", (PyCFunction)space_wipe_gaps, METH_VARARGS, NULL},
+    {"wipe_around", (PyCFunction)space_wipe_around, METH_VARARGS, NULL},
     {NULL},
 };
 static PyGetSetDef space_fields[] = {{"free_bytes", (getter)space_free_bytes}, {NULL}};
