@@ -97,6 +97,7 @@ class Nodes:
         self.in_use: dict[str, NodeState] = {}
         self.shares: dict[str, tuple[int, int]] = {}  # of reads and of offloads, where not full
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
+        self.on_link: Callable[[str], None] = lambda _: None  # before it carries any work
         self.slow_frames = SlowFrames()  # of the whole replica
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
         self.clock = network.clock  # which goes on while this process is paused
@@ -329,7 +330,7 @@ class Nodes:
         for node in [node for node in self.in_use.values() if node.address not in self.members]:
             self._forget(node)
         if len(addresses) <= GREETED_NODES:
-            self._greet(address for address in addresses if address not in known)
+            self.greet(address for address in addresses if address not in known)
         elif not known:
             self._ungreeted = self._rng.sample(addresses, len(addresses))
             self._greet_sample(SMALL_STORE_NODES)
@@ -366,6 +367,7 @@ class Nodes:
         if not node.linked:
             node.linked, node.greeting, node.cause, node.turned_away = True, False, "", False
             self._note_standing(node)
+            self.on_link(address)
             for notice in node.owed:
                 self._send_verdict(node, notice)
         self._feed(node)
@@ -445,7 +447,7 @@ class Nodes:
         self._watched[address] = node
         return node
 
-    def _greet(self, addresses: Iterable[str]) -> None:
+    def greet(self, addresses: Iterable[str]) -> None:
         """Their answers tell `wait_ready` whether the store is up."""
         for address in addresses:
             if address in self.members and address not in self.in_use:
@@ -458,7 +460,7 @@ class Nodes:
     def _greet_sample(self, count: int) -> None:
         """Two more follow each that fails, so the sample grows only if half the store is down."""
         sample, self._ungreeted[-count:] = self._ungreeted[-count:], []
-        self._greet(sample)
+        self.greet(sample)
 
     def _call_others(self, address: str) -> dict[str, float]:
         """For `LogExchange`: all of a small store. Of a large one, as many as that, those in use
@@ -469,7 +471,7 @@ class Nodes:
         elif self.backend.maps is None:
             unused = [other for other in self.backend.nodes if other not in self.in_use]
             others += self._rng.sample(unused, min(lacking, len(unused)))
-            self._greet(others)
+            self.greet(others)
         patience_s = {}
         for other in others:
             node = self._watched[other] = self.in_use[other]
