@@ -59,6 +59,11 @@ HEADS = 2
 SAMPLED = 7  # the one token that the stand-in model ever says
 RUN_LIMIT_S = 60
 OLD_VLLM = hasattr(kv_cache_utils, "get_kv_cache_configs")  # 0.31
+# The `kv_transfer_params` of vLLM's proxies. Most give the decoder the prefiller's answer instead.
+FOR_PREFILLER = {"do_remote_decode": True, "do_remote_prefill": False} | dict.fromkeys(
+    ("remote_engine_id", "remote_block_ids", "remote_host", "remote_port")
+)
+FOR_DECODER = {"do_remote_decode": False, "do_remote_prefill": True, "transfer_id": "xfer-1"}
 
 kv_cache_utils.init_none_hash(sha256)
 torch.set_num_threads(1)  # on a busy machine, spinning threads make tiny tensors take seconds
@@ -297,6 +302,7 @@ class Engine:
             rank.executor.wait_ready(30)
         self.weights = weights
         self.reused = {}  # by request: the tokens that it did not have to compute
+        self.answers = {}  # by request: its `kv_transfer_params`
         self.operations = Counter()  # by kind
         self.counts = Counter()  # blocks, by the outcome that vLLM's metrics would show
         self._watch_operations()
@@ -344,9 +350,10 @@ class Engine:
         for rank in self.ranks:
             rank.connector.shutdown()
 
-    def add(self, tokens, new_tokens=1, **extras):
+    def add(self, tokens, new_tokens=1, arguments=None, **extras):
+        """`arguments` are a client's `vllm_xargs`, with its `kv_transfer_params` among them."""
         sampling = extras.pop("sampling", None) or SamplingParams(
-            max_tokens=new_tokens, ignore_eos=True
+            max_tokens=new_tokens, ignore_eos=True, extra_args=arguments
         )
         ahead = getattr(self.scheduler, "num_hash_lookahead_tokens", 0)  # 0.31 has none
         hasher = kv_cache_utils.get_request_block_hasher(BLOCK, sha256, *[ahead] * bool(ahead))
@@ -414,7 +421,10 @@ class Engine:
             self._in_flight.append(self.execute(scheduled))
             tokens = scheduled.total_num_scheduled_tokens
         while len(self._in_flight) > self._open_steps * self.scheduler.has_requests():
-            self.scheduler.update_from_output(*self._in_flight.popleft())
+            for client in self.scheduler.update_from_output(*self._in_flight.popleft()).values():
+                self.answers |= {
+                    each.request_id: each.kv_transfer_params for each in client.outputs
+                }
         return tokens
 
     def end_open_steps(self):

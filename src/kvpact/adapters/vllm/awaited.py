@@ -129,8 +129,9 @@ class AwaitedReloads:
     ) -> None:
         reload.asked, reload.outcome = positions, None
         chain, pages = reload.chain, [reload.pages[position] for position in positions]
+        request_id, tenant = chain.request.request_id, chain.order.terms.tenant
         self._operations.reload(
-            chain.generation, chain.request.request_id, keys, pages, deadline_s, reload.note_outcome
+            chain.generation, request_id, keys, pages, deadline_s, tenant, reload.note_outcome
         )
 
     def _park(self, request_id: str) -> None:

@@ -4,6 +4,7 @@ A block is named by the weights' fingerprint and vLLM's own chained hash, which 
 the cache salt, the adapter's name and path, and the multimodal inputs.
 """
 
+import logging
 import time
 from collections import deque
 from dataclasses import dataclass, field
@@ -13,12 +14,20 @@ from vllm.v1.request import Request
 
 from kvpact import ChainEnd
 from kvpact.adapters.fingerprint import keys_under
+from kvpact.adapters.terms import RareWarning
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import Generation, Outcome
 from kvpact.adapters.vllm.operations import OpenOperations
+from kvpact.adapters.vllm.orders import Order, Orders
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.weights import Weights
+from kvpact.keys.identity import digest
 from kvpact.sizes import MAX_KEYS
+
+_OTHER_BLOCKS = (
+    "kvpact: request %.100r is computed again, because the server that did its prefill has other "
+    "settings or weights, or was sent another prompt or tenant. See `kvpact status --identities`"
+)
 
 
 @dataclass(eq=False, slots=True)
@@ -26,6 +35,7 @@ class Chain:
     """A request's blocks, until it is preempted, or gets other weights or another generation."""
 
     request: Request
+    order: Order
     weights_version: int
     generation: Generation
     preemptions: int
@@ -35,6 +45,7 @@ class Chain:
     to_match: int = 0  # leading blocks to ask the store about; 0 until the asking begins
     matching: bool = False  # a match is open, or waits for room
     matching_since: float = 0.0
+    wait_until: float = 0.0  # for another server to store the first `to_match` blocks
     keys: list[bytes] = field(default_factory=list)  # of the leading blocks; exact for the hits
     end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
@@ -46,8 +57,19 @@ class Chain:
 
 class Chains:
     def __init__(
-        self, layout: ChainLayout, weights: Weights, operations: OpenOperations, pace: Pace
+        self,
+        layout: ChainLayout,
+        weights: Weights,
+        operations: OpenOperations,
+        pace: Pace,
+        orders: Orders,
+        *,
+        reads: bool,
     ) -> None:
+        self.namespace: tuple[str, ...] = ()  # known once a worker has greeted
+        self._orders = orders
+        self._reads = reads
+        self._warn_of_other_blocks = RareWarning(logging.getLogger("vllm.kvpact"), _OTHER_BLOCKS)
         self._layout = layout
         self._weights = weights
         self._operations = operations
@@ -75,7 +97,8 @@ class Chains:
         old, weights = self.get(request.request_id), self._weights
         if old is not None and self.is_current(old):
             return old
-        chain = Chain(request, weights.version, weights.generation, request.num_preemptions)
+        order = self._orders.of(request)
+        chain = Chain(request, order, weights.version, weights.generation, request.num_preemptions)
         if old is not None:
             switched = old.admitted and old.generation != chain.generation
             chain.given_up = chain.spans_switch = old.spans_switch or switched
@@ -86,6 +109,8 @@ class Chains:
         """The local hit is included: what the store has lost of it is offloaded again."""
         if not chain.to_match and (blocks := self._layout.hashed_blocks(chain.request)):
             chain.to_match, chain.matching, chain.matching_since = blocks, True, time.monotonic()
+            if chain.order.receives and self._reads and (coming := self._count_coming(chain)):
+                chain.to_match, chain.wait_until = coming, chain.order.wait_until
             self._unmatched.append(chain)
             self.send_matches()
 
@@ -97,19 +122,23 @@ class Chains:
             if self.is_current(chain) and not self._operations.stalled:
                 if stop - start > self._operations.match_room:
                     return
-                # A request that already runs wants only the keys, and is in no hurry.
-                tokens = self._layout.tokens_in(chain.to_match)
-                deadline_s = None if chain.admitted else self._pace.for_match(tokens)
-                self._operations.match(
-                    chain.generation,
-                    self._hashes(chain, start, stop),
-                    chain.end,
-                    deadline_s,
-                    on_answer=partial(self._note_match, chain),
-                )
+                self._send_match(chain, start, stop)
             else:
                 chain.given_up, chain.matching = True, False
             self._unmatched.popleft()
+
+    def renew(self, chain: Chain, start: int = 0, earlier: Outcome | None = None) -> None:
+        """Have the store retain its blocks for longer. `earlier` is of those before `start`."""
+        stop, after = min(len(chain.keys), start + MAX_KEYS), earlier.end if earlier else None
+        usable = self.is_current(chain) and not self._operations.stalled and (after or not start)
+        if usable and 0 < stop - start <= self._operations.match_room:
+            hashes, go_on = self._hashes(chain, start, stop), partial(self.renew, chain, stop)
+            self._operations.match(chain.generation, hashes, after, chain.order.terms, go_on)
+
+    def name_block(self, chain: Chain, position: int) -> str:
+        """The same on two servers only if they can share that block, and so all before it."""
+        (block,) = self._hashes(chain, position, position + 1)
+        return digest(*self.namespace, chain.generation.name, block).hex()
 
     def place(self, chain: Chain, blocks: int) -> None:
         """Give a matched chain keys for its first `blocks` blocks."""
@@ -122,13 +151,41 @@ class Chains:
         """A plain key, for a block whose placed key is taken by a filler."""
         return self._hashes(chain, position, position + 1)[0] + b"s"
 
+    def _count_coming(self, chain: Chain) -> int:
+        """The leading blocks that another server is storing for this request."""
+        transfer, own = chain.order.transfer, chain.order.prompt_blocks
+        if transfer is None or chain.admitted or chain.preemptions or transfer.kvpact_blocks == 0:
+            return 0
+        if (blocks := transfer.kvpact_blocks) is None:
+            return own
+        if blocks <= own and self.name_block(chain, blocks - 1) == transfer.kvpact_last_block:
+            return blocks
+        self._warn_of_other_blocks(chain.request.request_id)
+        return 0
+
+    def _send_match(self, chain: Chain, start: int, stop: int) -> None:
+        """A request that already runs wants only the keys, and is in no hurry."""
+        has_room = stop - start <= self._operations.wait_room
+        wait_s = max(chain.wait_until - time.monotonic(), 0) if has_room else 0
+        deadline_s = wait_s + self._pace.for_match(self._layout.tokens_in(chain.to_match))
+        self._operations.match(
+            chain.generation,
+            self._hashes(chain, start, stop),
+            chain.end,
+            chain.order.terms,
+            partial(self._note_match, chain),
+            deadline_s=None if chain.admitted else deadline_s,
+            wait_s=wait_s or None,
+        )
+
     def _note_match(self, chain: Chain, outcome: Outcome) -> None:
         if outcome.end is None:  # no keys, so offloads would leave a gap that nothing fills
             chain.given_up, chain.matching = True, False
             return
         chain.keys += outcome.keys
         chain.end = outcome.end
-        chain.hits = chain.offloaded = chain.hits + outcome.blocks
+        chain.hits += outcome.blocks
+        chain.offloaded = 0 if chain.order.amends_hits else chain.hits
         chain.matching = chain.hits == len(chain.keys) < chain.to_match
         if chain.matching:  # all of a long chain's first part was stored
             self._unmatched.append(chain)

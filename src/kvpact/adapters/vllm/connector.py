@@ -108,10 +108,13 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
             connector_output.finished_recving = arrived.union(
                 connector_output.finished_recving or ()
             )
+        if released := self._planner.take_released():  # only if there is no other connector
+            connector_output.finished_sending = released
 
-    def request_finished_all_groups(self, request: Request, block_ids: object) -> tuple[bool, None]:
-        self._planner.finish(request.request_id)
-        return False, None
+    def request_finished_all_groups(
+        self, request: Request, block_ids: object
+    ) -> tuple[bool, dict[str, Any] | None]:
+        return self._planner.finish(request)
 
     # MultiConnector calls this one if another connector cannot handle groups of layers.
     request_finished = request_finished_all_groups

@@ -1,4 +1,4 @@
-"""Blocks by what became of them, in vLLM's own log and metrics. docs/vllm.md lists the outcomes."""
+"""Blocks and requests by outcome, in vLLM's own log and metrics. docs/vllm.md lists them."""
 
 from collections import Counter
 from typing import Any
@@ -8,7 +8,11 @@ from vllm.distributed.kv_transfer.kv_connector.v1.metrics import (
     KVConnectorStats,
 )
 
-OUTCOMES = ("reloaded", "late", "lost", "offloaded", "dropped")
+OUTCOMES = {
+    "blocks": ("reloaded", "late", "lost", "offloaded", "dropped", "not_retained"),
+    "requests": ("prefill_hit", "prefill_missed", "bad_arguments"),
+}
+_COUNTED = {outcome: what for what, outcomes in OUTCOMES.items() for outcome in outcomes}
 
 
 class BlockCounts(KVConnectorStats):
@@ -22,7 +26,7 @@ class BlockCounts(KVConnectorStats):
         return self
 
     def reduce(self) -> dict[str, int]:
-        return {f"kvpact blocks {outcome}": count for outcome, count in self.data.items()}
+        return {f"kvpact {_COUNTED[name]} {name}": count for name, count in self.data.items()}
 
     def is_empty(self) -> bool:
         return not self.data
@@ -31,15 +35,18 @@ class BlockCounts(KVConnectorStats):
 class BlockMetrics(KVConnectorPromMetrics):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
-        counter = self._counter_cls(
-            name="vllm:kvpact_blocks",
-            documentation="Blocks that kvpact was to reload or offload, by outcome.",
-            labelnames=[*self._labelnames, "outcome"],
-        )
+        counters = {
+            what: self._counter_cls(
+                name=f"vllm:kvpact_{what}",
+                documentation=f"What became of {what} in the kvpact connector.",
+                labelnames=[*self._labelnames, "outcome"],
+            )
+            for what in OUTCOMES
+        }
         self._series = {
-            (engine, outcome): counter.labels(*labels, outcome)
+            (engine, outcome): counters[what].labels(*labels, outcome)
             for engine, labels in self.per_engine_labelvalues.items()
-            for outcome in OUTCOMES
+            for outcome, what in _COUNTED.items()
         }
 
     def observe(self, transfer_stats_data: dict[str, int], engine_idx: int = 0) -> None:

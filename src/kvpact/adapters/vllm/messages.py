@@ -15,6 +15,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 from kvpact import ChainEnd
+from kvpact.adapters.terms import EngineTerms
 
 Page = tuple[int, int]  # where a block is in vLLM's cache: its group of layers, and its id there
 DROPPED: Page = (-1, 0)  # a block that has left its layers' window, and that vLLM no longer has
@@ -34,6 +35,9 @@ class Match(Struct):
     after: ChainEnd | None
     deadline_s: float | None
     reported_step: int = 0  # the last whose report the scheduler had
+    tenant: str | None = None
+    retain_s: float | None = None
+    wait_s: float | None = None
 
 
 class PlannedReload(NamedTuple):
@@ -46,16 +50,18 @@ class PlannedReload(NamedTuple):
     pages: Sequence[Page]
     piece_blocks: int
     deadline_s: float
+    tenant: str | None
 
 
 class PlannedOffload(NamedTuple):
-    """It may carry the blocks of several requests."""
+    """It may carry the blocks of several requests that have the same terms."""
 
     op_id: int
     generation: Generation
     keys: Sequence[bytes]
     pages: Sequence[Page]
     slots: range  # in the host pool
+    terms: EngineTerms
 
 
 @dataclass
@@ -89,6 +95,7 @@ class Outcome(Struct, tag=True):
     # Of a match that placed its chain. Only rank 0 sends them, since all ranks have the same.
     keys: Sequence[bytes] = ()
     end: ChainEnd | None = None
+    not_retained: int = 0  # of `blocks`, although that was asked for. Likewise only from rank 0
 
 
 class Doubt(Struct, tag=True):
@@ -115,6 +122,7 @@ class WorkerGreeting(NamedTuple):
     offload_slots: int  # the first slots of the pool, which the scheduler hands out
     reload_slots: int  # the rest, which the worker does
     slice_bytes: int
+    namespace: tuple[str, ...] = ()
 
 
 @dataclass

@@ -4,6 +4,8 @@ A prompt's blocks go in the step that fills them, and an answer's a few at a tim
 no slot are tried again in later steps, even after their request has ended. They are not held back
 for that. vLLM keeps a finished request's blocks in its prefix cache until it needs the memory, and
 a block is read only while it still has the hash that it had.
+
+Only a request that a decoder waits for is *held*: it keeps its blocks until they are on their way.
 """
 
 from collections import Counter, deque
@@ -53,9 +55,16 @@ class OffloadPlanner:
         self._counts = counts
         self._gathered_blocks = layout.blocks_in(GATHERED_TOKENS)
         self._tails: deque[_Tail] = deque()  # oldest first
+        self._held_tails: deque[_Tail] = deque()
+        self._released: set[str] = set()
 
     def has_tails(self) -> bool:
-        return bool(self._tails)
+        return bool(self._tails or self._held_tails)
+
+    def take_released(self) -> set[str]:
+        """The held requests whose blocks vLLM may now reuse."""
+        released, self._released = self._released, set()
+        return released
 
     def plan_running(self, chain: Chain, computed_tokens: int, *, gather: bool) -> int:
         """Offload a running request's filled blocks. Returns how many tokens it must have computed
@@ -83,26 +92,29 @@ class OffloadPlanner:
                     return computed_tokens
         return layout.tokens_to_fill_more(chain.filled)
 
-    def note_finished(self, chain: Chain) -> None:
-        """Called while the request still has its blocks."""
-        if chain.offloaded < chain.filled:
-            blocks = self._layout.cached_blocks(
-                chain.request.request_id, chain.offloaded, chain.filled
-            )
-            self._tails.append(_Tail(chain, chain.offloaded, blocks))
+    def note_finished(self, chain: Chain, *, hold: bool) -> bool:
+        """Called while the request still has its blocks. Returns whether it is now held."""
+        if chain.offloaded >= chain.filled:
+            return False
+        blocks = self._layout.cached_blocks(chain.request.request_id, chain.offloaded, chain.filled)
+        (self._held_tails if hold else self._tails).append(_Tail(chain, chain.offloaded, blocks))
+        return hold
 
-    def plan_tails(self, *, usable: bool) -> bool:
-        """Use the slots that running requests have left. Returns whether any block is read."""
+    def plan_tails(self, *, usable: bool, held: bool) -> bool:
+        """Use the slots that are free. Returns whether any block is read."""
+        tails = self._held_tails if held else self._tails
         issued, usable = False, usable and not self._operations.sheds_offloads()
-        while self._tails:
-            tail = self._tails[0]
+        while tails:
+            tail = tails[0]
             chain = tail.chain
             if usable and self._chains.is_current(chain) and not chain.given_up:
                 issued |= self._issue(chain, tail.pages)
                 if tail.pages(chain.offloaded, chain.offloaded + 1):
                     break
             self._counts["dropped"] += max(chain.filled - chain.offloaded, 0)
-            self._tails.popleft()
+            tails.popleft()
+            if held:
+                self._released.add(chain.request.request_id)
         return issued
 
     def _replace_fillers(self, chain: Chain) -> None:
@@ -112,8 +124,8 @@ class OffloadPlanner:
             if pages != [DROPPED]:
                 if not (slots := self._operations.free_slots(1)):
                     return
-                keys = [self._chains.spare_key(chain, position)]
-                self._operations.offload(chain.generation, keys, pages, slots.start, spare=True)
+                blocks = [self._chains.spare_key(chain, position)], pages, slots.start
+                self._operations.offload(chain.generation, *blocks, chain.order.terms, spare=True)
             del chain.fillers[0]
 
     def _issue(self, chain: Chain, find_pages: Callable[[int, int], list[Page]]) -> bool:
@@ -129,5 +141,5 @@ class OffloadPlanner:
             keys = chain.keys[start : chain.offloaded]
             if start < chain.hits:  # or a batch would not see that another request has these too
                 keys = list(map(inexact, keys))
-            self._operations.offload(chain.generation, keys, pages, slots.start)
+            self._operations.offload(chain.generation, keys, pages, slots.start, chain.order.terms)
         return chain.offloaded > before

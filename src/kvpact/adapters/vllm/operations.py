@@ -13,6 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from kvpact import ChainEnd
+from kvpact.adapters.terms import EngineTerms
 from kvpact.adapters.vllm.line import SchedulerEnd
 from kvpact.adapters.vllm.messages import (
     DROPPED,
@@ -29,6 +30,7 @@ from kvpact.adapters.vllm.messages import (
 from kvpact.sizes import MAX_KEYS
 
 MAX_MATCH_BLOCKS = 1 << 15  # open at once; further requests wait their turn
+MAX_AWAITED_BLOCKS = 8 * MAX_MATCH_BLOCKS  # beside those, in matches that wait; others do not wait
 PIECE_BYTES = 16 << 20  # a long prefix moves in pieces, so that transfers and copies overlap
 
 # Operations end within seconds unless executors are frozen. Long steps are not mistaken for that.
@@ -55,6 +57,7 @@ class _Batch(NamedTuple):
 
     generation: Generation
     first_slot: int
+    terms: EngineTerms
     spare: bool  # plain and placed keys cannot share a call
     pages: dict[bytes, Page]  # by key
 
@@ -66,7 +69,7 @@ class OpenOperations:
         self.step = 1  # the one being planned
         self.reported_step = 0
         self.stalled = False
-        self.match_room = MAX_MATCH_BLOCKS
+        self.match_room, self.wait_room = MAX_MATCH_BLOCKS, MAX_AWAITED_BLOCKS
         self._ranks = ranks
         self._counts = counts
         self._on_doubt = on_doubt
@@ -113,12 +116,16 @@ class OpenOperations:
         generation: Generation,
         hashes: Sequence[bytes],
         after: ChainEnd | None,
-        deadline_s: float | None,
+        terms: EngineTerms,
         on_answer: OnAnswer,
+        *,
+        deadline_s: float | None = None,
+        wait_s: float | None = None,
     ) -> None:
         """It leaves at once. `on_answer` is called once, when the outcome holds for every rank."""
         match = Match(self._take_ids(1), generation, hashes, after, deadline_s, self.reported_step)
-        self.match_room -= len(hashes)
+        match.tenant, match.retain_s, match.wait_s = terms.tenant, terms.retain_s, wait_s
+        self._add_room(match, -len(hashes))
         self._add(match, len(hashes), on_answer)
         self._line.send(match)
 
@@ -129,11 +136,14 @@ class OpenOperations:
         keys: Sequence[bytes],
         pages: Sequence[Page],
         deadline_s: float,
+        tenant: str | None,
         on_answer: OnAnswer,
     ) -> None:
         piece_blocks = self._reload_piece_blocks
         op_id = self._take_ids(math.ceil(len(keys) / piece_blocks))
-        reload = PlannedReload(op_id, generation, request_id, keys, pages, piece_blocks, deadline_s)
+        reload = PlannedReload(
+            op_id, generation, request_id, keys, pages, piece_blocks, deadline_s, tenant
+        )
         self._add(reload, len(keys), on_answer)
         self._reloads.append(reload)
 
@@ -143,6 +153,7 @@ class OpenOperations:
         keys: Sequence[bytes],
         pages: Sequence[Page],
         first_slot: int,
+        terms: EngineTerms,
         *,
         spare: bool = False,
     ) -> None:
@@ -151,22 +162,22 @@ class OpenOperations:
         batch = self._batches[-1] if self._batches else None
         if (
             batch is None
-            or batch.spare != spare
+            or (batch.terms, batch.spare) != (terms, spare)
             or batch.first_slot + len(batch.pages) != first_slot
             or len(batch.pages) + len(keys) > self._piece_blocks
             or not batch.pages.keys().isdisjoint(keys)
         ):
-            batch = _Batch(generation, first_slot, spare, {})
+            batch = _Batch(generation, first_slot, terms, spare, {})
             self._batches.append(batch)
         batch.pages.update(zip(keys, pages, strict=True))
 
     def end_step(self, plan: StepPlan) -> None:
         """Put the step's new operations in its plan."""
         self._check_for_stall()
-        for generation, first_slot, _, pages in self._batches:
+        for generation, first_slot, terms, _, pages in self._batches:
             slots = range(first_slot, first_slot + len(pages))
             offload = PlannedOffload(
-                self._take_ids(1), generation, [*pages], [*pages.values()], slots
+                self._take_ids(1), generation, [*pages], [*pages.values()], slots, terms
             )
             self._add(offload, len(pages), None)
             plan.offloads.append(offload)
@@ -199,6 +210,7 @@ class OpenOperations:
         # Verdicts are agreed, but each rank has its own copies to make, and its own weights.
         entry.blocks, entry.late = min(entry.blocks, outcome.blocks), entry.late or outcome.late
         entry.fillers.update(outcome.fillers)
+        self._counts["not_retained"] += outcome.not_retained
         if outcome.retry_after_s:
             self._offloads_resume_at = time.monotonic() + outcome.retry_after_s
         if not entry.ranks_left:
@@ -211,13 +223,19 @@ class OpenOperations:
     def _release(self, entry: _Open) -> None:
         operation = entry.operation
         if isinstance(operation, Match):
-            self.match_room += len(operation.hashes)
+            self._add_room(operation, len(operation.hashes))
         elif isinstance(operation, PlannedOffload):
             slots = operation.slots
             self._taken[slots.start : slots.stop] = bytes(len(slots))
             stored = max(entry.blocks - operation.pages.count(DROPPED), 0)  # fillers are no blocks
             self._counts["offloaded"] += stored
             self._counts["dropped"] += len(slots) - stored
+
+    def _add_room(self, match: Match, blocks: int) -> None:
+        if match.wait_s:
+            self.wait_room += blocks
+        else:
+            self.match_room += blocks
 
     def _take_ids(self, count: int) -> int:
         self._next_id += count
@@ -230,6 +248,8 @@ class OpenOperations:
         on_answer: OnAnswer | None,
     ) -> None:
         allowed_s = STALL_S + (operation.deadline_s if isinstance(operation, PlannedReload) else 0)
+        if isinstance(operation, Match):
+            allowed_s += operation.wait_s or 0
         self._open[operation.op_id] = _Open(
             operation, on_answer, self._ranks, self.step, time.monotonic() + allowed_s, blocks
         )

@@ -9,6 +9,7 @@
 import math
 import time
 from collections import Counter
+from typing import Any
 
 from vllm.config import VllmConfig
 from vllm.v1.core.sched.scheduler import Scheduler
@@ -23,8 +24,10 @@ from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
+from kvpact.adapters.vllm.orders import Orders
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.provenance import Provenance
+from kvpact.adapters.vllm.remote import RemotePrefills, goes_to_decoder
 from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
 from kvpact.adapters.vllm.stages import TokensUnderWay
@@ -42,7 +45,7 @@ class Planner:
         weights: Weights,
         scheduler: Scheduler,
     ) -> None:
-        self.counts: Counter[str] = Counter()  # blocks by outcome, until vLLM takes them
+        self.counts: Counter[str] = Counter()  # by outcome, until vLLM takes them
         self._reads: bool = config.kv_transfer_config.is_kv_consumer
         self._writes: bool = config.kv_transfer_config.is_kv_producer
         self.inputs = Inputs(config, settings.immutable_adapters)
@@ -57,7 +60,12 @@ class Planner:
         self._waiting = WaitingRequests(scheduler, self.take_back_reloads, self._holds)
         self._pace = Pace(settings.deadline_margin_s)
         self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)
-        self._chains = Chains(layout, weights, self._operations, self._pace)
+        self._orders = Orders(settings, layout, alone=self._alone)
+        self._chains = Chains(
+            layout, weights, self._operations, self._pace, self._orders, reads=self._reads
+        )
+        self._remote = RemotePrefills(layout, self._chains, settings.prefill_retain_s, self.counts)
+        self._prefill_wait_s = settings.prefill_wait_s
         self._offloads = OffloadPlanner(layout, self._chains, self._operations, self.counts)
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
         self._planned_version = weights.version
@@ -77,12 +85,15 @@ class Planner:
         self._operations.close()
 
     def arrive(self, request: Request) -> None:
+        order = self._orders.arrive(request)
+        self.counts["bad_arguments"] += bool(order.mistake)
+        self._remote.arrive(request, order)
         self.inputs.arrive(request)
         if self._operations.stalled:  # the engine may have slept through the end of that
             self._operations.collect()
         # A pause is over only once nothing is open, and requests keep coming meanwhile.
         waits = self._weights.in_doubt or self._weights.mixed or self._waiting.are_paused()
-        if self.inputs.is_cacheable(request) and not waits:
+        if self._uses_store(request) and not waits:
             self._chains.start_matching(self._chains.current(request))
 
     def take_back_reloads(self) -> None:
@@ -102,8 +113,11 @@ class Planner:
         self._held |= held
         return held
 
+    def _uses_store(self, request: Request) -> bool:
+        return self.inputs.is_cacheable(request) and not self._orders.of(request).mistake
+
     def _stored_tokens(self, request: Request, local_tokens: int) -> int | None:
-        if not self.inputs.is_cacheable(request):
+        if not self._uses_store(request):
             return 0
         chain, layout = self._chains.current(request), self._layout
         unsure = self._weights.mixed or self._weights.in_doubt
@@ -129,7 +143,10 @@ class Planner:
             return
         chain.admitted = True
         if reload_tokens:
-            self._reloads.order(chain, reload_tokens, self._pace.for_reload(reload_tokens))
+            deadline_s = self._pace.for_reload(reload_tokens)
+            if chain.order.receives:  # a prefill here would hold up every request that decodes
+                deadline_s = max(deadline_s, self._prefill_wait_s)
+            self._reloads.order(chain, reload_tokens, deadline_s)
 
     def plan(self, scheduled_tokens: dict[str, int]) -> StepPlan:
         plan = self._weights.begin_plan(
@@ -143,11 +160,12 @@ class Planner:
         self._chains.send_matches()
         self._provenance.end_step(scheduled_tokens)
         self._reloads.plan(plan)
+        self._remote.plan(scheduled_tokens)
+        usable = not (self._weights.mixed or self._pause_is_overdue(bool(scheduled_tokens)))
+        self._offloads.plan_tails(usable=usable, held=True)  # first, since decoders wait for them
         if self._writes and not self._weights.mixed:
             self._plan_offloads(scheduled_tokens)
-        reads_free_blocks = self._offloads.plan_tails(
-            usable=not (self._weights.mixed or self._pause_is_overdue(bool(scheduled_tokens)))
-        )
+        reads_free_blocks = self._offloads.plan_tails(usable=usable, held=False)
         plan.await_copies = reads_free_blocks and not self._alone
         self._operations.end_step(plan)
         return plan
@@ -157,6 +175,7 @@ class Planner:
         self._pace.note_report(report.step)
         for greeting in report.greetings:
             self._operations.greet(greeting)
+            self._chains.namespace = greeting.namespace
         if report.doubts_weights:
             self._weights.doubt()
         for fingerprint in report.fingerprints:
@@ -165,13 +184,24 @@ class Planner:
         self._operations.collect()
         return self._reloads.take_arrived(report.step)
 
-    def finish(self, request_id: str) -> None:
+    def take_released(self) -> set[str]:
+        return self._offloads.take_released()
+
+    def finish(self, request: Request) -> tuple[bool, dict[str, Any] | None]:
+        """Whether it keeps its blocks until `take_released` names it, and the `kv_transfer_params`
+        of its answer."""
+        request_id, order = request.request_id, self._orders.of(request)
+        self._orders.forget(request_id)
+        self._remote.forget(request_id)
         self._resting.wake(request_id)
         self._reloads.forget(request_id)
         self._provenance.forget(request_id)
         self.inputs.forget(request_id)
-        if (chain := self._chains.pop(request_id)) is not None:
-            self._offloads.note_finished(chain)
+        chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
+        held = chain is not None and self._offloads.note_finished(chain, hold=sends)
+        if order.mistake and self._alone:
+            return held, {"kvpact_error": order.mistake}
+        return held, self._remote.params_for_decoder(chain) if sends else None
 
     def _pause_is_overdue(self, computing: bool) -> bool:
         """A pause ends only once the connector has no work, and tails may be the whole cache. The
@@ -184,7 +214,9 @@ class Planner:
         """Whether the request should sit out this step for its match. The step never waits."""
         if chain.matching:
             self._operations.collect()
-        due_at = chain.matching_since + self._pace.for_match(tokens) + ANSWER_S
+        due_at = (
+            max(chain.matching_since, chain.wait_until) + self._pace.for_match(tokens) + ANSWER_S
+        )
         return chain.matching and time.monotonic() < due_at
 
     def _plan_offloads(self, scheduled_tokens: dict[str, int]) -> None:

@@ -8,6 +8,7 @@ from vllm.config import VllmConfig
 
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
 from kvpact.adapters.startup import Port
+from kvpact.adapters.terms import EngineTerms
 from kvpact.sizes import parse_size
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\S")]
@@ -16,7 +17,7 @@ _EXAMPLE = '{"store": "HOST:PORT,HOST:PORT", "generation": "a-name-for-these-wei
 _DRAFTLESS_SPECULATION = ("ngram", "ngram_gpu", "suffix")
 
 
-class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Settings(EngineTerms, frozen=True):
     """What `kv_connector_extra_config` may hold. docs/vllm.md describes each field."""
 
     store: Name
@@ -30,8 +31,11 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     follow_weight_version: bool = False
     immutable_adapters: bool = False
     harmless: tuple[Name, ...] = ()
+    prefill_wait_s: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 10.0
+    prefill_retain_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 15.0
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         if self.pool_bytes <= 0:
             raise ValueError('pool_size must be a positive size, such as "1GiB"')
 

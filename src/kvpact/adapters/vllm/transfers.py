@@ -47,6 +47,7 @@ class WorkerTransfers:
             offload_slots,
             pool.slots - offload_slots,
             pool.slice_bytes,
+            executor.namespace.fields(),
         )
         self.reloads = WorkerReloads(pages, offload_slots, self._reload, self._line.send, updates)
         self._generation = Generation(0, executor.generation)  # that the executor is in
@@ -55,6 +56,7 @@ class WorkerTransfers:
         # On their way to the pool, each with the count of updates before its step.
         self._leaving: deque[tuple[PlannedOffload, Placement, int, Event]] = deque()
         self._declined: deque[int] = deque()
+        self._retaining: set[int] = set()  # the open calls that have a `retain_s`
         self._closing = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._error: BaseException | None = None
@@ -129,19 +131,24 @@ class WorkerTransfers:
         if not self._enter(match.generation):
             self._line.send(Outcome(match.op_id))
             return
-        self._answer_if_refused(
-            self._executor.match(
-                match.op_id, match.hashes, after=match.after, deadline_s=match.deadline_s
-            )
+        submission = self._executor.match(
+            match.op_id,
+            match.hashes,
+            after=match.after,
+            tenant=match.tenant,
+            retain_s=match.retain_s,
+            wait_s=match.wait_s,
+            deadline_s=match.deadline_s,
         )
+        self._note_submission(submission, match.retain_s)
 
     def _offload(self, offload: PlannedOffload, placement: Placement, updates: int) -> None:
         if updates != self._updates.count_updates() or not self._enter(offload.generation):
             self._line.send(Outcome(offload.op_id))
             return
-        self._answer_if_refused(
-            self._executor.offload(offload.op_id, offload.keys, placement.slots, if_absent=True)
-        )
+        call, terms = (offload.op_id, offload.keys, placement.slots), offload.terms
+        submission = self._executor.offload(*call, if_absent=True, **terms.as_arguments())
+        self._note_submission(submission, terms.retain_s)
 
     def _reload(
         self,
@@ -153,19 +160,22 @@ class WorkerTransfers:
     ) -> Submission | None:
         if order.generation != self._generation:  # its match has made any switch
             return None
+        executor = self._executor
         if slots:
-            submission = self._executor.reload(op_id, keys, slots, deadline_s=deadline_s)
+            submission = executor.reload(op_id, keys, slots, deadline_s=deadline_s)
         else:
-            submission = self._executor.lookup(op_id, keys, deadline_s=deadline_s)
+            submission = executor.lookup(op_id, keys, tenant=order.tenant, deadline_s=deadline_s)
         self._note_pressure(submission)
         return submission if submission.accepted else None
 
-    def _answer_if_refused(self, submission: Submission) -> None:
-        """A refusal gets no completion."""
+    def _note_submission(self, submission: Submission, retain_s: float | None) -> None:
+        """A refusal gets no completion, so it is answered here."""
+        assert submission.op_id is not None
         self._note_pressure(submission)
         if not submission.accepted:
-            assert submission.op_id is not None
             self._line.send(Outcome(submission.op_id, retry_after_s=submission.retry_after_s))
+        elif retain_s and self._executor.rank == 0:
+            self._retaining.add(submission.op_id)
 
     def _note_pressure(self, submission: Submission) -> None:
         if submission.pressure != self._pressure:
@@ -186,4 +196,6 @@ class WorkerTransfers:
             outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
         elif done.end.placed:
             outcome = Outcome(done.op_id, done.leading_hits, decisive=False)
+        if done.op_id in self._retaining:
+            self._retaining.remove(done.op_id)
         self._line.send(outcome)

@@ -1,0 +1,111 @@
+"""What a request asks of the connector: its terms, and its part in a prefill on another server."""
+
+import logging
+import os
+import time
+from dataclasses import dataclass
+from typing import Annotated, Any
+
+import msgspec
+from vllm.v1.request import Request
+
+from kvpact.adapters.terms import PREFIX, EngineTerms, RareWarning, salt_for, terms_of_request
+from kvpact.adapters.vllm.layout import ChainLayout
+from kvpact.adapters.vllm.settings import Settings
+
+logger = logging.getLogger("vllm.kvpact")
+
+
+class TransferParams(msgspec.Struct, frozen=True):
+    """What the connector reads and writes of `kv_transfer_params`. Proxies add other fields."""
+
+    do_remote_decode: bool | None = False  # another server is to decode this prompt
+    do_remote_prefill: bool | None = False  # another server has computed it, or is at it
+    # From that server's answer, if the proxy has waited for it.
+    kvpact_blocks: Annotated[int, msgspec.Meta(ge=0)] | None = None  # that it is storing
+    kvpact_last_block: str | None = None  # see `Chains.name_block`
+
+
+@dataclass(frozen=True, slots=True)
+class Order:
+    terms: EngineTerms
+    # Its expiry or copies are not the server's, so the blocks that are stored need them too.
+    amends_hits: bool = False
+    transfer: TransferParams | None = None  # None unless two servers share the request
+    prompt_blocks: int = 0  # that pass between them
+    wait_until: float = 0.0  # for those
+    mistake: str = ""  # why the request may not use the store
+
+    @property
+    def sends(self) -> bool:
+        return bool(self.transfer and self.transfer.do_remote_decode)
+
+    @property
+    def receives(self) -> bool:
+        return bool(self.transfer and self.transfer.do_remote_prefill)
+
+
+class Orders:
+    def __init__(self, settings: Settings, layout: ChainLayout, *, alone: bool) -> None:
+        """Unless the connector is `alone`, `kv_transfer_params` are another connector's."""
+        self._settings = settings
+        self._layout = layout
+        self._alone = alone
+        self._usual = Order(EngineTerms(**settings.as_arguments()))
+        self._unusual: dict[str, Order] = {}  # by request
+        self._warn = RareWarning(logger, "kvpact: request %.100r is served without the store: %s")
+
+    def of(self, request: Request) -> Order:
+        return self._unusual.get(request.request_id, self._usual)
+
+    def forget(self, request_id: str) -> None:
+        self._unusual.pop(request_id, None)
+
+    def arrive(self, request: Request) -> Order:
+        """vLLM has yet to look the request up in its own cache, so its hashes may still change."""
+        try:
+            order = self._read(request)
+            salt = salt_for(order.terms.tenant, request.cache_salt)
+        except ValueError as mistake:
+            self._warn(request.request_id, mistake)
+            order = Order(self._usual.terms, mistake=str(mistake))
+            salt = os.urandom(16).hex()
+        if order is not self._usual:
+            self._unusual[request.request_id] = order
+        if salt != request.cache_salt:
+            request.cache_salt = salt
+            request.block_hashes.clear()
+            request.update_block_hashes()
+        return order
+
+    def _read(self, request: Request) -> Order:
+        sampling, usual = request.sampling_params, self._usual.terms
+        arguments = sampling.extra_args if sampling else request.pooling_params.extra_kwargs
+        if not arguments:
+            return self._usual
+        terms = terms_of_request(usual, arguments)
+        amends_hits = terms.expire_s != usual.expire_s or terms.copies > usual.copies
+        if (transfer := self._read_transfer(request.kv_transfer_params)) is None:
+            return Order(terms, amends_hits)
+        retain_s = max(terms.retain_s or 0, self._settings.prefill_retain_s)
+        return Order(
+            msgspec.structs.replace(terms, retain_s=retain_s),
+            amends_hits,
+            transfer,
+            self._layout.filled_blocks(request, request.num_prompt_tokens),
+            time.monotonic() + self._settings.prefill_wait_s,
+        )
+
+    def _read_transfer(self, params: Any) -> TransferParams | None:
+        if not isinstance(params, dict):
+            return None
+        for name in map(str, params.keys() - TransferParams.__struct_fields__):
+            if name.startswith(PREFIX):
+                raise ValueError(f"kv_transfer_params has {name!r:.100}. Terms go in vllm_xargs")
+        if not self._alone:
+            return None
+        try:
+            transfer = msgspec.convert(params, TransferParams)
+        except msgspec.ValidationError as cause:
+            raise ValueError(f"kv_transfer_params: {cause}") from None
+        return transfer if transfer.do_remote_decode or transfer.do_remote_prefill else None

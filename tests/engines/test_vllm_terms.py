@@ -1,0 +1,62 @@
+"""A tenant, retention, expiry and copies, for a whole engine and for one request."""
+
+import pytest
+from engines.test_vllm_beside_others import ORDERS
+from engines.vllm_rig import BLOCK, FOR_DECODER
+
+from kvpact.adapters.terms import salt_for
+
+PREFIX = 20 * BLOCK
+PROMPT = list(range(100, 100 + PREFIX + 5))
+OTHER = PROMPT[::-1]
+ACME, BOLT = {"kvpact_tenant": "acme"}, {"kvpact_tenant": "bolt"}
+
+
+@pytest.mark.parametrize("wrap", [dict, ORDERS["second"]], ids=["alone", "beside another"])
+def test_tenants_share_nothing_through_the_store_or_through_vllms_own_cache(start, wrap):
+    first, second = start(wrap=wrap), start(role="kv_consumer")
+    forged = salt_for("acme", None)
+    first.generate(PROMPT, arguments=ACME)
+    for engine in (second, first):
+        assert engine.generate(PROMPT, arguments=ACME) == PREFIX
+        assert engine.generate(PROMPT, arguments=BOLT) == 0
+        assert engine.generate(PROMPT) == 0
+        assert engine.generate(PROMPT, cache_salt=forged) == 0
+        assert engine.generate(PROMPT, arguments=ACME, cache_salt="own") == 0
+
+
+def test_an_engines_tenant_is_the_same_as_a_requests_and_cannot_be_changed(start):
+    shared, own = start(), start(tenant="acme")
+    shared.add(PROMPT, arguments=ACME), shared.add(OTHER, arguments=BOLT)  # in the same steps
+    shared.run()
+    assert own.generate(PROMPT) == PREFIX
+    assert own.generate(OTHER, arguments=BOLT) == own.generate(OTHER) == 0
+    assert own.counts["bad_arguments"] == 1
+    assert shared.generate(OTHER, arguments=ACME) == PREFIX
+
+
+MISTAKES = [
+    *({"kvpact_tenant": name} for name in ("", 7, None, ["acme"], "x" * 257, "\ud800")),
+    *({"kvpact_retain_s": time_s} for time_s in (-1, "60", float("nan"), 2**64 - 1, True)),
+    *({"kvpact_copies": copies} for copies in (0, 3, 1.5)),
+    {"kvpact_expire_s": float("inf")},
+    {"kvpact_tennant": "acme"},
+    {"kvpact_\ud800": 1},
+    {"kv_transfer_params": ACME},
+    {"kv_transfer_params": {"do_remote_prefill": "yes"}},
+    {"kv_transfer_params": FOR_DECODER | {"kvpact_blocks": -1}},
+]
+
+
+def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(start, store):
+    engine = start()
+    engine.generate(PROMPT[: 5 * BLOCK + 1])
+    for arguments in MISTAKES:
+        request = engine.add(PROMPT, arguments=arguments)
+        engine.run()
+        assert (request.num_output_tokens, engine.reused[request.request_id]) == (1, 0), arguments
+        assert engine.answers[request.request_id]["kvpact_error"].encode()
+    assert (store.stats().blocks, engine.counts["bad_arguments"]) == (5, len(MISTAKES))
+    assert engine.generate(PROMPT, arguments={"of_a_plugin": 1}) == 5 * BLOCK
+    too_many = FOR_DECODER | {"kvpact_blocks": 10**6, "kvpact_last_block": ""}
+    assert engine.generate(OTHER, arguments={"kv_transfer_params": too_many}) == 0
