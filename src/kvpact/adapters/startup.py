@@ -9,11 +9,12 @@ from typing import Annotated
 
 import msgspec
 
-from kvpact import Executor
+from kvpact import Executor, ReplicaError
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 READY_WAIT_S = 10.0
+_OTHER_PROTOCOL = "wrong protocol version"  # as nodes of every release say it
 
 
 def metrics_address(
@@ -32,7 +33,8 @@ def metrics_address(
 
 
 def await_store(executor: Executor, logger: logging.Logger) -> None:
-    """A store that is down must not keep a server from starting. One that refuses it must.
+    """A store that is down, or of a release that we cannot speak to, must not keep a server from
+    starting. A mistake in the server's own settings, such as a wrong secret, must.
 
     The executor and its pool are closed before such an error is raised. If the garbage collector
     closed them later, Python would ignore what is raised meanwhile, and engines stop their workers
@@ -43,6 +45,8 @@ def await_store(executor: Executor, logger: logging.Logger) -> None:
         on_error.callback(executor.close)
         try:
             executor.wait_ready(READY_WAIT_S)
-        except TimeoutError as cause:
+        except (TimeoutError, ReplicaError) as cause:
+            if isinstance(cause, ReplicaError) and _OTHER_PROTOCOL not in str(cause):
+                raise
             logger.warning("kvpact: serving without the store until it is ready: %s", cause)
         on_error.pop_all()

@@ -25,9 +25,11 @@ from kvpact.adapters.deadlines import ANSWER_S, Deadlines
 from kvpact.adapters.sglang import config, hooks, identity, pool
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
+from kvpact.adapters.sglang.terms import watch_requests
 from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.sglang.weights import Version
 from kvpact.adapters.startup import await_store, metrics_address
+from kvpact.adapters.terms import EngineTerms
 from kvpact.client.names import NameUsedError
 
 BACKUP_SWITCH_S = 2.0  # no request waits for a backup, so it may wait this long for a switch
@@ -53,6 +55,8 @@ class KvpactStorage(HiCacheStorage):
         self._weights = self._watcher.weights
         hooks.configure_prefetches()
         hooks.name_attempts()
+        self._terms = watch_requests()
+        self._terms.of_server = EngineTerms(**self._options.as_arguments())
         self._deadlines = Deadlines(self._options.deadline_margin_s)
         self._switching = threading.Lock()
         self._executor: Executor | None = None
@@ -125,6 +129,13 @@ class KvpactStorage(HiCacheStorage):
         write = partial(self._pages.write, slots=slots, attempt=_attempt(extra_info))
         return self._run(keys, extra_info, [False] * len(keys), write, BACKUP_SWITCH_S)
 
+    def retain(self, keys: Sequence[str], terms: EngineTerms, attempt: str) -> None:
+        """For the scheduler's thread, so it waits for nothing."""
+        version = self._weights.current
+        if version and version.number == self._generation_number and self._executor:
+            with contextlib.suppress(NameUsedError):
+                self._pages.retain(Stretch(version, (), keys, terms), attempt)
+
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
 
@@ -160,11 +171,12 @@ class KvpactStorage(HiCacheStorage):
         try:
             version = self._weights.current
             usable = keys and not config.is_decode_server()
-            if usable and version and self._switch_to(version, switch_s):
+            terms = self._terms.of_pages(_note(extra_info, "extra_key"))
+            if usable and terms and version and self._switch_to(version, switch_s):
                 prefix = (extra_info and extra_info.prefix_keys) or ()
                 # Another thread may switch meanwhile, and a client may give two requests one id.
                 with contextlib.suppress(GenerationError, NameUsedError):
-                    answer = call(Stretch(version, prefix, keys))
+                    answer = call(Stretch(version, prefix, keys, terms))
                     if self._weights.current == version:
                         return answer
             return negative
@@ -190,4 +202,9 @@ class KvpactStorage(HiCacheStorage):
 
 
 def _attempt(extra_info: ExtraInfo) -> str:
-    return str(((extra_info and extra_info.extra_info) or {}).get("attempt", ""))
+    return _note(extra_info, "attempt")
+
+
+def _note(extra_info: ExtraInfo, name: str) -> str:
+    """What the adapter's own hooks have said of the call."""
+    return str(((extra_info and extra_info.extra_info) or {}).get(name) or "")

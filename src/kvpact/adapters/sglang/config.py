@@ -12,6 +12,7 @@ from sglang.srt.utils.network import NetworkAddress, get_local_ip_auto
 
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
 from kvpact.adapters.startup import Port
+from kvpact.adapters.terms import EngineTerms
 
 # Weight updates are seen by wrapping SGLang's own methods. Another release may add one.
 SUPPORTED_RELEASE = "1.0"
@@ -21,7 +22,7 @@ SGLANG_KEYS = frozenset(
 )
 
 
-class StorageOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class StorageOptions(EngineTerms, frozen=True):
     store: str
     host: str | None = None
     peer_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 1.0

@@ -53,16 +53,16 @@ log = logging.getLogger(__name__)
 def watch_weights() -> "Watcher":
     watcher = Watcher(WeightVersions(config.weights_at_launch()))
     config.declared_harmless()
-    _wrap(SchedulerWeightUpdaterManager, "__post_init__", watcher.launch)
+    wrap(SchedulerWeightUpdaterManager, "__post_init__", watcher.launch)
     for name in UPDATE_METHODS:
-        _wrap(SchedulerWeightUpdaterManager, name, watcher.update)
-    _wrap(SchedulerFlushWrapper, "handle", watcher.request_flush)
-    _wrap(SchedulerFlushWrapper, "check_pending", watcher.continue_flush)
-    _wrap(HiCacheController, "reset", watcher.flush)
-    _wrap(type(get_context()), "override", watcher.override)
+        wrap(SchedulerWeightUpdaterManager, name, watcher.update)
+    wrap(SchedulerFlushWrapper, "handle", watcher.request_flush)
+    wrap(SchedulerFlushWrapper, "check_pending", watcher.continue_flush)
+    wrap(HiCacheController, "reset", watcher.flush)
+    wrap(type(get_context()), "override", watcher.override)
     if config.argument("enable_pd_role_switch"):
         role_switch = importlib.import_module("sglang.srt.disaggregation.role_switch")
-        _wrap(role_switch, "_release_prefix_cache_for_role_switch", watcher.switch_role)
+        wrap(role_switch, "_release_prefix_cache_for_role_switch", watcher.switch_role)
     return watcher
 
 
@@ -83,8 +83,8 @@ def configure_prefetches() -> None:
     def list_prefix(method: Callable[[Any, Any], list[str]], cache: Any, node: Any) -> list[str]:
         return [*method(cache, node), *cache.tree_core.get_hash_values(node)]
 
-    _wrap(StorageAttachment, "apply_runtime_config", configure)
-    _wrap(UnifiedRadixCache, "get_prefix_hash_values", list_prefix)
+    wrap(StorageAttachment, "apply_runtime_config", configure)
+    wrap(UnifiedRadixCache, "get_prefix_hash_values", list_prefix)
 
 
 @functools.cache
@@ -118,13 +118,13 @@ def name_attempts() -> None:
     def describe(method: Callable[..., Any], operation: Any, *args: Any, **options: Any) -> Any:
         return method(operation, *args, **options) | {"attempt": operation.kvpact_attempt}
 
-    _wrap(Req, "init_next_round_input", prepare)  # the scheduler calls it just before a prefetch
-    _wrap(UnifiedRadixCache, "_checkpoint_into_tree", enter_tree)
-    _wrap(hybrid_cache_controller.StorageOperation, "__init__", create)
-    _wrap(hybrid_cache_controller, "_storage_trace_extra", describe)
+    wrap(Req, "init_next_round_input", prepare)  # the scheduler calls it just before a prefetch
+    wrap(UnifiedRadixCache, "_checkpoint_into_tree", enter_tree)
+    wrap(hybrid_cache_controller.StorageOperation, "__init__", create)
+    wrap(hybrid_cache_controller, "_storage_trace_extra", describe)
 
 
-def _wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
+def wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
     """`around` is given the method, and then the call's arguments."""
     method = getattr(owner, name)
 

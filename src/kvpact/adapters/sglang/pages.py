@@ -1,4 +1,4 @@
-"""Finds, reads and writes SGLang's pages through `match`. Every method waits for its verdicts.
+"""Finds, reads and writes SGLang's pages through `match`, and waits for the verdicts.
 
 SGLang names a stretch of a chain and the pages before it, its prefix. It may write a stretch before
 its prefix, and never writes a prefix again while it holds one. No match could reach such pages, so
@@ -19,10 +19,12 @@ from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.sglang.waits import Waits, left_s
 from kvpact.adapters.sglang.weights import Version
+from kvpact.adapters.terms import EngineTerms
 from kvpact.keys.forms import is_placed
 from kvpact.sizes import MAX_KEYS
 
 MAX_REQUESTS = 256  # whose pages have been found and not yet read
+BACKUP_WAIT_S = 10.0  # for the last pages of a request that is to be retained
 
 
 class Stretch(NamedTuple):
@@ -31,6 +33,7 @@ class Stretch(NamedTuple):
     version: Version
     prefix: Sequence[str]
     pages: Sequence[str]
+    terms: EngineTerms
 
 
 class _Placement(NamedTuple):
@@ -95,11 +98,24 @@ class StoredPages:
         keys, hits = placement
         if hits == len(slots):
             return [True] * hits
-        generation = stretch.version.generation
+        options = {"generation": stretch.version.generation, **stretch.terms.as_arguments()}
         offload = self._executor.offload(
-            None, keys[hits:], slots[hits:], if_absent=True, generation=generation, label=label
+            None, keys[hits:], slots[hits:], if_absent=True, label=label, **options
         )
         return [True] * hits + list(self._await_write(offload, stretch).ok)
+
+    def retain(self, stretch: Stretch, attempt: str) -> None:
+        """It returns at once. The pages begin their chain, and some may not be stored yet."""
+        hashes, terms = _hashes(stretch.version, stretch.pages[:MAX_KEYS]), stretch.terms
+        match = self._executor.match(
+            None,
+            hashes,
+            tenant=terms.tenant,
+            retain_s=terms.retain_s,
+            wait_s=BACKUP_WAIT_S,
+            label=f"retain {attempt}",
+        )
+        self._waits.leave_open(match)
 
     def _await_write(self, call: Submission, stretch: Stretch) -> Completion:
         return self._waits.for_write(call, lambda: self._current() == stretch.version)
@@ -111,7 +127,9 @@ class StoredPages:
         keys = list(placement.keys[: placement.hits])
         count = 1  # at first, since plain keys are rare and lie on all nodes
         while part := _hashes(stretch.version, stretch.pages[len(keys) : len(keys) + count]):
-            lookup = self._executor.lookup(None, part, label=label, deadline_s=left_s(due_at))
+            lookup = self._executor.lookup(
+                None, part, tenant=stretch.terms.tenant, label=label, deadline_s=left_s(due_at)
+            )
             done = self._waits.for_query(lookup, due_at)
             hits = done.leading_hits if done else 0
             keys += filter(None, done.exact_keys[:hits] if done else ())
@@ -124,9 +142,11 @@ class StoredPages:
         label += stretch.pages[-1]  # the stretches of a long chain match the same first part
         keys: list[bytes] = []
         hits, end, skipped = 0, None, len(stretch.prefix)
+        terms = stretch.terms
+        submit = partial(self._executor.match, tenant=terms.tenant, retain_s=terms.retain_s)
         for start in range(0, len(hashes), MAX_KEYS):
             part, deadline_s = hashes[start : start + MAX_KEYS], left_s(due_at)
-            match = self._executor.match(None, part, after=end, label=label, deadline_s=deadline_s)
+            match = submit(None, part, after=end, label=label, deadline_s=deadline_s)
             done = (
                 self._await_write(match, stretch)
                 if due_at is None
