@@ -1,12 +1,14 @@
 """A host that runs the shipped store node."""
 
 from copy import deepcopy
+from functools import partial
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.index.index import Index
 from kvpact.node.serve.node import Node
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.node.volume.volume import NoVolume
+from kvpact.timing import HEARTBEAT_S
 from simulation.drive import Drive, disks_of
 from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
@@ -42,8 +44,14 @@ class NodeHost:
                 self._volume.id = network.rng.randbytes(ID_BYTES)
         kept = {"volume": self._volume, "disks": disks_of(self.drives, self._volume.id, process)}
         self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
-        process.turn, process.frame_cost_s = self._node.turn, self._frame_cost_s
+        process.turn, process.frame_cost_s = partial(self._turn, network), self._frame_cost_s
         process.rouse()
+
+    def _turn(self, network):
+        """With what the real node's main loop measures."""
+        self._node.stalls.look(network.clock(), HEARTBEAT_S)
+        self._node.trials.wanted_cores = float(self.process.wants_more_cpu)
+        return self._node.turn()
 
     def limit(self, frames_per_s):
         """Give it a core that can read only so many frames."""

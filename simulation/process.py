@@ -108,6 +108,10 @@ class Process:
         """Each turn takes about so much CPU time, and the process gets that share of a core."""
         self._turn_s, self._share = turn_s, share
 
+    @property
+    def wants_more_cpu(self):
+        return self._share < 1 or self.frames_read * self.frame_cost_s >= MAX_TURN_S
+
     def kill(self, silent_s=0.0):
         """Peers notice after `silent_s`. What is still on its way may be lost."""
         self.alive, self.died_s = False, min(self.died_s, self.clock.now)

@@ -71,6 +71,17 @@ ADDRESS_CHECK_S: Final = 8.0
 LOG_POLL_S: Final = 2.0
 """A rank asks for new revocations this often, in a store that does not announce them."""
 
+# Slow nodes.
+
+LATE_S: Final = 0.1
+"""Work that takes longer, and far longer than on other nodes, has its node examined."""
+TRIAL_S: Final = 0.2
+"""A node is slow if its link cannot move a trial's bytes in this time,"""
+QUICK_TRIAL_S: Final = TRIAL_S / 4
+"""while other nodes need no more than this."""
+TRIAL_MEMORY_S: Final = 2.0
+"""What a trial or late work has shown is taken to hold for this long."""
+
 # A node's link.
 
 LINK_QUEUE_S: Final = 0.0012

@@ -5,6 +5,7 @@ node owns a place, and gives a `NodeClient` for each, which moves batches and pa
 Everything is called on the loop's thread, and the listener is never called back from inside a call.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -17,7 +18,7 @@ from kvpact.backends.task import Batch, Task
 from kvpact.health.pace import SlowFrames
 from kvpact.keys.chains import Groups
 from kvpact.net.links import Network
-from kvpact.protocol.messages import LogPage, Offload, Reach
+from kvpact.protocol.messages import Finding, LogPage, Offload, Reach
 
 
 class Notice(Struct, eq=False, gc=False):
@@ -159,6 +160,19 @@ class NodeClient(Protocol):
 
     def close(self) -> None:
         """Drop the links and batches, silently. Afterwards none of them touches a slot."""
+
+
+class TrialRunner(ABC):
+    """A `NodeClient` whose node may be able to say whether it is slow."""
+
+    @property
+    @abstractmethod
+    def runs_trials(self) -> bool:
+        """Known once the node has answered."""
+
+    @abstractmethod
+    def start_trial(self, size_bytes: int, quick: bool, done: Callable[[Finding], None]) -> None:
+        """As `Trial`."""
 
 
 class Backend(Protocol):

@@ -27,6 +27,14 @@ class Contact:
         self.connected = True  # no failure has come since the last answer
         self._next_s: float | None = 0.0  # None while an attempt is under way
 
+    @property
+    def is_sick(self) -> bool:
+        return self._prober is not None
+
+    @property
+    def is_prober(self) -> bool:
+        return self._prober in self._ranks
+
     def see(self, standing: Standing | None, now: float) -> None:
         prober = standing.prober if standing else None
         if self._prober is not None and prober is None and self._next_s is not None:
@@ -51,7 +59,7 @@ class Contact:
         A rank that is `alone` cannot count on the prober."""
         wanted = self._greet or not self.connected
         if self._prober is not None:
-            wanted = self._prober in self._ranks or (alone and not self.connected)
+            wanted = self.is_prober or (alone and not self.connected)
         if not wanted or self._next_s is None or now < self._next_s:
             return False
         self._next_s = None
@@ -62,7 +70,7 @@ class Contact:
         self.connected, self._greet = True, False
         self._next_s = now + SHORTEST_GAP * PROBE_GAP_S
         self._good_probes += 1
-        return self._prober in self._ranks and self._good_probes >= GOOD_PROBES
+        return self.is_prober and self._good_probes >= GOOD_PROBES
 
     def failed(self, now: float) -> None:
         first = self.connected and self._prober is None and not self._greet

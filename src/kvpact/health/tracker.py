@@ -32,6 +32,7 @@ class HealthMessage(Struct, array_like=True, gc=False, tag=True):
 class Trouble(HealthMessage, tag=20):
     node: str
     cause: str
+    is_proven: bool = False  # so it need not happen twice
 
 
 class Healed(HealthMessage, tag=21):
@@ -70,7 +71,7 @@ class Tracker:
             if rank == record.prober:
                 record.cause = report.cause
             return
-        if _count_strike(record, now):
+        if report.is_proven or _count_strike(record, now):
             relapsed = now - record.ramp_s < RECOVERY_S
             record.relapses = min(record.relapses + 1, MAX_RELAPSES) if relapsed else 0
             # The rank that saw the failure probes, since the fault may be on its path alone.

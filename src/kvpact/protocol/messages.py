@@ -4,6 +4,7 @@ A later release may append fields to any message, which this one ignores. It may
 with its id as the first field, which this one answers with `Unsupported`.
 """
 
+from enum import IntEnum
 from typing import Annotated, get_args
 
 from msgspec import Meta, Struct, ValidationError, msgpack
@@ -30,6 +31,7 @@ TICKETS = 1 << 12
 PIECE_BYTES = 256 << 10  # of blocks, in one message of a handover
 MAX_PIECES = 32  # in that message, which keeps each node busy for a few milliseconds
 MAX_HOLD_TAGS = 1024
+SMALL_TRIAL_BYTES, LARGE_TRIAL_BYTES = 1 << 20, 4 << 20
 MAX_DESCRIPTION_CHARACTERS = 1024
 MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
 MAX_LISTED_TENANTS = 1024  # likewise
@@ -257,6 +259,31 @@ class Drop(Tagged, tag=5):
 
 class Ping(Tagged, tag=6):
     id: int
+
+
+class Trial(Tagged, tag=63):
+    """Can the node move so many bytes in TRIAL_S? It may send `Filler` and `Echo` to find out. The
+    answer is `Tried`. From level 11 on."""
+
+    id: int
+    size_bytes: Annotated[int, Meta(ge=SMALL_TRIAL_BYTES, le=LARGE_TRIAL_BYTES)]
+    quick: bool  # it has only QUICK_TRIAL_S, and must show it now and on this link
+
+
+class Filler(Tagged, tag=64):
+    data: bytes
+
+
+class Finding(IntEnum):
+    FAST = 1
+    SLOW = 2
+    BUSY = 3  # it is short of CPU, which would explain a failure
+    UNSURE = 4  # ask again
+
+
+class Tried(Tagged, tag=65):
+    id: int
+    finding: Finding
 
 
 class Revoke(Tagged, tag=34):
@@ -606,6 +633,8 @@ class NodeStats(Struct, tag=11, array_like=True):
     evicted_for_flooding: int = 0  # blocks that went in place of other tenants'
     evicted_for_quota: int = 0
     unwiped: int = 0  # erasures and retirements whose writes may not all be overwritten yet
+    trials: int = 0
+    failed_trials: int = 0  # not counting `quick` ones
 
 
 HIT_RATIOS = {
@@ -619,7 +648,7 @@ HIT_RATIOS = {
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
-NodeRequest = Ping | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
+NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog
 TenantRequest = AskWiped | AskTenants
 Request = BlockRequest | NodeRequest | LogRequest | TenantRequest

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from math import inf
 
-from kvpact.backends.base import Context, Notice
+from kvpact.backends.base import Context, Notice, TrialRunner
 from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.link import NodeLink
 from kvpact.backends.native.stripes import Stripes, is_large
@@ -17,6 +17,7 @@ from kvpact.protocol.messages import (
     Abstain,
     Answer,
     AskLog,
+    Finding,
     Hold,
     LogPage,
     Mark,
@@ -25,13 +26,15 @@ from kvpact.protocol.messages import (
     Prefetch,
     Revoke,
     Settle,
+    Trial,
 )
+from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import OVERDUE_S
 
 PROBE_ID = 0
 
 
-class NativeClient(NodeLink):
+class NativeClient(NodeLink, TrialRunner):
     def __init__(
         self,
         node: str,
@@ -145,6 +148,14 @@ class NativeClient(NodeLink):
             self.tell(Abstain(request_id, tag, notice.ranks, notice.size))
         else:
             self.tell(Settle(tag, notice.verdict, request_id))
+
+    @property
+    def runs_trials(self) -> bool:
+        return self.level > OLDEST_LEVEL
+
+    def start_trial(self, size_bytes: int, quick: bool, done: Callable[[Finding], None]) -> None:
+        self._trials[request_id := next(self._ids)] = done
+        self.tell(Trial(request_id, size_bytes, quick))
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))

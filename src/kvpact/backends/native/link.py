@@ -27,6 +27,8 @@ from kvpact.protocol.messages import (
     Busy,
     Drop,
     Echo,
+    Filler,
+    Finding,
     Grant,
     Identify,
     LogPage,
@@ -36,6 +38,7 @@ from kvpact.protocol.messages import (
     Release,
     Request,
     Shed,
+    Tried,
     Unsupported,
     Withdraw,
     Working,
@@ -48,7 +51,7 @@ MAX_IGNORED = 64  # they count towards the node's limit on open requests
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(
-    Answer | Grant | Echo | Shed | Reach | Working | Busy | LogPage | Unsupported
+    Answer | Grant | Echo | Shed | Reach | Working | Busy | LogPage | Filler | Tried | Unsupported
 ).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
@@ -72,6 +75,7 @@ class NodeLink(ABC):
         self._batches: dict[int, tuple[Batch, Receiver]] = {}  # the reverse of `requests`
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._log_readers: dict[int, Callable[[LogPage], None]] = {}
+        self._trials: dict[int, Callable[[Finding], None]] = {}
         self._sent_blocks: dict[int, int] = {}  # by the request that asked for turns
         self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
         # For each abandoned batch: the id that came next, and its bytes to get and to put.
@@ -283,7 +287,10 @@ class NodeLink(ABC):
             self._reported_bytes = reply.received
             if reply.put:
                 self._frames_s.pop(reply.put, None)
-        else:
+        elif isinstance(reply, Tried):
+            if done := self._trials.pop(reply.id, None):
+                done(reply.finding)
+        elif not isinstance(reply, Filler):
             raise ProtocolError(reply.reason)  # this release sends only what all nodes must know
         return None
 

@@ -1,10 +1,11 @@
 """The store nodes that an executor is using: whether each is there, and what is open on it.
 
-A node says itself when it is busy, so the only sickness is silence: it owes an answer, and nothing
+A node says itself when it is busy, so a link fails only by silence: it owes an answer, and nothing
 at all has come from it for NODE_SILENCE_S, not even for a ping. Only time in which this rank was
 listening counts. Its batches then fail at once. Slices that only trickle are as bad as silence.
 While the replica's frames are slow, what its peers hear from the node counts too, for a while.
 Nothing is retried but verdicts, and what was sent on a link that is replaced with no blame.
+A node that answers, but late, is left to `health/exams.py`.
 
 A node that is not in use has no record, no link and no timer here, and is taken to be well.
 """
@@ -18,10 +19,12 @@ from typing import NamedTuple, Protocol
 
 from kvpact.backends.base import Backend, Context, Notice
 from kvpact.backends.serials import Serials
-from kvpact.backends.task import Batch, Task
+from kvpact.backends.task import CLAIM, Batch, Task
+from kvpact.executor.transfer.examined import ExaminedNodes
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
+from kvpact.health.exams import Exams
 from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.net.links import Network
@@ -30,6 +33,7 @@ from kvpact.protocol.messages import MAX_OPEN_REQUESTS, STARTING, Reach
 from kvpact.timing import (
     HEARTBEAT_S,
     IDLE_LINK_S,
+    LATE_S,
     LOG_POLL_S,
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
@@ -111,6 +115,9 @@ class Nodes:
         self.revocations = LogExchange(
             log_copy, lambda: self._loop.now, self.written_to, self._call_others
         )
+        examined = ExaminedNodes(self.in_use, self.shares, lambda: len(self.members), report)
+        self._exams = Exams(examined, lambda: self._loop.now, network.rng)
+        self._block_bytes = len(ranks) * slice_bytes
         serials = Serials(scheduler, network.clock)
         context = Context(network, len(ranks), slice_bytes, self, serials, self.slow_frames)
         self.backend = open_backend(context)
@@ -119,7 +126,7 @@ class Nodes:
 
     @property
     def idle(self) -> bool:
-        return not self._watched
+        return not (self._watched or self._exams.open)
 
     @property
     def owes(self) -> bool:
@@ -275,7 +282,10 @@ class Nodes:
             standing = view.nodes.get(address)
             if address in self.members and standing != before.get(address):
                 node = self._use(address)
+                was_prober = node.contact.is_prober
                 node.contact.see(standing, self._loop.now)
+                if node.contact.is_prober and not was_prober:
+                    self._exams.begin(address)
                 self._note_standing(node)
                 self.changed = True
                 if standing and not standing.share:  # so no operation waits for it any longer
@@ -296,6 +306,8 @@ class Nodes:
         now = self._loop.now
         self.backend.tick()
         self.revocations.tick()
+        if self._exams.open:
+            self._exams.tick()
         for node in list(self._watched.values()):
             if node.waiting:
                 self._check(node, now)
@@ -362,7 +374,7 @@ class Nodes:
         if not self.revocations.is_informed(address):  # the probe lasts until it is
             return self.revocations.compare(address, node.client, partial(self.answered, address))
         node.probing, node.withdrawn = False, 0
-        if node.contact.answered(now):
+        if node.contact.answered(now) and address not in self._exams.open:
             self._report(Healed(address))
         if not node.linked:
             node.linked, node.greeting, node.cause, node.turned_away = True, False, "", False
@@ -426,7 +438,9 @@ class Nodes:
         """None if the batch has been withdrawn."""
         node = self.in_use[batch.node]
         line = node.line_for[batch.step]
-        node.heard_s = line.moved_s = batch.moved_s = self._loop.now
+        if (now := self._loop.now) - batch.queued_s > LATE_S:
+            self._note_late(batch, has_slices=line is not node.questions)
+        node.heard_s = line.moved_s = batch.moved_s = now
         line.progress = line.pace = None
         if batch not in line.flying:
             return None
@@ -434,6 +448,14 @@ class Nodes:
             line.land(batch)
             node.unwanted.pop(batch, None)
         return node
+
+    def _note_late(self, batch: Batch, has_slices: bool) -> None:
+        """One executor of a replica is enough. A claim waits for rivals, and so does any question
+        that has had a first answer."""
+        is_own = has_slices or (batch.step is not CLAIM and batch.moved_s == batch.queued_s)
+        if is_own and 0 in self._ranks:
+            size_bytes = has_slices * len(batch.positions) * self._block_bytes
+            self._exams.late(batch.node, self._loop.now - batch.queued_s, size_bytes)
 
     # Sending.
 
@@ -620,6 +642,7 @@ class Nodes:
 
     def _forget(self, node: NodeState) -> None:
         del self.in_use[node.address]
+        self._exams.forget(node.address)
         self._watched.pop(node.address, None)
         self.shares.pop(node.address, None)
         self._lose(self._unqueue(node) + self._close(node))
@@ -630,6 +653,7 @@ class Nodes:
     def _close(self, node: NodeState) -> list[Batch]:
         """Returns the batches that were on its links."""
         node.client.close()
+        self._exams.link_closed(node.address)
         self.revocations.closed(node.address)
         if self.in_use.get(node.address) is node:
             node.client = self.backend.client(node.address)

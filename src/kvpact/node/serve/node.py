@@ -20,6 +20,7 @@ from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Member
 from kvpact.node.serve.session import Desk, Session
 from kvpact.node.serve.stalls import Stalls
+from kvpact.node.serve.trials import Trials
 from kvpact.node.volume.volume import NoVolume, Volume
 from kvpact.protocol.messages import (
     FROM_EXECUTOR,
@@ -89,7 +90,8 @@ class Node:
         self.logs = Logs(index, self._volume, store_id, self._announce, self.level)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self.context = Context(network, region, index, self.clock)
-        self._desk = Desk(self.logs, Uses(), self.stats)
+        self.trials = Trials(clock, self.stalls, index.stats)
+        self._desk = Desk(self.logs, Uses(), self.stats, self.trials)
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
         self._swept_s, self._started_s = self.loop.now, self.clock()
@@ -142,6 +144,7 @@ class Node:
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)
+            self.trials.tick()
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
         has_room = not inbound.jobs or self.index.prepare(self._coming_bytes())
@@ -155,6 +158,7 @@ class Node:
     def used_cores(self, running: float, waiting: float) -> None:
         """How many of its threads have lately had a core, and waited for one, on average."""
         inbound, outbound = self.context.inbound.path, self.context.outbound.path
+        self.trials.wanted_cores = running + waiting
         short = inbound.short_of_cores = outbound.short_of_cores = waiting > WAITING_THREADS
         widening = COPYING_WIDENING if running > COPYING_CORES else OFFLOAD_WIDENING
         inbound.widening = widening if short else 1
@@ -252,6 +256,7 @@ class Node:
 
     def _sweep(self, now: float) -> None:
         self._swept_s = now
+        self.trials.sweep()
         self.index.expire(now)
         for client in list(self.context.clients):
             client.check_progress(now)

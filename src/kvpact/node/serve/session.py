@@ -18,6 +18,7 @@ from kvpact.node.serve.identities import Uses
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.offloads import Offloads
 from kvpact.node.serve.reloads import Reloads
+from kvpact.node.serve.trials import Trials
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
     Abstain,
@@ -42,6 +43,7 @@ from kvpact.protocol.messages import (
     Release,
     Revoke,
     Settle,
+    Trial,
     Unsupported,
     Walk,
     Withdraw,
@@ -59,6 +61,7 @@ class Desk(NamedTuple):
     logs: Logs
     uses: Uses
     stats: Callable[[], NodeStats]
+    trials: Trials
 
 
 class Session(Channel):
@@ -203,6 +206,8 @@ class Session(Channel):
         match request:
             case Identify():
                 self.use = desk.uses.named(request)
+            case Trial():
+                desk.trials.ask(self, request)
             case AskStats():
                 self.send(desk.stats())
             case AskIdentities():

@@ -1,0 +1,50 @@
+"""An executor's nodes, as `health/exams.py` sees them."""
+
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+from heapq import nlargest
+
+from kvpact.backends.base import TrialRunner
+from kvpact.executor.transfer.node_state import NodeState
+from kvpact.health.exams import SLOW
+from kvpact.health.tracker import Trouble
+from kvpact.protocol.messages import Finding
+
+MAX_YARDSTICKS = 32  # those last heard from, since only their work can have been late too
+
+
+@dataclass(frozen=True)
+class ExaminedNodes:
+    in_use: Mapping[str, NodeState]
+    troubled: Collection[str]
+    count: Callable[[], int]  # of the store's nodes
+    report: Callable[[Trouble], None]
+
+    def start_trial(
+        self, address: str, size_bytes: int, quick: bool, done: Callable[[Finding], None]
+    ) -> None:
+        client = self.in_use[address].client
+        assert isinstance(client, TrialRunner)
+        client.start_trial(size_bytes, quick, done)
+
+    def is_linked(self, address: str) -> bool:
+        return self.in_use[address].linked
+
+    def yardsticks(self, address: str) -> list[str]:
+        out_of_use = len(self.troubled) + (address not in self.troubled)
+        if 2 * out_of_use > self.count() or not _runs_trials(self.in_use[address]):
+            return []
+        others = (
+            other
+            for other, node in self.in_use.items()
+            if other != address and other not in self.troubled and _runs_trials(node)
+        )
+        return nlargest(MAX_YARDSTICKS, others, key=lambda other: self.in_use[other].heard_s)
+
+    def found_unfit(self, address: str) -> None:
+        if not self.in_use[address].contact.is_sick:
+            self.report(Trouble(address, SLOW, is_proven=True))
+
+
+def _runs_trials(node: NodeState) -> bool:
+    return node.linked and isinstance(node.client, TrialRunner) and node.client.runs_trials
