@@ -14,6 +14,8 @@ COMMANDS = (
     "status",
     "drain",
     "retire",
+    "erase",
+    "quota",
     "gateway",
     "bench",
     "check",

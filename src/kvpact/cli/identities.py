@@ -95,7 +95,7 @@ def _read_layout_parts(
     ids: Iterable[str], store: FixedStore | EtcdStore, timeout_s: float
 ) -> dict[str, dict[str, str]]:
     """By identity, where some node has them. A listing leaves them out for their size."""
-    nodes, store_id = _nodes_of(store)
+    nodes, store_id = nodes_of(store)
     question = AskIdentities(1, compared=tuple(map(bytes.fromhex, ids)))
     packed = {
         held.identity.hex(): held.layout_parts
@@ -110,7 +110,7 @@ def _read_layout_parts(
 def list_identities(
     store: FixedStore | EtcdStore, timeout_s: float, generation: bytes | None = None
 ) -> Listing:
-    nodes, store_id = _nodes_of(store)
+    nodes, store_id = nodes_of(store)
     rows: dict[tuple[str, bytes, bytes], HeldIdentity] = {}  # a row may move between two pages
     unreached, skip = [], 0
     while nodes:
@@ -132,7 +132,7 @@ def list_identities(
     return Listing(sorted(identities.values(), key=lambda found: -found.stored_bytes), unreached)
 
 
-def _nodes_of(store: FixedStore | EtcdStore) -> tuple[Sequence[str], bytes]:
+def nodes_of(store: FixedStore | EtcdStore) -> tuple[Sequence[str], bytes]:
     if isinstance(store, FixedStore):
         return store.nodes, b""
     from kvpact.cluster.operator.admin import Admin

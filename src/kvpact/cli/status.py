@@ -6,6 +6,7 @@ import time
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
+from kvpact.cli.tables import aligned, printable
 from kvpact.sizes import format_size
 
 if TYPE_CHECKING:
@@ -44,6 +45,7 @@ def add_parser(subparsers: Any) -> None:
     what.add_argument(
         "--identities", action="store_true", help="list the models and generations that it holds"
     )
+    what.add_argument("--tenants", action="store_true", help="list what each tenant holds")
     parser.add_argument("--json", action="store_true", help="one object a line")
     parser.add_argument(
         "--interval", type=float, default=1.0, metavar="SECONDS", help="for rates (default: 1)"
@@ -64,6 +66,8 @@ def run(arguments: argparse.Namespace) -> int:
             raise ValueError(f"--{name} is {SECONDS[0]:g} to {SECONDS[1]:g} seconds")
     if arguments.identities:
         return _show_identities(arguments)
+    if arguments.tenants:
+        return _show_tenants(arguments)
     survey = Survey(arguments.store, arguments.timeout)
     survey.look()
     while True:
@@ -90,16 +94,34 @@ def _show_identities(arguments: argparse.Namespace) -> int:
         (i.id, f"{i.blocks:,}", format_size(i.stored_bytes), str(i.links), _duration(i.idle_s))
         for i in identities
     ]
-    lines = _aligned([("IDENTITY", "BLOCKS", "SIZE", "LINKS", "IDLE"), *rows], left=1)
+    lines = aligned([("IDENTITY", "BLOCKS", "SIZE", "LINKS", "IDLE"), *rows], left=1)
     parts = ["PARTS", *map(_parts, identities)]
     differences = compare(identities, store, arguments.timeout)
     if arguments.json:
         print(json.encode({"identities": identities, "differences": differences}).decode())
     elif identities:
         lines = [f"{line}  {text}" for line, text in zip(lines, parts, strict=True)]
-        print(_text([*lines, *(line for found in differences for line in _explained(found))]))
+        print(printable([*lines, *(line for found in differences for line in _explained(found))]))
     else:
         print("no node that answered holds any")
+    return _name_unreached(unreached)
+
+
+def _show_tenants(arguments: argparse.Namespace) -> int:
+    from msgspec import json
+
+    from kvpact.cli.survey import parse_own_store
+    from kvpact.cli.tenants import list_tenants, table
+
+    tenants, unreached = list_tenants(parse_own_store(arguments.store), arguments.timeout)
+    if arguments.json:
+        print(json.encode({"tenants": tenants}).decode())
+    else:
+        print(table(tenants) if tenants else "no node that answered knows any")
+    return _name_unreached(unreached)
+
+
+def _name_unreached(unreached: Sequence[ConnectionError]) -> int:
     for error in unreached:
         print(f"kvpact status: could not reach {error}", file=sys.stderr)
     return 1 if unreached else 0
@@ -124,27 +146,12 @@ def _explained(difference: "Difference") -> list[str]:
     return lines
 
 
-def _aligned(rows: Sequence[Sequence[str]], left: int) -> list[str]:
-    """Columns with nothing under their heading are left out. The first `left` are text."""
-    columns = [column for column in zip(*rows, strict=True) if any(column[1:])]
-    padded = []
-    for index, column in enumerate(columns):
-        pad, width = str.ljust if index < left else str.rjust, max(map(len, column))
-        padded.append([pad(cell, width) for cell in column])
-    return ["  ".join(row).rstrip() for row in zip(*padded, strict=True)]
-
-
-def _text(lines: Sequence[str]) -> str:
-    """Some of it comes from other machines, and must not steer the terminal."""
-    return "\n".join("".join(filter(str.isprintable, line)) for line in lines)
-
-
 def _table(status: "StoreStatus") -> str:
-    lines = _aligned([HEADINGS, *map(_row, status.nodes)], left=2)
+    lines = aligned([HEADINGS, *map(_row, status.nodes)], left=2)
     if loads := [_load_row(node) for node in status.nodes if node.stats]:
-        lines += ["", *_aligned([LOAD_HEADINGS, *loads], left=1)]
+        lines += ["", *aligned([LOAD_HEADINGS, *loads], left=1)]
     if tiered := [node for node in status.nodes if node.stats and node.stats["drives"]]:
-        lines += ["", *_aligned([DISK_HEADINGS, *map(_disk_row, tiered)], left=1)]
+        lines += ["", *aligned([DISK_HEADINGS, *map(_disk_row, tiered)], left=1)]
     down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
     drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
     lines += ["", *down, *drained, _summary(status)]
@@ -159,7 +166,7 @@ def _table(status: "StoreStatus") -> str:
         lines.append(_tiers(tiered))
     if status.trouble:
         lines.append(f"these are the nodes last known: {status.trouble}")
-    return _text(lines)
+    return printable(lines)
 
 
 def _row(node: "NodeStatus") -> Sequence[str]:

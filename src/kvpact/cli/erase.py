@@ -1,0 +1,101 @@
+"""`kvpact erase`: make the whole store drop a tenant's blocks, and overwrite their bytes."""
+
+import argparse
+import sys
+from typing import TYPE_CHECKING
+
+from kvpact.cli.arguments import Subparsers, say
+from kvpact.timing import EXPIRY_S, VERDICT_S
+
+if TYPE_CHECKING:  # so that other commands start without them
+    from kvpact.executor.transfer.log_file import LogFile
+    from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore
+
+# The unfinished write of a dead replica holds its room, and so a wipe, until it expires.
+PATIENCE_S = EXPIRY_S + 2 * VERDICT_S
+
+
+def add_parser(subparsers: Subparsers) -> None:
+    about = "make the whole store drop a tenant's blocks, and overwrite their bytes"
+    epilog = "Exits with 0 once every node has confirmed, and otherwise names the others."
+    parser = subparsers.add_parser("erase", help=about, description=about, epilog=epilog)
+    parser.add_argument("tenant", metavar="TENANT")
+    parser.add_argument("--store", required=True, help="HOST:PORT,..., etcd://... or valkey://...")
+    parser.add_argument("--yes", action="store_true", help="do not ask first")
+    parser.set_defaults(run=run)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    from kvpact.executor.transfer.log_file import LogFile
+    from kvpact.keys.identity import tenant_id
+    from kvpact.store_option.locator import ValkeyStore, parse_store
+
+    name, tenant, store = (
+        arguments.tenant,
+        tenant_id(arguments.tenant),
+        parse_store(arguments.store),
+    )
+    if not arguments.yes:
+        _confirm(name)
+    if isinstance(store, ValkeyStore):
+        unconfirmed = _erase_on_valkey(store, name, tenant, LogFile(arguments.store))
+    else:
+        unconfirmed = _erase_on_nodes(store, name, tenant, LogFile(arguments.store))
+    for error in unconfirmed:
+        say(f"kvpact erase: not confirmed by {error}")
+    if unconfirmed:
+        say(
+            "kvpact erase: they may still hold its bytes, and will erase them when they hear of "
+            "this. Run it again once they are back, to have that confirmed"
+        )
+    return 1 if unconfirmed else 0
+
+
+def _confirm(name: str) -> None:
+    if not sys.stdin.isatty():
+        raise ValueError(f"erasing {name!r} cannot be undone; give --yes")
+    print(f"Erase all blocks of {name!r} for good? [y/N] ", end="", file=sys.stderr, flush=True)
+    if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+        raise ValueError("nothing was erased")
+
+
+def _erase_on_nodes(
+    store: "FixedStore | EtcdStore", name: str, tenant: bytes, own_log: "LogFile"
+) -> list[ConnectionError]:
+    from kvpact.cli.revoking import add_entry, await_wipes
+    from kvpact.cli.tenants import ask_about, number_after
+    from kvpact.protocol.revocations import Log, erasure
+
+    held = ask_about(store, tenant, VERDICT_S)
+    eras = [Log(own_log.load()).eras.get(tenant, 0), *(each.era for each in held)]
+    outcome = add_entry(store, entry := erasure(tenant, number_after(eras)))
+    own_log.add([entry])  # this machine's ranks bring it to the other nodes
+    unwiped = await_wipes(outcome, entry, PATIENCE_S)
+    done, nodes = (
+        len(outcome.confirmed) - len(unwiped),
+        len(outcome.confirmed + outcome.unconfirmed),
+    )
+    print(f"erased {name!r} on {done} of {nodes} nodes")
+    if done and not any(each.blocks or each.disk_bytes for each in held):
+        print("they held no block of that name")
+    for node in outcome.drained:
+        say(f"kvpact erase: {node} was drained, and is out of reach. Destroy its files")
+    return outcome.unconfirmed + unwiped
+
+
+def _erase_on_valkey(
+    store: "ValkeyStore", name: str, tenant: bytes, own_log: "LogFile"
+) -> list[ConnectionError]:
+    from kvpact.backends.valkey.retire import erase, latest_era
+    from kvpact.cli.tenants import number_after
+    from kvpact.protocol.revocations import Log, erasure
+
+    era = number_after([Log(own_log.load()).eras.get(tenant, 0), latest_era(store, tenant)])
+    outcomes = erase(store, tenant, era)
+    own_log.add([erasure(tenant, era)])
+    print(f"erased {name!r} on {outcomes.count(None)} of {len(outcomes)} nodes")
+    say(
+        "kvpact erase: Valkey has deleted the blocks, but cannot overwrite their bytes. Those stay "
+        "in its free memory, and in its RDB and AOF files until it rewrites them"
+    )
+    return list(filter(None, outcomes))

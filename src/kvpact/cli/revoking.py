@@ -1,0 +1,83 @@
+"""Adds an entry to the log of a store of nodes, and waits for them to overwrite what it names."""
+
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from kvpact.backends.placement import FixedList
+from kvpact.cluster.map.storemap import names
+from kvpact.cluster.operator.admin import Admin, described
+from kvpact.cluster.operator.confirmations import who_must_confirm
+from kvpact.net.query import ask_nodes
+from kvpact.protocol.messages import Answer, AskStats, AskWiped, NodeStats, Revoke, Wiped
+from kvpact.protocol.revocations import store_id
+from kvpact.store_option.locator import EtcdStore, FixedStore
+from kvpact.timing import HEARTBEAT_S, VERDICT_S
+
+TIMEOUT_S = 5.0
+
+
+class Outcome(NamedTuple):
+    store_id: bytes
+    confirmed: list[str]  # the addresses of the nodes that have saved the entry
+    unconfirmed: list[ConnectionError]
+    drained: Sequence[str] = ()  # nodes that have left the store, with their files
+
+
+def add_entry(store: FixedStore | EtcdStore, entry: bytes) -> Outcome:
+    if isinstance(store, FixedStore):
+        return _add_in_list(store, entry)
+    unconfirmed = (admin := Admin(store)).revoke(entry)
+    volumes = who_must_confirm(snapshot := admin.snapshot())
+    silent = {str(error).partition(": ")[0] for error in unconfirmed}
+    confirmed = [volume.address for volume in volumes if described(volume) not in silent]
+    drained = snapshot.map.drained if snapshot.map else ()
+    left = [described(volume) for volume in drained if volume.name not in names(volumes)]
+    return Outcome(admin.store_id, confirmed, unconfirmed, left)
+
+
+def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[ConnectionError]:
+    """Returns why some of the nodes that confirmed the entry have not overwritten its writes. It
+    gives up on one that has got no further for `patience_s`."""
+    seen: dict[str, tuple[int | None, float]] = dict.fromkeys(outcome.confirmed, (None, 0))
+    failures = []
+    while nodes := list(seen):
+        answers = ask_nodes(nodes, AskWiped(1, entry), None, TIMEOUT_S, outcome.store_id)
+        for node, answer in zip(nodes, answers, strict=True):
+            progress, since_s = seen.pop(node)
+            if isinstance(answer, ConnectionError):
+                failures.append(answer)
+            elif isinstance(answer, Wiped) and not answer.is_done:
+                since_s = since_s if answer.progress == progress else time.monotonic()
+                if time.monotonic() - since_s < patience_s:
+                    seen[node] = answer.progress, since_s
+                else:
+                    why = answer.trouble or "it is still syncing its files"
+                    failures.append(ConnectionError(f"{node}: {why}"))
+        time.sleep(HEARTBEAT_S * bool(seen))
+    return failures
+
+
+def _add_in_list(store: FixedStore, entry: bytes) -> Outcome:
+    outcome = Outcome(store_id(FixedList(store.nodes).scope), [], [])
+    answers = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, outcome.store_id)
+    for node, answer in zip(store.nodes, answers, strict=True):
+        if isinstance(answer, ConnectionError):
+            outcome.unconfirmed.append(answer)
+        elif isinstance(answer, Answer) and answer.codes:
+            why = f"it could not save the revocation; {_why(node, outcome.store_id)}"
+            outcome.unconfirmed.append(ConnectionError(f"{node}: {why}"))
+        else:
+            outcome.confirmed.append(node)
+    return outcome
+
+
+def _why(node: str, greeting: bytes) -> str:
+    for wait_s in (0, VERDICT_S):  # a node takes that long to call a write hung
+        time.sleep(wait_s)
+        (stats,) = ask_nodes([node], AskStats(0), None, TIMEOUT_S, greeting)
+        if not (isinstance(stats, NodeStats) and stats.drives):
+            break
+        if stats.disk_trouble:
+            return stats.disk_trouble
+    return "see its log"
