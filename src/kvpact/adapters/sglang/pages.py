@@ -12,6 +12,7 @@ differ in one later call, which fails.
 import time
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from kvpact import Completion, Executor, Submission

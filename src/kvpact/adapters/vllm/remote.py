@@ -1,8 +1,8 @@
 """A prompt that one server computes and another decodes. docs/prefill-decode.md has the outline.
 
 The store retains the prompt's blocks for `prefill_retain_s`, and each server renews that for as
-long as the request waits in it. So the blocks stay until they are read, however long the queues are,
-and a request that never reaches its decoder holds no room for long.
+long as the request waits in it. So the blocks stay until they are read, however long the queues
+are, and a request that never reaches its decoder holds no room for long.
 """
 
 import time
