@@ -14,6 +14,7 @@ from kvpact.backends.task import CLAIM, GET, OFFER, PUT, Task
 from kvpact.executor.transfer import transfers
 from kvpact.health.tracker import Healed, Tracker
 from kvpact.ipc.table import Table
+from kvpact.keys.chains import Groups
 from kvpact.protocol import codes
 from kvpact.protocol.messages import LogPage, Offload
 from kvpact.protocol.revocations import Log
@@ -46,6 +47,7 @@ class Backend:
     def __init__(self, nodes, grants_turns, context):
         self.grants_turns = grants_turns
         self.nodes = self.owners = list(nodes)
+        self.groups, self.racks = Groups(len(self.nodes), 1), {}
         self.sent, self.settled = [], []
         self.models, self._context = nodes, context
 

@@ -109,7 +109,7 @@ class Store:
 
 class Backend:
     obstacle, scope, grants_turns, settles_by_id = "", "", True, False
-    groups, has_absent = Groups(RANGES, 1), False
+    groups, has_absent, racks_since = Groups(RANGES, 1), False, 0
 
     def __init__(self, store, context):
         self.store, self.listener, self.maps, self.clients = store, context.listener, self, {}

@@ -15,8 +15,9 @@ Such a position is a *boundary*. A walk can begin at one, and needs nothing that
 """
 
 import struct
+from array import array
 from collections.abc import Iterator, Sequence
-from functools import cache
+from functools import cache, lru_cache
 from hashlib import blake2b
 from typing import TypeVar
 
@@ -38,10 +39,14 @@ _Node = TypeVar("_Node")
 
 class Groups(Struct, array_like=True, gc=False, frozen=True):
     """How a store's nodes form groups. Members lie evenly spaced in the table of owners, so with 48
-    nodes there are twelve groups, and node 0 is always with 12, 24 and 36."""
+    nodes there are twelve groups, and node 0 is always with 12, 24 and 36.
+
+    A map gives such entries to the nodes of one rack. The table of a fixed list cannot change, so
+    if that has racks, members lie evenly spaced among the entries of their own rack."""
 
     entries: int  # of the table; if it can grow, the fewest that it may have
     width: int
+    racks: bytes = b""  # of a fixed list. array("H"): the number of each entry's
 
     @property
     def run_blocks(self) -> int:
@@ -49,6 +54,8 @@ class Groups(Struct, array_like=True, gc=False, frozen=True):
 
     def lanes(self, home: int) -> tuple[int, ...]:
         """A place for each lane of a run. The first is the home itself."""
+        if self.racks:
+            return self._lanes_in_rack(home)
         entries, steps = self.entries, _lane_steps(self)
         if (first := home - home % entries) + entries > PLACES:
             return tuple([self.shifted(home, step) for step in steps])
@@ -59,6 +66,39 @@ class Groups(Struct, array_like=True, gc=False, frozen=True):
         entry = place % self.entries
         moved = place - entry + (entry + entries) % self.entries
         return moved if moved < PLACES else moved - self.entries
+
+    def homes(self, head: bytes) -> list[int]:
+        """If each entry has a node of its own. They are in different racks, if there are such."""
+        if self.racks and len(apart := homes(head, memoryview(self.racks).cast("H"))) > 1:
+            return apart
+        return homes(head, range(self.entries))
+
+    def _lanes_in_rack(self, home: int) -> tuple[int, ...]:
+        entry, turn = home % self.entries, self.width * self.entries
+        places = [home - entry + offset for offset in _offsets_in_racks(self)[entry]]
+        return tuple([place if place < PLACES else place - turn for place in places])
+
+
+@lru_cache(64)
+def _offsets_in_racks(groups: Groups) -> dict[int, list[int]]:
+    """For each entry, those of its lanes. One that racks have changed is in a later round of the
+    table, so that no two lanes share a place, even if they share a node."""
+    by_rack: dict[int, list[int]] = {}
+    for entry, rack in enumerate(array("H", groups.racks)):
+        by_rack.setdefault(rack, []).append(entry)
+    offsets: dict[int, list[int]] = {entry: [] for entry in range(groups.entries)}
+    for mates in by_rack.values():
+        for at, entry in enumerate(mates):
+            for lane, step in enumerate(_lane_steps(groups)):
+                mate = mates[(at + _mate_step(lane, len(mates), groups.width)) % len(mates)]
+                is_changed = mate != (entry + step) % groups.entries
+                offsets[entry].append(mate + is_changed * lane * groups.entries)
+    return offsets
+
+
+def _mate_step(lane: int, nodes: int, width: int) -> int:
+    """In a rack of under four nodes they take turns, so that a short run has several too."""
+    return lane * max(nodes, width) // width
 
 
 @cache
@@ -104,7 +144,7 @@ class Tail(Struct, array_like=True, gc=False):
         groups = self.groups
         if not self.away:
             return groups.lanes(next(candidates(head)))
-        both = [groups.lanes(home) for home in homes(head, range(groups.entries))]
+        both = [groups.lanes(home) for home in groups.homes(head)]
         return tuple(
             other if own % groups.entries in self.away else own
             for own, other in zip(both[0], both[-1], strict=True)

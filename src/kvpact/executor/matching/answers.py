@@ -119,6 +119,7 @@ class Answers:
 
     def __init__(self, store: Store, hashes: list[bytes], after: Tail | None) -> None:
         self.store, self.groups, self.hashes, self.after = store, store.groups, hashes, after
+        self._past = store.past_homes  # that go with these groups
         self.questions: list[Question] = []
         self.first_boundary = after.overhang if after else 0
         self.start = after.overhang + after.offset if after else 0  # of the match's own blocks
@@ -145,7 +146,7 @@ class Answers:
     def homes(self, head: int) -> list[tuple[int, ...]]:
         """Each home of the run, as the places of its lanes."""
         if head not in self._homes:
-            past, head_hash = self.store.past_homes, self.hashes[head]
+            past, head_hash = self._past, self.hashes[head]
             now, once = past.homes(head_hash) if past else (homes(head_hash, self.store.owners), [])
             self._homes[head] = list(map(self.groups.lanes, now))
             self._former_homes[head] = list(map(self.groups.lanes, once))
@@ -155,14 +156,16 @@ class Answers:
         """Also those that the run may have had under an earlier map. They get no new blocks."""
         return self.homes(head) + self._former_homes[head]
 
-    def deep_homes(self, head: int) -> list[tuple[int, ...]]:
-        """More of those, which are seldom used."""
-        past = self.store.past_homes
-        return list(map(self.groups.lanes, past.deep_homes(self.hashes[head]) if past else ()))
+    def deep_homes(self, head: int, lane: int) -> list[tuple[int, ...]]:
+        """More of those, which are seldom used. Each has that lane at a place of its own."""
+        if not ((past := self.store.past_homes) and (deep := past.deep_lanes(self.hashes[head]))):
+            return []
+        asked = [home[lane] for home in self.homes_to_ask(head)]
+        return list({home[lane]: home for home in deep if home[lane] not in asked}.values())
 
     def is_former(self, question: Question) -> bool:
-        former = self._former_homes[question.head]
-        return not question.spare and question.home in map(itemgetter(0), former)
+        present = map(itemgetter(question.lane), self.homes(question.head))
+        return not question.spare and question.place not in present
 
     def heads(self) -> list[int]:
         """Where runs are known to be able to begin."""

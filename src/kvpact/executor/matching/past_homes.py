@@ -3,19 +3,25 @@
 A run's second home is its first candidate on another node than the first home, and so depends on
 the map. A block never changes its place, so a walk also asks each candidate that can have been the
 second home under an earlier map, as far as the ranges that have kept their owner since can tell.
+
+If those two homes are in one rack, the first one's *opposite* takes the second's place. Earlier
+writers may have chosen either, so a walk asks the other one too for its first missing block.
 """
 
 from bisect import bisect
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from math import ceil, log
 
 from kvpact.keys.chains import Groups, candidates, homes, owner
+from kvpact.keys.racks import opposite
 
 RUNS_A_LONE_HOME = 100  # at most one in so many runs has no second home ...
 MAX_DEPTH = 5  # ... but in a store of two nodes, one in 32
 
 
 class PastHomes:
+    has_racks = False
+
     def __init__(self, owners: Sequence[str], since: Sequence[int], groups: Groups) -> None:
         """`since` has, for each entry of `owners`, the version of the map that assigned it."""
         self.owners = owners
@@ -37,6 +43,10 @@ class PastHomes:
             return []
         current, former = self.homes(head)
         return [p for p in self._homes(head, MAX_DEPTH)[1] if p not in current + former]
+
+    def deep_lanes(self, head: bytes) -> list[tuple[int, ...]]:
+        """The places of their lanes."""
+        return list(map(self._groups.lanes, self.deep_homes(head)))
 
     def _homes(self, head: bytes, any_age_to: int) -> tuple[list[int], list[int]]:
         """Blocks follow their range, and so may be of any age. Beyond the depth `any_age_to`, only
@@ -63,6 +73,60 @@ class PastHomes:
         return min(ceil(log(RUNS_A_LONE_HOME, nodes)), MAX_DEPTH)
 
 
+class HomesInRacks(PastHomes):
+    """For a map that has racks, or had."""
+
+    def __init__(
+        self,
+        owners: Sequence[str],
+        since: Sequence[int],
+        groups: Groups,
+        racks: Mapping[str, str],
+        racks_since: int,
+    ) -> None:
+        """`racks` is by node. None has changed its own after the version `racks_since`."""
+        super().__init__(owners, since, groups)
+        self.has_racks = len(set(racks.values())) > 1
+        self._racks, self._racks_since = racks, racks_since
+
+    def homes(self, head: bytes) -> tuple[list[int], list[int]]:
+        current, former = super().homes(head)
+        rack = self._rack(first := current[0])
+        if self._rack(current[-1]) == rack != self._rack(opposite(first)):
+            return [first, opposite(first)], former
+        return current, former
+
+    def deep_homes(self, head: bytes) -> list[int]:
+        plain, deep = super().homes(head)[0], super().deep_homes(head)
+        first, second, *_ = candidates(head)
+        versions = owner(self._since, first), owner(self._since, second), self._racks_since
+        if max(versions) == 1 and self._rack(first) != self._rack(second):
+            return deep
+        asked = set[int]().union(*self.homes(head))
+        return [p for p in dict.fromkeys([*deep, *plain, opposite(first)]) if p not in asked]
+
+    def _rack(self, place: int) -> str | None:
+        return self._racks.get(owner(self.owners, place))
+
+
+class ListedHomes(PastHomes):
+    """For a fixed list that has racks, or had. No place changes its node there, but homes and lanes
+    depend on the racks."""
+
+    def __init__(self, owners: Sequence[str], history: Sequence[Groups]) -> None:
+        """`history` has each way in which the nodes have formed groups. The present one is last."""
+        self.owners, self.history, self._groups = owners, history, history[-1]
+        self.has_racks = bool(self._groups.racks)
+        self._all = list(dict.fromkeys(history))
+
+    def homes(self, head: bytes) -> tuple[list[int], list[int]]:
+        return self._groups.homes(head), []
+
+    def deep_lanes(self, head: bytes) -> list[tuple[int, ...]]:
+        """The present ones too, for a walk that began before its executor knew of them."""
+        return [groups.lanes(home) for groups in self._all for home in groups.homes(head)]
+
+
 class FixedHomes(PastHomes):
     """For a store that moves places between its nodes and keeps no history: a Valkey cluster.
 
@@ -79,5 +143,5 @@ class FixedHomes(PastHomes):
         chosen = homes(head, self.owners)
         return (chosen, []) if second in chosen else ([first], [second, *chosen[1:]])
 
-    def deep_homes(self, head: bytes) -> list[int]:
+    def deep_lanes(self, head: bytes) -> list[tuple[int, ...]]:
         return []

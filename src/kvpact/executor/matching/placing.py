@@ -207,7 +207,9 @@ def _choose_lanes(homes: "list[list[_Lane]]") -> tuple[int, ...]:
 def _is_small(answers: Answers) -> bool:
     """Whether one long run would be too much for a group. In a store with too few nodes for two
     groups, a few such runs overload the nodes that their groups share. And on a small node, one
-    pushes out much that was worth keeping."""
+    pushes out much that was worth keeping. But homes in two racks would double its risk."""
+    if (past := answers.store.past_homes) and past.has_racks:
+        return False
     width, nodes = answers.groups.width, answers.store.node_count
     capacities = [q.reach.capacity_blocks for q in answers.questions if q.reach]
     small_nodes = 0 < max(capacities, default=0) < SMALL_NODE_LANES * LANE_BLOCKS

@@ -209,7 +209,8 @@ class Walk:
         if not self._awaited():
             self._guess_heads()
             if self._store.past_homes and answers.hits < len(self._hashes):
-                self._ask_deep_homes(answers.hits)
+                for missing in sorted({answers.unbroken, answers.hits}):
+                    self._ask_deep_homes(missing)
             if self._store.stops_at_gaps:
                 self._ask_past_gap(answers.hits)
 
@@ -243,7 +244,7 @@ class Walk:
             lane = (hits - head) // PIECE_BLOCKS % self._width
             if (head, lane) not in self._deep_asked and hits < answers.boundary_after(head):
                 self._deep_asked.add((head, lane))
-                if homes := answers.deep_homes(head):
+                if homes := answers.deep_homes(head, lane):
                     spans = self._spans(head, len(self._hashes))
                     self._ask_lanes(head, homes, spans, range(lane, lane + 1), spare=False)
 

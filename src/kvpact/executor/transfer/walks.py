@@ -7,14 +7,15 @@ from math import inf
 from msgspec import Struct, field
 
 from kvpact.backends.task import WALK, Batch, Task
-from kvpact.executor.matching.past_homes import FixedHomes, PastHomes
+from kvpact.executor.matching.past_homes import FixedHomes, HomesInRacks, ListedHomes, PastHomes
+from kvpact.executor.transfer.listed_racks import ListedRacks
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
 from kvpact.keys.chains import Groups, owner
 from kvpact.protocol.messages import HELD, Identify, Reach
 from kvpact.protocol.terms import Terms
 
-MAX_AWAY = 8  # nodes that a match names to its scheduler
+MAX_AWAY = 128  # nodes that a match names to its scheduler: a few racks
 
 Answered = Callable[[Reach | None], None]
 
@@ -41,6 +42,12 @@ class Walks:
         self._by_batch: dict[Batch, _Question] = {}
         self._awaiting_map: dict[_Question, int] = {}  # with the version
         self._past_homes: PastHomes | None = None
+        self._listed: ListedRacks | None = None
+        backend, exchange = nodes.backend, nodes.revocations
+        if backend.grants_turns and not backend.maps:
+            means = exchange.log, exchange.learn, nodes.greet
+            self._listed = ListedRacks(backend.nodes, backend.groups, backend.racks, *means)
+            nodes.on_link = self._listed.linked
 
     @property
     def idle(self) -> bool:
@@ -56,14 +63,21 @@ class Walks:
 
     @property
     def groups(self) -> Groups:
-        return self._backend.groups
+        return self._listed.history[-1] if self._listed else self._backend.groups
 
     @property
     def past_homes(self) -> PastHomes | None:
         maps, known = self._backend.maps, self._past_homes
+        if self._listed and len(history := self._listed.history) > 1:
+            if not (isinstance(known, ListedHomes) and known.history is history):
+                self._past_homes = ListedHomes(self.owners, history)
+            return self._past_homes
         if known and known.owners is self.owners:
             return known
-        if maps:
+        if maps and maps.racks_since:
+            racks = self._backend.racks, maps.racks_since
+            self._past_homes = HomesInRacks(self.owners, maps.since, self.groups, *racks)
+        elif maps:
             self._past_homes = PastHomes(self.owners, maps.since, self.groups)
         elif self._backend.can_reshard:
             self._past_homes = FixedHomes(self.owners)
