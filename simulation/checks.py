@@ -243,7 +243,7 @@ class Checks:
         fault_s = max(
             self._able_since_s[rank], self.last_fault_s[rank.replica], self.throttled_until_s
         )
-        waited_s = until_s - max(fault_s, _due_s(call))
+        waited_s = until_s - max(fault_s, _due_s(call) + call.operation.wait_s)
         self._history.longest_wait_s = max(self._history.longest_wait_s, waited_s)
         if waited_s > COMPLETION_BOUND_S:
             self.fail(

@@ -41,6 +41,7 @@ class Operation:
     keys: tuple[bytes, ...]
     label: int | str | None = None
     deadline_s: float | None = None
+    wait_s: float = 0.0
     # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
     # that covers the blocks before the first.
     chain: tuple[bytes, ...] = ()

@@ -241,7 +241,7 @@ class Rank:
         if operation.kind is Kind.LOOKUP:
             arguments = arguments[:2]
         elif operation.kind is Kind.MATCH:
-            arguments, options = arguments[:2], {"after": after}
+            arguments, options = arguments[:2], {"after": after, "wait_s": operation.wait_s}
         elif operation.kind is Kind.OFFLOAD:
             size = self.slots.pool.slice_bytes
             for position, slot in enumerate(slots):

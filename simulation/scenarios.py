@@ -21,6 +21,7 @@ from simulation.rollbacks import rollbacks
 from simulation.starved import starved
 from simulation.success import BLOCKS_A_DRIVE
 from simulation.two_writes import two_writes, written_between_reads
+from simulation.waits import waits
 from simulation.workload import SharedKeys, Traffic
 from simulation.world import RECOVERY_BOUND_S, Setup, running
 
@@ -156,6 +157,7 @@ SCENARIOS = {
     written_between_reads: 0,
     repeats: 0,
     repeated_prompts: 0,
+    waits: 0,
 }
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 

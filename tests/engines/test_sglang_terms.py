@@ -1,0 +1,93 @@
+"""A tenant, retention, expiry and copies, for a whole server and for one request."""
+
+import time
+from array import array
+from functools import partial
+
+import pytest
+import torch
+from engines import sglang_rig as rig
+from sglang.srt.managers.req_types import FINISH_LENGTH
+from sglang.srt.mem_cache.pool_host import mha
+
+from kvpact.adapters.terms import salt_for
+
+PAGES = 20
+ACME, BOLT = {"kvpact_tenant": "acme"}, {"kvpact_tenant": "bolt"}
+COLD, LOCAL, STORED = (0, 0), (PAGES, 0), (0, PAGES)
+
+
+class Rank(rig.Rank):
+    def launch(self, *arguments, **settings):
+        """SGLang has no kernel that copies pages on a CPU, and their bytes do not matter here."""
+        mha.transfer_kv_direct = lambda **_: None
+        torch.cpu.Stream.synchronize = torch.cpu.Event.elapsed_time = lambda *_: 1.0
+        copying = {"hicache_io_backend": "direct", "hicache_mem_layout": "layer_first"}
+        super().launch(*arguments, hicache_write_policy="write_through", **copying, **settings)
+
+    def find(self, prompt, arguments=None, **fields):
+        """A request's pages in SGLang's own tree, and else those in the store."""
+        req, key = self._request(prompt, arguments, fields)
+        if local := self.tree.match_prefix(rig.MatchPrefixParams(key=key)).device_prefix_len:
+            return local // rig.PAGE_TOKENS, 0
+        self.controller.prefetch(req.cache_request_handle, key, None, [])
+        operation = self.controller.prefetch_hit_queue.get(timeout=rig.REPLY_TIMEOUT_S)
+        if not operation.storage_hit_count:
+            return COLD
+        operation.host_indices = self.host.alloc(operation.storage_hit_count)
+        return 0, self._read(operation)
+
+    def serve(self, prompt, arguments=None, **fields):
+        """A request's pages enter the tree as two nodes, it ends, and the tree backs them up."""
+        req, key = self._request(prompt, arguments, fields)
+        values = self.device_pages.alloc(len(key))
+        for length in (3 * rig.PAGE_TOKENS, len(key)):
+            self.tree.insert(rig.InsertParams(key=key[:length], value=values[:length]))
+        req.finished_reason = FINISH_LENGTH(1)
+        with rig.patch.object(self.tree, "disable", True):
+            self.tree._checkpoint_into_tree(req, up_to=len(key))
+        while self.tree.transfers_in_flight():
+            self.tree.check_hicache_events()
+            time.sleep(0.005)
+
+    def _request(self, prompt, arguments, fields):
+        tokens, rid = array("q", rig._tokens(prompt, PAGES)), f"request {next(self._requests)}"
+        req = rig.Req(rid, "", tokens, rig.SamplingParams(custom_params=arguments), **fields)
+        req.init_next_round_input()
+        return req, rig.RadixKey.from_req(req, tokens, is_bigram=False)
+
+
+@pytest.fixture
+def server(cluster, store):
+    def server(mode="cache", **extra):
+        launch = partial(rig.Replica, cluster.store, ranks=2, rank_class=Rank, extra=extra)
+        return cluster.enter_context(launch(hicache_host_memory_mode=mode))
+
+    return server
+
+
+def found(server, *request, **fields):
+    (pages,) = set(server.find(*request, **fields))
+    return pages
+
+
+@pytest.mark.parametrize("mode", ["cache", "buffer_only"])
+def test_tenants_share_nothing_through_the_store_or_through_sglangs_own_cache(server, mode):
+    first, second, own = server(mode), server(mode), server(mode, tenant="acme")
+    first.serve(1, ACME), first.serve(2, BOLT)
+    assert (found(first, 1, ACME), found(second, 1, ACME), found(own, 1)) == (LOCAL, STORED, STORED)
+    for each in (first, second):
+        assert found(each, 1, BOLT) == found(each, 1) == COLD
+        assert found(each, 1, extra_key=salt_for("acme", None)) == COLD
+    assert found(own, 2, BOLT) == COLD
+
+
+def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(server, store):
+    first = server()
+    first.serve(1)
+    for arguments in ({"kvpact_tenant": 7}, {"kvpact_retain_s": -1}, {"kvpact_tennant": "acme"}):
+        first.serve(2, arguments)
+        assert found(first, 1, arguments) == found(first, 2, arguments) == found(first, 2) == COLD
+    assert store.stats().blocks == PAGES
+    first.serve(3, extra_key="kvpact:[")
+    assert store.stats().blocks == 2 * PAGES
