@@ -98,16 +98,12 @@ def read_recipe(text: str | bytes) -> Recipe:
 
 
 class Publisher:
-    """Tells routers a server's recipe whenever it changes: in the log, and in a file if given."""
+    """Tells routers a server's recipe: in the log, and in a file if it is given one."""
 
     def __init__(self, path: str | None, log: logging.Logger) -> None:
         self._path, self._log = path, log
-        self._last: Recipe | None = None
 
     def publish(self, recipe: Recipe) -> None:
-        if recipe == self._last:
-            return
-        self._last = recipe
         self._log.info("kvpact: the recipe for routers is %s", json.encode(recipe).decode())
         try:
             if self._path:

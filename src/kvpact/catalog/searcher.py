@@ -13,7 +13,8 @@ from kvpact.net.tcp import TcpNetwork
 class Searcher:
     def __init__(self, store: str, secret: bytes) -> None:
         self._loop = loop = Loop()
-        self._searches = Searches(TcpNetwork(loop, Pump(loop, 1), secret), store)
+        self._pump = Pump(loop, 1)
+        self._searches = Searches(TcpNetwork(loop, self._pump, secret), store)
         self._closing = threading.RLock()  # so that no question comes after the loop's last turn
         self._is_closed = self._has_ended = False
         self._thread = threading.Thread(target=self._run, name="kvpact catalog", daemon=True)
@@ -51,4 +52,5 @@ class Searcher:
         while not self._has_ended:
             self._loop.run_once(self._searches.turn())
         self._searches.close()
+        self._pump.close()
         self._loop.close()

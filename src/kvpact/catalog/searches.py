@@ -54,6 +54,7 @@ class Searches:
         self.obstacle = "the store has not answered yet"  # or why most of it does not
         self._loop, self._tick_s = network.loop, 0.0
         self._tracker, self._prompts = Tracker(), Prompts()
+        self._has_opened = False  # until then it may not know where blocks lie
         self._open: dict[_Search, None] = {}
         opener, name = partial(open_backend, store), network.rng.getrandbits(56)
         self._nodes = Nodes(opener, (0,), network, 1, name, None, self, self._note_health)
@@ -85,6 +86,10 @@ class Searches:
         nodes.tick(alone=False, owes_unsent=False)
         self._tracker.keep_only(nodes.members)
         nodes.see(self._tracker.view(now))
+        if nodes.changed or not self._has_opened:
+            nodes.changed, self.obstacle = False, _obstacle(nodes)
+            has_tried_all = all(trouble.cause for trouble in nodes.troubles().values())
+            self._has_opened |= bool(nodes.members) and (has_tried_all or not self.obstacle)
         for walks in self._walks:
             walks.tick()
         for search in list(self._open):
@@ -94,11 +99,9 @@ class Searches:
                 search.walk.tick(now)
             else:
                 self._begin(search)
-        if nodes.changed or not nodes.members:
-            nodes.changed, self.obstacle = False, _obstacle(nodes)
 
     def _begin(self, search: _Search) -> None:
-        if self._nodes.backend.owners:
+        if self._has_opened and self._nodes.backend.owners:
             identity, tenant, hashes, prefetches, _ = search.question
             chain = name_chain(identity, tenant, bytes(map(len, hashes)), b"".join(hashes))
             walked, terms = partial(self._walked, search), Terms(tenant, is_peek=True)

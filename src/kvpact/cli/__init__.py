@@ -16,6 +16,7 @@ COMMANDS = (
     "retire",
     "erase",
     "quota",
+    "upgrade",
     "gateway",
     "bench",
     "check",

@@ -20,7 +20,16 @@ HEADINGS = (
     *("NODE", "HEALTH", "SHARE", "FILL", "CAPACITY", "BLOCKS", "IN/S", "OUT/S"),
     *("STORED/S", "HITS/S", "MISSES/S", "ONCE HELD", "EVICTED/S", "EVICTION AGE", "UP"),
 )
-LOAD_HEADINGS = ("NODE", "BUSY IN", "BUSY OUT", "WAIT IN", "WAIT OUT", "SHED/S", "STALLED")
+LOAD_HEADINGS = (
+    "NODE",
+    "BUSY IN",
+    "BUSY OUT",
+    "WAIT IN",
+    "WAIT OUT",
+    "SHED/S",
+    "STALLED",
+    "RELEASE",
+)
 DISK_HEADINGS = (
     *("NODE", "DRIVES", "FILL", "CAPACITY", "BLOCKS", "HITS/S", "READ/S", "WRITTEN/S"),
     *("SKIPPED/S", "WRITES/DAY", "WEAR", "BUDGET LEFT"),
@@ -147,6 +156,8 @@ def _explained(difference: "Difference") -> list[str]:
 
 
 def _table(status: "StoreStatus") -> str:
+    from kvpact.cli.releases import describe_releases
+
     lines = aligned([HEADINGS, *map(_row, status.nodes)], left=2)
     if loads := [_load_row(node) for node in status.nodes if node.stats]:
         lines += ["", *aligned([LOAD_HEADINGS, *loads], left=1)]
@@ -154,7 +165,7 @@ def _table(status: "StoreStatus") -> str:
         lines += ["", *aligned([DISK_HEADINGS, *map(_disk_row, tiered)], left=1)]
     down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
     drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
-    lines += ["", *down, *drained, _summary(status)]
+    lines += ["", *down, *drained, *describe_releases(status.nodes), _summary(status)]
     if ratios := status.hit_ratios:
         lines.append(
             "memory's "
@@ -197,7 +208,7 @@ def _load_row(node: "NodeStatus") -> Sequence[str]:
     busy = [f"{min(rates[f'busy_{way}_s'], 1):.0%}" if rates else "-" for way in ("in", "out")]
     waits = [f"{1000 * (stats[f'wait_{way}_s'] or 0):,.0f} ms" for way in ("in", "out")]
     shed = f"{rates['shed_in'] + rates['shed_out']:,.1f}" if rates else "-"
-    return [node.address, *busy, *waits, shed, f"{stats['stalled_share']:.0%}"]
+    return [node.address, *busy, *waits, shed, f"{stats['stalled_share']:.0%}", node.release or ""]
 
 
 def _disk_row(node: "NodeStatus") -> Sequence[str]:

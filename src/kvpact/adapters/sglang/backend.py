@@ -20,8 +20,9 @@ from sglang.srt.mem_cache.hicache_storage import (
 )
 from sglang.srt.runtime_context import get_parallel
 
-from kvpact import Executor, GenerationError, HostPool
+from kvpact import Executor, GenerationError, HostPool, ReplicaError
 from kvpact.adapters.deadlines import ANSWER_S, Deadlines
+from kvpact.adapters.recipes import Publisher, SglangRecipe
 from kvpact.adapters.sglang import config, hooks, identity, pool
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
@@ -58,6 +59,8 @@ class KvpactStorage(HiCacheStorage):
         self._terms = watch_requests()
         self._terms.of_server = EngineTerms(**self._options.as_arguments())
         self._deadlines = Deadlines(self._options.deadline_margin_s)
+        self._publisher = Publisher(self._options.recipe_file, log)
+        self._published: Version | None = None
         self._switching = threading.Lock()
         self._executor: Executor | None = None
         self._pool: HostPool | None = None
@@ -193,12 +196,21 @@ class KvpactStorage(HiCacheStorage):
                 # it means the weights that it meant then.
                 self.executor.switch_generation(version.generation, timeout_s, same_weights=True)
                 self._generation_number = version.number
-            return version.number == self._generation_number
+            if is_current := version.number == self._generation_number:
+                self._publish(version)
+            return is_current
         except TimeoutError as cause:
             log.warning("kvpact will try again to switch generation: %s", cause)
             return False
         finally:
             self._switching.release()
+
+    def _publish(self, version: Version) -> None:
+        if self.executor.rank == 0 and self._published != version == self._weights.current:
+            with contextlib.suppress(ReplicaError):  # the replica has yet to form
+                names = self.executor.identity, version.fingerprint.hex()
+                self._publisher.publish(SglangRecipe(*names, self.mem_pool_host.page_size))
+                self._published = version
 
 
 def _attempt(extra_info: ExtraInfo) -> str:

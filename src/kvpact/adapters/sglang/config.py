@@ -25,6 +25,7 @@ SGLANG_KEYS = frozenset(
 class StorageOptions(EngineTerms, frozen=True):
     store: str
     host: str | None = None
+    recipe_file: str | None = None
     peer_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 1.0
     deadline_margin_s: Margin = DEFAULT_MARGIN_S
     metrics_host: str = "127.0.0.1"

@@ -25,6 +25,7 @@ from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.model import LoadedModel
 from kvpact.adapters.vllm.pages import Pages
 from kvpact.adapters.vllm.planner import Planner
+from kvpact.adapters.vllm.recipe import ServerRecipe
 from kvpact.adapters.vllm.replica import count_equal_ranks, host_for_scheduler, join_replica
 from kvpact.adapters.vllm.settings import check_scheduler, read_settings, refusal
 from kvpact.adapters.vllm.weights import Weights
@@ -80,6 +81,7 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         caches = hooks.LocalCaches(scheduler, on_reset=self._prepare_reset)
         weights = Weights(self._settings.generation, ranks, caches)
         self._planner = Planner(config, self._settings, self._layout, weights, scheduler)
+        self._recipe = ServerRecipe(config, self._layout, self._settings.recipe_file)
         self._weights = weights
 
     def set_xfer_handshake_metadata_pp_aware(self, metadata: object) -> None:
@@ -108,6 +110,8 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
             connector_output.finished_recving = arrived.union(
                 connector_output.finished_recving or ()
             )
+        if report is not None and self._weights is not None:
+            self._recipe.follow(report.identity, self._weights.fingerprint)
         if released := self._planner.take_released():  # only if there is no other connector
             connector_output.finished_sending = released
 

@@ -112,6 +112,15 @@ class ChainLayout:
             for position in range(start, stop)
         ]
 
+    def for_recipe(self) -> dict[str, Any]:
+        """What `VllmRecipe` needs, to give the same `hashes`."""
+        return {
+            "block_tokens": self._hash_tokens,
+            "period_hashes": self.period_tokens // self._hash_tokens,
+            "period_blocks": self._width,
+            "periods_ahead": self._periods_ahead,
+        }
+
     def pages(self, request_id: str, start: int, stop: int) -> list[Page]:
         blocks = self._blocks(request_id, start, stop)
         return [DROPPED if block is None else (group, block.block_id) for group, block in blocks]

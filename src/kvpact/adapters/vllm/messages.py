@@ -133,6 +133,7 @@ class StepReport(KVConnectorWorkerMetadata):
     fingerprints: list[Fingerprint] = field(default_factory=list)
     greetings: list[WorkerGreeting] = field(default_factory=list)  # in each worker's first report
     doubts_weights: bool = False  # a worker saw an update, and could not take a fingerprint yet
+    identity: str = ""  # the executors', if it is new
 
     def aggregate(self, other: "StepReport") -> "StepReport":
         return StepReport(
@@ -140,4 +141,5 @@ class StepReport(KVConnectorWorkerMetadata):
             self.fingerprints + other.fingerprints,
             self.greetings + other.greetings,
             self.doubts_weights or other.doubts_weights,
+            self.identity or other.identity,
         )

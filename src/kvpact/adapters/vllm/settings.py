@@ -31,6 +31,7 @@ class Settings(EngineTerms, frozen=True):
     follow_weight_version: bool = False
     immutable_adapters: bool = False
     harmless: tuple[Name, ...] = ()
+    recipe_file: Name | None = None
     prefill_wait_s: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 10.0
     prefill_retain_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 15.0
 

@@ -4,7 +4,9 @@ Why it is safe: a plan is carried out only if the weights are those that it was 
 been all along. Otherwise its operations are declined, and reloads under way are stopped.
 """
 
-from kvpact import Executor
+from contextlib import suppress
+
+from kvpact import Executor, ReplicaError
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.messages import Fingerprint, StepPlan, StepReport
 from kvpact.adapters.vllm.model import LoadedModel
@@ -24,6 +26,7 @@ class Worker:
         self._update_step = 0  # the first step after the latest update that this rank saw
         self._changed_step = 0  # when the digest last changed
         self._usable = False  # the plan's keys name the weights that we have
+        self._reported_generation = ""  # whose identity the scheduler has
         self.report = StepReport(0)
 
     def begin_step(self, plan: StepPlan, model: LoadedModel) -> None:
@@ -31,6 +34,7 @@ class Worker:
         transfers = self._transfers
         transfers.raise_error()
         self.report, self._greetings = StepReport(plan.step, greetings=self._greetings), []
+        self._report_identity()
         self._updates.hear_other_engines()
         if self._updates.raised:
             transfers.reloads.stop()
@@ -62,6 +66,12 @@ class Worker:
         self._transfers.close()
         self._executor.close()
         self._pages.close()
+
+    def _report_identity(self) -> None:
+        executor = self._executor
+        if executor.rank == 0 and (name := executor.generation) != self._reported_generation:
+            with suppress(ReplicaError):  # the replica has yet to form
+                self.report.identity, self._reported_generation = executor.identity, name
 
     def _check_weights(self, plan: StepPlan, model: LoadedModel, *, saw_update: bool) -> bool:
         """Whether the weights are the ones that the plan was made for, and have been all along."""

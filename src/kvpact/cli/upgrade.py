@@ -1,0 +1,38 @@
+"""`kvpact upgrade`: finish a rolling upgrade, once every node runs this release."""
+
+import argparse
+import sys
+from typing import Any
+
+TIMEOUT_S = 5.0
+
+
+def add_parser(subparsers: Any) -> None:
+    about = "finish an upgrade: turn on this release's format, after which no node can go back"
+    parser = subparsers.add_parser("upgrade", help=about, description=about)
+    parser.add_argument("--store", required=True, help="HOST:PORT,... or etcd://...")
+    parser.add_argument("--force", action="store_true", help="even if some nodes do not answer")
+    parser.set_defaults(run=run)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    from kvpact.cli.revoking import add_entry
+    from kvpact.cli.survey import Survey, parse_own_store
+    from kvpact.protocol.revocations import upgrade_to
+    from kvpact.protocol.version import LEVEL, RELEASE
+
+    nodes = Survey(arguments.store, TIMEOUT_S).look().nodes
+    for node in nodes:
+        if node.stats and (node.stats["level"] or 0) < LEVEL:
+            raise ValueError(f"{node.address} still runs {node.release}; upgrade every node first")
+        if not (node.stats or arguments.force):
+            raise ValueError(
+                f"{node.address} is {node.health}, so its release is unknown; bring it back, or "
+                "give --force"
+            )
+    unconfirmed = add_entry(parse_own_store(arguments.store), upgrade_to(LEVEL)).unconfirmed
+    for error in unconfirmed:
+        print(f"kvpact upgrade: not confirmed by {error}", file=sys.stderr)
+    if not unconfirmed:
+        print(f"the upgrade to {RELEASE} is finished on all {len(nodes)} nodes")
+    return 1 if unconfirmed else 0
