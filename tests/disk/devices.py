@@ -139,11 +139,11 @@ class Mounted:
         (trailer,) = self.drive.read(region, [(entry, [memoryview(data)])])
         return trailer and (trailer, data)
 
-    def has(self, written):
+    def has(self, written, **amendable):
         """False for a miss. Anything else must be the very block."""
         if not (found := self.find(written[0].id, written[0].stamp)):
             return False
         if not (read := self.read(*found)):
             return False
-        assert (found[1]._replace(sector=0), *read) == written
+        assert (found[1]._replace(sector=0, **amendable), *read) == written
         return True

@@ -79,7 +79,9 @@ def test_nonsense_under_right_checks_stays_on_the_drive_and_gives_no_wrong_block
         except ValueError as error:
             assert "belongs to node" in str(error) or "format version" in str(error)
             continue
-        hits += sum(map(again.has, blocks))
+        hits += sum(
+            again.has(each, retained_s=0, pair=0) for each in blocks
+        )  # a note may set these
         again.store([block(9, 30_000)])
         assert again.has(block(9, 30_000))
     assert hits > 150

@@ -6,8 +6,8 @@ import pytest
 from indexes import Disk, complete, drop, held, run_of, served, store, walk
 
 from kvpact.node.eviction.ranking import Ranking
+from kvpact.node.index.costs import SEGMENT_COST_BYTES
 from kvpact.node.index.index import Index
-from kvpact.node.index.published import SEGMENT_COST_BYTES
 from kvpact.node.volume.ledger import Ledger
 from kvpact.protocol import codes
 

@@ -1,7 +1,7 @@
-"""The terms of a stored write that can still change. Pure: no I/O and no clock.
+"""For how long, and how often, a write is kept. Pure: no I/O and no clock.
 
-Each changes in one direction only. So changes merge in any order and any number of times, and a
-copy of the write that has heard of them all has the same terms as the original.
+Its retention and its pair can be *amended*, each in one direction only. So amendments merge in any
+order and any number of times. Its expiry is fixed here, and `expiries.py` shortens it.
 """
 
 from math import inf
@@ -19,12 +19,9 @@ class Keeping(NamedTuple):
     retained_s: float = 0.0  # and not evicted before this
     pair: int = 0  # as in `Terms`
 
-    def merged(self, other: "Keeping") -> "Keeping":
-        return Keeping(
-            min(self.expires_s, other.expires_s),
-            max(self.retained_s, other.retained_s),
-            self.pair or other.pair,
-        )
+    def amended(self, other: "Keeping") -> "Keeping":
+        retained_s = max(self.retained_s, min(other.retained_s, self.expires_s))
+        return Keeping(self.expires_s, retained_s, self.pair or other.pair)
 
     def to_wire(self, clock_s: float) -> "Amendment":
         retain_s = max(self.retained_s - clock_s, 0.0)

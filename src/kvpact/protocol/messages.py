@@ -207,6 +207,7 @@ class Lookup(Tagged, tag=26):
     blocks: Blocks
     patient: bool  # wait a little for the verdict on a block's complete write
     wanted: Stamps = b""  # as in `Get`
+    amendment: Amendment | None = None  # of those writes. A HIT may then be RETAINED
 
 
 class Get(Tagged, tag=2):
@@ -635,6 +636,13 @@ class NodeStats(Struct, tag=11, array_like=True):
     unwiped: int = 0  # erasures and retirements whose writes may not all be overwritten yet
     trials: int = 0
     failed_trials: int = 0  # not counting `quick` ones
+    lapsed: int = 0  # blocks that have left memory because their `expire_s` was over
+    retentions: int = 0  # blocks, each time that it was asked for
+    retentions_refused: int = 0
+    retained_bytes: int = 0
+    retainable_bytes: int = 0
+    disk_retained_bytes: int = 0
+    disk_retainable_bytes: int = 0
 
 
 HIT_RATIOS = {

@@ -22,6 +22,7 @@ from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
 from kvpact.node.disk.seam import Device, Port, Record
 from kvpact.node.memory.arena import Numbers
+from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import NodeStats
 from kvpact.protocol.revocations import Log
 from kvpact.timing import DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
@@ -32,6 +33,7 @@ MOST_FAILURES = 3  # in a row, before that kind of call rests
 UNMARKED_SHARE = (
     0.25  # of the ring. So early a use earns no second round: most of the first is left
 )
+LEAST_RETAINING_CELLS = 16  # a smaller ring has no room to carry retained blocks forward
 TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
 
 _Result = TypeVar("_Result")
@@ -80,10 +82,13 @@ class Bay:
         records: list[Record],
         learn: Callable[[list[Record]], None],
         stats: NodeStats,
+        clock: Callable[[], float],
+        retained_share: float,
     ) -> None:
         """`label` is for a new drive. `records` is the node's whole log, and only grows. `learn`
-        puts a drive's records in force."""
-        self.label, self.index = label, DriveIndex(revoked)
+        puts a drive's records in force. `clock` gives the Unix time."""
+        self.label, self.index = label, DriveIndex(revoked, clock)
+        self._clock, self._retained_share = clock, retained_share
         self.drive: Drive | None = None  # once it is open
         self.is_indexed = False
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
@@ -98,6 +103,7 @@ class Bay:
         self._applying: Iterator[None] | None = None
         self._regions: set[Region] = set()
         self._newest = Region(0, 0, 0)
+        self._overwritten = 0  # the highest number of a region that has gone
         self._saved = 0  # of the records
         self._now = self._read_well_s = 0.0
         self._took_blocks_s = inf  # until its first turn
@@ -144,10 +150,30 @@ class Bay:
         return self._saved < len(self._records) and (self.is_indexed or self.is_starting)
 
     def goes_soon(self, region: Region, coming_bytes: int) -> bool:
-        """Whether it will be among the next two to be overwritten, after so much more."""
+        """Whether it will be among the next two to be overwritten, after so much more, or
+        the ring has passed over it."""
         newest, label = self._newest, self.label
         cells = (region.first - newest.stop) % label.cells - coming_bytes / label.cell_bytes
-        return cells < 2 * (newest.stop - newest.first)
+        return cells < 2 * (newest.stop - newest.first) or region.number < self._overwritten
+
+    def amend(self, region: Region, entry: Entry, keeping: Keeping) -> bool:
+        """False if the block, which has just been found there, cannot be retained as long."""
+        index, is_kept, held = self.index, True, entry.keeping
+        if held.amended(keeping).retained_s > held.retained_s:
+            index.retaining.setdefault(region, {})
+            has_room = held.retained_s > self._clock() or index.room_for(
+                entry.tenant, entry.footprint
+            )
+            is_kept = bool(
+                has_room and self.takes_blocks and self.drive and self.drive.will_keep(region)
+            )
+        index.amend(entry.id, entry.stamp, keeping if is_kept else Keeping(pair=keeping.pair))
+        return is_kept
+
+    def has_saved(self, region: Region, entry: Entry) -> bool:
+        """Whether the block, which has just been found there, and its terms outlast a power cut."""
+        is_committed = self.drive is not None and self.drive.has_committed(region, entry)
+        return is_committed and entry[:2] not in self.index.notes
 
     def forget(self, region: Region, entry: Entry) -> bool:
         """A block that could not be read. False if it has gone, or has moved meanwhile."""
@@ -242,6 +268,12 @@ class Bay:
         if not isinstance(outcome, Exception):
             self._learn(outcome[2])
             self._device, self.drive, self.label = outcome[0], outcome[1], outcome[1].label
+            self.drive.spared, label = self.index.retaining, self.label
+            self.index.least_cost_bytes = label.cell_bytes // self.drive.cell_entries
+            if label.cells >= LEAST_RETAINING_CELLS:
+                self.index.reserved.limit_bytes = (
+                    label.cells * label.cell_bytes * self._retained_share
+                )
 
     def _apply(self) -> Iterator[None]:
         while self._told:
@@ -254,6 +286,7 @@ class Bay:
                 self.index.last_markable = region.number - UNMARKED_SHARE * regions
             elif entries is None and region in self._regions:
                 self._regions.remove(region)
+                self._overwritten = max(self._overwritten, region.number)
                 self.used_bytes -= size_bytes
             yield from self.index.apply(change)
 
@@ -280,6 +313,10 @@ class Spot(NamedTuple):
     @property
     def is_fork(self) -> bool:
         return self.entry.is_fork
+
+    @property
+    def keeping(self) -> Keeping:
+        return self.entry.keeping
 
 
 def find(

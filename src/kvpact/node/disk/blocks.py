@@ -35,6 +35,10 @@ def blocks_of(
     return blocks
 
 
+def block_of_note(note: Entry) -> Block:
+    return note, Trailer(0.0, 0, 0, bytes(8 * note.ranks), b""), []
+
+
 def _with_terms(entry: Entry, segment: Segment) -> Entry:
     tenant = segment.origin.tenant or entry.padded_tenant
     return entry._replace(padded_tenant=tenant, era=segment.origin.era).kept(segment.keeping)
@@ -50,7 +54,7 @@ def origin_of(entry: Entry, trailer: Trailer) -> Origin:
 def segment_of(
     entries: Sequence[Entry], trailers: Sequence[Trailer], starts: Sequence[int]
 ) -> Segment:
-    """For blocks that have been read, of one origin. All have sizes, or none has."""
+    """For blocks that have been read, of one origin and retention. All have sizes, or none has."""
     segment = Segment(
         origin_of(entries[0], trailers[0]),
         b"".join([entry.id for entry in entries]),
@@ -61,6 +65,6 @@ def segment_of(
     if trailers[0].sizes:
         segment.sizes = array("I", b"".join([trailer.sizes for trailer in trailers]))
         segment.footprints = array("Q", [entry.size for entry in entries])
-    segment.depth = trailers[0].depth
+    segment.depth, segment.retained_s = trailers[0].depth, entries[0].retained_s
     segment.on_disk = segment.from_disk = segment.unserved = True
     return segment

@@ -5,10 +5,15 @@ Why a power cut is safe:
 - A region only grows, so a write never changes a byte that its header counts.
 - Cells are reused only once their headers are void, and that is synced.
 Whatever else happens to the bytes, a read checks them against the entry that it was asked for.
+
+The ring passes over *spared* regions, which the loop may add at any time. The loop first adds one
+and then asks `will_keep`, and the ring first announces its next cells and then looks. So at least
+one of them sees the other.
 """
 
+import errno
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 from functools import partial
 from mmap import MAP_PRIVATE, mmap
@@ -68,16 +73,18 @@ class Drive:
         """It gets the `new` label, and so is empty, unless it has one of that node and capacity."""
         self.written_bytes = 0  # by this process, with all overheads
         self.wear = Wear()  # as it was found, or is to be saved
+        self.spared: Container[Region] = ()
         self._earlier_bytes = 0
         self._device, self._tell = device, tell
         self._regions: dict[int, Region] = {}  # by each of their cells
         self._committed: dict[Region, int] = {}  # where the blocks end that outlast a power cut
         self._last = Region(0, 0, 0)  # the newest
+        self._next = self._last  # as last announced
         self._end: int | None = None  # of its blocks; None if it takes no more
         self._summary = b""  # of those that are committed
         self._pending: list[bytes] = []  # the entries of the others
         self.label = self._take_over(new, keeps_blocks)
-        self._cell_entries = max(
+        self.cell_entries = max(
             self.label.cell_bytes // BYTES_AN_ENTRY, LEAST_ENTRIES // self.label.cells, 1
         )
         self._scan()
@@ -89,6 +96,12 @@ class Drive:
     def has_committed(self, region: Region, entry: Entry) -> bool:
         """It makes no call."""
         return entry.end <= self._committed.get(region, 0)
+
+    def will_keep(self, region: Region) -> bool:
+        """For a region that is spared by now: whether that was in time. It makes no call."""
+        number, first, stop = self._next
+        is_next = number > region.number and first < region.stop and region.first < stop
+        return not is_next and self._regions.get(region.first) == region
 
     def append(self, blocks: Sequence[Block]) -> None:
         """They can be read at once, and outlast a power cut from the next `commit` on."""
@@ -160,7 +173,7 @@ class Drive:
             rows[-1].append((entry, [room[at : (at := at + entry.size)]]))
         blocks: list[Block] = []
         for row in rows:
-            with suppress(OSError):
+            with suppress(*[OSError] * (region not in self.spared)):  # those must be tried again
                 read = zip(row, self.read(region, row), strict=True)
                 blocks += [(entry, trailer, data) for (entry, data), trailer in read if trailer]
         return blocks
@@ -172,7 +185,7 @@ class Drive:
         cells, placed = self._last.stop - self._last.first, []
         first = end = round_up(self._end, blocks[0][0].grain_bytes)
         count = len(self._summary) // ENTRY.size + len(self._pending)
-        for entry, _, data in blocks[: max(cells * self._cell_entries - count, 0)]:
+        for entry, _, data in blocks[: max(cells * self.cell_entries - count, 0)]:
             count, stop = count + 1, end + entry.footprint
             needed = stop + round_up(count * ENTRY.size, PAGE_BYTES)
             if end % entry.grain_bytes or needed > cells * self.label.cell_bytes:
@@ -254,8 +267,8 @@ class Drive:
         wanted = min(
             self.label.cells_for(REGION_BLOCKS * block_bytes), int(cells * MOST_REGION_SHARE)
         )
-        first = self._last.stop if self._last.stop + least <= cells else 0
-        region = Region(self._last.number + 1, first, min(first + max(least, wanted), cells))
+        region = self._next_region(least, max(least, wanted))
+        first = region.first
         # If these cells fail, the next region begins after them.
         self._last, self._end, self._summary = region, None, b""
         void = memoryview(bytes((region.stop - first) * PAGE_BYTES))
@@ -263,6 +276,22 @@ class Drive:
         self._device.sync()
         self._claim(region)
         self._end = 0
+
+    def _next_region(self, least: int, wanted: int) -> Region:
+        """Of so many cells."""
+        cells, first = self.label.cells, self._last.stop
+        for _ in range(cells):
+            first = first if first + least <= cells else 0
+            region = self._next = Region(self._last.number + 1, first, min(first + wanted, cells))
+            spared = [
+                at for at in range(first, region.stop) if self._regions.get(at) in self.spared
+            ]
+            if (stop := min(spared, default=region.stop)) >= first + least:
+                self._next = region._replace(stop=stop)
+                return self._next
+            first = stop + 1
+        self._next = self._last
+        raise OSError(errno.ENOSPC, "retained blocks lie in all its regions")
 
     def _claim(self, region: Region) -> None:
         for cell in range(region.first, region.stop):

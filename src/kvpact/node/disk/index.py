@@ -2,16 +2,20 @@
 
 It keeps the entries packed as the summaries have them, since an object for each would take several
 times the memory. Every search consults the log, so no revoked block is found, whenever either came.
+Likewise it consults the clock.
 """
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import islice
 
 from kvpact.keys.identity import ID_BYTES
-from kvpact.node.disk.layout import ENTRY, HOLDING, WRITE, Change, Entry, Region
+from kvpact.node.disk.layout import ENTRY, HOLDING, NEVER, WRITE, Change, Entry, Region, any_amended
 from kvpact.node.index.published import Holding
+from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory._native import IdTable
+from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.revocations import Log
 
 GROUP_BYTES = 128 * ENTRY.size  # a search goes through one group
@@ -36,11 +40,17 @@ def _ids(entries: bytes) -> list[bytes]:
 
 
 class DriveIndex:
-    def __init__(self, revoked: Log) -> None:
+    def __init__(self, revoked: Log, clock: Callable[[], float] = float) -> None:
         self.blocks = 0  # revoked ones too, since they keep their space
         self.evicted = 0  # blocks, so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
-        self._revoked = revoked
+        self.reserved = Reserved()
+        self.least_cost_bytes = 0  # of a retained block, since a cell holds only so many entries
+        # Those that may have a retained block. The ring passes over these regions.
+        self.retaining: dict[Region, dict[_Group, None]] = {}
+        self.notes: dict[tuple[bytes, int], Entry] = {}  # that the drive has yet to commit
+        self.is_amended = False  # so an entry that was found a while ago may be out of date
+        self._revoked, self._clock = revoked, clock
         self._groups: dict[Region, list[_Group]] = {}
         self.last_markable = 0.0  # of the regions' numbers
         self.marked: dict[Region, dict[_Group, None]] = {}  # those that may have a mark
@@ -57,6 +67,7 @@ class DriveIndex:
                 yield
             self._groups.pop(region, None)
             self.marked.pop(region, None)
+            self.retaining.pop(region, None)
             return
         if are_lost:
             for at in range(0, len(entries), ENTRY.size):
@@ -68,7 +79,10 @@ class DriveIndex:
             if not groups or len(groups[-1].entries) >= GROUP_BYTES:
                 groups.append(_Group(region))
             start = max(stop - GROUP_BYTES + len(groups[-1].entries), 0)
-            self._fill(groups[-1], entries[start:stop])
+            some = entries[start:stop]
+            (self._fill_each if self.is_amended or any_amended(some) else self._fill)(
+                groups[-1], some
+            )
             stop = start
             yield
 
@@ -97,6 +111,10 @@ class DriveIndex:
                     yield at, own.region, entry
                     break
 
+    def all_writes(self, block: bytes) -> list[Entry]:
+        """Revoked ones too."""
+        return [Entry._make(ENTRY.unpack_from(g.entries, at)) for g, at in self._places(block)]
+
     def take_marked(self, region: Region) -> Iterator[tuple[Entry, int]]:
         """Each with its mark, which it loses."""
         for group in filter(self.marked[region].__contains__, self._groups[region]):
@@ -106,6 +124,36 @@ class DriveIndex:
                 if not self._is_revoked(entry):
                     yield entry, mark
         del self.marked[region]
+
+    def retained_in(self, region: Region) -> Iterator[Entry]:
+        """Of a region in `retaining`, which it leaves once it has none."""
+        for group in list(self.retaining[region]):
+            entries = map(Entry._make, ENTRY.iter_unpack(group.entries))
+            if live := [
+                e for e in entries if e.retained_s > self._clock() and not self._is_revoked(e)
+            ]:
+                yield from reversed(live)
+            else:
+                del self.retaining[region][group]
+        if not self.retaining[region]:
+            del self.retaining[region]
+
+    def room_for(self, tenant: bytes, footprint: int) -> int:
+        """How many more such blocks may be retained."""
+        self.reserved.lapse(self._clock())
+        return int(self.reserved.room_bytes(tenant) // max(footprint, self.least_cost_bytes))
+
+    def amend(self, block: bytes, stamp: int, keeping: Keeping, is_saved: bool = False) -> None:
+        """That write, if it is listed."""
+        for group, at in islice(self._places(WRITE.pack(block, stamp)), 1):
+            old = Entry._make(ENTRY.unpack_from(group.entries, at))
+            if (new := old.kept(old.keeping.amended(keeping))) != old:
+                self.is_amended, rest = True, group.entries[at + ENTRY.size :]
+                group.entries = group.entries[:at] + ENTRY.pack(*new) + rest
+                self._release(old)
+                self._reserve(group, new)
+                if not is_saved:
+                    self.notes[block, stamp] = new._replace(size=0)
 
     def discard(self, block: bytes, stamp: int) -> None:
         """Forgets that write, if it is listed."""
@@ -137,12 +185,43 @@ class DriveIndex:
                 yield from ((group, at) for at in group.offsets(prefix))
 
     def _is_revoked(self, entry: Entry) -> bool:
+        """Or expired."""
+        if entry.expiry_second != NEVER and entry.expires_s <= self._clock():
+            return True
         log = self._revoked
         return entry.generation in log.retired or (
             log.has_withdrawals and log.is_withdrawn(entry.stamp)
         )
 
+    def _reserve(self, group: _Group, entry: Entry) -> None:
+        if entry.retained_s > self._clock():
+            cost_bytes = max(entry.footprint, self.least_cost_bytes)
+            self.reserved.add(entry.tenant, entry.retained_s, cost_bytes)
+            self.retaining.setdefault(group.region, {})[group] = None
+
+    def _release(self, entry: Entry) -> None:
+        cost_bytes = max(entry.footprint, self.least_cost_bytes)
+        self.reserved.take_back(entry.tenant, entry.retained_s, cost_bytes)
+
+    def _fill_each(self, group: _Group, entries: bytes) -> None:
+        """As `_fill`, with notes. A write that comes again loses none of its terms."""
+        if not any_amended(entries) and not self.holds_any(_ids(entries)):
+            return self._fill(group, entries)
+        self.is_amended = True
+        for entry in reversed([*map(Entry._make, ENTRY.iter_unpack(entries))]):
+            if not entry.size:
+                self.amend(entry.id, entry.stamp, entry.keeping, is_saved=True)
+                continue
+            earlier = [each for each in self.all_writes(entry.id) if each.stamp == entry.stamp]
+            self._fill(group, ENTRY.pack(*entry))
+            self._reserve(group, entry)
+            for each in earlier:
+                self.amend(entry.id, entry.stamp, each.keeping)
+
     def _count(self, entries: bytes, sign: int) -> None:
+        if sign < 0 and self.reserved.held_bytes and any_amended(entries):
+            for fields in ENTRY.iter_unpack(entries):
+                self._release(Entry._make(fields))
         for (generation, identity, size), count in Counter(HOLDING.iter_unpack(entries)).items():
             holding = self.holdings.setdefault((generation, identity), Holding())
             holding.stored_bytes += sign * count * size

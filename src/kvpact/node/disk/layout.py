@@ -13,6 +13,9 @@ written under an earlier label counts. A label ends with its own check, and a he
 summary's and then its own. A trailer begins with one of the entry and its own rest, which is seeded
 with one of the slices.
 
+An entry of size 0 is a *note*: it amends the retention and the pair of an earlier entry of the same
+write, which the ring therefore overwrites first. A block's check takes those two fields for 0.
+
 A label has version 1 until the drive is to get an entry with terms, and 2 from then on. Nothing
 else differs. A release that would ignore those terms thus refuses the drive.
 """
@@ -42,6 +45,7 @@ NEVER = (1 << 32) - 1
 _NO_TERMS = bytes(12), 0, 0, NEVER, 0
 WRITE = struct.Struct("<16sQ")  # what an entry begins with
 HOLDING = struct.Struct("<24x16s16sQ34x")  # its generation, identity and size
+_AMENDED_BYTES = *range(82, 86), *range(90, 94)  # where its pair and its retention lie
 _EXTENT = struct.Struct("<56xQB29xI")  # its size, ranks and sector
 _LABEL = struct.Struct("<8sI16sQQQ")  # MAGIC and VERSION come first, in every version
 _HEADER = struct.Struct("<QIIIQQdd")  # as `Header`, but with the number of entries for their bytes
@@ -169,6 +173,11 @@ class Trailer(NamedTuple):
     sizes: bytes  # of each rank's slice as it is stored, as u32; empty if all are plain
 
 
+def any_amended(entries: bytes) -> bool:
+    """Whether any of these packed entries has a retention or a pair."""
+    return any(entries[at :: ENTRY.size].strip(b"\0") for at in _AMENDED_BYTES)
+
+
 def round_up(count: int, grain: int) -> int:
     return count + -count % grain
 
@@ -265,6 +274,8 @@ def _block_check(label: Label, entry: Entry, data: Sequence[memoryview], rest: b
         for part in data:
             state.update(part)
         seed = state.intdigest()
+    if entry.retained_s or entry.pair:
+        entry = entry._replace(retained_s=0, pair=0)
     return _CHECK.pack(xxh3_64_intdigest(ENTRY.pack(*entry) + rest, seed))
 
 

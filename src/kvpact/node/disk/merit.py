@@ -5,7 +5,7 @@ must be spare. So savings settle where they keep out just what the drive cannot 
 enough of them every block is written. journal/disk-tier.md has the trials.
 
 A handover must lose no block, so its blocks are always written. They use up savings, but leave no
-debt, or a join would keep new blocks off the drive for hours.
+debt, or a join would keep new blocks off the drive for hours. Retained blocks are treated alike.
 """
 
 from kvpact.node.disk.budget import Allowance, Budget
@@ -18,6 +18,7 @@ from kvpact.node.memory.segment import Segment
 # Of blocks that were passed over before, have come back once, and were on another node's disk.
 LEAST_MERIT, RETURNED_MERIT, HANDED_MERIT = 0.5, 2.0, 16.0
 MOST_LOT = 0.5
+RETAINED_MERIT = 15.75  # above that of any block which is merely wanted
 
 
 def merit_of(segment: Segment) -> float:
@@ -45,12 +46,12 @@ class Spending:
         return Wear(self._budget.spare_bytes(self._now), self._index.clock_s)
 
     def allows(self, merit: float) -> bool:
-        return merit >= HANDED_MERIT or self._budget.allows(self._kept_bytes(merit), self._now)
+        return merit >= RETAINED_MERIT or self._budget.allows(self._kept_bytes(merit), self._now)
 
     def take(self, count: int, merit: float) -> bool:
         """For bytes that are about to be written."""
         budget, now = self._budget, self._now
-        if merit >= HANDED_MERIT:
+        if merit >= RETAINED_MERIT:
             budget.charge(int(min(count, max(budget.spare_bytes(now), 0))), now)
         elif not budget.take(count, now, self._kept_bytes(merit)):
             return False

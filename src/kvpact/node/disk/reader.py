@@ -166,7 +166,11 @@ class Reader:
         began_s: float,
         outcome: list[Trailer | None] | Exception,
     ) -> None:
-        index, entries = self._index, fetch.entries.values()
+        index, entries = self._index, list(fetch.entries.values())
+        if fetch.bay.index.is_amended:
+            stamps = [entry.stamp for entry in entries]
+            for at, _, current in fetch.bay.index.find(list(fetch.entries), stamps):
+                entries[at] = entries[at].kept(current.keeping)
         line = self._lines[fetch.bay]
         if self._now - began_s > SLOW_READ_S:
             line.window_bytes = line.open_bytes // 2
@@ -176,7 +180,7 @@ class Reader:
         trailers = [None] * len(starts) if isinstance(outcome, Exception) else outcome
         blocks = zip(entries, trailers, starts, strict=True)
         for kind, same in groupby(
-            blocks, lambda b: b[1] and (origin_of(b[0], b[1]), not b[1].sizes)
+            blocks, lambda b: b[1] and (origin_of(b[0], b[1]), not b[1].sizes, b[0].retained_s)
         ):
             if kind:
                 own, own_trailers, own_starts = zip(*same, strict=True)

@@ -15,12 +15,14 @@ from kvpact.node.disk.bay import Bay, Spot, find
 from kvpact.node.disk.gains import Gains
 from kvpact.node.disk.layout import PAGE_BYTES, Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
+from kvpact.node.disk.retainer import DRIVES_PART, Retainer
 from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.writer import Writer
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import Holding
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
+from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import SAVING
 from kvpact.timing import SWEEP_S
 
@@ -39,11 +41,14 @@ class Tier:
         self._index, self._stats = index, index.stats
         self._records: list[Record] = []
         self._known: set[Record] = set()
+        retained_share = index.published.pins.reserved.limit_bytes / index.arena.capacity_bytes
         self._bays = bays = [
             Bay(
                 port,
                 new_label(disks.node_id, rng.getrandbits(64), disks.capacity_bytes),
                 *(index.published.revoked, self._records, learn, index.stats),
+                lambda: index.clock_s,
+                retained_share * DRIVES_PART,
             )
             for port in disks.ports
         ]
@@ -52,6 +57,7 @@ class Tier:
         self._gains = Gains(self._stats.disk_capacity_bytes, index.stats)
         self.reader = Reader(bays, index, memory, wake)
         self.writer = Writer(bays, index, memory, disks.allowance, self._gains)
+        self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
         index.published.below = self
 
@@ -70,6 +76,7 @@ class Tier:
         for bay in self._bays:
             is_busy |= bay.turn(now)
         self.reader.turn(now)
+        is_busy |= self._retainer.turn(now)
         if now - self._swept_s >= SWEEP_S:
             self._swept_s = now
             self._sweep()
@@ -83,6 +90,8 @@ class Tier:
         stats.disk_trouble = "; ".join(troubles)
         stats.disk_used_bytes = sum(bay.used_bytes for bay in bays)
         stats.disk_blocks = sum(bay.index.blocks for bay in bays)
+        stats.disk_retained_bytes = sum(bay.index.reserved.held_bytes for bay in bays)
+        stats.disk_retainable_bytes = int(sum(bay.index.reserved.limit_bytes for bay in bays))
         stats.disk_evicted = sum(bay.index.evicted for bay in bays)
         stats.disk_lifetime_bytes = sum(bay.drive.lifetime_bytes for bay in bays if bay.drive)
 
@@ -148,6 +157,18 @@ class Tier:
     ) -> Iterator[tuple[int, Spot]]:
         return find(self._bays, blocks, stamps, among)
 
+    def all_writes(self, blocks: list[bytes]) -> Iterator[Entry]:
+        return (e for bay in self._bays for block in blocks for e in bay.index.all_writes(block))
+
+    def retain(self, segment: Segment) -> None:
+        self._retainer.add(segment)
+
+    def amend(self, blocks: list[bytes], stamps: Numbers, among: range, keeping: Keeping) -> bool:
+        spots = [spot for _, spot in self.find(blocks, stamps, among)]
+        return sum([bay.amend(region, entry, keeping) for bay, region, entry in spots]) == len(
+            among
+        )
+
     def stream(self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool) -> Stream:
         return Stream(self.reader, blocks, stamps, is_use)
 
@@ -175,3 +196,4 @@ class Tier:
         self._index.published.policy.disks_keep(stats.disk_capacity_bytes * stored_for_each)
         for bay in self._bays:
             bay.report()
+            bay.index.reserved.lapse(self._index.clock_s)

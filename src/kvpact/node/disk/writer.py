@@ -4,7 +4,8 @@ A block is *offered* whenever it is published or used, heads first. Writing what
 waste the budget, since most of that never returns. `merit.py` says which offers are taken.
 
 A drive overwrites its oldest blocks. Those that were offered again meanwhile are *carried*: copied
-forward just before. So it keeps about what an LRU would.
+forward just before. So it keeps about what an LRU would. Retained blocks are always carried, and
+new blocks wait for that.
 
 Nothing waits for a write, and a block that leaves memory before its turn is skipped.
 """
@@ -15,16 +16,24 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from heapq import nsmallest
+from itertools import islice, takewhile
 from math import inf
 from typing import NamedTuple
 
 from kvpact.node.disk.bay import Bay, find
-from kvpact.node.disk.blocks import blocks_of
+from kvpact.node.disk.blocks import block_of_note, blocks_of
 from kvpact.node.disk.budget import Allowance
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
 from kvpact.node.disk.layout import Entry, Region
-from kvpact.node.disk.merit import HANDED_MERIT, LEAST_MERIT, RETURNED_MERIT, Spending, merit_of
+from kvpact.node.disk.merit import (
+    HANDED_MERIT,
+    LEAST_MERIT,
+    RETAINED_MERIT,
+    RETURNED_MERIT,
+    Spending,
+    merit_of,
+)
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import PLACE_BYTES, Loan
 from kvpact.node.memory.arena import Numbers
@@ -35,6 +44,7 @@ BATCH_BYTES, BATCH_BLOCKS = 32 << 20, 256  # in one call, unless one block is la
 BATCH_SHARE = 1 / 8  # of memory is lent to all the drives' writes, at most
 MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
 CARRIED_BATCHES = 3  # at most, for each of new blocks
+BATCH_NOTES = 4096
 MARKS_A_MERIT = 15  # so that any fits a byte
 CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
 
@@ -52,6 +62,8 @@ class _Batch:
     loan: Loan = field(default_factory=lambda: array("Q"))
     parts: list[tuple[list[bytes], Numbers]] = field(default_factory=list)  # each of one segment
     writes: set[tuple[bytes, int]] = field(default_factory=set)
+    notes: list[Entry] = field(default_factory=list)
+    retained: int = 0  # of its blocks
 
 
 @dataclass(slots=True)
@@ -63,6 +75,11 @@ class _Line:
     spending: Spending
     queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
     commit_s: float = inf
+    carried: dict[Region, list[Entry]] = field(default_factory=dict)  # retained, by the last write
+
+    @property
+    def has_work(self) -> bool:
+        return any(self.queues) or self.commit_s < inf or bool(self.bay.index.notes)
 
 
 class Writer:
@@ -85,7 +102,7 @@ class Writer:
     def is_idle(self) -> bool:
         """Whether the drives that are well have committed all that they were to get."""
         lines = [line for line in self._lines.values() if line.bay.takes_blocks]
-        return not any(any(x.queues) or x.bay.is_writing or x.commit_s < inf for x in lines)
+        return not any(x.has_work or x.bay.is_writing for x in lines)
 
     @property
     def is_behind_a_handover(self) -> bool:
@@ -106,6 +123,9 @@ class Writer:
     def offer_handed(self, packed_ids: bytes, stamps: Numbers) -> None:
         """Another node had these on a disk, and is about to forget them."""
         self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT))
+
+    def offer_retained(self, segment: Segment) -> None:
+        self._line_up(_Offer(segment.packed_ids, segment.stamps, RETAINED_MERIT))
 
     def hurry(self, packed_ids: bytes, stamps: Numbers) -> None:
         """Another node waits for these to be committed. A first attempt may have failed."""
@@ -130,7 +150,7 @@ class Writer:
                 for queue in line.queues:
                     while queue:
                         self._line_up(queue.popleft())
-            elif (any(line.queues) or line.commit_s < inf) and not bay.is_writing:
+            elif line.has_work and not bay.is_writing:
                 self._write(line, now, is_ending)
                 is_busy |= any(line.queues) and not bay.is_writing
         return is_busy
@@ -209,16 +229,52 @@ class Writer:
                     return carried
         return carried
 
+    def _carry_retained(self, line: _Line, now: float) -> bool:
+        """Those that the next write could come to. False if there are none."""
+        bay, most_bytes = line.bay, min(BATCH_BYTES, line.bay.label.cell_bytes)
+        while line.carried:  # those that have not moved could not be read
+            region, entries = line.carried.popitem()
+            self._stats.disk_damaged += sum([bay.forget(region, entry) for entry in entries])
+        carried, count, size_bytes = dict[Region, list[Entry]](), 0, 0
+        regions = sorted(bay.index.retaining)
+        due = takewhile(lambda r: bay.goes_soon(r, (CARRIED_BATCHES + 1) * most_bytes), regions)
+        for region, entry in ((r, entry) for r in due for entry in bay.index.retained_in(r)):
+            carried.setdefault(region, []).append(entry)
+            count, size_bytes = count + 1, size_bytes + entry.footprint
+            if count >= BATCH_BLOCKS or size_bytes >= most_bytes:
+                break
+        if not carried:
+            return False
+
+        def written(error: Exception | None) -> None:
+            line.carried = {} if error else carried
+            self._written(line, _Batch(), error)
+
+        line.spending.take(size_bytes, RETAINED_MERIT)
+        line.commit_s = min(line.commit_s, now + COMMIT_S)
+        bay.write(carried, [], line.spending.wear, False, written)
+        return True
+
     def _write(self, line: _Line, now: float, is_ending: bool) -> None:
+        index = line.bay.index
+        if (
+            index.retaining
+            and (any(line.queues) or index.notes)
+            and self._carry_retained(line, now)
+        ):
+            return
         batch, looked_at = _Batch(), 0
         for queue in line.queues:
             while queue and looked_at < BATCH_BLOCKS and batch.size_bytes < self._batch_bytes:
                 looked_at += len(queue[0].stamps)
                 if rest := self._take(line, queue.popleft(), batch):
                     queue.appendleft(rest)
-        if batch.blocks:
+        if batch.blocks or index.notes:
             line.commit_s = min(line.commit_s, now + COMMIT_S)
         commits = now >= line.commit_s or (is_ending and not any(line.queues))
+        if commits := commits or len(index.notes) >= BATCH_NOTES:
+            batch.notes = list(islice(index.notes.values(), BATCH_NOTES))
+            batch.blocks += map(block_of_note, batch.notes)
         if commits or batch.blocks:
             line.commit_s = inf if commits else line.commit_s
             wear = line.spending.wear
@@ -243,6 +299,10 @@ class Writer:
             footprints = [entry.footprint for entry, _, _ in blocks]
             if not line.bay.label.fits(max(footprints, default=0)):
                 return None
+            if blocks and segment.retained_s > self._index.clock_s:
+                batch.retained += len(blocks)
+                if batch.retained > line.bay.index.room_for(segment.origin.tenant, max(footprints)):
+                    blocks = [(b[0]._replace(retained_s=0), b[1], b[2]) for b in blocks]
             if blocks and not line.spending.take(sum(footprints), offer.merit):
                 self._decline(len(ids) - at)
                 return None
@@ -266,10 +326,15 @@ class Writer:
         if error:
             self._has_left_some = True
             return
+        notes = line.bay.index.notes
+        for note in batch.notes:
+            if notes.get(note[:2]) == note:
+                del notes[note[:2]]
         for ids, stamps in batch.parts:
             self._published.note_on_disk(ids, stamps, self._ring_time)
             self._gains.count_written(b"".join(ids))
             for other in self._bays:  # or the older copy could be the one that is found
                 if other is not line.bay and other.index.holds_any(ids):
                     for write in batch.writes.intersection(zip(ids, stamps, strict=True)):
-                        other.index.discard(*write)
+                        if not any(each.retained_s for each in other.index.all_writes(write[0])):
+                            other.index.discard(*write)

@@ -45,6 +45,7 @@ class Policy:
         self.passed_bytes = 0  # published, or read from disks
         self.spared_bytes = capacity_bytes
         self.held_bytes = 0
+        self.pinned_bytes = 0  # of those
         self.held_segments = 0
         ghost_limit_bytes = min(ghost_limit_bytes, MAX_GHOSTS_BYTES)
         self.ghosts = Ghosts(ghost_limit_bytes, GHOST_TURNOVERS * capacity_bytes)
@@ -141,6 +142,13 @@ class Policy:
         segment.on_disk = True
         self._ranking.enqueue(segment)
 
+    def pin(self, segment: Segment, pinned: bool) -> None:
+        """A pinned segment is never a victim. It must be unpinned before it is removed."""
+        self._ranking.dequeue(segment)
+        segment.pinned = pinned
+        self._ranking.enqueue(segment)
+        self.pinned_bytes += segment.total_bytes if pinned else -segment.total_bytes
+
     def disks_keep(self, for_bytes: float) -> None:
         """A block stays on a disk until about so many bytes have been published after it."""
         self._ranking.disk_steps = int(for_bytes // self._step_bytes)
@@ -196,11 +204,11 @@ class Policy:
     def last_resort(self) -> Segment | None:
         """What to evict when `victim` finds every block too new.
 
-        If new blocks hold over half of the node, one huge offload brought most of them, and its
-        oldest part goes. Otherwise staged writes fill the node. Nothing goes then, since their
-        verdicts will soon free room or move the clock on.
+        If new blocks hold over half of what is not pinned, one huge offload brought most of them,
+        and its oldest part goes. Otherwise staged writes fill the node. Nothing goes then, since
+        their verdicts will soon free room or move the clock on.
         """
-        if self.held_bytes <= self._capacity_bytes // 2:
+        if self.held_bytes - self.pinned_bytes <= (self._capacity_bytes - self.pinned_bytes) // 2:
             return None
         segments = self._ranking.segments(self._clock)
         return min(segments, key=lambda segment: (segment.published_at, segment.use_number))

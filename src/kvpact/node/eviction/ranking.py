@@ -32,6 +32,7 @@ _Cohort = tuple[int, int, int, bool, bool]
 a disk. Segments with the same are worth the same, and stand in one queue."""
 _EITHER = False, True
 _SHELTERS: list[_Cohort] = [(-1, 0, 0, costly, False) for costly in _EITHER]  # for all sheltered
+_PINNED: _Cohort = -2, 0, 0, False, False  # which has no rank
 
 
 def depth_at(position: int) -> int:
@@ -116,7 +117,7 @@ class Ranking:
             ranks = defaultdict(list)
             depths, places = range(len(DEPTH_DISCOUNTS)), _EITHER[: 1 + bool(self.disk_steps)]
             coming = product([now], range(TIERS), depths, _EITHER, places)
-            for cohort in {*firsts, *coming} - {*_SHELTERS}:
+            for cohort in {*firsts, *coming} - {*_SHELTERS, _PINNED}:
                 step, tier, depth, _, on_disk = cohort
                 worths, discount = self._worths.by_tier[tier], DEPTH_DISCOUNTS[depth]
                 worth = worths[min(now - step, HORIZON_STEPS)] * discount
@@ -129,6 +130,8 @@ class Ranking:
                 yield equals
 
     def _cohort(self, segment: Segment) -> _Cohort:
+        if segment.pinned:
+            return _PINNED
         if segment.sheltered:
             return _SHELTERS[segment.costly]
         step = segment.used_at // self._step_bytes

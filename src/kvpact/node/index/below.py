@@ -5,6 +5,7 @@ from typing import Protocol
 
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
+from kvpact.protocol.keeping import Keeping
 
 
 class OnDisk(Protocol):
@@ -15,6 +16,9 @@ class OnDisk(Protocol):
 
     @property
     def is_fork(self) -> bool: ...
+
+    @property
+    def keeping(self) -> Keeping: ...
 
 
 class Stream(Protocol):
@@ -29,7 +33,8 @@ class Stream(Protocol):
 
 
 class Below(Protocol):
-    """Stamps are as in `Published.exactly`. Revoked blocks and those of sick drives are absent."""
+    """Stamps are as in `Published.exactly`. Revoked and expired blocks are absent, and so are
+    those of sick drives."""
 
     def holds_any(self, blocks: list[bytes]) -> bool:
         """Revoked ones may count."""
@@ -38,6 +43,15 @@ class Below(Protocol):
         self, blocks: list[bytes], stamps: "Numbers | None", among: range
     ) -> Iterator[tuple[int, OnDisk]]:
         """Each with its place in `blocks`, in order."""
+
+    def all_writes(self, blocks: list[bytes]) -> Iterator[OnDisk]:
+        """Of these blocks, on sick drives too."""
+
+    def retain(self, segment: Segment) -> None:
+        """It has been pinned. It is unpinned once a drive has it, and will keep it as long."""
+
+    def amend(self, blocks: list[bytes], stamps: Numbers, among: range, keeping: Keeping) -> bool:
+        """As `Keeper.amend`. True if all are on drives, and now have those terms."""
 
     def stream(self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool) -> Stream:
         """A handover is no use of its blocks."""

@@ -21,17 +21,19 @@ it decides once for all of them.
 from array import array
 from collections import ChainMap, OrderedDict
 from collections.abc import Callable, Collection, Container, Iterator
-from itertools import compress, groupby
+from itertools import compress, groupby, islice
 from math import inf
 from operator import itemgetter
 
 from kvpact.keys.identity import digest
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.claims import Claims
+from kvpact.node.index.keeper import Keeper
 from kvpact.node.index.orphans import Orphans
+from kvpact.node.index.pins import retained_until
 from kvpact.node.index.published import PLACE_BYTES, Published, Stretch, stamps_in
 from kvpact.node.index.room import Room
-from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Arrival, Staging
+from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Arrival, Staging, origin_of
 from kvpact.node.index.writes import Writes, shares_of
 from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.extents import rank_bits
@@ -62,9 +64,7 @@ class Index:
         self.stats = NodeStats(capacity_bytes=capacity_bytes)
         self.published = Published(self.arena, self.stats, persistence)
         self.order = 0  # of the writes that last became complete
-        self.clock_s = 0.0
-        """The owner keeps this at the time on a clock that outlasts pauses and restarts. Every
-        `now`, in contrast, stands still while the node does, so that a pause expires nothing."""
+        self.keeper = Keeper(self.published, self._segments_in_doubt)
         self._persistence = persistence
         self._in_doubt: dict[bytes, tuple[Writes, ...]] = {}  # complete writes, oldest first
         self._stagings: OrderedDict[bytes, Staging] = OrderedDict()  # the longest silent first
@@ -83,6 +83,19 @@ class Index:
         )
         self._tombstones: OrderedDict[bytes, int] = OrderedDict()  # with why each offload failed
         self._reservations = 0  # so far
+
+    @property
+    def clock_s(self) -> float:
+        """The owner keeps this at the time on a clock that outlasts pauses and restarts. Every
+        `now`, in contrast, stands still while the node does, so that a pause fails no offload."""
+        return self.published.clock_s
+
+    @clock_s.setter
+    def clock_s(self, clock_s: float) -> None:
+        published = self.published
+        published.clock_s = clock_s
+        if published.expiries.count and (due := published.expiries.take_due(clock_s)):
+            self.revoke(due)
 
     @property
     def awaits_verdicts(self) -> bool:
@@ -130,7 +143,11 @@ class Index:
 
     def snapshot(self) -> NodeStats:
         stats = self.stats
-        stats.blocks = self.published.blocks
+        stats.blocks, reserved = self.published.blocks, self.published.pins.reserved
+        stats.retained_bytes, stats.retainable_bytes = (
+            reserved.held_bytes,
+            int(reserved.limit_bytes),
+        )
         stats.used_bytes = self.arena.capacity_bytes - self.arena.free_bytes
         for scale, ratio in self.published.policy.hit_ratios(HIT_RATIOS).items():
             setattr(stats, HIT_RATIOS[scale], ratio)
@@ -151,8 +168,7 @@ class Index:
         if self._too_many_open(now):
             return codes.STORE_FULL
         if staging is None:
-            size, ranks = offload.block_bytes, offload.ranks
-            origin = Origin(offload.generation, identity, size, ranks, self.clock_s)
+            origin = origin_of(offload, identity, self.clock_s)
             staging = Staging(offload, origin, first_stamp(offload.tag), now, now)
             self._stagings[offload.tag] = staging
         return staging
@@ -355,7 +371,7 @@ class Index:
         stored, any_rival = [], False
         for writes in self._close(staging):
             if writes.order:
-                any_rival |= self._end_doubt(writes, writes.ids)
+                any_rival |= self._end_doubt(staging, writes, writes.ids)
             if writes.order and all_stored:
                 stored.append(writes)
                 continue
@@ -411,6 +427,7 @@ class Index:
         now: float,
         in_doubt: bool = False,
         sizes: Numbers = ALL_PLAIN,
+        retained_s: float = 0.0,
     ) -> tuple[Staging, Writes] | None:
         """Room for writes from another node, as far as they fit and it `lacks` them. Of two writes
         of a block it takes one. `Writes.positions` says which.
@@ -420,6 +437,9 @@ class Index:
         self._reservations += 1
         lacked = self.lacks(origin.generation, blocks, stamps, in_doubt)
         wanted = {blocks[at]: at for at in compress(range(len(blocks)), lacked)}
+        if retained_s > self.clock_s:
+            count = self.published.pins.room_for(origin, self.clock_s, is_promised=True)
+            wanted = dict(islice(wanted.items(), count))
         tag = digest("reservation", self._reservations)
         offload = Offload(tag, origin.generation, len(blocks), origin.ranks, origin.size)
         if not wanted or isinstance(staging := self.begin(offload, now), int):
@@ -430,6 +450,7 @@ class Index:
             sizes = array("I", b"".join([sizes[at * ranks : (at + 1) * ranks] for at in positions]))
         if writes := self._allocate(staging, positions, list(wanted), now, sizes):
             self._grant(staging, writes.positions)
+            writes.retained_s = retained_s
             return staging, writes
         self.abandon(staging)
         return None
@@ -603,11 +624,17 @@ class Index:
     ) -> Segment | None:
         """An unlisted segment with that write. `segments` has those that were made so far."""
         for writes in self._in_doubt[block]:
+            if self._by_tag[writes.tag].origin.expires_s <= self.clock_s:
+                continue
             if writes not in segments:
                 segments[writes] = self._by_tag[writes.tag].segment(writes)
             if segments[writes].stamps[writes.ids.index(block)] == stamp:
                 return segments[writes]
         return None
+
+    def _segments_in_doubt(self, blocks: list[bytes]) -> list[Segment]:
+        doubts = dict.fromkeys(w for block in blocks for w in self._in_doubt.get(block, ()))
+        return [self._by_tag[writes.tag].segment(writes) for writes in doubts]
 
     # Staged writes
 
@@ -707,7 +734,16 @@ class Index:
         return writes
 
     def _complete(self, staging: Staging, writes: Writes) -> int:
-        in_doubt = self._in_doubt
+        in_doubt, origin, terms = self._in_doubt, staging.origin, staging.offload.terms
+        if (
+            terms
+            and terms.retain_s
+            and (count := self.published.pins.room_for(origin, self.clock_s))
+        ):
+            if count < len(writes.ids):
+                refused = staging.split(writes, count)
+                return max(self._complete(staging, writes), self._complete(staging, refused))
+            writes.retained_s = min(retained_until(self.clock_s, terms.retain_s), origin.expires_s)
         if self.published.revoked.has_withdrawals and self.published.is_revoked(
             staging.origin.generation, staging.stamps_at(writes.positions)
         ):
@@ -731,10 +767,14 @@ class Index:
             for block in writes.ids:
                 in_doubt[block] = (*in_doubt.get(block, ()), writes)
         self.order = writes.order
+        if writes.retained_s:
+            self.published.pins.reserve(staging.origin, writes.retained_s, len(writes.ids))
         staging.any_complete, staging.taken_at = True, self.published.policy.taken_bytes
 
-    def _end_doubt(self, writes: Writes, ids: list[bytes]) -> bool:
+    def _end_doubt(self, staging: Staging, writes: Writes, ids: list[bytes]) -> bool:
         """For these of its blocks. True if any has other writes in doubt."""
+        if writes.retained_s:
+            self.published.pins.release(staging.origin, writes.retained_s, len(ids))
         all_doubts = list(map(self._in_doubt.pop, ids))
         if sum(map(len, all_doubts)) == len(ids):
             return False
@@ -754,7 +794,7 @@ class Index:
     def _give_up(self, staging: Staging, writes: Writes, part: Writes) -> None:
         """No verdict came for this part of the writes."""
         if writes.order:
-            self._end_doubt(writes, part.ids)
+            self._end_doubt(staging, writes, part.ids)
             self._forget(part.entries)
         self._room.free(staging, part)
 

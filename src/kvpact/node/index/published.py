@@ -4,27 +4,33 @@ A block never changes. If two writes of one are both `stored`, the node keeps bo
 began later is listed by its id, and the other, which is *superseded*, only by its id and stamp.
 
 Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
-segments of the saved records after a restart, and removing the blocks that the log has revoked.
+segments of the saved records after a restart, and removing the blocks that are revoked or expired.
 No reader can tell, since each search does either job first for the blocks that it is asked about.
 """
 
 from array import array
 from bisect import insort
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress, groupby
+from math import inf
 from operator import attrgetter, itemgetter
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.eviction.policy import Policy
+from kvpact.node.index import costs
 from kvpact.node.index.below import Below, OnDisk
+from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHARE
+from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
 from kvpact.node.memory._native import IdTable, locate, untrack
 from kvpact.node.memory.arena import Arena, Numbers, footprint
 from kvpact.node.memory.forks import AbsentBranches, Branches, Marks, Walks, successor
 from kvpact.node.memory.loans import Loans
 from kvpact.node.memory.segment import Persistence, Saved, Segment
+from kvpact.protocol.expiries import Expiries
+from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
 from kvpact.protocol.revocations import Log
 from kvpact.sizes import MAX_KEYS
@@ -36,22 +42,14 @@ LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost
 MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
 LARGE_SHARE = 1 / 16  # of the capacity; a chain that has more may come to evict itself
 
-# The node's own memory: what it takes to list blocks, and how much of it they may have.
-BLOCK_COST_BYTES = 88  # its id, start, stamp and ledger entry, and its slot in the table
-SUM_COST_BYTES = 8  # or a size, with its share of a footprint
-SEGMENT_COST_BYTES = 1600
-MEMORY_SHARE, EXTRA_MEMORY_BYTES = 0.08, 20 << 20  # of the capacity, and on top of that
-GHOSTS_SHARE = 1 / 6  # of that memory, for remembering evicted blocks
-# The ledger: the most that it takes for them, in records that are half empty, and its size.
-BLOCK_LEDGER_BYTES, SUM_LEDGER_BYTES, SEGMENT_LEDGER_BYTES = 64, 16, 128
-LEDGER_SHARE = 0.03  # of the capacity
-
 # Work is counted in segments made or removed, of about 15 microseconds each.
 TURN_WORK = 128  # in one turn, for each job that can wait
 # A large sweep's last segments cost ten times more, since each frees a megabyte of Python's heap.
 SWEEP_WORK = 16
 BLOCKS_A_WORK = 32  # blocks that cost one more unit of work; so do this many segments looked at
 REQUEUED_A_WORK = 4  # and this many that are queued again
+# A sweep for expired blocks begins only so long after the last, and takes about 1% of the time.
+EXPIRY_SWEEP_S, EXPIRY_SWEEP_S_A_SEGMENT = 1.0, 50e-6
 
 _LATEST, _EARLIER, _REPEATED = range(3)  # what a new write is, beside those that the node holds
 
@@ -79,30 +77,22 @@ def _place(block: bytes) -> bytes:
     return block[:PLACE_BYTES].ljust(ID_BYTES)
 
 
-def _listing_bytes(blocks: int, sums: int, segments: int) -> int:
-    return blocks * BLOCK_COST_BYTES + sums * SUM_COST_BYTES + segments * SEGMENT_COST_BYTES
-
-
-def _is_costly(segment: Segment, listing_share: float, saved: bool) -> bool:
-    """Whether a node full of such segments would overfill its lists, or its ledger."""
-    blocks, total_bytes = segment.count, segment.total_bytes
-    sums = len(segment.sums) + len(segment.sizes)
-    ledger_bytes = blocks * BLOCK_LEDGER_BYTES + sums * SUM_LEDGER_BYTES + SEGMENT_LEDGER_BYTES
-    overfills_ledger = saved and ledger_bytes > total_bytes * LEDGER_SHARE
-    return overfills_ledger or _listing_bytes(blocks, sums, 1) > total_bytes * listing_share
-
-
 class Published:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
         self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
         self.revoked = Log()  # all that is in force on the node
+        self.expiries = Expiries()  # of those
+        self.clock_s = 0.0  # as in `Index`
         self.loans = Loans(arena)
         self.below: Below | None = None  # on a node with disks
+        self.on_use: Callable[[list[Segment]], None] | None = None  # or their publication
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
         self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats)
+        cost_bytes = partial(costs.worst_cost_bytes, capacity_bytes=capacity_bytes)
+        self.pins = Pins(capacity_bytes, self.policy, cost_bytes)
         self._arena = arena
         self._stats = stats
         self._persistence = persistence
@@ -111,6 +101,8 @@ class Published:
         self._unread_bytes = self._unread_blocks = 0
         self._sweep_cursor: int | None = None  # among the runs, while some may be revoked
         self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
+        self._first_expiry_s = inf  # of the listed segments that no sweep is about to look at
+        self._swept_s = -inf  # for expired blocks
         self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
         self._walks = Walks()
         self.absent = AbsentBranches()
@@ -141,7 +133,11 @@ class Published:
     def tidy(self, clock_s: float) -> bool:
         """One turn's part of the long jobs. True if more may be left."""
         work = TURN_WORK if self._unread else SWEEP_WORK
-        return self._trim_listing(clock_s) | self._tidy_for(work)
+        if self._first_expiry_s <= clock_s and self._sweep_cursor is None:
+            rest_s = EXPIRY_SWEEP_S + EXPIRY_SWEEP_S_A_SEGMENT * self.policy.held_segments
+            if clock_s - self._swept_s >= rest_s:
+                self._sweep_cursor, self._first_expiry_s, self._swept_s = 0, inf, clock_s
+        return self.pins.lapse(clock_s) | self._trim_listing(clock_s) | self._tidy_for(work)
 
     def holds_any(self, blocks: list[bytes]) -> bool:
         """Those on disks count, and revoked ones may."""
@@ -160,7 +156,8 @@ class Published:
         at = 0
         while found := self.segments.first(blocks, at):
             at, segment = found
-            if self._sweep_cursor is not None and self._drop_revoked(segment):
+            is_suspect = self._sweep_cursor is not None or segment.origin.expires_s <= self.clock_s
+            if is_suspect and self._drop_revoked(segment):
                 self._promote(blocks)
             else:
                 start, stop = locate(segment.packed_ids, blocks, at)
@@ -181,6 +178,12 @@ class Published:
             found += self._superseded_among(blocks, stamps)
             found.sort(key=itemgetter(0))
         return found
+
+    def all_with(self, blocks: list[bytes]) -> Iterable[Segment]:
+        """The segments with any write of any of these."""
+        latest = [segment for _, segment, _, _ in self.stretches(blocks)]
+        others = [each for block in blocks for each in self._superseded.get(block, {}).values()]
+        return dict.fromkeys(latest + others)
 
     def gaps(self, blocks: list[bytes], stamps: "Numbers | None" = None) -> list[range]:
         """Where those of these writes are that are not in memory."""
@@ -254,11 +257,15 @@ class Published:
         self.policy.add(parts, self._chain_at(earlier + parts[0].first_id[:PLACE_BYTES]))
         for part in parts:
             self._list(part)
+            if part.retained_s > clock_s:
+                self._pin(part)
         self.mark_forks(forks)
         self._stats.stored_bytes += sum([part.total_bytes for part in parts])
         if self.below:
             self.below.count_new(parts)
             self.below.offer(parts)
+        if self.on_use:
+            self.on_use(parts)
         self._trim_listing(clock_s)
 
     def bring_back(self, segment: Segment, forks: list[bytes], is_use: bool) -> None:
@@ -277,9 +284,26 @@ class Published:
         if is_use and self.below:
             self.below.offer([held for _, held, _, _ in self.stretches(blocks)])
 
+    def amend(self, segment: Segment, keeping: Keeping, is_promised: bool) -> None:
+        """Give it these terms, as `Keeper.amend` says."""
+        if keeping.retained_s > max(segment.retained_s, self.clock_s) and not segment.pinned:
+            count = self.pins.room_for(segment.origin, self.clock_s, is_promised)
+            if count < segment.count:
+                refused = self._narrow(segment, count, segment.count)
+                # A drive that has them may have room where memory has none.
+                is_below = self.below and self.below.amend(
+                    refused.ids, refused.stamps, range(refused.count), keeping
+                )
+                left = keeping if is_below else keeping._replace(retained_s=refused.retained_s)
+                self._set_terms(refused, left, pinned=False)
+                if not count:
+                    return
+        is_longer = keeping.retained_s > max(segment.retained_s, self.clock_s)
+        self._set_terms(segment, keeping, pinned=segment.pinned or is_longer)
+
     def note_on_disk(self, blocks: list[bytes], stamps: Numbers, checked_at: int) -> None:
         """A disk has these writes, whose ids differ."""
-        for segment in self._isolate_exactly(blocks, stamps):
+        for segment in self.isolate_exactly(blocks, stamps):
             segment.checked_at = checked_at
             if not segment.on_disk:
                 self.policy.note_on_disk(segment)
@@ -364,19 +388,20 @@ class Published:
         """These very writes, and their copies on disks if they were read from there."""
         writes = dict.fromkeys(zip(blocks, stamps, strict=True))
         blocks, stamps = [block for block, _ in writes], array("Q", [s for _, s in writes])
-        for segment in self._isolate_exactly(blocks, stamps):
+        for segment in self.isolate_exactly(blocks, stamps):
             if segment.from_disk and self.below:
                 self.below.discard(segment.ids, segment.stamps)
             self._remove(segment)
 
     def revoke(self, entries: list[bytes]) -> None:
-        if self.revoked.merge(entries):
+        if new := self.revoked.merge(entries):
+            self.expiries.add(new)
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
 
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
         """One step towards room for so many bytes. False if nothing may go."""
-        if self._tidy_for_room():
+        if self._tidy_for_room() or self.pins.lapse(clock_s):
             return True
         victim = self.policy.victim(incoming_bytes)
         if not victim and self._tidy_a_little():  # older blocks may be unread, or revoked
@@ -455,7 +480,7 @@ class Published:
     def _limit_listing(self, limit_bytes: int) -> None:
         self._listing_limit_bytes = limit_bytes
         share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
-        self.policy.is_costly = partial(_is_costly, listing_share=share, saved=saved)
+        self.policy.is_costly = partial(costs.is_costly, listing_share=share, saved=saved)
 
     def _chain_at(self, places: bytes) -> list[Segment]:
         """The segments of these runs, in order. Branches that a run's last walk left aside were
@@ -519,7 +544,11 @@ class Published:
         return _EARLIER if held and held.origin.written_s > written_s else _LATEST
 
     def _drop_revoked(self, segment: Segment) -> bool:
-        """False if it has no such block."""
+        """Or expired. False if it has no such block."""
+        if segment.origin.expires_s <= self.clock_s:
+            self._stats.lapsed += segment.count
+            self._remove(segment)
+            return True
         if not self.is_revoked(segment.origin.generation, segment.stamps):
             return False
         if segment.origin.generation in self.revoked.retired:
@@ -560,13 +589,42 @@ class Published:
         elif self._sweep_cursor is not None:
             runs, self._sweep_cursor = self._runs.some(self._sweep_cursor)
             segments = [segment for run in runs for segment in run]
-            self._stale = [s for s in segments if self.is_revoked(s.origin.generation, s.stamps)]
+            self._stale = list(filter(self._is_stale, segments))
             self.work += len(segments) // BLOCKS_A_WORK
             if not runs:
                 self._sweep_cursor = None
         else:
             return False
         return True
+
+    def _is_stale(self, segment: Segment) -> bool:
+        """For a sweep, which also finds out when the next is due."""
+        if (expires_s := segment.origin.expires_s) <= self.clock_s:
+            return True
+        self._first_expiry_s = min(self._first_expiry_s, expires_s)
+        return self.is_revoked(segment.origin.generation, segment.stamps)
+
+    def _pin(self, segment: Segment) -> None:
+        self.pins.pin(segment)
+        if self.below:
+            self.below.retain(segment)
+
+    def _set_terms(self, segment: Segment, keeping: Keeping, pinned: bool) -> None:
+        """Unless the ledger has no room for them."""
+        old, was_pinned = (segment.origin, segment.retained_s), segment.pinned
+        if keeping == segment.keeping:
+            return
+        if was_pinned:
+            self.pins.unpin(segment)
+        segment.origin, segment.retained_s = old[0]._replace(pair=keeping.pair), keeping.retained_s
+        if self._persistence and not self._persistence.amend(segment, self._arena):
+            (segment.origin, segment.retained_s), pinned = old, was_pinned
+        segment.untrack()
+        if pinned:
+            (self.pins.pin if was_pinned else self._pin)(segment)
+        if self.below and segment.origin.pair != old[0].pair:
+            pair = Keeping(pair=keeping.pair)
+            self.below.amend(segment.ids, segment.stamps, range(segment.count), pair)
 
     def _read_early(self, unread: Unread, blocks: list[bytes]) -> None:
         self._read(unread.take_holding(blocks), in_order=False)
@@ -586,6 +644,8 @@ class Published:
                     self.policy.restore(segment, self._unread_bytes if in_order else 0)
                     self.work += 1
                     places[segment.place] = segment.used_at
+                    if segment.retained_s > self.clock_s:
+                        self._pin(segment)
                     self._drop_revoked(segment)
                 self.policy.held_bytes -= self._unread_bytes - rest_bytes  # repeated writes
                 self._unread_bytes = rest_bytes
@@ -599,7 +659,7 @@ class Published:
         for _, segment, start, stop in self.stretches(blocks):
             yield self._narrow(segment, start, stop)
 
-    def _isolate_exactly(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Segment]:
+    def isolate_exactly(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Segment]:
         """The same for these writes, the last first."""
         found = sorted(self.exactly(blocks, stamps), key=itemgetter(2, 0), reverse=True)
         for _, segment, start, stop in found:
@@ -609,6 +669,8 @@ class Published:
         self.policy.touch(segments)
         if self.below:
             self.below.offer(segments)
+        if self.on_use:
+            self.on_use(segments)
         self._trim_listing(clock_s)
 
     def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
@@ -622,6 +684,8 @@ class Published:
         tail.untrack()
         self._name(tail)
         self.policy.split(head, tail)
+        if tail.pinned:
+            self.pins.split_off(tail)
         run = self._runs[head.place]
         run.insert(run.index(head) + 1, tail)
         return tail
@@ -658,6 +722,8 @@ class Published:
         segment.untrack()
         self.work += 1 + count // BLOCKS_A_WORK
         self._listed_blocks += count
+        if origin.expires_s < self._first_expiry_s:
+            self._first_expiry_s = origin.expires_s
         self._sums += len(segment.sums) + len(segment.sizes)
         holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
         holding.blocks += count
@@ -665,6 +731,8 @@ class Published:
 
     def _remove(self, segment: Segment, evicted: bool = False) -> None:
         origin, count = segment.origin, segment.count
+        if segment.pinned:
+            self.pins.unpin(segment)
         self.policy.remove(segment, remember=evicted and not segment.superseded)
         self._unname(segment)
         run = self._runs[segment.place]
@@ -715,7 +783,7 @@ class Published:
         """Very small blocks use up the node's own memory before they fill the arena. True if it
         stopped short of the limit, to keep the turn short."""
         enough = self.work + TURN_WORK // 4
-        while _listing_bytes(*self._counts) > self._listing_limit_bytes and (
+        while costs.listing_bytes(*self._counts) > self._listing_limit_bytes and (
             victim := self._costly_victim()
         ):
             self._evict_tail(victim, 0, clock_s)

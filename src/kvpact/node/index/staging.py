@@ -21,6 +21,14 @@ Abstentions = list[tuple[bytes, int]]
 """Offloads' tags, each with its `Staging.abstained`."""
 
 
+def origin_of(offload: Offload, identity: bytes, clock_s: float) -> Origin:
+    plain = offload.generation, identity, offload.block_bytes, offload.ranks, clock_s
+    if not (terms := offload.terms):
+        return Origin(*plain)
+    expires_s = inf if terms.expire_s is None else clock_s + terms.expire_s
+    return Origin(*plain, terms.tenant, terms.era or 0, expires_s=expires_s)
+
+
 class Staging(Struct, eq=False, gc=False):
     offload: Offload
     origin: Origin
@@ -100,6 +108,7 @@ class Staging(Struct, eq=False, gc=False):
         segment = Segment(self.origin, ids, writes.starts, stamps, writes.sums, writes.entries)
         segment.depth, segment.place = depth_at(writes.positions[0]), self.place
         segment.sizes, segment.footprints = writes.sizes, writes.footprints
+        segment.retained_s = writes.retained_s
         return segment
 
     def segments(self, stored: list[Writes]) -> list[Segment]:
@@ -107,6 +116,7 @@ class Staging(Struct, eq=False, gc=False):
         segments: list[Segment] = []
         for segment in map(self.segment, sorted(stored, key=lambda writes: writes.positions[0])):
             alike = segments and bool(segments[-1].sizes) == bool(segment.sizes)
+            alike = alike and segments[-1].retained_s == segment.retained_s
             if alike and segments[-1].count + segment.count <= MAX_SEGMENT_BLOCKS:
                 segments[-1].extend(segment)
             else:
@@ -117,7 +127,7 @@ class Staging(Struct, eq=False, gc=False):
         """For writes that became complete before a restart, or on another node."""
         writes = Writes(self.offload.tag, positions, saved.ids, saved.starts, saved.sums, 0)
         writes.begun, writes.order = (1 << self.origin.ranks) - 1, order
-        writes.entries = saved.entries
+        writes.entries, writes.retained_s = saved.entries, saved.retained_s
         writes.sizes, writes.footprints = saved.sizes, saved.footprints
         return writes
 

@@ -80,6 +80,7 @@ class Writes(Struct, eq=False, gc=False):
     footprints: Numbers = ALL_PLAIN
     parts: tuple[Part, ...] = ()  # the plain ones in the room at `starts`
     shares: tuple[Share, ...] = ()
+    retained_s: float = 0.0  # as in `Segment`, once they are complete
 
     def room(self, size: int) -> list[tuple[Numbers, Lengths]]:
         """What they hold of the arena, if a plain block has this size."""

@@ -99,6 +99,7 @@ class Segment(Struct, eq=False, gc=False):
     walks: int = 0  # that have counted as a use, so the reloads that follow them must not
     period: Period | None = None
     sheltered: bool = False
+    pinned: bool = False  # see `pins.py`
     costly: bool = False  # it takes more than its share of the node's lists, or of the ledger
     ahead: "Segment | None" = None  # its neighbours in its queue
     behind: "Segment | None" = None
@@ -226,6 +227,10 @@ class Persistence(Protocol):
 
     def add(self, segment: Segment, doubt: Doubt, arena: Arena) -> "Numbers | None":
         """An entry for each block, all of them in doubt. None if there is no room."""
+
+    def amend(self, segment: Segment, arena: Arena) -> bool:
+        """Save a published segment's terms, which gives it new entries. False if there is no room,
+        and then some of its blocks may have the new terms."""
 
     def grow(self) -> bool:
         """Make more room, at a cost in memory. False if it cannot."""

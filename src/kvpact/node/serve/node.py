@@ -87,6 +87,7 @@ class Node:
         self._store_id = store_id
         self.rack = ""  # set it before the first link opens
         self.level = Level(level)
+        self.level.mark_with(index.published.pins.follow_level)
         self.logs = Logs(index, self._volume, store_id, self._announce, self.level)
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self.context = Context(network, region, index, self.clock)
@@ -133,6 +134,7 @@ class Node:
     def turn(self) -> float:
         """Call after every batch of input. Returns how long the node may then sleep."""
         context, now = self.context, self.loop.now
+        self.index.clock_s = self.clock()
         inbound, outbound, tick = context.inbound, context.outbound, now >= self._tick_s
         if context.waiters and (context.settled or tick):
             self._wake_waiters()
@@ -191,7 +193,6 @@ class Node:
         """True if the next turn should follow at once."""
         if not (tier := self.context.tier):
             return False
-        self.index.clock_s = self.clock()
         self.logs.turn()
         return tier.turn(now, self.stopping) or self.context.settled
 
@@ -235,7 +236,6 @@ class Node:
     def _wake_waiters(self) -> None:
         context = self.context
         waiters, context.waiters = context.waiters, []
-        self.index.clock_s = self.clock()
         for waiter in waiters:
             may_wait = self.loop.now < waiter.deadline_s
             if waiter.client.link.closed or waiter.attempt(may_wait):

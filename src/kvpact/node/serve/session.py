@@ -11,6 +11,7 @@ from kvpact import crashpoints
 from kvpact.net.links import Link, ProtocolError
 from kvpact.net.transfer import Payload
 from kvpact.node.memory.arena import Numbers
+from kvpact.node.serve.amendments import SYNC_WAIT_S, Amending
 from kvpact.node.serve.batches import unpack_ids
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
@@ -50,9 +51,7 @@ from kvpact.protocol.messages import (
     decode_request,
 )
 from kvpact.protocol.revocations import split_entries
-from kvpact.timing import NODE_SILENCE_S, OVERDUE_S, RECOVERY_S, SWEEP_S
-
-SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save a revocation
+from kvpact.timing import RECOVERY_S, SWEEP_S
 
 
 class Desk(NamedTuple):
@@ -118,6 +117,9 @@ class Session(Channel):
                     node.settled |= index.abstain(request.tag, rank, request.size)
                 node.abstained = True
                 self.answer(Answer(request.id))
+            case Lookup() if request.amendment:
+                self._begin_use()
+                self.attempt(Amending(self, self._desk.logs, request, request.amendment))
             case Lookup():
                 self._begin_use()
                 self.reloads.lookup(request)

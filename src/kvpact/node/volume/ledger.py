@@ -9,7 +9,8 @@ A record is written when its writes become complete, and is *in doubt* until the
 
 A full ledger rewrites the records that have lost half of their blocks. The shorter one is marked as
 a *draft*, the old one is unmarked, and then the draft is marked. A draft that a kill has left
-counts exactly if the ledger digest does not match without it.
+counts exactly if the ledger digest does not match without it. Blocks whose terms change move to a
+new record in the same way.
 
 The *ledger digest* covers all that counts. Both its old and its new value are kept while a mark
 changes, and only the new one afterwards. So a ledger that is damaged, or of which a power cut has
@@ -225,17 +226,30 @@ class Ledger:
             _encode(segment, start, min(start + RECORD_BLOCKS, total), arena, rest)
             for start in range(0, total, RECORD_BLOCKS)
         ]
-        wanted_cells = sum(map(len, encoded)) // _PIECE_BYTES + self._spare_cells
-        while self._cells_left < wanted_cells:
-            if not self._sparse:
-                return None
-            self._shorten(self._records[_key(self._sparse.pop())], arena)
+        if not self._make_room(sum(map(len, encoded)) // _PIECE_BYTES, arena):
+            return None
         entries = array("Q")
         for data in encoded:
             record = self._write(next(self._numbers), data)
             self._change(record, (1 << record.blocks) - 1, 0, in_doubt=True)
             entries += _entries(record)
         return entries
+
+    def amend(self, segment: Segment, arena: Arena) -> bool:
+        start, entries = 0, segment.entries
+        for count in [len(list(same)) for _, same in groupby(entries, RECORD_BLOCKS.__rfloordiv__)]:
+            data = _encode(segment, start, stop := start + count, arena)
+            while not self._make_room(len(data) // _PIECE_BYTES, arena):
+                if not self.grow():
+                    return False
+            ((old, bits),) = self._by_record(entries[start:stop])
+            new = self._write(next(self._numbers), data)
+            new.forks = (stop == segment.count and segment.is_fork) << count - 1
+            self._replace(old, old.shown & ~bits, new)
+            self._release(old)
+            segment.entries = segment.entries[:start] + _entries(new) + segment.entries[stop:]
+            start = stop
+        return True
 
     def publish(self, entries: Numbers) -> None:
         for record, _ in self._by_record(entries):
@@ -245,12 +259,7 @@ class Ledger:
     def remove(self, entries: Numbers) -> None:
         for record, bits in self._by_record(entries):
             self._change(record, record.shown & ~bits, record.forks, record.in_doubt)
-            if record.shown:
-                self._note_if_sparse(record)
-            else:
-                self._records.remove(_key(record.number))
-                self._sparse.discard(record.number)
-                self._free_cells.give(record.cells, 1)
+            self._release(record)
 
     def mark_fork(self, entry: int) -> None:
         for record, bit in self._by_record([entry]):
@@ -286,6 +295,29 @@ class Ledger:
         self._records.put(_key(number), record)
         return record
 
+    def _make_room(self, cells: int, arena: Arena) -> bool:
+        while self._cells_left < cells + self._spare_cells:
+            if not self._sparse:
+                return False
+            self._shorten(self._records[_key(self._sparse.pop())], arena)
+        return True
+
+    def _release(self, record: _Record) -> None:
+        """It has lost some blocks."""
+        if record.shown:
+            self._note_if_sparse(record)
+        else:
+            self._records.remove(_key(record.number))
+            self._sparse.discard(record.number)
+            self._free_cells.give(record.cells, 1)
+
+    def _replace(self, old: _Record, shown: int, new: _Record) -> None:
+        """In one step, a record is left with the `shown` blocks, and a new one counts."""
+        new.shown = (1 << new.blocks) - 1
+        self._write_state(new, 0)
+        self._marks[new.cells[0]] = _DRAFT
+        self._change(old, shown, old.forks, in_doubt=False, draft=new)
+
     def _note_if_sparse(self, record: _Record) -> None:
         """A record of two cells may not get shorter, and a turn must not try many in vain."""
         half_empty = 2 * record.shown.bit_count() <= record.blocks
@@ -303,14 +335,8 @@ class Ledger:
         places = [at for at in range(old.blocks) if old.shown >> at & 1]
         new = self._write(old.number, data)
         new.offsets = bytes([old.offsets[at] for at in places] if old.offsets else places)
-        new.shown = (1 << new.blocks) - 1
         new.forks = sum([(old.forks >> was & 1) << at for at, was in enumerate(places)])
-        self._write_state(new, 0)
-        self._marks[new.cells[0]] = _DRAFT
-        self.begin_change(old.digest() ^ new.digest())
-        self._marks[old.cells[0]] = _UNMARKED
-        self._marks[new.cells[0]] = _FIRST_COPY
-        self.end_change()
+        self._replace(old, 0, new)
         self._free_cells.give(old.cells, 1)
 
     def _by_record(self, entries: Iterable[int]) -> Iterator[tuple[_Record, int]]:
@@ -325,7 +351,9 @@ class Ledger:
                     bits = sum([(bits >> was & 1) << at for at, was in enumerate(record.offsets)])
                 yield record, bits
 
-    def _change(self, record: _Record, shown: int, forks: int, in_doubt: bool) -> None:
+    def _change(
+        self, record: _Record, shown: int, forks: int, in_doubt: bool, draft: _Record | None = None
+    ) -> None:
         cell, old_digest = record.cells[0], record.digest()
         self._cells_in_doubt -= record.cells_in_doubt
         record.shown, record.forks, record.in_doubt = shown, forks, in_doubt
@@ -338,8 +366,10 @@ class Ledger:
             copy = int(self._marks[cell] in (_FIRST_COPY, _FIRST_IN_DOUBT))
             mark = (_FIRST_IN_DOUBT if in_doubt else _FIRST_COPY) + copy
             self._write_state(record, copy)
-        self.begin_change(difference)
+        self.begin_change(difference ^ draft.digest() if draft else difference)
         self._marks[cell] = mark
+        if draft:
+            self._marks[draft.cells[0]] = _FIRST_COPY
         self.end_change()
 
     def _write_state(self, record: _Record, copy: int) -> None:

@@ -1,0 +1,78 @@
+"""The last step of a call with `retain_s` or `expire_s`, between its I/O and its vote.
+
+It names each write that the call has found or completed to that write's node, in a lookup of exact
+keys. So the terms follow a block along its route like any read. What the nodes have promised goes
+into the vote, and is agreed with it.
+"""
+
+from array import array
+from collections.abc import Sequence
+from itertools import chain, groupby, repeat
+
+from msgspec import Struct
+
+from kvpact.agreement.messages import Vote
+from kvpact.backends.positions import pick
+from kvpact.backends.progress import Progress
+from kvpact.backends.task import LOOKUP, Stretch, Task
+from kvpact.keys.chains import Plan
+from kvpact.protocol import codes, details
+from kvpact.protocol.messages import Identify
+from kvpact.protocol.terms import Terms
+
+
+class Amending(Struct, gc=False):
+    task: Task
+    vote: Vote  # that waits for it
+    positions: Sequence[int]  # of the task's blocks, among the call's
+    count: int  # of the call's
+
+    def ended_vote(self) -> Vote:
+        vote, found = self.vote, self.task.codes
+        retained, own = bytearray(self.count), bytearray(vote.codes)
+        must_confirm = self.task.terms and self.task.terms.expire_s is not None
+        for position, code in zip(self.positions, found, strict=True):
+            if code == codes.RETAINED:
+                retained[position] = details.RETAINED
+            elif must_confirm and code > codes.HIT and own[position] == codes.HIT:
+                own[position] = codes.INCOMPLETE_WRITE if code == codes.ABSENT else code
+        vote.codes, vote.details = bytes(own), bytes(retained)
+        return vote
+
+
+def of_offload(task: Task, vote: Vote, progress: Progress) -> Amending | None:
+    positions = [at for at, code in enumerate(task.codes) if code in (codes.STORED, codes.HIT)]
+    if not positions:
+        return None
+    ids, stamps = task.ids_at(positions), array("Q", pick(task.stamps, positions))
+    places = [*chain(*[repeat(place, stop - start) for place, start, stop in task.stretches])]
+    blocks = ids, _stretches(pick(places, positions) if places else ()), stamps, b"", task.identity
+    lookup = Task(task.handle, LOOKUP, *blocks, terms=task.terms, progress=progress)
+    return Amending(lookup, vote, positions, task.count)
+
+
+def of_match(
+    handle: int,
+    terms: Terms,
+    plan: Plan,
+    names: Sequence[bytes],
+    identity: Identify | None,
+    vote: Vote,
+    progress: Progress,
+) -> Amending | None:
+    """`names` ends with those of the match's blocks."""
+    if not plan.hits:
+        return None
+    places = [*chain(*[repeat(place, count) for place, count in plan.pieces])]
+    hits = zip(places[: plan.hits], names[-len(places) :], strict=False)
+    ids = b"".join([place.to_bytes(4, "little") + name for place, name in hits])
+    blocks = ids, _stretches(places[: plan.hits]), array("Q", plan.stamps), b"", identity
+    lookup = Task(handle, LOOKUP, *blocks, terms=terms, progress=progress)
+    return Amending(lookup, vote, range(plan.hits), plan.hits)
+
+
+def _stretches(places: Sequence[int]) -> list[Stretch]:
+    stretches, start = [], 0
+    for place, same in groupby(places):
+        stretches.append((place, start, start := start + len(list(same))))
+    return stretches

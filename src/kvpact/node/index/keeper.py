@@ -1,0 +1,73 @@
+"""Reads and changes the terms of writes that a node holds. Pure: no I/O and no clock."""
+
+from array import array
+from collections.abc import Callable, Iterable
+
+from kvpact.node.index.published import Published
+from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.segment import Segment
+from kvpact.protocol.keeping import Keeping
+
+
+class Keeper:
+    def __init__(
+        self, published: Published, in_doubt: Callable[[list[bytes]], Iterable[Segment]]
+    ) -> None:
+        """`in_doubt` gives the complete writes without a verdict that have any of these blocks."""
+        self.on_amend: Callable[[list[bytes], Numbers], None] | None = None  # those that changed
+        self._published, self._in_doubt = published, in_doubt
+
+    def keepings(self, blocks: list[bytes], stamps: Numbers) -> list[Keeping | None]:
+        """Of these very writes, in memory, on a disk or in doubt. None for one that is not here."""
+        found: list[Keeping | None] = [None] * len(blocks)
+        for at, segment, start, stop in self._published.exactly(blocks, stamps):
+            found[at : at + stop - start] = [segment.keeping] * (stop - start)
+        if None not in found:
+            return found
+        for at, on_disk in self._published.only_on_disk(blocks, stamps):
+            found[at] = on_disk.keeping
+        doubted = {write: each.keeping for each in self._in_doubt(blocks) for write in each.writes}
+        writes = zip(blocks, stamps, strict=True)
+        return [held or doubted.get(write) for held, write in zip(found, writes, strict=True)]
+
+    def amend(
+        self, blocks: list[bytes], stamps: Numbers, keeping: Keeping, is_promised: bool = False
+    ) -> None:
+        """Merges the retention and the pair into those of these published writes, the first ones
+        first, as far as there is room. `is_promised` is as in `Pins.room_for`. An expiry changes
+        only through the log."""
+        published, below = self._published, self._published.below
+        before = self.keepings(blocks, stamps)
+        due = [at for at, held in enumerate(before) if held and held.amended(keeping) != held]
+        writes = {(blocks[at], stamps[at]): before[at] for at in due}
+        if not writes:
+            return
+        blocks, stamps = [block for block, _ in writes], array("Q", [stamp for _, stamp in writes])
+        for at, _, start, stop in published.exactly(blocks, stamps):
+            some = slice(at, at + stop - start)
+            for segment in published.isolate_exactly(blocks[some], stamps[some]):
+                published.amend(segment, segment.keeping.amended(keeping), is_promised)
+        if below:
+            for gap in published.gaps(blocks, stamps):
+                below.amend(blocks, stamps, gap, keeping)
+        if self.on_amend:
+            pairs = zip(self.keepings(blocks, stamps), writes.values(), strict=True)
+            if changed := [at for at, (new, old) in enumerate(pairs) if new and new != old]:
+                own_stamps = array("Q", [stamps[at] for at in changed])
+                self.on_amend([blocks[at] for at in changed], own_stamps)
+
+    def outlasting(self, blocks: list[bytes], expires_s: float) -> list[int]:
+        """The stamps of all writes of these blocks that would be served after that time."""
+        published, wanted = self._published, set(blocks)
+        segments = [*published.all_with(blocks), *self._in_doubt(blocks)]
+        stamps = [
+            stamp
+            for segment in segments
+            if segment.origin.expires_s > expires_s
+            for block, stamp in segment.writes
+            if block in wanted
+        ]
+        for on_disk in published.below.all_writes(blocks) if published.below else ():
+            if on_disk.keeping.expires_s > expires_s:
+                stamps.append(on_disk.stamp)
+        return [stamp for stamp in stamps if published.expiries.of(stamp) > expires_s]

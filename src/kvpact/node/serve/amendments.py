@@ -1,0 +1,68 @@
+"""A `Lookup` that also amends the writes that it names."""
+
+import logging
+
+from kvpact.net.links import ProtocolError
+from kvpact.node.index.pins import retained_until
+from kvpact.node.serve.batches import unpack_ids, unpack_stamps
+from kvpact.node.serve.channel import Channel
+from kvpact.node.serve.logs import Logs
+from kvpact.protocol import codes
+from kvpact.protocol.expiries import MAX_EXPIRIES, expiries
+from kvpact.protocol.keeping import Amendment, Keeping
+from kvpact.protocol.messages import Answer, Lookup
+from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
+
+SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry of the log
+
+log = logging.getLogger(__name__)
+
+
+class Amending:
+    """An `Attempt`. It waits only for the drives."""
+
+    def __init__(self, channel: Channel, logs: Logs, lookup: Lookup, amendment: Amendment) -> None:
+        self._channel, self._logs, self._id = channel, logs, lookup.id
+        self._index, self._asked_s = channel.node.index, channel.node.loop.now
+        self._blocks = unpack_ids(lookup.blocks)
+        if not (stamps := unpack_stamps(lookup.wanted, len(self._blocks))) or 0 in stamps:
+            raise ProtocolError("an amendment of no write")
+        self._stamps, clock_s = stamps, self._index.clock_s
+        self._wanted = amendment.on_arrival(clock_s)
+        self._until_s = amendment.retain_s and retained_until(clock_s, amendment.retain_s)
+        self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
+        self._entries = [] if amendment.expire_s is None else self._shorten()
+
+    def __call__(self, may_wait: bool) -> bool:
+        channel, logs, keeper = self._channel, self._logs, self._index.keeper
+        if self._until_s and self._index.published.pins.is_offered:
+            keeper.amend(self._blocks, self._stamps, Keeping(retained_s=self._until_s))
+        outcome = bytes(map(self._code, self._found, keeper.keepings(self._blocks, self._stamps)))
+        if logs.of(channel.store_id).lacks(self._entries):
+            may_wait |= 0 < channel.node.loop.now - self._asked_s < SYNC_WAIT_S
+            if may_wait and logs.awaits_drives:
+                return False
+            code = codes.NODE_UNHEALTHY if logs.are_in_force(self._entries) else codes.STORE_FULL
+            outcome = codes.whole(code) * len(outcome)
+        if self._until_s:
+            self._index.stats.retentions += outcome.count(codes.RETAINED)
+            self._index.stats.retentions_refused += outcome.count(codes.HIT)
+        channel.answer(Answer(self._id, outcome, self._stamps.tobytes()))
+        return True
+
+    def _shorten(self) -> list[bytes]:
+        """Returns the entries that must be saved before the answer."""
+        index, expires_s = self._index, self._wanted.expires_s
+        entries = expiries(index.keeper.outlasting(self._blocks, expires_s), expires_s)
+        if entries and index.published.expiries.count + len(entries) > MAX_EXPIRIES:
+            log.error("refusing an earlier expiry: the log has its %d", MAX_EXPIRIES)
+        elif entries and self._channel.store_id:
+            self._logs.add(self._channel.store_id, entries)
+        return entries
+
+    def _code(self, found: int, held: Keeping | None) -> int:
+        if found != codes.HIT:
+            return codes.ABSENT
+        wanted_s = self._wanted.retained_s
+        is_retained = held and wanted_s and held.retained_s >= min(wanted_s, held.expires_s)
+        return codes.RETAINED if is_retained else codes.HIT

@@ -1,0 +1,71 @@
+"""Entries of the log that shorten the time of stored writes. Pure: no I/O and no clock.
+
+A write's own expiry is stored with every copy of it, and never changes. A later offload may set an
+earlier time, and nothing notes where the copies lie. So that time goes into the log, which reaches
+all copies, also those on nodes that are away or in backups. When it comes, it is a withdrawal.
+"""
+
+import struct
+from collections.abc import Iterable
+from heapq import heappop, heappush
+from itertools import groupby
+from math import inf
+
+from kvpact.protocol.revocations import ENTRY, MAX_ENTRIES, withdrawal
+
+EXPIRY = 9  # the kind. The subject is a `_WINDOW`, and the number a Unix time in milliseconds
+MAX_EXPIRIES = MAX_ENTRIES // 4  # so that offloads leave room for an operator's entries
+WINDOW_STAMPS = 64
+
+_WINDOW = struct.Struct("<QQ")  # a stamp that WINDOW_STAMPS divides, and a bit for each from it on
+
+
+def expiries(stamps: Iterable[int], expires_s: float) -> list[bytes]:
+    """The entries by which these writes expire at that Unix time."""
+    windows: dict[int, int] = {}
+    for stamp in stamps:
+        first = stamp - stamp % WINDOW_STAMPS
+        windows[first] = windows.get(first, 0) | 1 << stamp - first
+    at_ms = max(int(expires_s * 1000), 0)
+    return [ENTRY.pack(EXPIRY, _WINDOW.pack(*window), at_ms) for window in windows.items()]
+
+
+class Expiries:
+    """Those of one log."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self._by_window: dict[int, list[tuple[float, int]]] = {}
+        self._coming: list[tuple[float, int, int]] = []  # a heap
+
+    def add(self, entries: Iterable[bytes]) -> None:
+        """New ones, of any kinds."""
+        for kind, subject, at_ms in map(ENTRY.unpack, entries):
+            if kind == EXPIRY:
+                first, bits = _WINDOW.unpack(subject)
+                first -= first % WINDOW_STAMPS
+                self._by_window.setdefault(first, []).append((at_ms / 1000, bits))
+                heappush(self._coming, (at_ms / 1000, first, bits))
+                self.count += 1
+
+    @property
+    def next_s(self) -> float:
+        return self._coming[0][0] if self._coming else inf
+
+    def of(self, stamp: int) -> float:
+        """The earliest time that any gives the write."""
+        at = stamp % WINDOW_STAMPS
+        times = [time_s for time_s, bits in self._by_window.get(stamp - at, ()) if bits >> at & 1]
+        return min(times, default=inf)
+
+    def take_due(self, clock_s: float) -> list[bytes]:
+        """The withdrawals that stand for those whose time has come."""
+        due = []
+        while self.next_s <= clock_s:
+            _, first, bits = heappop(self._coming)
+            for bit, same in groupby(f"{bits:b}"[::-1]):
+                count = len(list(same))
+                if bit == "1":
+                    due.append(withdrawal(first, count))
+                first += count
+        return due
