@@ -8,7 +8,7 @@ import msgspec
 
 from kvpact.harness.cluster.network import Link
 from kvpact.harness.cluster.process import machine_of
-from kvpact.harness.workloads import Workload
+from kvpact.harness.workloads import Trace, Workload
 from kvpact.harness.workloads.requests import POSITION_BITS
 from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore, parse_store
 
@@ -50,9 +50,9 @@ class Fault(msgspec.Struct, frozen=True, omit_defaults=True):
         return not self.in_replica or self.needs_etcd or self.options.get("from") == "store"
 
     @property
-    def changes_weights(self) -> bool:
+    def is_orderly(self) -> bool:
         """Such a step is planned like a fault, but breaks nothing."""
-        return self.action in ("switch", "retire")
+        return self.action in ("switch", "retire", "erase")
 
     @property
     def only_concerns_map(self) -> bool:
@@ -208,6 +208,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     def switch_times(self, replica: int) -> list[float]:
         """When the replica moves to generation 1, 2 and so on."""
         return sorted(f.at_s for f in self.faults if f.action == "switch" and f.index == replica)
+
+    @property
+    def tenants(self) -> list[str]:
+        """Only a trace has any."""
+        return self.workload.tenants if isinstance(self.workload, Trace) else []
 
     def retired_by(self, retire: Fault) -> int:
         """The generation that the replica has at the time, or else the one that it left last."""

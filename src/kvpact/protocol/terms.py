@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from kvpact.keys.identity import MAX_TENANT_CHARS, TENANT_BYTES
+from kvpact.protocol.revocations import MAX_ERA
 from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
 
 MAX_TERM_S = 365 * 86400
@@ -12,7 +13,7 @@ MAX_COPIES = 2
 
 Tenant = Annotated[bytes, Meta(max_length=TENANT_BYTES)]
 """A `tenant_id`, or nothing for the calls that name no tenant."""
-Era = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+Era = Annotated[int, Meta(ge=0, le=MAX_ERA)]
 _Seconds = Annotated[float, Meta(ge=0, le=MAX_TERM_S)]
 
 

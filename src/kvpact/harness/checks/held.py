@@ -83,7 +83,7 @@ def _on_disk_until_us(history: History, node: int, writes: Writes, in_memory_us:
     saved_us = writes.stored_us + round(DISK_WRITE_S * 1e6)
     saved = in_memory_us >= saved_us
     for fault in history.faults:
-        if not (fault.changes_weights or fault.only_concerns_map):
+        if not (fault.is_orderly or fault.only_concerns_map):
             own = writes.replica == fault.index if fault.in_replica else fault.index == node
             after_s = DISK_BACK_S if loses_memory(fault) and not fault.in_replica else SETTLE_S
             span = fault.at_s, fault.until_s + after_s

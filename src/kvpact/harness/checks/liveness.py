@@ -28,7 +28,7 @@ MIN_SAMPLES_TO_JUDGE = 8
 def known_faults(history: History) -> list[Fault]:
     """A fault is recorded by the machine that did it. Where machines are missing, the plan stands
     in for what their nodes and etcd suffered."""
-    faults = [fault for fault in history.faults if not fault.changes_weights]
+    faults = [fault for fault in history.faults if not fault.is_orderly]
     faults = [fault for fault in faults if fault.target != "disk"]  # which holds nothing else up
     if history.missing_ranks:
         faults += [fault for fault in history.plan.faults if fault.target in ("node", "etcd")]

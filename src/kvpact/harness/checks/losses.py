@@ -1,7 +1,7 @@
 """What may take a write from a node that would otherwise hold it.
 
-That is the loss of the write's own verdict, a return to a backup, and the retirement of its
-generation. No change of the map is, no new address and no outage of etcd.
+That is the loss of the write's own verdict, a return to a backup, the retirement of its generation
+and the erasure of its tenant. No change of the map is, no new address and no outage of etcd.
 """
 
 import math
@@ -33,6 +33,7 @@ class Loss(NamedTuple):
     offloads: Span | None = None  # if only verdicts were lost: when their offloads were open
     generation: int | None = None
     saved_s: float | None = None  # if the node went back to a backup: what it had by then is kept
+    tenant: int | None = None
 
 
 def retirements(history: History) -> Iterator[tuple[int, Fault]]:
@@ -40,6 +41,13 @@ def retirements(history: History) -> Iterator[tuple[int, Fault]]:
     for fault in history.faults:
         if fault.action == "retire":
             yield history.plan.retired_by(fault), fault
+
+
+def erasures(history: History) -> Iterator[tuple[int, Fault]]:
+    """Each with its tenant, as the operations number them."""
+    for fault in history.faults:
+        if fault.action == "erase":
+            yield 1 + int(fault.options["number"]), fault
 
 
 def losses_of_exact_keys(history: History) -> Iterator[Loss]:
@@ -64,6 +72,8 @@ def lost_in(
     lost = np.ones(len(outcomes.blocks), bool)
     if loss.generation is not None:
         lost &= outcomes.of_blocks("generation") == loss.generation
+    if loss.tenant is not None:
+        lost &= outcomes.of_blocks("tenant") == loss.tenant
     if loss.offloads:
         lost &= reach.offloading(loss.replica, loss.offloads)
     if loss.node is not None:
@@ -94,10 +104,13 @@ def memory_losses(history: History) -> Iterator[Fault]:
 
 
 def losses(history: History) -> Iterator[Loss]:
-    plan, faults = history.plan, [f for f in history.faults if not f.changes_weights]
+    plan, faults = history.plan, [f for f in history.faults if not f.is_orderly]
     faults = [fault for fault in faults if fault.target != "disk"]
     for generation, fault in retirements(history):
         yield Loss(fault.at_s, math.inf, generation=generation)
+    for tenant, fault in erasures(history):
+        is_over = fault.options["confirmed"] == "yes"
+        yield Loss(fault.at_s, fault.until_s if is_over else math.inf, tenant=tenant)
     on_nodes: dict[int | None, list[Fault]] = {None: []}
     in_replicas: dict[int | None, list[Fault]] = {None: []}
     emptyings = list(memory_losses(history))

@@ -207,7 +207,7 @@ class _Rules:
         a fault is on the block's node, or in a replica that wrote the block."""
         spans: dict[tuple[str, int], list[Span]] = defaultdict(list)
         for fault in self._history.faults:
-            harmless = fault.changes_weights or fault.only_concerns_map or fault.target == "disk"
+            harmless = fault.is_orderly or fault.only_concerns_map or fault.target == "disk"
             if fault.for_s != 0 and not harmless:
                 group = "node" if fault.target == "node" else "replica"
                 spans[group, fault.index].append((fault.at_s, fault.until_s + SETTLE_S))

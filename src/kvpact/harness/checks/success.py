@@ -20,6 +20,7 @@ from kvpact.harness.checks.held import FLOOR_SHARE, sick_disks
 from kvpact.harness.checks.losses import (
     SETTLE_S,
     VERDICT_WAIT_S,
+    erasures,
     retirements,
 )
 from kvpact.harness.checks.moves import possible_moves
@@ -49,7 +50,9 @@ class _Trouble:
             if fault.action == "drain":
                 self.drained[fault.index].append(span)
             elif (
-                fault.action != "retire" and fault.target != "disk" and not fault.only_concerns_map
+                fault.action not in ("retire", "erase")
+                and fault.target != "disk"
+                and not fault.only_concerns_map
             ):
                 (self.nodes if fault.target == "node" else self.replicas)[fault.index].append(span)
         for move in possible_moves(history):
@@ -106,6 +109,9 @@ class _Rules:
         for generation, fault in retirements(self._history):
             retired = self._during([(fault.at_s, math.inf)])
             touched |= (self._operations["generation"] == generation) & retired
+        for tenant, fault in erasures(self._history):
+            meanwhile = self._during([(fault.at_s, fault.until_s)])
+            touched |= (self._operations["tenant"] == tenant) & meanwhile
         for replica, spans in self._trouble.replicas.items():
             touched |= (self._operations["replica"] == replica) & self._during(spans)
         matches = self._operations["kind"] == t.MATCH

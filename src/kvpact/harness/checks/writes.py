@@ -8,7 +8,7 @@ import numpy as np
 
 from kvpact.harness.checks.events import NONE_US, Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
-from kvpact.harness.checks.losses import retirements
+from kvpact.harness.checks.losses import erasures, retirements
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import NO_WRITE, Array, Outcomes
@@ -23,6 +23,7 @@ def check(history: History, outcomes: Outcomes, keys: Array, findings: Findings)
     _check_bytes(history, offloads, hits, findings)
     _check_names(history, outcomes, keys, offloads, findings)
     _check_retired(history, outcomes, findings)
+    _check_erased(history, outcomes, findings)
 
 
 def _look_up(wanted: Array, among: Array) -> Array:
@@ -88,6 +89,19 @@ def _check_names(
 
     explained = was_begun((t.STORED,), writes) | was_begun((t.UNREPORTED, t.UNDECIDED), keys)
     findings.judge("misnamed", np.ones(len(hits.at), bool), ~explained, hits.name)
+
+
+def _check_erased(history: History, outcomes: Outcomes, findings: Findings) -> None:
+    """Every kind of hit names its write by the stamp."""
+    blocks, skew_us = outcomes.blocks, findings.clock_skew_us
+    for tenant, fault in erasures(history):
+        if fault.options["confirmed"] == "yes":
+            own = (outcomes.of_blocks("tenant") == tenant) & (blocks["named"] != t.NO_STAMP)
+            earlier = own & (outcomes.of_blocks("first_report_us") < fault.at_s * 1e6 - skew_us)
+            later = own & (outcomes.of_blocks("first_submit_us") > fault.until_s * 1e6 + skew_us)
+            is_old = np.isin(blocks["named"], blocks["named"][earlier])
+            hits = later & (blocks["verdict"] == t.HIT)
+            findings.judge("erased", hits, is_old, outcomes.block_name)
 
 
 def _check_retired(history: History, outcomes: Outcomes, findings: Findings) -> None:

@@ -147,19 +147,32 @@ def _slow(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
 async def _retire(active: ActiveFault) -> AsyncIterator[None]:
     """Runs `kvpact retire` on the generation that the replica left last, or on its current one."""
     plan, fault = active.scene.layout.plan, active.fault
-    assert isinstance(active.child, Rank)
     generation = plan.retired_by(fault)
+    await _command(active, generation, "retire", "--force", generation_name(plan, generation))
+    yield
+
+
+@contextlib.asynccontextmanager
+async def _erase(active: ActiveFault) -> AsyncIterator[None]:
+    """Runs `kvpact erase` on a tenant, given by its number among the trace's."""
+    number = int(active.options["tenant"])
+    await _command(active, number, "erase", "--yes", "--", active.scene.layout.plan.tenants[number])
+    yield
+
+
+async def _command(active: ActiveFault, number: int, name: str, *words: str) -> None:
+    """From the machine of the fault's replica. It notes the `number` of what is revoked."""
+    assert isinstance(active.child, Rank)
     command = await asyncio.create_subprocess_exec(
-        *(*active.child.inside, sys.executable, "-m", "kvpact", "retire", "--force"),
-        *(generation_name(plan, generation), "--store", active.child.config.store),
+        *(*active.child.inside, sys.executable, "-m", "kvpact", name),
+        *("--store", active.child.config.store, *words),
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
     )
     said, _ = await command.communicate()
     active.scene.announce(said.decode().strip())
-    options = {"confirmed": "no" if command.returncode else "yes", "number": str(generation)}
-    active.fault = msgspec.structs.replace(fault, options=options)
-    yield
+    options = {"confirmed": "no" if command.returncode else "yes", "number": str(number)}
+    active.fault = msgspec.structs.replace(active.fault, options=options)
 
 
 class Action(NamedTuple):
@@ -196,4 +209,5 @@ ACTIONS = {
     "isolate": Action(membership.isolate, ("node", "replica")),
     "switch": Action(None, ("replica",)),  # each rank does it, at the time in the plan
     "retire": Action(_retire, ("replica",), {"generation": "left"}),
+    "erase": Action(_erase, ("replica",), {"tenant": "0"}),
 }

@@ -32,7 +32,7 @@ def deaths_asked_for(plan: Plan, faults: list[Fault], replica: int, rank: int) -
     def is_deadly(fault: Fault) -> bool:
         if fault.action == "crash" or (fault.target in EXECUTOR_TARGETS and loses_memory(fault)):
             return True
-        others = (f for f in own if f is not fault and not f.changes_weights)
+        others = (f for f in own if f is not fault and not f.is_orderly)
         overlapped = any(f.at_s <= fault.until_s and fault.at_s <= f.until_s for f in others)
         return len(machine) > 1 and fault.action == "pause" and overlapped
 

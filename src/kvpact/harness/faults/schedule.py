@@ -39,7 +39,7 @@ _DRAWN_ACTIONS = {
     "throttle": 1,
     "switch": 1,
 }
-_INSTANT_ACTIONS = ("switch", "retire", "join", "backup")
+_INSTANT_ACTIONS = ("switch", "retire", "erase", "join", "backup")
 _RESTARTS = ("restart", "stop", "reboot", "readdress", "restore")  # at once, without `for=`
 _TARGET = re.compile(r"([a-z]+):(\*|[0-9]{1,9}(?:-[0-9]{1,9})?)(?:\.(\*|[0-9]{1,9}))?")
 
@@ -78,6 +78,10 @@ def _parse_line(line: str, plan: Plan) -> Iterator[Fault]:
     target, places = _parse_target(words[2], action, plan)
     is_rack, target = target == "rack", "node" if target == "rack" else target
     options = _parse_options(words[3:], action, target)
+    if action == "erase" and options.get("tenant", "0") not in map(str, range(len(plan.tenants))):
+        raise ValueError(
+            f"tenant= numbers the trace's tenants from 0, and it has {len(plan.tenants)}"
+        )
     over_s = _seconds(options.pop("over", "0"))
     for_s = _seconds(options.pop("for")) if "for" in options else _default_for_s(action, target)
     for nth, (index, rank) in enumerate(places):

@@ -12,6 +12,7 @@ from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
 from kvpact.harness.history.places import nodes_of
 from kvpact.harness.history.tables import Rows, Table
+from kvpact.harness.workloads import Trace
 
 Array = NDArray[Any]
 NEVER_US = 1 << 36  # 19 hours, which is longer than any run
@@ -26,6 +27,7 @@ _OPERATION = np.dtype(
             *("first_submit_us", "last_submit_us", "first_report_us", "last_report_us"),
             *("request", "position", "wanted_from", "wanted_to", "keys_digest", "retry_after_us"),
             "submitters",  # the ranks that made the call, and did not skip it
+            "tenant",  # among the plan's, counted from 1
         )
     ]
 )
@@ -134,6 +136,9 @@ class _Join:
         operations["first_submit_us"] = operations["first_report_us"] = NEVER_US
         for life in lives:
             self._add_operations(operations, life)
+        if isinstance(trace := plan.workload, Trace) and trace.tenants:
+            tenants = np.array(trace.tenant_numbers(replica, plan.replicas), np.int64)
+            operations["tenant"] = tenants[operations["request"]]
         operations["start"] = np.cumsum(operations["size"]) - operations["size"]
         blocks = np.zeros(operations["size"].sum(), _BLOCK)
         blocks["operation"] = np.repeat(np.arange(len(operations)), operations["size"])

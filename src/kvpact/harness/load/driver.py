@@ -192,14 +192,22 @@ class Driver:
         executor, slots = self._executor, operation.slots
         op_id = operation.op_id if self._has_id(operation.kind) else None
         label = operation.op_id if op_id is None else None  # the request and its part
-        keys = operation.keys or list(map(block_hash, operation.blocks))
-        reading: dict[str, Any] = {"label": label}
+        request, first = operation.request, operation.position
+        hashes = request.hashes[first : first + len(operation.blocks)] or operation.blocks
+        keys = operation.keys or list(map(block_hash, hashes))
+        reading: dict[str, Any] = {"label": label, "tenant": request.tenant}
         if self._plan.deadline_s:
             reading["deadline_s"] = self._plan.deadline_s
         self._meter.start()
         if operation.kind == t.OFFLOAD:
             submission = executor.offload(
-                op_id, keys, slots, if_absent=True, generation=computed_under, label=label
+                op_id,
+                keys,
+                slots,
+                if_absent=True,
+                generation=computed_under,
+                tenant=request.tenant,
+                label=label,
             )
         elif operation.kind == t.RELOAD:
             submission = executor.reload(op_id, keys, slots, **reading)

@@ -16,6 +16,7 @@ from kvpact.harness.history.tables import Table
 from kvpact.harness.report.health import broken_epochs, times_sick
 from kvpact.harness.report.prefixes import count_prefixes, ideal_hits
 from kvpact.harness.report.series import Series, make_series
+from kvpact.harness.report.tenants import TenantReport, by_tenant
 from kvpact.harness.report.usage import (
     Busiest,
     busiest_nodes,
@@ -66,6 +67,7 @@ class Report(msgspec.Struct, kw_only=True):
     clock_skew_ms: float
     violations: int
     checks: dict[str, Tally]
+    tenants: dict[str, TenantReport] = {}
     series: Series
 
     def lines(self) -> list[str]:
@@ -167,6 +169,7 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         clock_skew_ms=findings.clock_skew_us / 1000,
         violations=findings.violations,
         checks=findings.rules,
+        tenants=by_tenant(history, outcomes),
         series=make_series(history, outcomes),
     )
 

@@ -42,7 +42,17 @@ class OnTime(NamedTuple):
 
 
 def on_time_shares(history: History, outcomes: Outcomes) -> OnTime:
-    """A request is on time if it had all of its reload within the budget.
+    prefixes, (counted, on_time) = count_prefixes(outcomes), timely_requests(history, outcomes)
+    measured = prefixes.due_us >= history.plan.warmup_s * 1e6
+    return OnTime(
+        float(on_time.sum() / max(1, counted.sum())),
+        float(prefixes.hits[on_time].sum() / max(1, prefixes.wanted[measured].sum())),
+    )
+
+
+def timely_requests(history: History, outcomes: Outcomes) -> tuple[Array, Array]:
+    """For each request, whether it had something to reload, and whether it was on time: it had all
+    of its reload within the budget.
 
     A match that failed before the request's own new blocks cost the request its reload, or cut
     it short. So that is late too, although the reload is then never made, or is quick.
@@ -65,7 +75,4 @@ def on_time_shares(history: History, outcomes: Outcomes) -> OnTime:
     measured = prefixes.due_us >= plan.warmup_s * 1e6
     counted = measured & (cut | (reload_bytes > 0))
     on_time = counted & ~cut & (ended_us - prefixes.due_us <= budget_s * 1e6)
-    return OnTime(
-        float(on_time.sum() / max(1, counted.sum())),
-        float(prefixes.hits[on_time].sum() / max(1, prefixes.wanted[measured].sum())),
-    )
+    return counted, on_time

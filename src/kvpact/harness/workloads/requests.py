@@ -32,6 +32,10 @@ class Request(NamedTuple):
     shared: int = 0  # the chain's first blocks, which are a prompt that many conversations have
     fresh: int = 0  # its last blocks, which are new by design and do not count in the hit ratio
     rewrite: bool = False  # offload the stored prefix too
+    tenant: str | None = None
+    # What the chain's blocks are called in the API, if not by their numbers. Tenants may have these
+    # in common, so a block that one got from another would show.
+    hashes: Sequence[int] = ()
 
 
 def draw(seed: int, turn: int) -> list[float]:

@@ -17,6 +17,8 @@ class Recorded(msgspec.Struct, frozen=True, array_like=True):
     at_s: float  # from the first request
     stretches: list[tuple[int, int]]  # the chain: a first block and a count, of rising numbers
     shared: int  # blocks
+    tenant: int = 0  # among the trace's, counted from 1
+    hashes: list[tuple[int, int]] = []  # as in `Request`, in the form of `stretches`
 
     @property
     def blocks(self) -> int:
@@ -42,6 +44,7 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
     # The share of requests that are made again ECHO_S later. People take minutes to return, so
     # without these nothing shows whether a full node keeps a new block.
     echo: float = 0.0
+    tenants: list[str] = []
 
     @property
     def seconds(self) -> float:
@@ -60,13 +63,19 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
         return min(self.longest_request, MAX_KEYS)
 
     def requests(self, replica: int, replicas: int, from_s: float) -> Iterator[Request]:
-        firsts = [self._arrivals(copy) for copy in range(self.copies)]
-        echoes = [self._echoes(copy) for copy in range(self.copies) if self.echo]
-        own = itertools.islice(heapq.merge(*firsts, *echoes), replica, None, replicas)
-        for number, (due_s, copy, index, is_echo) in enumerate(own):
+        for number, (due_s, copy, index, is_echo) in enumerate(self._dealt(replica, replicas)):
             if due_s >= from_s:
                 request = self._request(number, due_s, copy, self.recorded[index])
                 yield request._replace(fresh=len(request.chain)) if is_echo else request
+
+    def tenant_numbers(self, replica: int, replicas: int) -> list[int]:
+        """`Recorded.tenant` for each of a replica's requests."""
+        return [self.recorded[index].tenant for _, _, index, _ in self._dealt(replica, replicas)]
+
+    def _dealt(self, replica: int, replicas: int) -> Iterator[_Arrival]:
+        firsts = [self._arrivals(copy) for copy in range(self.copies)]
+        echoes = [self._echoes(copy) for copy in range(self.copies) if self.echo]
+        return itertools.islice(heapq.merge(*firsts, *echoes), replica, None, replicas)
 
     def _echoes(self, copy: int) -> Iterator[_Arrival]:
         for due_s, of_copy, place, _ in self._arrivals(copy):
@@ -84,10 +93,18 @@ class Trace(msgspec.Struct, frozen=True, tag=True):
                     yield at_s / self.speed, 2 * copy + wrapped, index, False
 
     def _request(self, number: int, due_s: float, copy: int, recorded: Recorded) -> Request:
-        chain: list[int] = []
-        for first, count in recorded.stretches:
-            chain += range(first * self.split, (first + count) * self.split)
         shared = recorded.shared * self.split
+        chain = self._chain(recorded.stretches, shared, copy)
+        request = Request(number, due_s, chain=chain, shared=shared)
+        if not recorded.tenant:
+            return request
+        hashes = self._chain(recorded.hashes, shared, copy)
+        return request._replace(tenant=self.tenants[recorded.tenant - 1], hashes=hashes)
+
+    def _chain(self, stretches: list[tuple[int, int]], shared: int, copy: int) -> list[int]:
+        chain: list[int] = []
+        for first, count in stretches:
+            chain += range(first * self.split, (first + count) * self.split)
         if copy:
             chain[shared:] = [key + (copy << COPY_BITS) for key in chain[shared:]]
-        return Request(number, due_s, chain=chain, shared=shared)
+        return chain

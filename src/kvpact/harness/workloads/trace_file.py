@@ -6,6 +6,8 @@
 
 Bailian hashes each block's own tokens, so one id turns up after different prefixes. A cache can use
 it only after the same one. Every format's blocks are therefore numbered by their whole prefix.
+
+A request or a session may also have a `tenant`. Tenants share no block, whatever their ids.
 """
 
 import itertools
@@ -19,6 +21,7 @@ import msgspec
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.textfile import numbered_lines
 from kvpact.harness.workloads.trace import Recorded, Trace
+from kvpact.keys.identity import MAX_TENANT_CHARS
 
 UNITS_S = {"s": 1.0, "ms": 1e-3, "us": 1e-6, "ns": 1e-9}
 MAX_LINE_CHARS = 1 << 29  # a long session on one line
@@ -46,6 +49,7 @@ class _Entry(msgspec.Struct):
     parent_chat_id: Id | None = None
     requests: list[_Turn] | None = None
     hash_id_scope: Literal["local", "global"] = "local"
+    tenant: Annotated[str, msgspec.Meta(max_length=MAX_TENANT_CHARS)] | int | None = None
 
 
 class _Blocks:
@@ -88,22 +92,28 @@ class _Blocks:
 def read_trace(path: Path, unit: str | None = None) -> Trace:
     """`path` is a file or a folder of them. `unit` overrides the format's unit of time."""
     files = sorted(p for p in path.iterdir() if p.suffix in SUFFIXES) if path.is_dir() else [path]
-    blocks, found = _Blocks(), []
+    blocks, hashes, found = _Blocks(), _Blocks(), []
+    tenants, roots = {"": 0}, dict[tuple[int, int], int]()
     for nth, (place, entry) in enumerate(itertools.chain.from_iterable(map(_entries, files))):
         own_ids = entry.requests is not None and entry.hash_id_scope == "local"
+        tenant = tenants.setdefault("" if entry.tenant is None else str(entry.tenant), len(tenants))
+        scope = -2 - nth if own_ids else -1
+        root = roots.setdefault((scope, tenant), -1 - len(roots))
         for at_s, ids in _requests(place, entry, unit):
             if ids:
-                found.append((at_s, blocks.stretches(-2 - nth if own_ids else -1, ids)))
+                common = hashes.stretches(scope, ids) if tenant else []
+                found.append((at_s, blocks.stretches(root, ids), tenant, common))
     if not found:
         raise HarnessError(f"{path} holds no request with a block in it")
     found.sort(key=lambda request: request[0])
-    last_blocks = [sum(stretches[-1]) - 1 for _, stretches in found]
+    last_blocks = [sum(stretches[-1]) - 1 for _, stretches, _, _ in found]
     prompts, first_s = blocks.prompts(last_blocks), found[0][0]
     return Trace(
         [
-            Recorded(at_s - first_s, stretches, prompts[last])
-            for (at_s, stretches), last in zip(found, last_blocks, strict=True)
-        ]
+            Recorded(at_s - first_s, stretches, prompts[last], tenant, common)
+            for (at_s, stretches, tenant, common), last in zip(found, last_blocks, strict=True)
+        ],
+        tenants=list(tenants)[1:],
     )
 
 

@@ -8,7 +8,8 @@ A *job* is all ranks' transfers for one operation, which ends only with the last
 that is due first is served first, and its ranks take turns. A job is due some multiple of its own
 time on the link after it came, so a short one passes a long one, and none waits for ever. It leaves
 part of the window to the next jobs, or a replica whose own link is slow would slow all others.
-Where such links are seen to be the limit, each replica also has a ceiling of its own.
+Where such links are seen to be the limit, each replica also has a ceiling of its own. The jobs of a
+tenant that floods the link are due long after all others; see `yielding.py`.
 
 journal/links.md has the alternatives and their figures.
 """
@@ -23,6 +24,7 @@ from operator import attrgetter
 from kvpact.health.pace import SlowFrames
 from kvpact.node.link.gauges import LEAST_TURN_BYTES, LONG_QUEUE, Demand, Path
 from kvpact.node.link.replica_links import ReplicaLink, ReplicaLinks
+from kvpact.node.link.yielding import Yielding
 from kvpact.protocol.messages import TICKETS, Job
 from kvpact.timing import (
     LINK_MEMORY_S,
@@ -63,6 +65,7 @@ class _Job:
     ticket: int
     link: ReplicaLink
     queued_bytes: int  # not yet granted, those of ranks that have yet to ask included
+    yields: bool = False
     flying_bytes: int = 0
     waiting: "deque[Transfer]" = field(default_factory=deque)  # that want another turn
     transfers: int = 0  # that have not ended
@@ -116,6 +119,7 @@ class Turns:
         self.slow_frames = SlowFrames()
         self.shed_jobs = 0
         self.jobs: dict[bytes, _Job] = {}  # by name, until their last transfer ends
+        self.yielding = Yielding()
         self._stretch = stretch
         self._leads = self._opposite = leads
         if leads:
@@ -123,6 +127,7 @@ class Turns:
         self._demand = Demand()
         self._queue: list[_Job] = []  # those with a transfer that wants a turn, by `due_bytes`
         self._queued_bytes = self._granted_bytes = 0
+        self._yielding_bytes = 0  # of the queued ones
         self._crowded_s: float | None = None  # when it last was, if lately
         self._slow_s = -inf  # when a recent slow frame ended
         self._flying: OrderedDict[Turn, None] = OrderedDict()  # not lapsed; the oldest first
@@ -142,10 +147,17 @@ class Turns:
     def overloaded(self) -> bool:
         return self._demand.overloaded
 
+    def wait_for_s(self, tenant: bytes) -> float:
+        """As `wait_s`, without the jobs that would yield to one of that tenant."""
+        if not self._yielding_bytes or self.yielding.floods(tenant):
+            return self.wait_s
+        return self.wait_s * (1 - self._yielding_bytes / self._queued_bytes)
+
     @property
     def is_jammed(self) -> bool:
-        """Whether it is overloaded, and shedding has not kept its queue short."""
-        return self.overloaded and self.wait_s > SHORT_WAIT_S
+        """Whether it is overloaded, and shedding has not kept short the queue of the jobs that do
+        not yield."""
+        return self.overloaded and self.wait_for_s(b"") > SHORT_WAIT_S
 
     @property
     def unasked_bytes(self) -> int:
@@ -186,6 +198,7 @@ class Turns:
             return True
         if hopeless := self._is_hopeless(asked):
             self._demand.offered(asked.size_bytes)
+            self.yielding.count(asked, is_ahead=False)
         if hopeless or self.overloaded:
             self._note(asked.name, hopeless)
         return hopeless
@@ -200,6 +213,9 @@ class Turns:
             self.jobs[job.name], self._resize_s = job, now
             self._demand.offered(asked.size_bytes)
             self._queued_bytes += asked.size_bytes
+            job.yields = self.yielding.yields(asked.tenant)
+            self._yielding_bytes += job.yields * asked.size_bytes
+            self.yielding.count(asked, is_ahead=not job.yields)
         transfer.job = job
         job.transfers += 1
         self._line_up(transfer, job)
@@ -241,7 +257,7 @@ class Turns:
         job.transfers -= 1
         if not job.transfers:
             del self.jobs[job.name]
-            self._queued_bytes -= job.queued_bytes
+            self._count_off(job, job.queued_bytes)
 
     def advance(self, now: float) -> float:
         """Grant what fits. Call it after each batch of input, and again within the time given."""
@@ -321,9 +337,10 @@ class Turns:
         return max(flying_bytes + lead_bytes, least_turns * self.path.turn_bytes)
 
     def _due_bytes(self, asked: Job) -> float:
-        if self._may_be_faster(asked):
-            return -inf
-        return self._granted_bytes + self._stretch * asked.size_bytes
+        due_bytes = self._granted_bytes + self._stretch * asked.size_bytes
+        if self.yielding.yields(asked.tenant):
+            return due_bytes + LONGEST_WAIT_S * (self._demand.full_rate or self.path.rate)
+        return -inf if self._may_be_faster(asked) else due_bytes
 
     def _is_hopeless(self, asked: Job) -> bool:
         rate, leads = self._demand.full_rate, self._leads
@@ -446,6 +463,7 @@ class Turns:
         counted_bytes = min(size_bytes, job.queued_bytes)
         job.queued_bytes -= counted_bytes
         self._queued_bytes -= counted_bytes
+        self._yielding_bytes -= job.yields * counted_bytes
 
     def _line_up(self, transfer: Transfer, job: _Job) -> None:
         if not job.waiting:

@@ -66,12 +66,11 @@ class Context:
     def map_version(self) -> int:
         return self.member.map_version if self.member else 0
 
-    @property
-    def offload_wait_s(self) -> float:
+    def offload_wait_s(self, tenant: bytes) -> float:
         """Small puts need no turn, so `inbound` does not see them. But on a link that has slowed
         down they may be the only queue, so the time that they are taking counts too."""
         now = self.loop.now
-        return max(self.inbound.wait_s, now - min(self.slow_puts.values(), default=now))
+        return max(self.inbound.wait_for_s(tenant), now - min(self.slow_puts.values(), default=now))
 
     def keep_talking(self) -> None:
         """Call it between requests. The loop reads all links before it answers on any, which takes

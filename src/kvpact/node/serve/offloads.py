@@ -162,6 +162,7 @@ class Offloads:
         if self._index.knows(offload.tag, blocks):
             return False
         job = Job(offload.tag, len(blocks) * offload.block_bytes, inf, claim.ticket)
+        job.tenant = offload.terms.tenant if offload.terms else b""
         return self._node.inbound.sheds(job)
 
     def _claim(

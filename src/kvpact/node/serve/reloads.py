@@ -104,7 +104,9 @@ class Reloads:
             now = node.loop.now
             reach = index.published.walk(blocks, held, walk.successors, now, index.clock_s)
         reach.id, reach.map_version = walk.id, node.map_version
-        reach.offload_wait_s, reach.reload_wait_s = node.offload_wait_s, node.outbound.wait_s
+        tenant = walk.terms.tenant if walk.terms else b""
+        reach.offload_wait_s = node.offload_wait_s(tenant)
+        reach.reload_wait_s = node.outbound.wait_for_s(tenant)
         reach.arriving = sorted(tags & node.inbound.jobs.keys())
         reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
         reach.jammed = node.outbound.is_jammed and HELD in held and not reach.pending

@@ -1,0 +1,34 @@
+"""Which jobs on a link wait for all others. Pure: no I/O and no clock.
+
+They are those of a tenant that floods the link, once it has had what it is owed (see
+`health/floods.py`). Such a job *yields*: it gets only the turns that no other job wants. So it adds
+nothing to their waits, and under overload it is the one that is shed.
+"""
+
+from kvpact.health.floods import Floods
+from kvpact.protocol.messages import Job
+
+JOBS_A_REVIEW = 16
+LEAST_OWED_SHARE = 0.05  # or it could store and reload nothing while the others fill the link
+
+
+class Yielding:
+    def __init__(self) -> None:
+        self._offered, self._let_ahead = Floods(JOBS_A_REVIEW), Floods(JOBS_A_REVIEW)
+        self._any_tenant = False
+
+    def floods(self, tenant: bytes) -> bool:
+        return self._offered.has_others and tenant in self._offered.flooding
+
+    def yields(self, tenant: bytes) -> bool:
+        if not self.floods(tenant):
+            return False
+        return self._let_ahead.share_of(tenant) > max(self._offered.owed_share, LEAST_OWED_SHARE)
+
+    def count(self, job: Job, is_ahead: bool) -> None:
+        """A job that neither yields nor is shed `is_ahead`."""
+        if job.tenant or self._any_tenant:
+            self._any_tenant = True
+            self._offered.count(job.tenant, job.size_bytes)
+            if is_ahead:
+                self._let_ahead.count(job.tenant, job.size_bytes)
