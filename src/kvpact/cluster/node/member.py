@@ -16,7 +16,7 @@ from typing import NamedTuple
 from msgspec import Struct, json, structs
 
 from kvpact.cluster.errands import Errand, Errands, Question
-from kvpact.cluster.map.registry import Record, read_record
+from kvpact.cluster.map.registry import Record, is_large, read_record
 from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import MapId, StoreMap, decode_map, names
 from kvpact.cluster.node.followers import Followers
@@ -48,6 +48,7 @@ from kvpact.protocol.version import LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
 PEERS_ASKED = 4  # for their maps and logs, about once a second while etcd is away
+PEERS_TRIED = 32  # by a node that starts, if none of those answers
 MOST_PEERS_ASKED = 256  # at a time, by a node that starts meanwhile
 
 
@@ -246,7 +247,9 @@ class Member:
 
     def _consult_peers(self) -> Errand[None]:
         """While it starts, and while etcd is away or slow."""
+        tries = [PEERS_ASKED, PEERS_TRIED]
         while True:
+            self._has_tried_peers = not (tries or self._asking)
             self._check_caught_up()
             now, current = self._loop.now, self._ranges.map
             if self._is_caught_up and now < self._news_s + CALL_TIMEOUT_S:
@@ -254,10 +257,14 @@ class Member:
                 continue
             peers = {*(current.nodes if current else ()), *self._seeds} - self._asking
             peers.discard(self._record.volume.address)
-            count = PEERS_ASKED
-            if not self._is_caught_up:
+            count = 1 if is_large(current) else PEERS_ASKED
+            if not self._is_caught_up and self._has_etcds_log and current:
+                # One answer will do, and a whole fleet may be starting.
+                count = 0 if self._asking else tries.pop(0)
+            elif not self._is_caught_up:
                 peers -= self._merged_from
-                count = MOST_PEERS_ASKED if now > self._started_s + ROUND_S else count
+                needs_most = now > self._started_s + PATIENCE_S - CALL_TIMEOUT_S
+                count = MOST_PEERS_ASKED if needs_most else count
             for address in self._rng.sample(sorted(peers), min(len(peers), count)):
                 self._asking.add(address)
                 self._errands.start(self._consult(address))
@@ -271,7 +278,6 @@ class Member:
             if wants_log and (yield from self._merge_log_of(address)) and self._counts(news):
                 self._merged_from.add(address)
         self._asking.discard(address)
-        self._has_tried_peers |= not self._asking
         self._check_caught_up()
 
     def _counts(self, news: MapNews) -> bool:
