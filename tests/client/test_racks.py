@@ -90,7 +90,7 @@ def test_a_lost_rack_costs_only_its_own_chains_and_new_ones_are_stored_whole(kin
     nodes = kind(dealt(*sizes))
     old = [nodes.names(300 if number < 5 else 70) for number in range(100)]
     racks = [list(map(nodes.rack, nodes.serve(chain).places)) for chain in old]
-    assert sum(len(set(own)) > 1 for own in racks) <= 3 * (kind is Mapped)  # it splits a few groups
+    assert sum(len(set(own)) > 1 for own in racks) <= 3 * (kind is Mapped and min(sizes) < WIDTH)
     nodes.lose("r1")
     for chain, own in zip(old, racks, strict=True):
         assert nodes.serve(chain).hits == [*own, "r1"].index("r1")

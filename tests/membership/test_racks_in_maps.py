@@ -86,6 +86,7 @@ class Fleet:
 def test_a_new_store_has_its_groups_in_racks_and_is_at_rest(sizes):
     fleet = Fleet(racks_of(*sizes))
     fleet.check()
+    assert min(sizes) < 4 or not fleet.split_groups()
     assert not fleet.step() and unpack_map(encode_map(fleet.map)) == fleet.map
 
 
@@ -127,7 +128,7 @@ def test_the_groups_of_a_lost_rack_go_whole_to_others_and_come_back(at_once):
     assert fleet.split_groups() <= 12
     fleet.settle()
     fleet.check()
-    assert fleet.moves < 1.2 * MIN_RANGES / 6
+    assert fleet.moves < 1.2 * MIN_RANGES / 6 and not fleet.split_groups()
     fleet.up = racks
     fleet.step(may_step=False)
     assert all(now == then for now, then in zip(fleet.owners, first, strict=True) if then in lost)
@@ -138,7 +139,7 @@ def test_a_join_moves_little_more_than_twice_the_nodes_share():
     fleet.up["new"] = "r0"
     fleet.settle()
     fleet.check()
-    assert fleet.moves < 2.5 * fleet.map.shares()["new"]
+    assert fleet.moves < 2.5 * fleet.map.shares()["new"] and not fleet.split_groups()
 
 
 def test_a_silent_node_keeps_its_ranges_and_holds_up_no_drain():

@@ -16,7 +16,6 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
 from math import ceil
-from zlib import crc32
 
 from kvpact.keys.chains import WIDTH, Groups
 from kvpact.keys.racks import opposite
@@ -40,12 +39,47 @@ def deal_by_racks(
     return dealt
 
 
+def in_whole_groups(
+    counts: Mapping[str, int], fair: Mapping[str, float], racks: Mapping[str, str]
+) -> dict[str, int]:
+    """The counts, changed so that each rack's add up to whole groups, if that can be done by
+    rounding some `fair` shares the other way. Other nodes keep theirs."""
+    by_rack = defaultdict[str, list[str]](list)
+    for node in sorted(counts):
+        by_rack[racks.get(node, "")].append(node)
+    roundings = [_Rounding(nodes, counts, fair) for nodes in by_rack.values()]
+    if not all(rounding.allows(rounding.gain) for rounding in roundings):
+        return dict(counts)
+    while excess := sum(rounding.gain for rounding in roundings):
+        step = -WIDTH if excess > 0 else WIDTH
+        if not (able := [each for each in roundings if each.allows(each.gain + step)]):
+            return dict(counts)
+        min(able, key=lambda each: abs(each.gain + step)).gain += step
+    rounded = dict(counts)
+    for each in roundings:
+        for node in each.under[: each.gain] if each.gain > 0 else each.over[: -each.gain]:
+            rounded[node] += 1 if each.gain > 0 else -1
+    return rounded
+
+
+class _Rounding:
+    """How many ranges one rack gains by that. Each node gains or loses one at most."""
+
+    def __init__(self, nodes: list[str], counts: Mapping[str, int], fair: Mapping[str, float]):
+        self.over = [node for node in nodes if counts[node] > fair.get(node, counts[node])]
+        self.under = [node for node in nodes if counts[node] < fair.get(node, counts[node])]
+        odd = sum(counts[node] for node in nodes) % WIDTH
+        self.gain = min(-odd, WIDTH - odd, key=lambda gain: (not self.allows(gain), abs(gain)))
+
+    def allows(self, gain: int) -> bool:
+        return -len(self.over) <= gain <= len(self.under)
+
+
 @lru_cache(2)
 def groups_of(range_count: int) -> list[_Group]:
-    """In a shuffled order, so that a rack's opposites lie in all other racks."""
     lanes = Groups(MIN_RANGES, WIDTH).lanes
     firsts = [index for index in range(range_count) if index % MIN_RANGES < MIN_RANGES // WIDTH]
-    return [lanes(first) for first in sorted(firsts, key=lambda first: crc32(b"%d" % first))]
+    return list(map(lanes, firsts))
 
 
 class _Room:
@@ -144,7 +178,7 @@ class _ToRacks:
         self._crowded.add(rack)
 
     def _fill_gaps(self) -> dict[int, str]:
-        """A rack's share need not be a multiple of four, so the last few groups are split."""
+        """A small rack's share may be no multiple of four. The last few groups are then split."""
         ranges = [index for first in self._homeless() for index in self._movable[first]]
         room, chosen = self._room, dict[int, str]()
         for index in ranges:

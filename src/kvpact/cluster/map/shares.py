@@ -12,7 +12,7 @@ from random import Random
 
 from msgspec import structs
 
-from kvpact.cluster.map.dealing import deal_by_racks, groups_of
+from kvpact.cluster.map.dealing import deal_by_racks, groups_of, in_whole_groups
 from kvpact.cluster.map.storemap import MAX_RANGES, Holding, MapId, StoreMap, Volume
 from kvpact.protocol.version import LEVEL
 from kvpact.sizes import MIN_RANGES
@@ -48,7 +48,8 @@ def first_map(
     if not (named := {name: rack for name, rack in (racks or {}).items() if rack}):
         return plain
     numbers = {member.name: number for number, member in enumerate(members)}
-    dealt = deal_by_racks([""] * ranges, plain.shares() | {"": 0}, named)
+    counts = in_whole_groups(plain.shares(), _fair(capacities, ranges), named)
+    dealt = deal_by_racks([""] * ranges, counts | {"": 0}, named)
     return structs.replace(plain, owners=tuple(map(numbers.get, dealt)), racks=named, racks_since=1)
 
 
@@ -282,8 +283,10 @@ class Draft:
         for name, ranges in self._owned.items():
             for index in ranges:
                 owners[index] = name
-        counts = {name: len(trial._owned.get(name, ())) for name in sorted(nodes)}
-        dealt = deal_by_racks(owners, counts, self._racks)
+        fair = {name: trial._fair.get(name, 0.0) for name in sorted(nodes)}
+        counts = {name: len(trial._owned.get(name, ())) for name in self._owned}
+        counts = in_whole_groups(counts, fair, self._racks)
+        dealt = deal_by_racks(owners, {name: counts[name] for name in fair}, self._racks)
         for group in groups_of(len(owners)) if dealt != owners else ():
             moves = [(i, owners[i], dealt[i]) for i in group if owners[i] != dealt[i]]
             must_wait = any(i in self._holdings.get(taker, ()) for i, _, taker in moves)
