@@ -6,6 +6,7 @@ from decimal import Decimal
 
 MAX_RANKS = 64
 MAX_SLICE_BYTES = 64 << 20
+ENCRYPTION_BYTES = 64  # are added to each slice, as in net/native/pump.h
 MAX_KEY_BYTES = 64
 MIN_RANGES = 1 << 12  # of block ids, in a map in etcd
 MAX_KEYS = 4096

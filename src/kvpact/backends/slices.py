@@ -8,8 +8,9 @@ from itertools import pairwise
 from msgspec import Struct
 
 from kvpact.backends.positions import pick
+from kvpact.backends.protection import UNPROTECTED, Protection
 from kvpact.memory import Region
-from kvpact.net.transfer import Payload, Regions, pack_spans
+from kvpact.net.transfer import Binding, Payload, Regions, pack_spans
 from kvpact.protocol.messages import Part
 
 
@@ -29,10 +30,17 @@ class Slots:
 class Pools:
     """The memory for each slice of a `Part`. It serves many tasks."""
 
-    def __init__(self, part: Part, pools: Sequence[Slots], counts: bool = False) -> None:
+    def __init__(
+        self,
+        part: Part,
+        pools: Sequence[Slots],
+        counts: bool = False,
+        protection: Protection = UNPROTECTED,
+    ) -> None:
         """`counts` is as in `Get`."""
         assert len(pools) == len(part.ranks)
         self.part, self.each, self.counts = part, pools, counts
+        self.protection = protection
         self.block_bytes = part.size
         self.span_count = sum(len(pool.spans) for pool in pools)
         self.packed_spans = [pool.packed_spans for pool in pools]
@@ -42,11 +50,18 @@ class Pools:
     def regions(self) -> Regions:
         return Regions([pool.region for pool in self.each])
 
+    def binding(self, ids: bytes, stamps: Sequence[int]) -> Binding | None:
+        """For its slices of these writes. None unless they are encrypted."""
+        if not (keyring := self.protection.keyring):
+            return None
+        return Binding(keyring.packed, ids, array("Q", stamps).tobytes(), bytes(self.part.ranks))
+
     def section(self, start: int, stop: int) -> "Pools":
         if (start, stop) not in self._sections:
             part, some = self.part, slice(start, stop)
             part = Part(part.ranks[some], part.offsets[some], part.slice_bytes)
-            self._sections[start, stop] = Pools(part, self.each[some], self.counts and not start)
+            counts = self.counts and not start
+            self._sections[start, stop] = Pools(part, self.each[some], counts, self.protection)
         return self._sections[start, stop]
 
 

@@ -18,6 +18,7 @@ COMMANDS = (
     "quota",
     "upgrade",
     "gateway",
+    "key",
     "bench",
     "check",
     "timeline",

@@ -25,6 +25,7 @@ from kvpact.client.arguments import (
     checked_slots,
 )
 from kvpact.client.calls import OpenCalls
+from kvpact.client.encryption import resolve_keyring
 from kvpact.client.generations import Generations, check_name
 from kvpact.client.names import UsedNames
 from kvpact.client.pool import HostPool
@@ -93,7 +94,8 @@ class Executor:
     None, for a fresh private name. Ranks that give the same `shard` hold equal slices, of which one
     copy is stored.
     `cpus` keeps the executor process on those cores. `metrics`, a port or HOST:PORT, is where that
-    process serves Prometheus metrics.
+    process serves Prometheus metrics. `encryption_keys`, by default KVPACT_ENCRYPTION_KEYS, has the
+    slices encrypted before they leave the machine.
 
     Calls with the same `op_id` on all ranks are one operation. With `op_id=None` a call is named by
     its kind, its keys and its `label`, and calls may come in any order. A name, like an id, stands
@@ -116,6 +118,7 @@ class Executor:
         exchange: Callable[[str], Sequence[str]] | None = None,
         listen: str | None = None,
         secret: str | bytes | None = None,
+        encryption_keys: str | Sequence[str] | None = None,
         shard: int | None = None,
         peer_timeout_s: float = PEER_TIMEOUT_S,
         max_queued_blocks: int | None = None,
@@ -136,11 +139,13 @@ class Executor:
         compression_mode()  # a mistake there is best raised in the process that the user started
         self.pool, self.rank, self.namespace = pool, operator.index(rank), namespace
         system = self._system
+        keyring = resolve_keyring(encryption_keys, pool.slice_bytes)
         config = Config(
             rank=self.rank,
             ranks=[],
             store=normalize_store(store),
-            namespace=namespace.fields(),
+            namespace=keyring.mark(namespace.fields()) if keyring else namespace.fields(),
+            keyring=keyring,
             secret=resolve_secret(secret),
             peer_timeout_s=peer_timeout_s,
             slots=pool.slots,

@@ -72,6 +72,7 @@ class Reason(StrEnum):
     OVERLOADED = auto()  # it was shed
     DEADLINE = auto()  # `deadline_s` came first, on this rank or another
     UNSUPPORTED = auto()  # the store cannot keep the call's terms, or not before `kvpact upgrade`
+    WRONG_KEY = auto()  # it is encrypted by a key that this replica lacks, and stays stored
 
 
 class Pressure(StrEnum):

@@ -71,6 +71,7 @@ from kvpact.keys.identity import Shape, digest
 from kvpact.memory import Region
 from kvpact.net.links import Network, ProtocolError
 from kvpact.protocol import codes
+from kvpact.sizes import ENCRYPTION_BYTES
 from kvpact.timing import GOSSIP_S, HEARTBEAT_S, NODE_SILENCE_S, SUSPECT_S, TICK_S
 
 
@@ -123,7 +124,8 @@ class Service:
             config.namespace,
             digest(config.store),
             self.member.incarnation,
-            width := pools[0].slice_bytes,
+            (width := pools[0].slice_bytes) + (ENCRYPTION_BYTES if config.keyring else 0),
+            config.keyring.first_id if config.keyring else b"",
         )
         self._greetings = {config.rank: self._own}  # each peer's latest
         self._peers = Peers(network, [rank.listener for rank in ranks], self._own, self)

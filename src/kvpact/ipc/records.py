@@ -8,6 +8,7 @@ from xxhash import xxh3_128_digest
 
 from kvpact.keys.chains import Cursor, Plan
 from kvpact.keys.identity import Shape
+from kvpact.keys.keyring import Keyring
 from kvpact.protocol.terms import Terms
 
 OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
@@ -109,6 +110,7 @@ class Config(Struct):
     shard: int
     layout_parts: bytes = b""  # packed; only rank 0 tells the nodes
     seat: bytes = b""  # names its listening socket, which no two ranks can hold at once
+    keyring: Keyring | None = None
 
 
 class Readiness(Struct):

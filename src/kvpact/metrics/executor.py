@@ -8,6 +8,7 @@ from prometheus_client import Histogram
 from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
+from kvpact.backends.protection import outdated_slices
 from kvpact.client.results import KINDS, REASONS, VERDICTS, Pressure
 from kvpact.client.stats import read_stats
 from kvpact.ipc.channel import CODES, HEARTBEAT_NS, OUTCOMES, STATE, SWITCHING, Channel
@@ -20,6 +21,7 @@ LATENCY_BUCKETS_S = (0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25,
 _ALWAYS = {
     *((OFFLOAD, code) for code in (codes.STORED, codes.UNDECIDED)),
     *((RELOAD, code) for code in (codes.HIT, codes.ABSENT, codes.CHECKSUM, codes.UNDECIDED)),
+    (RELOAD, codes.WRONG_KEY),
     *((kind, codes.DEADLINE) for kind in (RELOAD, MATCH)),
 }
 
@@ -88,6 +90,12 @@ class ExecutorMetrics(Collector):
             "Operations refused at once.",
             {(pressure,): stats.refusals[pressure] for pressure in Pressure},
             "pressure",
+        )
+        yield self._family(
+            "outdated_slices_total",
+            "Slices that its executor reloaded by an older encryption key, or with no tag.",
+            {(lack,): count for lack, count in outdated_slices.items()},
+            "reason",
         )
         restarts = stats.executor_restarts
         yield self._family("executor_restarts_total", "Executors that died.", {(): restarts})

@@ -26,7 +26,8 @@ from kvpact.net._pump import Framer, Transfer, decode, decrypt, encode, scatter
 from kvpact.net.links import Handler, ProtocolError
 from kvpact.net.loop import READ_BYTES, Loop
 from kvpact.net.pump import Pump
-from kvpact.net.transfer import ENCRYPTION_BYTES, Payload, sending_bytes
+from kvpact.net.transfer import Payload, sending_bytes
+from kvpact.sizes import ENCRYPTION_BYTES
 
 MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024

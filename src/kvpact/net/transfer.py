@@ -10,13 +10,12 @@ from msgspec import Struct
 
 from kvpact.memory import Region
 from kvpact.net._pump import Transfer, mix_checksums, mix_stored_checksums, number_type
-from kvpact.sizes import ALL_PLAIN, Extent
+from kvpact.sizes import ALL_PLAIN, ENCRYPTION_BYTES, Extent
 
 DISCARD = -1
 """The offset of bytes that are read and thrown away."""
 ZERO_COPY_BYTES = 32 << 10
 LONG_OFFLOAD_BYTES = 256 << 10
-ENCRYPTION_BYTES = 64  # are added to each slice, as in native/pump.h
 _NO_MEMORY = memoryview(bytearray())
 _NO_SUMS = array("Q")
 

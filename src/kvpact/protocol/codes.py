@@ -35,6 +35,7 @@ WITHDRAWN: Final = 22  # within an executor only: a write that was `stored` is t
 REPEATED: Final = 23  # among executors only: all are to begin the offload again (`repeats.py`)
 MOVED: Final = 24  # from a node to an executor only: by the node's map, the block belongs elsewhere
 UNSUPPORTED: Final = 25  # the call has terms that the store cannot keep, or not before its upgrade
+WRONG_KEY: Final = 26  # a slice is whole, but encrypted by a key that the reader lacks
 
 
 def any_yes(codes: bytes | bytearray) -> bool:

@@ -39,7 +39,7 @@ def parse_store(store: str | Sequence[str]) -> Store:
     scheme, is_url, _ = text.strip().lower().partition("://")
     if is_url and scheme == "etcd":
         return etcd.parse_location(text)
-    if is_url and scheme == "valkey":
+    if is_url and scheme in ("valkey", "valkeys"):
         return valkey.parse_location(text)
     if is_url:
         raise ValueError(f"unknown kind of store {scheme[:20]!r}; a store is {FORMS}")

@@ -13,6 +13,7 @@ from msgspec import DecodeError, msgpack
 from kvpact.backends.base import Context, Receiver
 from kvpact.backends.native import requests
 from kvpact.backends.native.answers import answer_fits, reach_fits
+from kvpact.backends.native.faults import find_faults
 from kvpact.backends.positions import pick
 from kvpact.backends.slices import Slots
 from kvpact.backends.task import CLAIM, GET, OFFER, PUT, WALK, Batch
@@ -25,7 +26,6 @@ from kvpact.protocol.messages import (
     PURPOSE,
     Answer,
     Busy,
-    Drop,
     Echo,
     Filler,
     Finding,
@@ -65,7 +65,6 @@ class NodeLink(ABC):
         self.requests: dict[Batch, int] = {}  # their ids, until they end or are abandoned
         self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
         self._network, self._listener = context.network, context.listener
-        self._slice_bytes = context.slice_bytes
         self._introduction = introduction
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
@@ -329,14 +328,12 @@ class NodeLink(ABC):
         if not sums:
             self._frames_s.pop((answer.id, answer.start), None)
             self._reported_bytes = None
-        elif slice_bytes != self._slice_bytes:
-            raise ProtocolError("an answer with the wrong slices")
         elif answer.codes.count(codes.HIT) > 1:
             self._frames_s[None] = self._network.loop.now
         if (found := self._batches.get(answer.id)) is None:
             if callback := self._callbacks.pop(answer.id, None):
                 callback(answer)
-            return self._discard(answer, sums) if sums else None
+            return self._discard(answer, sums, slice_bytes) if sums else None
         batch, receiver = found
         if batch.step is WALK:
             self._forget(batch)
@@ -344,7 +341,7 @@ class NodeLink(ABC):
         elif not answer_fits(batch, answer):
             raise ProtocolError("an answer that does not match its request")
         elif batch.step is GET:
-            return self._on_slices(batch, receiver, answer, sums)
+            return self._on_slices(batch, receiver, answer, sums, slice_bytes)
         else:
             batch.final, batch.rival_still_s = answer.final, answer.rival_still_s
             batch.rival_long_s = inf if answer.rival_long_s is None else answer.rival_long_s
@@ -359,12 +356,12 @@ class NodeLink(ABC):
 
     # The slices of a reload.
 
-    def _discard(self, answer: Answer, sums: "array[int]") -> Payload | None:
+    def _discard(self, answer: Answer, sums: "array[int]", slice_bytes: int) -> Payload | None:
         """For a batch that was abandoned."""
         if not (self._link and self._abandoned_pool):
             raise ProtocolError("slices that nobody has asked for")
         payload = self._abandoned_pool.payload((), sums)
-        payload.sizes = self._link.sizes
+        payload.sizes, payload.slice_bytes = self._link.sizes, slice_bytes
         payload.discard()
         payload.arrived = lambda whole: self._release(answer) if whole else None
         return payload
@@ -375,14 +372,16 @@ class NodeLink(ABC):
             self.tell(Release(answer.receipt))
 
     def _on_slices(
-        self, batch: Batch, receiver: Receiver, answer: Answer, sums: "array[int]"
+        self, batch: Batch, receiver: Receiver, answer: Answer, sums: "array[int]", size: int
     ) -> Payload | None:
         hits: Sequence[int] = range(len(answer.codes))  # indexes into the answer
         if answer.codes.count(codes.HIT) < len(hits):
             hits = list(compress(hits, map(codes.HIT.__eq__, answer.codes)))
         slices = batch.task.slices
         assert slices
-        if len(hits) * len(slices.slots) != len(sums):
+        if len(hits) * len(slices.slots) != len(sums) or (
+            hits and size != slices.pools.part.slice_bytes
+        ):
             raise ProtocolError("an answer with the wrong slices")
         if not hits:
             self._finish(batch, receiver, answer)
@@ -392,6 +391,9 @@ class NodeLink(ABC):
         payload = slices.payload(positions, sums)
         payload.arrived = partial(self._verify, answer, hits, positions, sums)
         payload.survives_wrong_tag = True
+        if slices.pools.protection.keyring:
+            stamps = pick(array("Q", answer.stamps), hits)
+            payload.binding = slices.pools.binding(batch.task.ids_at(positions), stamps)
         return payload
 
     def _verify(
@@ -402,22 +404,20 @@ class NodeLink(ABC):
         sums: "array[int]",
         whole: bool,
     ) -> None:
-        """With each slice's checksum mixed into it again, a sum is its writer's salt."""
         self._receiving = None
         if not whole and (self._link is None or self._link.closed):
             return
         self._release(answer)
         if (found := self._batches.get(answer.id)) is None:
             return
-        task, stamps = found[0].task, pick(array("Q", answer.stamps), hits)
+        stamps = pick(array("Q", answer.stamps), hits)
         if not whole:
             answer.codes = answer.codes.replace(codes.whole(codes.HIT), codes.whole(codes.CHECKSUM))
-        elif sums != (expected := task.salts(task.ids_at(positions), stamps)):
-            assert task.slices
-            marked, pools = bytearray(answer.codes), task.slices.pools
-            for at in compress(count(), map(int.__ne__, sums, expected)):
-                n, entry = divmod(at, len(pools.each))
-                marked[hits[n]], part = codes.CHECKSUM, pools.section(entry, entry + 1).part
-                self.tell(Drop(task.ids_at(positions[n : n + 1]), stamps[n], part, expected[at]))
+        elif faults := find_faults(found[0].task, positions, stamps, sums):
+            marked = bytearray(answer.codes)
+            for n, code, drop in faults:
+                marked[hits[n]] = code
+                if drop:
+                    self.tell(drop)
             answer.codes = bytes(marked)
         self._finish(*found, answer)

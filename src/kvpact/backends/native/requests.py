@@ -76,9 +76,9 @@ def ask(request_id: int, batch: Batch, now: float) -> Ask:
 def put(request_id: int, batch: Batch, start: int, blocks: int) -> tuple[Put, Payload]:
     task, positions = batch.task, batch.positions[start : start + blocks]
     assert task.slices and task.offload
-    ids = task.ids_at(positions)
-    payload = task.slices.payload(positions, task.salts(ids, task.own_stamps(positions)))
-    payload.compress = True
+    ids, stamps = task.ids_at(positions), task.own_stamps(positions)
+    payload = task.slices.payload(positions, task.salts(ids, stamps))
+    payload.compress, payload.binding = True, task.slices.pools.binding(ids, stamps)
     where = task.offload, task.slices.pools.part, _packed(positions), ids
     return Put(request_id, *where, start, _wanted(task, positions), task.chain), payload
 

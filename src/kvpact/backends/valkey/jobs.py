@@ -19,7 +19,7 @@ from kvpact.backends.valkey.errors import FULL, ServerError
 from kvpact.backends.valkey.keys import block_keys, write_key
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
-from kvpact.backends.valkey.slices import FIELDS_A_SLICE, Loan, SliceFields
+from kvpact.backends.valkey.slices import Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.protocol import codes
@@ -180,16 +180,18 @@ class BatchJob(LinkJob):
 
     def _commands(
         self, positions: list[int], stamps: Sequence[int]
-    ) -> "Iterator[list[tuple[SliceFields, Sequence[int], array[int]]]]":
-        """For each block, the fields, the slots and the salts of each command that moves it."""
+    ) -> "Iterator[list[tuple[SliceFields, bytes, Sequence[int], array[int]]]]":
+        """For each block, the fields, id, slots and salts of each command that moves it."""
         task = self._task
         assert task.slices
-        salts, width = task.salts(task.ids_at(positions), stamps), len(task.slices.slots)
+        ids = task.ids_at(positions)
+        salts, width = task.salts(ids, stamps), len(task.slices.slots)
         by_block = zip(*[pick(slots, positions) for slots in task.slices.slots], strict=True)
         parts = [(each, slice(n, n + each.count)) for n, each in enumerate(self._slices)]
         for n, slots in enumerate(by_block):
             own = salts[n * width : (n + 1) * width]
-            yield [(fields, slots[some], own[some]) for fields, some in parts]
+            block = ids[n * ID_BYTES : (n + 1) * ID_BYTES]
+            yield [(fields, block, slots[some], own[some]) for fields, some in parts]
 
     def _read_answer(self, stream: Stream) -> dict[int, bytes]:
         """Returns the key of each hit that is not under its block's, by index."""
@@ -278,11 +280,11 @@ class GetJob(_Read):
             is_hit = self.codes[i] == codes.HIT
             if is_hit and fetched.get(i) != self._elsewhere.get(i):
                 self.codes[i], is_astray = codes.RIVAL_WRITE, True
-            for fields, slots, salts in commands:
+            for fields, block, slots, salts in commands:
                 try:
                     if self.codes[i] == codes.HIT:
                         self.codes[i] = fields.read(
-                            stream, self._loan, slots, self.stamps[i], salts
+                            stream, self._loan, block, slots, self.stamps[i], salts
                         )
                     else:
                         stream.skip_reply()
@@ -321,10 +323,10 @@ class PutJob(BatchJob):
             self._sent, blocks = True, self._commands(positions, stamps)
             writes = zip(map(write_key, keys, tickets), stamps, blocks, strict=True)
             for key, stamp, commands in writes:
-                for each, slots, salts in commands:
-                    each.write(stream, key, slots, stamp, salts)
+                for each, block, slots, salts in commands:
+                    each.write(stream, key, block, slots, stamp, salts)
         if self._sent:
-            fields = b"%d" % (FIELDS_A_SLICE * task.offload.ranks)
+            fields = b"%d" % (self._slices[0].fields_a_slice * task.offload.ranks)
             details = task.offload.generation, fields, _hex(stamps if task.wanted else ())
             rest = b"again" * self.batch.repeated, *_tenancy(task)
             stream.send([_on_link(self._serial, b"put", *_writes(keys, tickets), *details, *rest)])

@@ -134,7 +134,8 @@ class ValkeyLink:
             self._report(partial(self._owner.broke, error.strerror or str(error), final))
 
     def _open(self, server: Server) -> Stream:
-        self._sock = server.sock.dup()  # `close` must not meet a reused descriptor
+        # A copy, since `close` must not meet a reused descriptor, nor touch the state of TLS.
+        self._sock = socket.socket(fileno=os.dup(server.sock.fileno()))
         self._report(partial(self._watch, self._sock))
         return Stream(server.sock)
 

@@ -1,15 +1,17 @@
-"""`valkey://[USER:PASSWORD@]HOST:PORT[,HOST:PORT...]`.
+"""`valkey://[USER:PASSWORD@]HOST:PORT[,HOST:PORT...]`, or `valkeys://` for TLS.
 
 No message here repeats any part of it.
 """
 
+import os
 from dataclasses import dataclass, field
 from importlib.util import find_spec
 from urllib.parse import quote, unquote
 
 from kvpact.net.address import parse_addresses
 
-SCHEME = "valkey://"
+SCHEME, TLS_SCHEME = "valkey://", "valkeys://"
+TAGS_VARIABLE = "KVPACT_VALKEY_TAGS"
 
 
 @dataclass(frozen=True)
@@ -17,14 +19,17 @@ class ValkeyLocation:
     seeds: tuple[str, ...]
     user: str = field(default="", repr=False)
     password: str = field(default="", repr=False)
+    uses_tls: bool = False
 
     def url(self) -> str:
         login = f"{quote(self.user, safe='')}:{quote(self.password, safe='')}@"
-        return SCHEME + (login if self.user or self.password else "") + ",".join(self.seeds)
+        scheme = TLS_SCHEME if self.uses_tls else SCHEME
+        return scheme + (login if self.user or self.password else "") + ",".join(self.seeds)
 
 
 def parse_location(store: str) -> ValkeyLocation:
-    login, _, hosts = store.strip()[len(SCHEME) :].rpartition("@")
+    uses_tls = store.strip().lower().startswith(TLS_SCHEME)
+    login, _, hosts = store.strip().partition("://")[2].rpartition("@")
     user, _, password = login.partition(":")
     try:
         seeds = parse_addresses(hosts.removesuffix("/0").removesuffix("/"))
@@ -33,8 +38,17 @@ def parse_location(store: str) -> ValkeyLocation:
     if not seeds or (login and ":" not in login):
         raise ValueError(
             "write a Valkey store as valkey://HOST:PORT or valkey://[USER]:PASSWORD@HOST:PORT, "
-            "with no database number and no options"
+            "with no database number and no options. For TLS, begin it with valkeys://"
         )
     if find_spec("valkey") is None:
         raise ValueError("a valkey:// store needs kvpact's valkey extra: pip install '.[valkey]'")
-    return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password))
+    requires_tags()  # a mistake there is best raised in the process that the user started
+    return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password), uses_tls)
+
+
+def requires_tags() -> bool:
+    """See tags.py."""
+    mode = os.environ.get(TAGS_VARIABLE, "").strip().lower() or "optional"
+    if mode not in ("optional", "required"):
+        raise ValueError(f"{TAGS_VARIABLE} is optional or required, not {mode!r:.40}")
+    return mode == "required"

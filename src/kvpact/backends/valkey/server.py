@@ -9,6 +9,7 @@ from typing import Any
 
 from valkey import Connection, exceptions
 
+from kvpact.backends.valkey import tls
 from kvpact.backends.valkey.errors import FULL, ServerError, error_from_reply
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import ValkeyLocation
@@ -28,6 +29,8 @@ class _Connection(Connection):
 
     sock: socket.socket
     on_last_address: Callable[[], None]
+    uses_tls: bool
+    refusal: ServerError | None = None  # the client would turn it into an error of its own
 
     def _connect(self) -> socket.socket:
         found = socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)
@@ -41,6 +44,12 @@ class _Connection(Connection):
     def _open(self, address: tuple[str, int]) -> socket.socket:
         self.sock = socket.create_connection(address, self.socket_timeout)
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.uses_tls:
+            try:
+                self.sock = tls.secure(self.sock, self.host)
+            except ServerError as error:
+                self.refusal = error
+                raise
         return self.sock
 
 
@@ -69,6 +78,7 @@ class Server:
             lib_version=None,
         )
         self._connection.on_last_address = on_last_address
+        self._connection.uses_tls = location.uses_tls
         with self._explained():
             self._connection.connect()  # type: ignore[no-untyped-call]
 
@@ -157,7 +167,8 @@ class Server:
 
     def topology(self) -> Topology:
         if self.info("cluster").get("cluster_enabled") == "1":
-            return Topology.of_cluster(self.ask("CLUSTER", "NODES").decode(), self.address)
+            nodes = self.ask("CLUSTER", "NODES").decode()
+            return Topology.of_cluster(nodes, self.address, by_name=self.location.uses_tls)
         if self.location.seeds != (self.address,):
             raise ServerError(
                 "it is not in a cluster; give one server's address, or those of one cluster's",
@@ -196,7 +207,8 @@ class Server:
         except exceptions.InvalidResponse:
             failure = ServerError("it does not answer as Valkey does", final=True)
         except exceptions.ValkeyError as error:
-            failure = ServerError(str(error))
+            advice = f" ({tls.CLIENT_ADVICE})" if self.location.uses_tls else ""
+            failure = self._connection.refusal or ServerError(f"{error}{advice}")
         else:
             return
         raise failure from None

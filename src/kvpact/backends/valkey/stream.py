@@ -3,6 +3,7 @@
 import io
 import os
 import socket
+import ssl
 import struct
 from collections.abc import Sequence
 
@@ -39,7 +40,9 @@ class Stream:
         self._piece = memoryview(b"")
         self._unsent: list[Buffer] = []
         self._unsent_bytes = 0
-        self._reader = io.BufferedReader(io.FileIO(sock.fileno(), closefd=False), READ_BUFFER_BYTES)
+        self.sends_files = is_bare = not isinstance(sock, ssl.SSLSocket)
+        raw = io.FileIO(sock.fileno(), closefd=False) if is_bare else socket.SocketIO(sock, "rb")
+        self._reader = io.BufferedReader(raw, READ_BUFFER_BYTES)
 
     def send(self, buffers: Sequence[Buffer]) -> None:
         """The buffers may be read as late as the next `flush`."""
@@ -84,15 +87,16 @@ class Stream:
             raise ServerError("Valkey closed the connection")
         return data
 
-    def read_piece(self, count: int) -> memoryview:
-        """Up to PIECE_BYTES of a slice. The next piece overwrites them."""
+    def room(self, count: int) -> memoryview:
+        """For some of a slice. The next call gives the same memory."""
         if len(self._piece) < count:
             self._piece = memoryview(bytearray(count))
-        piece = self._piece[:count]
-        if self._reader.readinto(piece) != count:
+        return self._piece[:count]
+
+    def read_into(self, room: memoryview) -> None:
+        if self._reader.readinto(room) != len(room):
             raise ServerError("Valkey closed the connection")
-        self.slice_bytes_read += count
-        return piece
+        self.slice_bytes_read += len(room)
 
     def skip_string(self, length: int) -> None:
         """The rest of a string whose length has been read. A null's is negative."""

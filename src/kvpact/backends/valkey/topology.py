@@ -23,12 +23,15 @@ class Topology:
         return cls(((0, HASH_SLOTS - 1, address),))
 
     @classmethod
-    def of_cluster(cls, cluster_nodes: str, asked: str) -> "Topology":
-        """From the answer that the server at `asked` gave to CLUSTER NODES."""
+    def of_cluster(cls, cluster_nodes: str, asked: str, by_name: bool = False) -> "Topology":
+        """From the answer that the server at `asked` gave to CLUSTER NODES. `by_name` prefers
+        the host names that servers announce, since their certificates are for those."""
         ranges, myself, addresses, idle = [], "", {}, set()
         for line in cluster_nodes.splitlines():
             name, endpoint, flags, _, _, _, _, _, *slots = line.split()
             host, _, port = endpoint.partition("@")[0].rpartition(":")
+            if by_name:  # IP:PORT@BUS[,HOSTNAME[,...]]
+                host = f"{endpoint},".split(",")[1] or host
             address = addresses[name] = join_address(host or split_address(asked)[0], int(port))
             if "myself" in flags.split(","):
                 myself = name

@@ -42,6 +42,7 @@ def name_of(config: Config, listener: socket.socket) -> bytes | None:
     code = os.stat(__file__)  # which differs for each installation, and after an upgrade
     equal = (
         (config.ranks, host, own_host, config.store, config.namespace, config.secret),
+        config.keyring,
         (float(config.peer_timeout_s), sum(size for *_, size in config.spans)),
         (os.geteuid(), [space.stat().st_ino for space in spaces if space.exists()]),
         (code.st_dev, code.st_ino, code.st_mtime_ns),

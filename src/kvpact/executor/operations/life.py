@@ -370,7 +370,9 @@ class Operations:
             task.fail(range(late, len(task.codes)), codes.DEADLINE)
         vote = Vote(operation.id, operation.digest, bytes(task.codes), task.stamps.tobytes())
         if operation.sums:
-            vote.checksums = tuple((shard, sums.tobytes()) for shard, sums in operation.sums)
+            vote.checksums = tuple(
+                (shard, self._tasks.comparable(sums, task)) for shard, sums in operation.sums
+            )
         self._cast(operation, vote)
 
     def _walked(self, operation: _Operation, result: MatchResult) -> None:

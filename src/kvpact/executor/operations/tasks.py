@@ -10,6 +10,7 @@ from itertools import accumulate, groupby, pairwise
 
 from kvpact.backends._blocks import block_ids
 from kvpact.backends.progress import Progress
+from kvpact.backends.protection import Protection
 from kvpact.backends.slices import Pools, Slices, Slots
 from kvpact.backends.task import CLAIM, GET, LOOKUP, Step, Task
 from kvpact.executor.matching.lineages import Lineages
@@ -118,8 +119,15 @@ class Tasks:
         if (chosen := self._pools.get(key := (pools[0], indexes))) is None:
             counts = 0 in self.layout.ranks and pools is self._transfers.pools
             some = [pools[at] for at in indexes]
-            chosen = self._pools[key] = Pools(self.layout.part(indexes), some, counts)
+            protection = Protection(self._config.keyring, self._config.secret)
+            chosen = self._pools[key] = Pools(self.layout.part(indexes), some, counts, protection)
         return Slices(chosen, list(map(_unpack_slots, map(slots.__getitem__, indexes))))
+
+    def comparable(self, sums: "array[int]", task: Task) -> bytes:
+        """A twin's `checksums`, as it may tell them to other executors."""
+        assert task.offload
+        keyring, packed = self._config.keyring, sums.tobytes()
+        return keyring.conceal(packed, task.offload.tag) if keyring else packed
 
     def scope(self, generation: bytes) -> bytes:
         """A digest of the identity. The nodes and the log are told what a new one stands for."""

@@ -61,7 +61,8 @@ class Greeting(Struct):
     namespace: tuple[str, str, str, str]
     store: bytes  # a digest
     incarnation: int
-    slice_bytes: int
+    slice_bytes: int  # as stored, unless coded
+    key_id: bytes = b""  # of the key that it encrypts with
 
     @property
     def rank(self) -> int:
@@ -264,6 +265,10 @@ class Peers:
                 return Refusal(f"another {what}: {has}")
         if own.store != other.store:
             return Refusal(f"another store: ranks {own.rank} and {other.rank} differ in store=")
+        if own.key_id != other.key_id:
+            return Refusal(
+                f"ranks {own.rank} and {other.rank} differ in their first encryption key"
+            )
         shards = {each.shard: each.rank for each in own.served}
         for each in other.served if own.slice_bytes != other.slice_bytes else ():
             if each.shard in shards:
