@@ -26,7 +26,8 @@ DRILLS = {
     "naive-flapping": Drill("flapping:naive", "the same, with naive retries", 24, 2, 4, 8 * KIB),
     "full-link": Drill("overload:full_link", "up to 10 times a link's rate", 4, 8, 4, 512 * KIB),
     "starved-cores": Drill("overload:starved_cores", "the same for a few cores", 4, 8, 4, MIB),
-    "slow-node": Drill("overload:slow_node", "one node carries 5 MB/s", 2, 8, 8, 512 * KIB),
+    "slow-node": Drill("ailing:slow_node", "one node is slow, or stutters", 2, 8, 8, 128 * KIB),
+    "lossy-rack": Drill("ailing:lossy_rack", "a rack drops packets", 2, 4, 12, 64 * KIB),
     "rolling-restart": Drill("restart:rolling_restart", "each node in turn", 2, 8, 8, 32 * KIB),
 }
 

@@ -64,7 +64,7 @@ class Layout:
         self._switch = Switch(store, store.context) if plan.makes_links else None
         if self._switch:
             store.host = SWITCH_ADDRESS
-        self._node_hosts = self._add_hosts(plan.node_link, plan.store_nodes)
+        self.node_hosts = self._add_hosts(plan.node_link, plan.store_nodes)
         self._replica_hosts = self._add_hosts(plan.replica_link, plan.replicas)
         self._relayed = {group for fault in plan.faults for group in relayed_groups(plan, fault)}
         if plan.spread:
@@ -73,7 +73,7 @@ class Layout:
             node_addresses = self._free_addresses(0 if plan.store else plan.store_nodes)
             if plan.racks:
                 node_addresses.sort()  # so that a rack's addresses are consecutive
-            for index in self._node_hosts:
+            for index in self.node_hosts:
                 if ("node", index) not in self._relayed:
                     (node_addresses[index],) = self._on_host(index, 1)
             rank_addresses = [
@@ -119,7 +119,7 @@ class Layout:
         return [self._store.address() for _ in range(count)]
 
     def _on_host(self, node: int, count: int) -> list[str]:
-        return [f"{self._node_hosts[node].address}:{NODE_PORT + n}" for n in range(count)]
+        return [f"{self.node_hosts[node].address}:{NODE_PORT + n}" for n in range(count)]
 
     def _is_local(self, address: str) -> bool:
         return not self.plan.spread or address.rpartition(":")[0] == self._machine
@@ -137,7 +137,7 @@ class Layout:
         if (group, index) not in self._relayed:
             return addresses
         behind = self._free_addresses(len(addresses))
-        if group == "node" and index in self._node_hosts:
+        if group == "node" and index in self.node_hosts:
             behind = self._on_host(index, len(addresses))
         routes = dict(zip(addresses, behind, strict=True))
         self.relays[group, index] = Relay(f"{group} {index}", routes, self._context)
@@ -184,13 +184,13 @@ class Layout:
                     flags += ["--protected-mode", "no"]
                 node = self._store.add_node(self.plan.capacity_bytes, *flags, address=listen)
                 node.name, node.cores = f"node {index}", self.system_cores
-                node.inside = self._node_hosts[index].entrance if self._node_hosts else ()
+                node.inside = self.node_hosts[index].entrance if self.node_hosts else ()
                 node.env |= storage.environment
                 self.nodes[index], self.storage[index] = node, storage
 
     def _addresses_after(self, node: int) -> list[str]:
         count = sum((f.action, f.index) == ("readdress", node) for f in self.plan.faults)
-        if node in self._node_hosts and ("node", node) not in self._relayed:
+        if node in self.node_hosts and ("node", node) not in self._relayed:
             return self._on_host(node, 1 + count)[1:]
         return self._free_addresses(count)
 

@@ -306,6 +306,8 @@ def _validate(plan: Plan) -> None:
         of_left = fault.action == "retire" and fault.options.get("generation") != "current"
         if of_left and not _all_have_left(plan, fault):
             raise HarnessError(f"before {fault}, every replica must switch as often as that one")
+    if "degrade" in actions and not (plan.node_link and plan.makes_links):
+        raise HarnessError("degrade acts on the links that --node-mbit makes, on one machine")
     if plan.replica_link and actions & {*RELAYED_ACTIONS}:
         raise HarnessError("partition and slow do not work with --replica-mbit")
     if plan.etcd_members and (plan.store or plan.valkey):

@@ -76,11 +76,11 @@ def _configure(commands: list[str], inside: list[str] | None = None) -> None:
         )
 
 
-def _cap(device: str, link: Link) -> str:
+def _cap(device: str, link: Link, verb: str = "add") -> str:
     """Of what the device sends."""
     burst = max(LEAST_BURST_BYTES, round(link.bytes_per_s * BURST_S))
     shape = f"rate {link.bytes_per_s:.0f}bps burst {burst} latency {link.buffer_ms:f}ms"
-    return f"tc qdisc add dev {device} root tbf {shape}"
+    return f"tc qdisc {verb} dev {device} root tbf {shape}"
 
 
 def _lose(device: str, link: Link) -> list[str]:
@@ -105,10 +105,16 @@ def cap_loopback(link: Link) -> None:
 class Host(Process):
     """A namespace, which lives as long as this process."""
 
-    def __init__(self, address: str, context: Context) -> None:
+    def __init__(self, address: str, port: str, context: Context) -> None:
+        """`port` is the switch's device for it."""
         command = ["unshare", "--net", "sh", "-c", "echo && exec cat"]
         super().__init__(f"the network of {address}", command, context)
-        self.address = address
+        self.address, self.port = address, port
+
+    def reshape(self, link: Link) -> None:
+        for device, inside in ((self.port, None), ("nic", self.entrance)):
+            lossless = f"tc qdisc delete dev {device} ingress || true"
+            _configure([_cap(device, link, "replace"), lossless, *_lose(device, link)], inside)
 
     @property
     def entrance(self) -> list[str]:
@@ -134,7 +140,7 @@ class Switch:
         high, low = divmod(self._hosts, 256)
         port, subnet = f"port{self._hosts}", f"10.{1 + high}.{low}"
         self._hosts += 1
-        host = Host(f"{subnet}.2", self._context)
+        host = Host(f"{subnet}.2", port, self._context)
         self._stack.callback(host.kill)
         host.start()
         peer = f"peer name nic mtu {link.mtu} netns {host.process.pid}"

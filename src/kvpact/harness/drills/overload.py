@@ -1,4 +1,4 @@
-"""More load than a link or some cores can carry, and a node far slower than its peers.
+"""More load than a link or some cores can carry.
 
 Three in ten requests want a chain that was stored at the start, and the others bring a new one.
 """
@@ -14,7 +14,6 @@ from kvpact.harness.drills.window import Window
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.report.health import broken_epochs, times_sick
 from kvpact.harness.workloads import Steps
-from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 
 USUAL = 0.8
 # Seconds, and load over capacity. The first step stores the chains that are wanted later.
@@ -32,11 +31,6 @@ NODE_BLOCKS = 1024
 RUNG_S = 2.5
 RUNG_FACTOR = 1.35
 BYTES_A_CORE_S = (100 << 20, 2 << 30)  # what the search for capacity starts from, and ends at
-
-SLOW_RATE = "5MB"
-SLOW_AT_S, SLOW_FOR_S = 5.0, 15.0
-SLOW_MARGIN = 0.05  # two runs differ by a few percent
-SLOW_WAIT_FACTOR = 1.25
 
 
 def full_link(setting: Setting) -> list[Measure]:
@@ -58,15 +52,13 @@ def starved_cores(setting: Setting) -> list[Measure]:
     return _overload(setting, capacity, system_cores=setting.cores)
 
 
-def _play(
-    setting: Setting, steps: list[tuple[float, float]], faults: str = "", **more: Any
-) -> Result:
+def _play(setting: Setting, steps: list[tuple[float, float]], **more: Any) -> Result:
     """`steps` has rates for all replicas together."""
     each = [(seconds, float(rate) / setting.replicas) for seconds, rate in steps]
     return setting.play(
         Steps(1, each, CHAIN_BLOCKS, kept=KEPT_CHAINS),
         sum(seconds for seconds, _ in steps),
-        faults,
+        "",
         slots=SLOTS,
         capacity_bytes=NODE_BLOCKS * setting.block_bytes,
         node_sample_s=0.5,
@@ -123,31 +115,4 @@ def _steadiness(result: Result) -> list[Measure]:
     return [
         Measure("nodes marked sick", f"{sick}, costing {blocks:,} blocks", "0", not sick + blocks),
         Measure("epochs broken", f"{breaks}", "0", not breaks),
-    ]
-
-
-def slow_node(setting: Setting) -> list[Measure]:
-    """The same run twice: one node is stopped, and then it is slow."""
-    steps = [(SLOW_AT_S + SLOW_FOR_S, PEAK_BLOCKS_PER_S * setting.replicas)]
-    results = [
-        _play(setting, steps, f"{SLOW_AT_S} {fault}")
-        for fault in ("pause node:0", f"slow node:0 delay=0 rate={SLOW_RATE}")
-    ]
-    stopped, slow = (Window(result, SLOW_AT_S, SLOW_AT_S + SLOW_FOR_S) for result in results)
-
-    def rate(name: str, value: float, beside: float) -> Measure:
-        target = f"{beside:,.0f}/s when stopped, less {SLOW_MARGIN:.0%}"
-        return Measure(name, f"{value:,.0f}/s", target, value >= (1 - SLOW_MARGIN) * beside)
-
-    wait_ms, beside_ms = slow.answer_p99_ms, stopped.answer_p99_ms
-    return [
-        rate("goodput", slow.goodput_per_s, stopped.goodput_per_s),
-        rate("prefix hits", slow.prefix_hits_per_s, stopped.prefix_hits_per_s),
-        Measure(
-            "matches and reloads, p99",
-            f"{wait_ms:.0f} ms",
-            f"{beside_ms:.0f} ms when stopped, times {SLOW_WAIT_FACTOR}",
-            wait_ms <= SLOW_WAIT_FACTOR * beside_ms,
-        ),
-        *(result.violations() for result in results),
     ]

@@ -57,11 +57,6 @@ class Window:
         return self._p99_ms(self._reloads)
 
     @property
-    def answer_p99_ms(self) -> float:
-        """Of matches and reloads, which are what a request waits for."""
-        return self._p99_ms(~self._offloads)
-
-    @property
     def turned_away_p99_ms(self) -> float:
         took_ms = (self._operations["last_report_us"] - self._operations["last_submit_us"]) / 1000
         return percentile(took_ms[self._due & self._failed], 99) or 0.0

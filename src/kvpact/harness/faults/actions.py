@@ -28,7 +28,6 @@ from kvpact.sizes import parse_size
 
 CRASH_WAIT_S = 3.0  # for a crash point to be reached, after which the process is killed anyway
 WATCH_GAP_S = 0.002
-THROTTLE_PERIOD_S = 0.1
 
 
 @contextlib.asynccontextmanager
@@ -95,13 +94,14 @@ async def _pause(active: ActiveFault) -> AsyncIterator[None]:
 @contextlib.asynccontextmanager
 async def _throttle(active: ActiveFault) -> AsyncIterator[None]:
     processes, share = await active.processes(), float(active.options["share"])
+    period_s = float(active.options["period"])
 
     async def cycle() -> None:
         while True:
             send_signal(processes, signal.SIGSTOP)
-            await asyncio.sleep(THROTTLE_PERIOD_S * (1 - share))
+            await asyncio.sleep(period_s * (1 - share))
             send_signal(processes, signal.SIGCONT)
-            await asyncio.sleep(THROTTLE_PERIOD_S * share)
+            await asyncio.sleep(period_s * share)
 
     task = asyncio.create_task(cycle())
     try:
@@ -141,6 +141,19 @@ def _slow(active: ActiveFault) -> contextlib.AbstractAsyncContextManager[None]:
     if active.fault.target == "disk":
         return drives.sicken(active, Sickness(delay_s=delay_s, bytes_per_s=bytes_per_s))
     return _relayed(active, Rule((), delay_s=delay_s, bytes_per_s=bytes_per_s))
+
+
+@contextlib.asynccontextmanager
+async def _degrade(active: ActiveFault) -> AsyncIterator[None]:
+    """Unlike a relay, this acts on packets, so TCP's own answer to them is part of the fault."""
+    layout, loss, rate = active.scene.layout, active.options["loss"], active.options["rate"]
+    host, link = layout.node_hosts[active.fault.index], layout.plan.node_link
+    assert link
+    bytes_per_s = parse_size(rate) if rate else link.bytes_per_s
+    worse = msgspec.structs.replace(link, bytes_per_s=bytes_per_s, loss=float(loss or link.loss))
+    host.reshape(worse)
+    yield
+    host.reshape(link)
 
 
 @contextlib.asynccontextmanager
@@ -196,7 +209,8 @@ ACTIONS = {
     "slow": Action(
         _slow, (*_WORKERS, "disk"), {"delay": "0.05", "rate": "", "from": "peers"}, gradual=True
     ),
-    "throttle": Action(_throttle, _PROCESSES, {"share": "0.2"}, gradual=True),
+    "throttle": Action(_throttle, _PROCESSES, {"share": "0.2", "period": "0.1"}, gradual=True),
+    "degrade": Action(_degrade, ("node",), {"loss": "", "rate": ""}, gradual=True),
     "reboot": Action(drives.reboot, ("node",), fatal=True),
     "fill": Action(drives.fill, ("disk",)),
     "hang": Action(drives.hang, ("disk",)),

@@ -184,6 +184,8 @@ _OPTION_RULES: dict[str, tuple[Callable[[str], bool], str]] = {
     "from": (lambda text: text in ("peers", "store", "all"), "peers, store or all"),
     "generation": (lambda text: text in ("left", "current"), "left or current"),
     "share": (lambda text: 0 < _number(text) < 1, "a share between 0 and 1"),
+    "loss": (lambda text: 0 < _number(text) < 1, "a share between 0 and 1"),
+    "period": (lambda text: 0.01 <= _number(text) <= 60, "between 0.01 and 60 seconds"),
     "delay": (lambda text: _number(text) >= 0, "a number of seconds"),
     "rate": (lambda text: parse_size(text) > 0, "a size for each second"),
 }
