@@ -124,6 +124,9 @@ class Drive:
             raise
         self._unsynced.clear()
 
+    def next_data(self, at):
+        return at
+
     def read_log(self):
         self._step("read")
         return list(self._log), self._log_is_whole

@@ -57,6 +57,9 @@ class MemoryDevice:
     def sync(self):
         """Nothing here outlasts the process."""
 
+    def next_data(self, at):
+        return at
+
     def read_log(self):
         return [], True
 

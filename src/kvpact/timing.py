@@ -14,6 +14,8 @@ TICK_S: Final = 0.025
 """A busy process looks at its timers this often."""
 SWEEP_S: Final = 1.0
 """Any process looks this often for what it should forget."""
+WIPE_PAUSE_S: Final = 0.001
+"""Between two steps in which a node overwrites erased bytes, so that its requests go first."""
 MAX_STEP_S: Final = 0.25
 """A loop's clock moves no further in one turn, so a process's own pause times nothing out."""
 

@@ -65,6 +65,9 @@ class FakeDevice:
         self.before("sync", 0, 0)
         self.unsynced.clear()
 
+    def next_data(self, at):
+        return at
+
     def read_log(self):
         self.before("read_log", 0, 0)
         return list(self.log), self.is_log_whole

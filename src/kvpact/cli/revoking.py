@@ -39,7 +39,7 @@ def add_entry(store: FixedStore | EtcdStore, entry: bytes) -> Outcome:
 def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[ConnectionError]:
     """Returns why some of the nodes that confirmed the entry have not overwritten its writes. It
     gives up on one that has got no further for `patience_s`."""
-    seen: dict[str, tuple[int | None, float]] = dict.fromkeys(outcome.confirmed, (None, 0))
+    seen = dict.fromkeys(outcome.confirmed, (-1, 0.0))  # the most progress, and since when
     failures = []
     while nodes := list(seen):
         answers = ask_nodes(nodes, AskWiped(1, entry), None, TIMEOUT_S, outcome.store_id)
@@ -48,9 +48,10 @@ def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[Conne
             if isinstance(answer, ConnectionError):
                 failures.append(answer)
             elif isinstance(answer, Wiped) and not answer.is_done:
-                since_s = since_s if answer.progress == progress else time.monotonic()
+                if answer.progress > progress:
+                    progress, since_s = answer.progress, time.monotonic()
                 if time.monotonic() - since_s < patience_s:
-                    seen[node] = answer.progress, since_s
+                    seen[node] = progress, since_s
                 else:
                     why = answer.trouble or "it is still syncing its files"
                     failures.append(ConnectionError(f"{node}: {why}"))

@@ -38,7 +38,7 @@ from kvpact.client.results import (
     ReplicaError,
     Submission,
 )
-from kvpact.client.shedding import Conversations, lot
+from kvpact.client.shedding import Conversations, TenantLots
 from kvpact.client.slots import SlotInUseError
 from kvpact.client.stats import Stats, read_stats
 from kvpact.client.system import Options, System
@@ -170,7 +170,7 @@ class Executor:
         self._unconfirmed: tuple[str | None, bool] | None = None  # the last switch's arguments
         self._last_ids: list[int | None] = [None] * len(KINDS)
         self._used_names = UsedNames()
-        self._conversations = Conversations()
+        self._conversations, self._lots = Conversations(), TenantLots()
         self._namespace, self._last_readiness = config.namespace, Readiness()
         self._patient_until_ns = system.now_ns() + OPENING_S * 1e9
         _open_executors.add(self)
@@ -464,10 +464,14 @@ class Executor:
                 pressure = self._pressure()
                 if origin is not None or computed_under is not None:
                     pressure = pressure or self._objection(origin, computed_under)
+                tenant = terms.tenant if terms else b""
+                if (tenant or self._lots.any_tenant) and not (pieces or after):
+                    self._lots.note(tenant)
                 # Under overload new requests are turned away, so that those begun are served whole.
                 if words[TURNED_AWAY] and not (pieces or after):
                     block = self._conversations.identify(keys) if kind == MATCH else None
-                    if lot(block or name or b"%d" % (op_id or 0)) < words[TURNED_AWAY]:
+                    lot = self._lots.lot(block or name or b"%d" % (op_id or 0), tenant)
+                    if lot < words[TURNED_AWAY]:
                         pressure = pressure or Pressure.OVERLOADED
                 if pressure is None and (
                     words[QUEUED + kind] + count <= self._limit or self._has_room(kind, count)

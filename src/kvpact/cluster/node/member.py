@@ -94,6 +94,7 @@ class Member:
         self._polled_s = -inf
         self._agreed_s: dict[Asker, float] = {}  # when each editor last knew what the node knows
         self._addresses: Collection[str] = ()  # of the members
+        self.share = 1.0
         self._was_in = self._is_out = False  # by a map that was current; and as drained
         self._out_s = inf
         self._hear_map(packed_map)
@@ -224,6 +225,9 @@ class Member:
         name = self._record.volume.name
         is_in = name in names(current.members)
         self._was_in |= is_in
+        if is_in:
+            own = [member.name for member in current.members].index(name)
+            self.share = current.owners.count(own) / len(current.owners)
         self._is_out = name in names(current.drained) - names((*current.members, *current.absent))
         self._out_s = min(self._out_s, self._loop.now) if self._is_out else inf
 

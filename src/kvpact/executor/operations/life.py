@@ -59,7 +59,6 @@ from kvpact.ipc.writes import RepeatCounts, Writes
 from kvpact.keys.chains import Plan
 from kvpact.net.links import EventLoop
 from kvpact.protocol import codes
-from kvpact.protocol.terms import Terms
 from kvpact.timing import (
     BRIEF_WAIT_S,
     HEARTBEAT_S,
@@ -532,7 +531,7 @@ class Operations:
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
         elif result and result.copies and same_epoch and verdict.index is not None:
             names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
-            terms = Terms(call.terms.tenant) if call.terms and call.terms.tenant else None
+            terms = self._tasks.terms_of_copies(call)
             self._copier.start(verdict.index, call.generation, terms, names, result.copies, widest)
 
     def _wait_for_nodes_until_s(self, operation: _Operation, verdict: Decided) -> float:

@@ -21,6 +21,8 @@ from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
 from kvpact.keys.chains import PIECE
 from kvpact.keys.identity import ID_BYTES, tenant_scope
 from kvpact.protocol.messages import Job, Offload
+from kvpact.protocol.revocations import described_model
+from kvpact.protocol.terms import Terms
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
 SUM_STEP_BYTES = 4 << 20
@@ -53,6 +55,13 @@ class Tasks:
             lengths = bytes(map(len, match.after.hashes)) + lengths
             keys = b"".join(match.after.hashes) + keys
         return name_chain(self.scope(match.generation), tenant, lengths, keys)
+
+    def terms_of_copies(self, match: Submit) -> Terms | None:
+        """No node serves this executor a write of an era before the one that it knows. So copies
+        that are read from now on, and get that era, outlast no erasure of their originals."""
+        if not (match.terms and (tenant := match.terms.tenant)):
+            return None
+        return Terms(tenant, era=self._transfers.nodes.revocations.log.eras.get(tenant, 0))
 
     def build(
         self,
@@ -136,8 +145,9 @@ class Tasks:
             model, dtype, revision, layout = namespace = self._config.namespace
             scope = self.layout.shape.scope(namespace, *key)
             parts = (
-                f"model {model!r:.200}, dtype {dtype!r:.40}, revision {revision!r:.150}, layout "
-                f"{layout!r:.200}, generation {self._generation_name()!r:.200}, {self.layout}"
+                f"{described_model(model)}, dtype {dtype!r:.40}, revision {revision!r:.150}, "
+                f"layout {layout!r:.200}, generation {self._generation_name()!r:.200}, "
+                f"{self.layout}"
             )
             self._scopes = {key: scope}
             self._transfers.identify(scope, generation, parts, self._config.layout_parts)

@@ -21,6 +21,7 @@ from kvpact.node.disk.drive import Block, Drive
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
 from kvpact.node.disk.seam import Device, Port, Record
+from kvpact.node.disk.wipe import DriveWipe
 from kvpact.node.memory.arena import Numbers
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import NodeStats
@@ -94,6 +95,10 @@ class Bay:
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
         self.used_bytes = 0
+        self.wiped = 0  # of the log's `erasing` entries
+        self._revoked = revoked
+        self._wipe: tuple[DriveWipe, int] | None = None  # with the entries that it covers
+        self._has_just_wiped = False  # so it is the turn of a write
         self._port, self._records, self._learn, self._stats = port, records, learn, stats
         self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
         self._logging = _Lane("writes of its log", VERDICT_S)
@@ -148,6 +153,10 @@ class Bay:
         """Whether it could bring a revoked block back after a reboot. A drive that cannot be
         opened is no part of the node, like one that has been unplugged."""
         return self._saved < len(self._records) and (self.is_indexed or self.is_starting)
+
+    @property
+    def wipe_progress(self) -> int:
+        return self.wiped * self.label.capacity_bytes + (self._wipe[0].at if self._wipe else 0)
 
     def goes_soon(self, region: Region, coming_bytes: int) -> bool:
         """Whether it will be among the next two to be overwritten, after so much more, or
@@ -207,6 +216,11 @@ class Bay:
         )
         if self._device and self._saved < len(self._records):
             self._save_log(self._device)
+        if self.wiped < len(self._revoked.erasing) and self.takes_blocks and not self.is_writing:
+            if self._has_just_wiped:
+                self._has_just_wiped = False
+                return True
+            self._wipe_some()
         return self._applying is not None
 
     def report(self) -> None:
@@ -289,6 +303,20 @@ class Bay:
                 self._overwritten = max(self._overwritten, region.number)
                 self.used_bytes -= size_bytes
             yield from self.index.apply(change)
+
+    def _wipe_some(self) -> None:
+        def stepped(outcome: bool | Exception) -> None:
+            self._has_just_wiped = True
+            if outcome is not False:  # after a failure it begins again, as a sync may have failed
+                self._wipe, self.wiped = None, entries if outcome is True else self.wiped
+
+        assert self.drive
+        log = self._revoked
+        self._wipe = wipe, entries = self._wipe or (
+            DriveWipe(self.drive, log.erases),
+            len(log.erasing),
+        )
+        self._run(self._writes, wipe.step, stepped)
 
     def _save_log(self, device: Device) -> None:
         def saved(count: int, error: Exception | None) -> None:

@@ -29,6 +29,9 @@ def blocks_of(
         entry = Entry(ids[n], segment.stamps[n], generation, identity, size, ranks, n == fork)
         each = sums[8 * ranks * n : 8 * ranks * (n + 1)], sizes[4 * ranks * n : 4 * ranks * (n + 1)]
         trailer = Trailer(written_s, segment.depth, plain_bytes, *each)
+        if stored[n] < size and (start := segment.starts[n]) not in arena.scattered:
+            # What an earlier block has left there must not reach a drive, where no wipe looks.
+            memory[start + stored[n] : start + size] = bytes(size - stored[n])
         blocks.append((entry, trailer, views(memory, arena, segment.starts[n], stored[n])))
     if segment.has_terms:
         return [(_with_terms(entry, segment), trailer, data) for entry, trailer, data in blocks]

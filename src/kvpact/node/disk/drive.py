@@ -178,6 +178,43 @@ class Drive:
                 blocks += [(entry, trailer, data) for (entry, data), trailer in read if trailer]
         return blocks
 
+    # For `wipe.py`, which takes turns with `append` and `commit`.
+
+    def version_at(self, cell: int) -> object:
+        """It changes whenever `entries_at` may. It makes no call."""
+        region = self._regions.get(cell)
+        return (region, len(self._summary), len(self._pending)) if region == self._last else region
+
+    def entries_at(self, cell: int) -> tuple[Region, bytes, bytes]:
+        """The cell's region, its summary, and the entries that await their commit. A region whose
+        summary has been damaged is given up."""
+        if (region := self._regions.get(cell)) is None:
+            return Region(0, cell, cell + 1), b"", b""
+        headers = [h for h in self._headers(region.first, region.first + 1) if h.region == region]
+        summary, end = self._read_summary(*headers[0][:3]) if headers else (b"", None)
+        if end is None and region in self._committed:
+            self.probe()
+            del self._committed[region]
+            self._tell(Change(region, None))
+            if region == self._last:
+                self._end, self._pending = None, []
+        return region, summary, b"".join(self._pending) if region == self._last else b""
+
+    def next_data(self, at: int) -> int:
+        return self._device.next_data(at)
+
+    def zero(self, at: int, size: int) -> None:
+        """The budget is not charged, or a retirement would keep new blocks out for hours."""
+        with suppress(OSError):
+            if _read(self._device, at, size) == bytes(size):
+                return
+        self._device.write(at, [_aligned(size)])
+        self._earlier_bytes += size
+
+    def sync(self) -> None:
+        self.commit()  # which knows what a failed sync does to its blocks
+        self._device.sync()
+
     def _append_in_a_row(self, blocks: Sequence[Block]) -> int:
         """With one write, as many of the first as the newest region takes without a gap."""
         if self._end is None:
@@ -234,22 +271,23 @@ class Drive:
         label, device = self.label, self._device
         for region, length, check, lifetime_bytes, wear in sorted(self._headers(0, label.cells)):
             self._claim(region)
-            self._last, self._end, self._earlier_bytes, self.wear = (
-                region,
-                None,
-                lifetime_bytes,
-                wear,
-            )
-            with suppress(OSError):
-                paged = round_up(length or 1, PAGE_BYTES)
-                pages = _read(device, label.cell_at(region.stop) - paged, paged)
-                self._summary = pages[paged - length :]
-                self._end = layout.parse_summary(label, region, self._summary, check)
+            self._last, self._earlier_bytes, self.wear = region, lifetime_bytes, wear
+            self._summary, self._end = self._read_summary(region, length, check)
             if self._end is None:
                 log.warning("region %d of %s is damaged", region.number, device.name)
             else:
                 self._committed[region] = self._end
                 self._tell(Change(region, self._summary))
+
+    def _read_summary(self, region: Region, length: int, check: int) -> tuple[bytes, int | None]:
+        """With where the region's blocks end. Nothing and None if it is damaged."""
+        paged = round_up(length or 1, PAGE_BYTES)
+        with suppress(OSError):
+            pages = _read(self._device, self.label.cell_at(region.stop) - paged, paged)
+            summary = pages[paged - length :]
+            if (end := layout.parse_summary(self.label, region, summary, check)) is not None:
+                return summary, end
+        return b"", None
 
     def _headers(self, first: int, stop: int) -> list[Header]:
         """Of these cells, in few reads. A bad sector costs only its own."""

@@ -72,6 +72,9 @@ class DriveFile(ExitStack):
         finally:  # after a failure, the cache has pages that the drive lacks
             os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_DONTNEED)
 
+    def next_data(self, at: int) -> int:
+        return os.lseek(self._cached, at, os.SEEK_DATA)  # a label ends the file, so there is some
+
     def read_log(self) -> tuple[list[Record], bool]:
         self._log = LogFile(self._log_path)
         return list(self._log.records), self._log.is_whole

@@ -19,6 +19,7 @@ from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.revocations import Log
 
 GROUP_BYTES = 128 * ENTRY.size  # a search goes through one group
+_TENANT = Entry._fields.index("padded_tenant")
 
 
 @dataclass(slots=True, eq=False)
@@ -44,6 +45,7 @@ class DriveIndex:
         self.blocks = 0  # revoked ones too, since they keep their space
         self.evicted = 0  # blocks, so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
+        self.tenant_bytes = Counter[tuple[bytes, int]]()  # by tenant and era
         self.reserved = Reserved()
         self.least_cost_bytes = 0  # of a retained block, since a cell holds only so many entries
         # Those that may have a retained block. The ring passes over these regions.
@@ -177,6 +179,12 @@ class DriveIndex:
                         yield [entry for entry in entries if not self._is_revoked(entry)][::-1]
             number = max(regions).number
 
+    def scan_tenants(self, tenants: set[bytes]) -> Iterator[list[Entry]]:
+        """Their entries, revoked ones too. The oldest come first, a group at a time."""
+        for group in [group for groups in self._groups.values() for group in groups]:
+            rows = [row for row in ENTRY.iter_unpack(group.entries) if row[_TENANT] in tenants]
+            yield list(map(Entry._make, reversed(rows)))
+
     def _places(self, prefix: bytes) -> Iterator[tuple[_Group, int]]:
         """Of the entries that begin with an id and more, the newest first."""
         block = prefix[:ID_BYTES]
@@ -189,9 +197,9 @@ class DriveIndex:
         if entry.expiry_second != NEVER and entry.expires_s <= self._clock():
             return True
         log = self._revoked
-        return entry.generation in log.retired or (
-            log.has_withdrawals and log.is_withdrawn(entry.stamp)
-        )
+        if log.erasing and log.erases(entry):
+            return True
+        return log.has_withdrawals and log.is_withdrawn(entry.stamp)
 
     def _reserve(self, group: _Group, entry: Entry) -> None:
         if entry.retained_s > self._clock():
@@ -222,7 +230,12 @@ class DriveIndex:
         if sign < 0 and self.reserved.held_bytes and any_amended(entries):
             for fields in ENTRY.iter_unpack(entries):
                 self._release(Entry._make(fields))
-        for (generation, identity, size), count in Counter(HOLDING.iter_unpack(entries)).items():
+        alike = Counter(HOLDING.iter_unpack(entries))
+        for (generation, identity, size, tenant, era), count in alike.items():
+            if any(tenant):
+                self.tenant_bytes[tenant, era] += sign * count * size
+                if not self.tenant_bytes[tenant, era]:
+                    del self.tenant_bytes[tenant, era]
             holding = self.holdings.setdefault((generation, identity), Holding())
             holding.stored_bytes += sign * count * size
             holding.blocks += sign * count

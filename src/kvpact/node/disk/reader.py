@@ -140,6 +140,10 @@ class Reader:
             bay.index.discard(*entries[0][:2])
             self._end(fetch)
             return True
+        log = self.published.revoked
+        if log.erasing and any(map(log.erases, entries)):  # a wipe may have passed their room
+            self._end(fetch)
+            return True
         open_bytes = line.open_bytes + fetch.size_bytes
         line.window_bytes = min(line.window_bytes, self.prefetch_bytes // len(self.bays))
         if line.open_bytes and open_bytes > line.window_bytes:

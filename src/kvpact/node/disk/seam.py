@@ -22,6 +22,9 @@ class Device(Protocol):
     def write(self, at: int, buffers: Sequence[memoryview]) -> None: ...
     def sync(self) -> None: ...
 
+    def next_data(self, at: int) -> int:
+        """Where the first bytes from `at` on are that may ever have been written."""
+
     def read_log(self) -> tuple[list[Record], bool]:
         """What can be read, and whether that is all. A new drive's log is not whole."""
 

@@ -17,6 +17,7 @@ from kvpact.node.disk.layout import PAGE_BYTES, Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
 from kvpact.node.disk.retainer import DRIVES_PART, Retainer
 from kvpact.node.disk.seam import Disks, Record
+from kvpact.node.disk.shares import Shares
 from kvpact.node.disk.writer import Writer
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import Holding
@@ -56,7 +57,8 @@ class Tier:
         self._stats.disk_capacity_bytes = len(bays) * disks.capacity_bytes
         self._gains = Gains(self._stats.disk_capacity_bytes, index.stats)
         self.reader = Reader(bays, index, memory, wake)
-        self.writer = Writer(bays, index, memory, disks.allowance, self._gains)
+        self.shares = Shares(bays, index)
+        self.writer = Writer(bays, index, memory, disks.allowance, self._gains, self.shares)
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
         index.published.below = self
@@ -70,9 +72,22 @@ class Tier:
         """It rises when blocks appear that an earlier `scan` may have left out."""
         return sum(bay.returns for bay in self._bays)
 
+    @property
+    def trouble(self) -> str:
+        return "; ".join(filter(None, [bay.trouble for bay in self._bays]))
+
+    @property
+    def wiped(self) -> int:
+        """How many of the log's `erasing` entries all drives have been wiped for."""
+        return min(bay.wiped for bay in self._bays)
+
+    @property
+    def wipe_progress(self) -> int:
+        return sum(bay.wipe_progress for bay in self._bays)
+
     def turn(self, now: float, is_ending: bool = False) -> bool:
         """True if the next should follow at once."""
-        is_busy = False
+        is_busy = self.shares.turn(now)
         for bay in self._bays:
             is_busy |= bay.turn(now)
         self.reader.turn(now)
@@ -85,9 +100,8 @@ class Tier:
     def count(self) -> None:
         """Brings the node's statistics up to date. Any thread may call it."""
         stats, bays = self._stats, self._bays
-        troubles = list(filter(None, [bay.trouble for bay in bays]))
         stats.drives_well = sum(bay.is_indexed and not bay.trouble for bay in bays)
-        stats.disk_trouble = "; ".join(troubles)
+        stats.disk_trouble = self.trouble
         stats.disk_used_bytes = sum(bay.used_bytes for bay in bays)
         stats.disk_blocks = sum(bay.index.blocks for bay in bays)
         stats.disk_retained_bytes = sum(bay.index.reserved.held_bytes for bay in bays)
@@ -101,9 +115,10 @@ class Tier:
             self._index.published,
             defaultdict[tuple[bytes, bytes], Holding](Holding),
         )
+        log = published.revoked
         for bay in self._bays:
             for key, holding in bay.index.holdings.items():
-                if key[0] not in published.revoked.retired:
+                if key[0] not in log.retired and key[1] not in log.retired_identities:
                     on_disks[key].blocks += holding.blocks
                     on_disks[key].stored_bytes += holding.stored_bytes
         for key, holding in published.holdings.items():

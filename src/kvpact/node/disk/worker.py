@@ -10,6 +10,16 @@ from typing import Any
 log = logging.getLogger(__name__)
 
 
+def run_once(
+    name: str,
+    post: Callable[[Callable[[], None]], None],
+    call: Callable[[], Any],
+    done: Callable[[Any], None],
+) -> None:
+    """As `Workers.run`, on a thread that then ends."""
+    threading.Thread(target=_make, args=(name, post, call, done), name=name, daemon=True).start()
+
+
 class Workers:
     def __init__(self, name: str, count: int, post: Callable[[Callable[[], None]], None]) -> None:
         """`post` runs a function on the caller's loop, as `Loop.call_from_thread` does."""
@@ -24,13 +34,19 @@ class Workers:
 
     def _work(self) -> None:
         while True:
-            self._make(*self._jobs.get())
+            _make(self._name, self._post, *self._jobs.get())
 
-    def _make(self, call: Callable[[], Any], done: Callable[[Any], None]) -> None:
-        try:
-            outcome = call()
-        except Exception as error:
-            outcome = error
-            if not isinstance(error, OSError | ValueError):
-                log.exception("a call on %s has a bug", self._name)
-        self._post(partial(done, outcome))
+
+def _make(
+    name: str,
+    post: Callable[[Callable[[], None]], None],
+    call: Callable[[], Any],
+    done: Callable[[Any], None],
+) -> None:
+    try:
+        outcome = call()
+    except Exception as error:
+        outcome = error
+        if not isinstance(error, OSError | ValueError):
+            log.exception("a call on %s has a bug", name)
+    post(partial(done, outcome))

@@ -34,6 +34,7 @@ from kvpact.node.disk.merit import (
     Spending,
     merit_of,
 )
+from kvpact.node.disk.shares import Shares
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import PLACE_BYTES, Loan
 from kvpact.node.memory.arena import Numbers
@@ -84,11 +85,17 @@ class _Line:
 
 class Writer:
     def __init__(
-        self, bays: list[Bay], index: Index, memory: memoryview, allowance: Allowance, gains: Gains
+        self,
+        bays: list[Bay],
+        index: Index,
+        memory: memoryview,
+        allowance: Allowance,
+        gains: Gains,
+        shares: Shares,
     ) -> None:
         self._bays, self._index, self._memory = bays, index, memory
         self._published, self._stats = index.published, index.stats
-        self._allowance, self._gains = allowance, gains
+        self._allowance, self._gains, self._shares = allowance, gains, shares
         self._each_bytes = index.arena.capacity_bytes / len(bays)  # of memory, for each drive
         self._batch_bytes = min(
             BATCH_BYTES, self._each_bytes * BATCH_SHARE, bays[0].label.cell_bytes
@@ -117,7 +124,11 @@ class Writer:
         merit = inf
         for segment in segments:
             merit = min(merit, merit_of(segment))  # a block is of no use without those before it
-            if segment.checked_at != self._ring_time:
+            if segment.checked_at == self._ring_time:
+                continue
+            if segment.origin.tenant and not self._shares.admits(segment.origin.tenant):
+                self._stats.disk_declined += segment.count
+            else:
                 self._line_up(_Offer(segment.packed_ids, segment.stamps, merit))
 
     def offer_handed(self, packed_ids: bytes, stamps: Numbers) -> None:

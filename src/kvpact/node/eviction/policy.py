@@ -11,6 +11,10 @@ after it: published after it, or staged after it and not aborted.
 Blocks that a disk has go first, once `spared_bytes` have passed through memory since their last
 use.
 
+A tenant that floods the node (`health/floods.py`) keeps what it is owed, and beyond that only as
+much as costs the others next to no hits. Nothing is learned from its blocks, and they hardly age
+the others'.
+
 The clock is the count of bytes published. A turnover is one capacity of it.
 """
 
@@ -20,11 +24,17 @@ from kvpact.node.eviction.ghosts import Ghosts
 from kvpact.node.eviction.lru import Lru, would_hold
 from kvpact.node.eviction.ranking import Ranking
 from kvpact.node.eviction.sizing import Sizing
-from kvpact.node.eviction.worths import STEPS_PER_TURNOVER, Worths, tier_after
+from kvpact.node.eviction.tenants import Tenants
+from kvpact.node.eviction.worths import HORIZON_STEPS, STEPS_PER_TURNOVER, Worths, tier_after
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol.messages import NodeStats
 
 FLOOR_SHARE = 0.1
+FLOOD_COST_SHARE = 0.01  # of the other tenants' hits
+FLOOD_SLOWING = 8  # so many of a flood's bytes move the clock by one
+# While the others have under half of the node, a flood takes none of their blocks that are younger
+# than this, whatever those seem to be worth.
+SPARED_STEPS = 2 * HORIZON_STEPS
 LESSON_STEPS = 2  # between two updates of the worths
 GHOST_TURNOVERS = 32
 MAX_GHOSTS_BYTES = 128 << 20
@@ -39,7 +49,9 @@ def _unused(segment: Segment) -> bool:
 class Policy:
     """Tracks one node's published segments."""
 
-    def __init__(self, capacity_bytes: int, ghost_limit_bytes: int, stats: NodeStats) -> None:
+    def __init__(
+        self, capacity_bytes: int, ghost_limit_bytes: int, stats: NodeStats, tenants: Tenants
+    ) -> None:
         self.is_costly: Callable[[Segment], bool] = lambda _: False  # as `Segment.costly`
         self.taken_bytes = 0  # by staged writes, less those that were never published
         self.passed_bytes = 0  # published, or read from disks
@@ -57,7 +69,7 @@ class Policy:
         self._ranking = Ranking(self._worths, self._step_bytes)
         self._lru = Lru(capacity_bytes)
         self.sizing = Sizing(capacity_bytes)
-        self._stats = stats
+        self._stats, self._tenants = stats, tenants
 
     def remembers(self, block: bytes) -> bool:
         return block in self.ghosts.by_first_id
@@ -82,7 +94,7 @@ class Policy:
     def keep_longer(self, earlier: list[Segment], used_at: int) -> None:
         """Queue these segments behind one that follows them in their run, and was used then."""
         for segment in reversed(earlier):
-            self._ranking.dequeue(segment)
+            self._dequeue(segment)
             segment.period = self._lru.use(segment.total_bytes, segment.period)
             self._enqueue(segment, max(used_at, segment.used_at))
         self._lru.keep_under(self._capacity_bytes + 1)
@@ -112,7 +124,9 @@ class Policy:
     def add(self, segments: list[Segment], earlier: list[Segment]) -> None:
         """An offload was published. `earlier` are held segments that come before it in its run."""
         size = sum([segment.total_bytes for segment in segments])
-        self._clock += size
+        for segment in segments if self._tenants.accounts or segments[0].origin.tenant else ():
+            self._tenants.count_use(segment, is_hit=False)
+        self._clock += size // FLOOD_SLOWING if self._is_flood(segments[0]) else size
         self.passed_bytes += size
         self.held_bytes += size
         self._lru.count_write(segments[0].origin.identity, size, self._clock)
@@ -145,6 +159,8 @@ class Policy:
     def pin(self, segment: Segment, pinned: bool) -> None:
         """A pinned segment is never a victim. It must be unpinned before it is removed."""
         self._ranking.dequeue(segment)
+        if segment.origin.tenant and pinned != segment.pinned:
+            (self._tenants.dequeue if pinned else self._tenants.enqueue)(segment)
         segment.pinned = pinned
         self._ranking.enqueue(segment)
         self.pinned_bytes += segment.total_bytes if pinned else -segment.total_bytes
@@ -156,18 +172,22 @@ class Policy:
     def touch(self, segments: list[Segment]) -> None:
         """A stretch of a chain was matched, reloaded or offered again."""
         for segment in reversed(segments):
-            self._ranking.dequeue(segment)
+            if self._tenants.accounts:
+                self._tenants.count_use(segment, is_hit=True)
+            self._dequeue(segment)
             self._count_return(segment, hit=True)
             self._count_use(segment)
             self._enqueue(segment, self._clock)
 
     def split(self, head: Segment, tail: Segment) -> None:
         self._ranking.split(head, tail)
+        if head.origin.tenant and not head.pinned:
+            self._tenants.split(head, tail)
         self.held_segments += 1
 
     def remove(self, segment: Segment, remember: bool) -> None:
         """`remember` if its blocks may come back, and would then be worth more than new ones."""
-        self._ranking.dequeue(segment)
+        self._dequeue(segment)
         self.held_bytes -= segment.total_bytes
         self.held_segments -= 1
         if remember:
@@ -198,8 +218,15 @@ class Policy:
         for oldest in self._ranking.firsts(self._clock):
             is_spare = _unused(oldest) or (oldest.on_disk and oldest.passed_at <= passed_long_ago)
             if oldest.used_at <= long_ago or (is_spare and may_go(oldest)):
-                return oldest
-        return next(filter(may_go, self._ranking.segments(self._clock)), None)
+                victim: Segment | None = oldest
+                break
+        else:
+            victim = next(filter(may_go, self._ranking.segments(self._clock)), None)
+        if victim and self._tenants.floods.flooding:
+            for own in self._in_place_of(victim):
+                if may_go(own) and not (own.unserved and own.passed_at > passed_long_ago):
+                    return own
+        return victim
 
     def last_resort(self) -> Segment | None:
         """What to evict when `victim` finds every block too new.
@@ -216,6 +243,24 @@ class Policy:
     def oldest_costly(self) -> Segment | None:
         """The costly segment that has been unused for longest, however new it is."""
         return min(self._costly_firsts(), key=lambda segment: segment.use_number, default=None)
+
+    def _in_place_of(self, victim: Segment) -> list[Segment]:
+        """Segments of flooding tenants that should rather go. Whatever else those have displaced
+        was worth no more than the victim, which bounds what their room costs the others."""
+        if victim.origin.tenant in self._tenants.floods.flooding:
+            return []
+        room_bytes = self._capacity_bytes - self.pinned_bytes
+        accounts = self._tenants.overdrawn(room_bytes)
+        flood_bytes = sum([account.queued_bytes for account in accounts])
+        age = self._clock // self._step_bytes - victim.used_at // self._step_bytes
+        worth = self._worths.by_tier[victim.tier][min(age, HORIZON_STEPS)]
+        is_dear = worth * flood_bytes > FLOOD_COST_SHARE * self._worths.hit_bytes_a_step
+        if is_dear or (flood_bytes > room_bytes / 2 and age < SPARED_STEPS):
+            return [segment for account in accounts for segment in account.oldest()]
+        return []
+
+    def _is_flood(self, segment: Segment) -> bool:
+        return bool(segment.origin.tenant) and self._tenants.is_contested(segment.origin.tenant)
 
     def _costly_firsts(self) -> Iterable[Segment]:
         return (segment for segment in self._ranking.firsts(self._clock) if segment.costly)
@@ -246,10 +291,18 @@ class Policy:
         segment.sheltered = self._lru.is_owed(segment.origin.identity)
         segment.costly = self.is_costly(segment)
         self._ranking.enqueue(segment)
+        if segment.origin.tenant and not segment.pinned:
+            self._tenants.enqueue(segment)
+
+    def _dequeue(self, segment: Segment) -> None:
+        self._ranking.dequeue(segment)
+        if segment.origin.tenant and not segment.pinned:
+            self._tenants.dequeue(segment)
 
     def _count_use(self, segment: Segment) -> None:
         size = segment.total_bytes
-        self._worths.count_entry(segment.tier, size)
+        if not self._is_flood(segment):
+            self._worths.count_entry(segment.tier, size)
         self.sizing.count_entry(segment.tier, size)
         segment.period = self._lru.use(size, segment.period)
 
@@ -257,9 +310,10 @@ class Policy:
         """Its blocks are wanted again, which raises their tier."""
         size, clock = segment.total_bytes, self._clock
         age = clock // self._step_bytes - segment.used_at // self._step_bytes
-        self._lru.compare(segment.origin.identity, size, segment.period, hit, clock)
         in_memory = hit and segment.use_number > 0
         self.sizing.count_return(segment.tier, clock - segment.used_at, size, in_memory)
-        self._worths.count_return(segment.tier, age, size)
+        if not self._is_flood(segment):
+            self._lru.compare(segment.origin.identity, size, segment.period, hit, clock)
+            self._worths.count_return(segment.tier, age, size)
         segment.tier = tier_after(segment.tier, age)
         segment.sightings += 1

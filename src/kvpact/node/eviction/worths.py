@@ -36,6 +36,8 @@ def tier_after(tier: int, age_steps: int) -> int:
 class Worths:
     def __init__(self, capacity_bytes: int) -> None:
         self.by_tier = [[0.0] * (HORIZON_STEPS + 1) for _ in range(TIERS)]  # and then by age
+        self.hit_bytes_a_step = 0.0  # lately, if nothing were evicted
+        self._steps = 0.0  # that the sums below cover
         self._capacity_bytes = capacity_bytes
         # Decaying sums of bytes: entering each tier, and wanted again at each age.
         self._entered = [0.0] * TIERS
@@ -67,6 +69,8 @@ class Worths:
 
         half_life = HALF_LIFE_TURNOVERS + HALF_LIFE_SEGMENTS / held_segments
         decay = 0.5 ** (steps / STEPS_PER_TURNOVER / half_life)
+        self.hit_bytes_a_step = sum(map(sum, self._returned)) / (self._steps + steps)
+        self._steps = (self._steps + steps) * decay
         self._entered = [size * decay for size in self._entered]
         self._returned = [[size * decay for size in ages] for ages in self._returned]
 

@@ -21,7 +21,7 @@ it decides once for all of them.
 from array import array
 from collections import ChainMap, OrderedDict
 from collections.abc import Callable, Collection, Container, Iterator
-from itertools import compress, groupby, islice
+from itertools import chain, compress, groupby, islice
 from math import inf
 from operator import itemgetter
 
@@ -98,6 +98,11 @@ class Index:
             self.revoke(due)
 
     @property
+    def is_blank(self) -> bool:
+        """Whether nothing can ever have been written to the arena."""
+        return not (self._persistence or self.arena.was_used)
+
+    @property
     def awaits_verdicts(self) -> bool:
         return any(staging.any_complete for staging in self._stagings.values())
 
@@ -157,18 +162,22 @@ class Index:
 
     def begin(self, offload: Offload, now: float, identity: bytes = NO_IDENTITY) -> Staging | int:
         """The offload's record, or the code that all its blocks get."""
+        log = self.published.revoked
         if staging := self._stagings.get(offload.tag) or self._orphans.by_tag.get(offload.tag):
             if staging.offload != offload:
                 return codes.PEER_MISMATCH
             self.hold(offload.tag, now)
-        elif offload.generation in self.published.revoked.retired:
+        elif offload.generation in log.retired or identity in log.retired_identities:
             return codes.RETIRED
         elif offload.tag in self._tombstones:
             return self._tombstones[offload.tag]
         if self._too_many_open(now):
             return codes.STORE_FULL
         if staging is None:
-            origin = origin_of(offload, identity, self.clock_s)
+            origin = origin_of(offload, identity, self.clock_s, log)
+            if offload.terms and log.erases(origin):  # a copy of an erased write
+                return codes.INCOMPLETE_WRITE
+            self.published.tenants.note_name(offload.terms)
             staging = Staging(offload, origin, first_stamp(offload.tag), now, now)
             self._stagings[offload.tag] = staging
         return staging
@@ -409,13 +418,13 @@ class Index:
     ) -> list[bool]:
         """For each write of another node's: whether it is neither here nor revoked. One that is in
         doubt here counts as here only if it is `in_doubt` there too."""
-        published = self.published
+        published, origin = self.published, Origin(generation, NO_IDENTITY, 0, 0, 0)
         if in_doubt:
             held = [code == codes.HIT for code in self.find(blocks, self.order, stamps)[0]]
         else:
             held = published.has(blocks, stamps)
         return [
-            not (is_held or published.is_revoked(generation, stamps[at : at + 1]))
+            not (is_held or published.is_revoked(origin, stamps[at : at + 1]))
             for at, is_held in enumerate(held)
         ]
 
@@ -519,6 +528,12 @@ class Index:
         """The ids and stamps of all orphans' writes."""
         for orphan in self._orphans.by_tag.values():
             yield from ((w.ids, orphan.stamps_at(w.positions)) for w in orphan.distinct_writes())
+
+    def scan_doubts(self) -> Iterator[list[Segment]]:
+        """As `Published.scan`, for the writes in doubt. Each holds only until the next step."""
+        for writes in dict.fromkeys(chain.from_iterable(self._in_doubt.values())):
+            if writes.ids and writes in self._in_doubt.get(writes.ids[0], ()):
+                yield [self._by_tag[writes.tag].segment(writes)]
 
     def doubt_about(self, segment: Segment, start: int, stop: int) -> Unsettled | None:
         """For blocks that `find` has just given. None if they are published."""
@@ -745,7 +760,7 @@ class Index:
                 return max(self._complete(staging, writes), self._complete(staging, refused))
             writes.retained_s = min(retained_until(self.clock_s, terms.retain_s), origin.expires_s)
         if self.published.revoked.has_withdrawals and self.published.is_revoked(
-            staging.origin.generation, staging.stamps_at(writes.positions)
+            staging.origin, staging.stamps_at(writes.positions)
         ):
             return codes.INCOMPLETE_WRITE
         for block in sorted(in_doubt.keys() & writes.ids):
@@ -785,7 +800,7 @@ class Index:
 
     def _is_revoked(self, staging: Staging) -> bool:
         stamps = staging.stamps_at(list(staging.writes) or [0])
-        return self.published.is_revoked(staging.origin.generation, stamps)
+        return self.published.is_revoked(staging.origin, stamps)
 
     def _forget(self, entries: Numbers) -> None:
         if self._persistence:

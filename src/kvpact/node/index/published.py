@@ -19,6 +19,7 @@ from operator import attrgetter, itemgetter
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.eviction.policy import Policy
+from kvpact.node.eviction.tenants import Tenants
 from kvpact.node.index import costs
 from kvpact.node.index.below import Below, OnDisk
 from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHARE
@@ -32,7 +33,7 @@ from kvpact.node.memory.segment import Persistence, Saved, Segment
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
-from kvpact.protocol.revocations import Log
+from kvpact.protocol.revocations import Log, Write
 from kvpact.sizes import MAX_KEYS
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -90,9 +91,11 @@ class Published:
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
-        self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats)
+        self.tenants = Tenants(capacity_bytes, self.revoked)
+        self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats, self.tenants)
         cost_bytes = partial(costs.worst_cost_bytes, capacity_bytes=capacity_bytes)
         self.pins = Pins(capacity_bytes, self.policy, cost_bytes)
+        self.pins.reserved.quota_bytes = self.tenants.quota_bytes
         self._arena = arena
         self._stats = stats
         self._persistence = persistence
@@ -137,7 +140,7 @@ class Published:
             rest_s = EXPIRY_SWEEP_S + EXPIRY_SWEEP_S_A_SEGMENT * self.policy.held_segments
             if clock_s - self._swept_s >= rest_s:
                 self._sweep_cursor, self._first_expiry_s, self._swept_s = 0, inf, clock_s
-        return self.pins.lapse(clock_s) | self._trim_listing(clock_s) | self._tidy_for(work)
+        return self.pins.lapse(clock_s) | self._trim(clock_s) | self._tidy_for(work)
 
     def holds_any(self, blocks: list[bytes]) -> bool:
         """Those on disks count, and revoked ones may."""
@@ -212,11 +215,11 @@ class Published:
             held[at : at + stop - start] = [True] * (stop - start)
         return held
 
-    def is_revoked(self, generation: bytes, stamps: Numbers) -> bool:
+    def is_revoked(self, origin: Write, stamps: Numbers) -> bool:
         """Whether any of these writes is."""
         log = self.revoked
-        if generation in log.retired or not log.has_withdrawals:
-            return generation in log.retired
+        if (is_erased := log.erases(origin)) or not log.has_withdrawals:
+            return is_erased
         first, last = min(stamps), max(stamps)
         if last - first < MAX_KEYS and not log.withdraws_any(first, last):
             return False
@@ -266,11 +269,11 @@ class Published:
             self.below.offer(parts)
         if self.on_use:
             self.on_use(parts)
-        self._trim_listing(clock_s)
+        self._trim(clock_s)
 
     def bring_back(self, segment: Segment, forks: list[bytes], is_use: bool) -> None:
         """List blocks that were read from a disk, unless they have been revoked meanwhile."""
-        if self.is_revoked(segment.origin.generation, segment.stamps):
+        if self.is_revoked(segment.origin, segment.stamps):
             return self._free(segment)
         blocks, absent = segment.ids, self.absent.by_block
         parts = [part for new in self._make_way(segment) for part in self.policy.sort(new)]
@@ -396,6 +399,7 @@ class Published:
     def revoke(self, entries: list[bytes]) -> None:
         if new := self.revoked.merge(entries):
             self.expiries.add(new)
+            self.tenants.review_quotas()
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
 
@@ -549,9 +553,9 @@ class Published:
             self._stats.lapsed += segment.count
             self._remove(segment)
             return True
-        if not self.is_revoked(segment.origin.generation, segment.stamps):
+        if not self.is_revoked(segment.origin, segment.stamps):
             return False
-        if segment.origin.generation in self.revoked.retired:
+        if self.revoked.erases(segment.origin):
             self._remove(segment)
             return True
         stop = segment.count
@@ -602,7 +606,7 @@ class Published:
         if (expires_s := segment.origin.expires_s) <= self.clock_s:
             return True
         self._first_expiry_s = min(self._first_expiry_s, expires_s)
-        return self.is_revoked(segment.origin.generation, segment.stamps)
+        return self.is_revoked(segment.origin, segment.stamps)
 
     def _pin(self, segment: Segment) -> None:
         self.pins.pin(segment)
@@ -671,7 +675,7 @@ class Published:
             self.below.offer(segments)
         if self.on_use:
             self.on_use(segments)
-        self._trim_listing(clock_s)
+        self._trim(clock_s)
 
     def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
         if stop < segment.count:
@@ -722,6 +726,8 @@ class Published:
         segment.untrack()
         self.work += 1 + count // BLOCKS_A_WORK
         self._listed_blocks += count
+        if origin.tenant:
+            self.tenants.count_held(segment, 1)
         if origin.expires_s < self._first_expiry_s:
             self._first_expiry_s = origin.expires_s
         self._sums += len(segment.sums) + len(segment.sizes)
@@ -741,6 +747,8 @@ class Published:
             self._runs.remove(segment.place)
         self.work += 1 + count // BLOCKS_A_WORK
         self._listed_blocks -= count
+        if origin.tenant:
+            self.tenants.count_held(segment, -1)
         self._sums -= len(segment.sums) + len(segment.sizes)
         holding = self.holdings[origin[:2]]
         holding.blocks -= count
@@ -755,8 +763,10 @@ class Published:
             self._persistence.remove(segment.entries)
         self.loans.free(segment.starts, segment.lengths)
 
-    def _evict_tail(self, victim: Segment, wanted_bytes: int, clock_s: float) -> None:
-        wanted_bytes = max(wanted_bytes, self._least_eviction_bytes, 1)
+    def _evict_tail(
+        self, victim: Segment, wanted_bytes: int, clock_s: float, is_exact: bool = False
+    ) -> None:
+        wanted_bytes = max(wanted_bytes, 0 if is_exact else self._least_eviction_bytes, 1)
         count = -(-wanted_bytes * victim.count // victim.total_bytes)
         if count < victim.count:
             victim = self._split(victim, victim.count - count)
@@ -765,6 +775,9 @@ class Published:
         weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
+        if tenant := victim.origin.tenant:
+            self.tenants.accounts[tenant].evicted += victim.count
+            stats.evicted_for_flooding += victim.count * self.tenants.is_contested(tenant)
         if victim.branches and victim.on_disk:
             self.absent.put(victim.last_id, victim.branches)
         self._remove(victim, evicted=True)
@@ -779,10 +792,16 @@ class Published:
         policy = self.policy
         return policy.victim(costly=True) or (None if policy.oldest_costly() else policy.victim())
 
-    def _trim_listing(self, clock_s: float) -> bool:
-        """Very small blocks use up the node's own memory before they fill the arena. True if it
-        stopped short of the limit, to keep the turn short."""
-        enough = self.work + TURN_WORK // 4
+    def _trim(self, clock_s: float) -> bool:
+        """Very small blocks use up the node's own memory before they fill the arena, and a
+        tenant may use up its quota. True if it stopped short of a limit, to keep the turn short."""
+        enough, stats = self.work + TURN_WORK // 4, self._stats
+        while self.revoked.quotas and (excess := self.tenants.excess()):
+            evicted = stats.evicted
+            self._evict_tail(*excess, clock_s, is_exact=True)
+            stats.evicted_for_quota += stats.evicted - evicted
+            if self.work >= enough:
+                return True
         while costs.listing_bytes(*self._counts) > self._listing_limit_bytes and (
             victim := self._costly_victim()
         ):

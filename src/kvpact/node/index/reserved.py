@@ -1,6 +1,7 @@
 """The room that retained blocks may have, in memory or on one drive. Pure: no I/O and no clock."""
 
 from collections import Counter
+from collections.abc import Callable
 from heapq import heapify, heappop, heappush
 from math import inf
 
@@ -8,6 +9,7 @@ DEFAULT_SHARE = 0.5  # of a node's memory
 # A tenant may have so many times what it leaves free. So the first gets three quarters of the room
 # at most, the next three quarters of the rest, and however many ask, some is left for a newcomer.
 TENANT_FACTOR = 3
+QUOTA_SHARE = 0.5  # that a tenant may retain, so that it can still store other blocks
 
 
 class Reserved:
@@ -15,6 +17,7 @@ class Reserved:
 
     def __init__(self, limit_bytes: float = 0) -> None:
         self.limit_bytes = limit_bytes
+        self.quota_bytes: Callable[[bytes], int | None] = lambda _: None  # of a tenant
         self.held_bytes = 0
         self.by_tenant = Counter[bytes]()
         self._by_time: dict[float, Counter[bytes]] = {}
@@ -28,7 +31,10 @@ class Reserved:
     def room_bytes(self, tenant: bytes) -> float:
         """How much more the tenant may have."""
         free_bytes = self.limit_bytes - self.held_bytes
-        return max(TENANT_FACTOR * free_bytes - self.by_tenant[tenant], 0) / (TENANT_FACTOR + 1)
+        room_bytes = (TENANT_FACTOR * free_bytes - self.by_tenant[tenant]) / (TENANT_FACTOR + 1)
+        if (quota_bytes := self.quota_bytes(tenant)) is not None:
+            room_bytes = min(room_bytes, quota_bytes * QUOTA_SHARE - self.by_tenant[tenant])
+        return max(room_bytes, 0)
 
     def add(self, tenant: bytes, until_s: float, size_bytes: int) -> None:
         if until_s not in self._by_time:

@@ -60,6 +60,8 @@ class Room:
             count = next(at for at, position in enumerate(positions) if position in staging.writes)
         if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
             count = 1
+        if staging.offload.terms and not (count := self._within_quota(staging, count)):
+            return None
         lengths = ALL_PLAIN
         if sizes is None:
             starts, sizes = array("Q"), ALL_PLAIN
@@ -130,6 +132,14 @@ class Room:
             for starts, lengths in writes.room(size):
                 self._published.loans.free(starts, lengths)
             self._published.policy.taken_bytes -= writes.total_bytes(size)
+
+    def _within_quota(self, staging: Staging, count: int) -> int:
+        """How many of so many further blocks of an offload are."""
+        if (room_bytes := self._published.tenants.room_bytes(staging.origin.tenant)) is None:
+            return count
+        return max(
+            min(count, room_bytes // footprint(staging.origin.size) - len(staging.writes)), 0
+        )
 
     def _take_each(
         self, staging: Staging, lengths: Numbers, each: int, now: float, clock_s: float

@@ -13,6 +13,7 @@ from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Offload, Part
+from kvpact.protocol.revocations import Log
 from kvpact.protocol.stamps import stamps_from
 
 STAGING_POSITIONS = 4  # what an offload counts for by itself
@@ -21,12 +22,13 @@ Abstentions = list[tuple[bytes, int]]
 """Offloads' tags, each with its `Staging.abstained`."""
 
 
-def origin_of(offload: Offload, identity: bytes, clock_s: float) -> Origin:
+def origin_of(offload: Offload, identity: bytes, clock_s: float, log: Log) -> Origin:
     plain = offload.generation, identity, offload.block_bytes, offload.ranks, clock_s
     if not (terms := offload.terms):
         return Origin(*plain)
     expires_s = inf if terms.expire_s is None else clock_s + terms.expire_s
-    return Origin(*plain, terms.tenant, terms.era or 0, expires_s=expires_s)
+    era = log.eras.get(terms.tenant, 0) if terms.era is None else terms.era
+    return Origin(*plain, terms.tenant, era, expires_s=expires_s)
 
 
 class Staging(Struct, eq=False, gc=False):

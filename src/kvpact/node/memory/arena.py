@@ -51,6 +51,10 @@ class Arena:
     def free_bytes(self) -> int:
         return self.space.free_bytes
 
+    @property
+    def was_used(self) -> bool:
+        return self._taken_bytes > 0
+
     def bytes_to_avoid_crumbs(self, count: int, size: int) -> int:
         """For blocks that fit: how much more is worth freeing, so that they need no crumbs."""
         length = footprint(size)

@@ -103,6 +103,8 @@ class Segment(Struct, eq=False, gc=False):
     costly: bool = False  # it takes more than its share of the node's lists, or of the ledger
     ahead: "Segment | None" = None  # its neighbours in its queue
     behind: "Segment | None" = None
+    older: "Segment | None" = None  # and those in its tenant's
+    newer: "Segment | None" = None
 
     def __repr__(self) -> str:
         """The default would print its whole queue."""

@@ -1,7 +1,7 @@
 """Which identities use a node, so that an operator can see who shares blocks with whom."""
 
 from collections import Counter, OrderedDict
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -13,6 +13,7 @@ from kvpact.protocol.messages import (
     Identify,
     Identities,
 )
+from kvpact.protocol.revocations import MODEL_RETIREMENT, identity_retirement, model_retirement
 
 MAX_REMEMBERED = 1024
 
@@ -28,6 +29,12 @@ class Use:
     layout_parts: bytes = b""
     used_s: float | None = None
 
+    def retirements(self, entries: Container[bytes]) -> list[bytes]:
+        """The entry that retires the identity, if these retire its model."""
+        generation, identity = self.key
+        is_retired = model_retirement(generation, self.description) in entries
+        return [identity_retirement(identity)] if is_retired else []
+
 
 class Uses:
     def __init__(self) -> None:
@@ -41,6 +48,12 @@ class Uses:
         if len(self._uses) > MAX_REMEMBERED:
             self._uses.popitem(last=False)
         return use
+
+    def retirements(self, entries: list[bytes]) -> list[bytes]:
+        """As `Use.retirements`, for all."""
+        if not (models := {entry for entry in entries if entry[0] == MODEL_RETIREMENT}):
+            return []
+        return [entry for use in self._uses.values() for entry in use.retirements(models)]
 
     def report(
         self,

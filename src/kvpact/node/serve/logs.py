@@ -40,6 +40,8 @@ class Logs:
         `announce` passes a store's new entries to its ranks, which can then refill any node."""
         self._index, self._volume, self._announce = index, volume, announce
         self._own_store, self.level = own_store, level
+        # The entries that follow from new ones, by what only this node may know.
+        self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._by_store = {
@@ -98,6 +100,8 @@ class Logs:
         own = self.of(store_id)
         if not (new := own.lacks(entries)):
             return True
+        if implied := self.implied(new):
+            new = own.lacks(implied + new)
         if sum(len(each.entries) for each in self._by_store.values()) + len(new) > MAX_ENTRIES:
             log.error("refusing a revocation: the log has its %d entries", MAX_ENTRIES)
             return False

@@ -30,6 +30,10 @@ class Member(Protocol):
     def is_handing_over(self) -> bool:
         """Whether it may hold blocks that its map gives to others."""
 
+    @property
+    def share(self) -> float:
+        """Of the store's blocks, that the map gives it."""
+
     def admits(self, origin: int) -> bool:
         """Whether an executor with a map of that origin is of this store, and not of a namesake."""
 

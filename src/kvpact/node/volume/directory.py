@@ -148,6 +148,11 @@ class DataDirectory(ExitStack):
             renumber(self._folder, FORMATS[level])
             self.level = level
 
+    def sync_blocks(self) -> None:
+        """Raises OSError. It may take long, and any thread may call it."""
+        with self._folder.open(BLOCKS) as file:
+            os.fdatasync(file.fileno())
+
     def read_note(self, name: str) -> bytes:
         return self._folder.read(f"kvpact.note-{name}")
 

@@ -1,0 +1,191 @@
+"""What each tenant has on a node, and which of its blocks goes first. Pure: no I/O and no clock.
+
+All segments are ranked together, by their worth. Those of a tenant also stand in two queues of its
+own, in the order of their last use: one for blocks that have been wanted again, and one for the
+rest. A tenant that floods, or is over its quota, gives room from the front of those.
+"""
+
+from collections import OrderedDict
+from operator import attrgetter
+
+from msgspec import Struct, field
+
+from kvpact.health.floods import Floods
+from kvpact.node.memory.segment import Segment
+from kvpact.protocol.revocations import NO_QUOTA, Log
+from kvpact.protocol.terms import Terms
+
+MAX_IDLE_TENANTS = 1 << 14  # that have no block in memory, and whose names and counts are kept
+REVIEWS_A_CAPACITY = 16  # of bytes that are stored or hit
+
+_use_number = attrgetter("use_number")
+
+
+class _Queue(Struct, gc=False):
+    first: Segment | None = None
+    last: Segment | None = None
+
+    def insert(self, segment: Segment, before: Segment | None) -> None:
+        self._join(before.older if before else self.last, segment)
+        self._join(segment, before)
+
+    def remove(self, segment: Segment) -> None:
+        self._join(segment.older, segment.newer)
+        segment.older = segment.newer = None
+
+    def _join(self, older: Segment | None, newer: Segment | None) -> None:
+        if older:
+            older.newer = newer
+        else:
+            self.first = newer
+        if newer:
+            newer.older = older
+        else:
+            self.last = older
+
+
+class Account(Struct, gc=False):
+    """The counts are as in `HeldTenant`."""
+
+    name: str = ""
+    blocks: int = 0
+    used_bytes: int = 0
+    queued_bytes: int = 0  # the others are retained
+    hits: int = 0
+    stored: int = 0
+    evicted: int = 0
+    unread: _Queue = field(default_factory=_Queue)
+    wanted: _Queue = field(default_factory=_Queue)
+
+    @property
+    def retained_bytes(self) -> int:
+        return self.used_bytes - self.queued_bytes
+
+    def oldest(self) -> list[Segment]:
+        """The first of each queue. Each is the last of its chain that the queue has."""
+        return sorted(filter(None, (self.unread.first, self.wanted.first)), key=_use_number)
+
+    def queue_of(self, segment: Segment) -> _Queue:
+        return self.wanted if segment.tier else self.unread
+
+
+class Tenants:
+    """Give it only the segments that have a tenant."""
+
+    def __init__(self, capacity_bytes: int, log: Log) -> None:
+        self.accounts: dict[bytes, Account] = {}
+        self.floods = Floods(capacity_bytes / REVIEWS_A_CAPACITY)
+        self._quotas = log.quotas
+        self._share = 1.0  # of each quota, that is this node's
+        self._idle: OrderedDict[bytes, None] = OrderedDict()
+        self._suspects: dict[bytes, None] = {}  # that may be over their quotas
+
+    def __del__(self) -> None:
+        """The collector does not see segments, so it cannot undo their links."""
+        for account in self.accounts.values():
+            for queue in (account.unread, account.wanted):
+                while queue.first:
+                    queue.remove(queue.first)
+
+    @property
+    def with_blocks(self) -> int:
+        return len(self.accounts) - len(self._idle)
+
+    def account(self, tenant: bytes) -> Account:
+        if (account := self.accounts.get(tenant)) is None:
+            account = self.accounts[tenant] = Account()
+            self._note_idle(tenant)
+        return account
+
+    def note_name(self, terms: Terms | None) -> None:
+        if terms and terms.tenant and terms.tenant_name:
+            self.account(terms.tenant).name = terms.tenant_name
+
+    def count_held(self, segment: Segment, sign: int) -> None:
+        """It has been listed, or with a `sign` of -1 removed."""
+        account = self.account(tenant := segment.origin.tenant)
+        account.blocks += sign * segment.count
+        account.used_bytes += sign * segment.total_bytes
+        if not account.blocks:
+            self._note_idle(tenant)
+        elif sign > 0:
+            self._idle.pop(tenant, None)
+            if tenant in self._quotas:
+                self._suspects[tenant] = None
+
+    def count_use(self, segment: Segment, is_hit: bool) -> None:
+        """It was stored, or hit. Once there are accounts, give it those without a tenant too."""
+        self.floods.count(tenant := segment.origin.tenant, size := segment.total_bytes, size)
+        if tenant:
+            account = self.account(tenant)
+            account.hits += is_hit * segment.count
+            account.stored += (not is_hit) * segment.count
+
+    def enqueue(self, segment: Segment) -> None:
+        account = self.account(segment.origin.tenant)
+        account.queued_bytes += segment.total_bytes
+        account.queue_of(segment).insert(segment, None)
+
+    def dequeue(self, segment: Segment) -> None:
+        account = self.accounts[segment.origin.tenant]
+        account.queued_bytes -= segment.total_bytes
+        account.queue_of(segment).remove(segment)
+
+    def split(self, head: Segment, tail: Segment) -> None:
+        self.accounts[head.origin.tenant].queue_of(head).insert(tail, head)
+
+    # Floods
+
+    def is_contested(self, tenant: bytes) -> bool:
+        """Whether it floods the node, while others use that too."""
+        return self.floods.is_contested and tenant in self.floods.flooding
+
+    def overdrawn(self, capacity_bytes: int) -> list[Account]:
+        """Those that flood and have more than they are owed, the largest first. With a quota, the
+        operator has said what a tenant may have."""
+        free = [
+            tenant for tenant in sorted(self.floods.flooding) if self.quota_bytes(tenant) is None
+        ]
+        owed_bytes = self.floods.owed_share * capacity_bytes
+        accounts = [each for each in map(self.account, free) if each.queued_bytes > owed_bytes]
+        return sorted(accounts, key=attrgetter("queued_bytes"), reverse=True)
+
+    # Quotas
+
+    def quota_bytes(self, tenant: bytes) -> int | None:
+        """This node's part."""
+        quota = self._quotas.get(tenant)
+        if quota is None or quota.size_bytes == NO_QUOTA:
+            return None
+        return int(quota.size_bytes * self._share)
+
+    def room_bytes(self, tenant: bytes) -> int | None:
+        """The most that one offload may bring, since any more would evict its own blocks."""
+        if (quota_bytes := self.quota_bytes(tenant)) is None:
+            return None
+        return max(quota_bytes - self.account(tenant).retained_bytes, 0)
+
+    def follow_share(self, share: float, is_handing_over: bool) -> None:
+        """The node's, of its store. Blocks that are about to go to others must not be evicted."""
+        if share > self._share or (share < self._share and not is_handing_over):
+            self._share = share
+            self.review_quotas()
+
+    def review_quotas(self) -> None:
+        self._suspects = dict.fromkeys(filter(self.accounts.__contains__, self._quotas))
+
+    def excess(self) -> tuple[Segment, int] | None:
+        """The next segment that a tenant must give up for its quota, and the bytes still to go."""
+        while self._suspects:
+            tenant = next(reversed(self._suspects))
+            account, quota_bytes = self.account(tenant), self.quota_bytes(tenant)
+            if quota_bytes is not None and account.used_bytes > quota_bytes:
+                for segment in account.oldest():
+                    return segment, account.used_bytes - quota_bytes
+            self._suspects.popitem()
+        return None
+
+    def _note_idle(self, tenant: bytes) -> None:
+        self._idle[tenant] = None
+        if len(self._idle) > MAX_IDLE_TENANTS:
+            del self.accounts[self._idle.popitem(last=False)[0]]

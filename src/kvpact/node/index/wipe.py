@@ -1,0 +1,70 @@
+"""Overwrites erased and retired bytes in a node's memory. Pure: no I/O and no clock.
+
+Such bytes may lie wherever a block once lay: in free room, in the room of a write that has not all
+arrived, or in the rest of another block's last grain. Nothing records where. So a *wipe* goes on
+until it has seen each grain of the arena in one of two states:
+
+- It is free. The wipe zeroes it.
+- It belongs to a complete write that is not erased. The wipe zeroes what the slices leave of it.
+
+No erased byte can come to a grain after that, since no erased write is given room any more. Until
+an erasure comes, this costs the node nothing.
+"""
+
+from array import array
+from collections.abc import Iterator
+from itertools import chain
+
+from kvpact.node.index.index import Index
+from kvpact.node.memory._native import Space
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.node.memory.segment import Segment
+from kvpact.timing import SWEEP_S, TICK_S, WIPE_PAUSE_S
+
+# A step takes about half a millisecond.
+STEP_BYTES = 2 << 20
+STEP_BLOCKS, BLOCKS_A_SEGMENT = 1024, 16
+
+
+class MemoryWipe:
+    def __init__(self, index: Index, memory: memoryview) -> None:
+        self._index, self._arena, self._memory = index, index.arena, memory
+        self._unseen = Space(index.arena.capacity_bytes // GRAIN_BYTES, GRAIN_BYTES)
+
+    @property
+    def left_bytes(self) -> int:
+        return self._unseen.free_bytes
+
+    def steps(self) -> Iterator[float]:
+        """After each, the seconds until the next."""
+        rest_s = TICK_S
+        while left_bytes := self.left_bytes:
+            yield from self._around_writes()
+            yield from self._in_gaps()
+            if self.left_bytes:
+                rest_s = TICK_S if self.left_bytes < left_bytes else min(2 * rest_s, SWEEP_S)
+                yield rest_s
+
+    def _in_gaps(self) -> Iterator[float]:
+        at = 0
+        while (at := self._unseen.wipe_gaps(self._memory, self._arena.space, at, STEP_BYTES)) >= 0:
+            yield WIPE_PAUSE_S
+
+    def _around_writes(self) -> Iterator[float]:
+        published, blocks = self._index.published, 0
+        for segments in chain(published.scan(), self._index.scan_doubts()):
+            if not segments:
+                yield WIPE_PAUSE_S
+            for segment in segments:
+                if segment.published and not published.revoked.erases(segment.origin):
+                    self._unseen.wipe_around(self._memory, self._extents(segment))
+                if (blocks := blocks + segment.count + BLOCKS_A_SEGMENT) >= STEP_BLOCKS:
+                    blocks = 0
+                    yield WIPE_PAUSE_S
+
+    def _extents(self, segment: Segment) -> "array[int]":
+        arena = self._arena
+        extents = list(zip(segment.starts, segment.stored_sizes(0, segment.count), strict=True))
+        if not arena.scattered.keys().isdisjoint(segment.starts):
+            extents = [each for at, size in extents for each in arena.slices([at], 0, size)]
+        return array("Q", chain.from_iterable(extents))

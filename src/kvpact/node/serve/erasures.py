@@ -1,0 +1,78 @@
+"""Has a node's erased and retired bytes overwritten, and tells an operator how far that has got.
+
+The log alone keeps such blocks from being served. A wipe of memory and of each drive follows, and
+covers the entries that the node knew when it began. No wipe is recorded as done: a node that starts
+makes one for its whole log. So a crash halfway, or files from a backup, need no further rule.
+"""
+
+import logging
+from collections.abc import Callable, Iterator
+from math import inf
+
+from kvpact.node.index.wipe import MemoryWipe
+from kvpact.node.memory.arena import GRAIN_BYTES
+from kvpact.node.serve.context import Context
+from kvpact.protocol.messages import AskWiped, Wiped
+from kvpact.timing import SWEEP_S, TICK_S
+
+log = logging.getLogger(__name__)
+
+Sync = Callable[[Callable[[Exception | None], None]], None]
+"""Writes the arena through to its file, away from the loop. Then it calls back, on the loop."""
+
+
+class Erasures:
+    def __init__(self, node: Context) -> None:
+        self.sync: Sync = lambda done: done(None)
+        self._node, self._erasing = node, node.index.published.revoked.erasing
+        self._wiped = 0  # of those entries, in memory
+        self._wipe: MemoryWipe | None = None
+        self._steps: Iterator[float] | None = None
+        self._due_s = -inf
+        self._trouble = ""
+
+    @property
+    def unwiped(self) -> int:
+        """As in `NodeStats`."""
+        tier = self._node.tier
+        return len(self._erasing) - (min(self._wiped, tier.wiped) if tier else self._wiped)
+
+    def turn(self, now: float) -> float:
+        """Returns how long the node may then sleep."""
+        if self._wiped == len(self._erasing):
+            return inf
+        if now >= self._due_s:
+            self._steps = steps = self._steps or self._wipe_memory()
+            self._due_s = now + next(steps, 0)
+        return self._due_s - now
+
+    def report(self, request: AskWiped) -> Wiped:
+        index, tier, wipe = self._node.index, self._node.tier, self._wipe
+        if request.entry not in index.published.revoked:
+            return Wiped(request.id, False, trouble="it has lost its log")
+        left_bytes = wipe.left_bytes if wipe else 0
+        trouble = self._trouble or (tier.trouble if tier else "")
+        if left_bytes and not trouble:
+            trouble = f"transfers that have not ended hold {left_bytes} bytes of its memory"
+        # A model's retirement erases through other entries, so it needs them all.
+        number = self._erasing.get(request.entry, len(self._erasing) - 1)
+        progress = (self._wiped + bool(wipe)) * index.arena.capacity_bytes - left_bytes
+        progress = (progress + (tier.wipe_progress if tier else 0)) // GRAIN_BYTES
+        return Wiped(request.id, number < len(self._erasing) - self.unwiped, progress, trouble)
+
+    def _wipe_memory(self) -> Iterator[float]:
+        index, entries = self._node.index, len(self._erasing)
+        if not index.is_blank:
+            self._wipe = MemoryWipe(index, self._node.region.view)
+            yield from self._wipe.steps()
+        outcome: list[Exception | None] = []
+        self.sync(outcome.append)
+        while not outcome:
+            yield TICK_S
+        self._trouble = f"it cannot sync its blocks: {outcome[0]}" if outcome[0] else ""
+        if self._trouble:
+            log.error("an erasure is not confirmed: %s", self._trouble)
+            yield SWEEP_S
+        else:
+            self._wiped = entries
+        self._wipe = self._steps = None
