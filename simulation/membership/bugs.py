@@ -7,22 +7,25 @@ from kvpact.cluster.node import handover, member, rounds
 from kvpact.cluster.operator import confirmations
 from kvpact.cluster.rank import follower
 from kvpact.executor.transfer import verdicts
+from kvpact.node.copy import copier
 from simulation.bugs import _edit as edit
 from simulation.membership import stories
 
 # fmt: off
 BUGS = {
     "giver deletes what it has only sent": (
-        stories.handovers, "lost", handover.Giver, "_give",
-        "asked_s = self._clock()",
-        "asked_s = self._clock(); self._shelf.drop([w for p in pieces for w in writes_of(p)])",
+        stories.handovers, "lost", copier.Copier, "_carry",
+        "if lot.pieces:",
+        "if (w := [writes[left[at]] for at in lot.numbers])"
+        " and not self.shelf.drop(w, self.shelf.terms(w)):",
     ),
     "giver keeps what it has given": (
-        stories.old_directory, "recovery", handover.Giver, "_give",
-        "if not in_doubt]", "if False]",
+        stories.old_directory, "recovery", handover.Giver, "_hand",
+        "self._shelf.drop(done, terms)", "pass",
     ),
     "giver leaves a write in doubt behind": (
-        stories.late_verdict, "lost", handover.Giver, "_look_for_strays", "[uncopied]", "[]",
+        stories.late_verdict, "lost", handover.Giver, "_look_for_strays",
+        "if write not in self._copied", "if False",
     ),
     "verdict stays with its address": (
         stories.swap, "hidden", verdicts.Verdicts, "replaced",

@@ -12,7 +12,6 @@ from kvpact.cluster.node.member import Member
 from kvpact.cluster.node.rounds import Rounds, TwinError, step_aside
 from kvpact.cluster.timing import CALL_TIMEOUT_S
 from kvpact.keys.identity import ID_BYTES
-from kvpact.node.copy.shelf import Shelf
 from kvpact.node.index.index import Index
 from kvpact.node.serve import node as shipped
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
@@ -92,10 +91,10 @@ class Node:
         self.node = shipped.Node(
             network, self._listener, region, self.index, network.clock, (), volume, STORE_ID, disks
         )
-        self._shelf = Shelf(self.node)
+        copying = self.node.copying
         saved = directory.packed_map if directory else world.cached_maps.get(host, b"")
         logs = self.node.logs
-        self.member = Member(network, STORE_ID, self.record, logs, self._shelf, saved, world.seeds)
+        self.member = Member(network, STORE_ID, self.record, logs, copying, saved, world.seeds)
         self.node.join(self.member)
         self.process.turn = self._turn
         self.process.rouse()
@@ -115,7 +114,8 @@ class Node:
         """Each block's id and stamp. None are known while its drives are being opened."""
         if (tier := self.node.context.tier) and tier.is_starting:
             return []
-        return [write for writes in self._shelf.scan(set) for write in writes]
+        found = [held for some in self.node.copying.copier.shelf.scan() for held in some]
+        return [write for held in found for write in zip(held.blocks, held.stamps, strict=True)]
 
     def stamps(self):
         """Those that await their verdicts too."""

@@ -188,9 +188,9 @@ def test_coded_blocks_are_handed_over_as_they_are(slice_bytes, in_doubt):
 def test_a_piece_whose_sizes_do_not_add_up_is_refused():
     giver, taker = pair()
     write = Write(Random(0), 2, [0, 0], [1000], 1).complete(giver).settle(giver)
-    (piece,) = giver.shelf.read([(block, 0) for block in write.blocks], 0)[1]
+    piece = giver.piece([(block, 0) for block in write.blocks])
     a, b, c, d = array("I", piece.sizes)
     for sizes in ([a, b, c], [a, b, c, d + 1], [0, a + b, c, d], [a + c - 1, b + d - 1, 1, 1], []):
         with pytest.raises(ProtocolError):
-            taker.shelf.write(giver, structs.replace(piece, sizes=array("I", sizes).tobytes()))
-    assert taker.shelf.write(giver, piece) == [True, True]
+            taker.taker.take(giver, structs.replace(piece, sizes=array("I", sizes).tobytes()))
+    assert taker.taker.take(giver, piece) == bytes([codes.HIT] * 2)

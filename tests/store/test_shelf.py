@@ -2,11 +2,9 @@
 
 from array import array
 from random import Random
-from types import SimpleNamespace
 
 import pytest
 from indexes import (
-    Disk,
     complete,
     drop,
     held,
@@ -16,82 +14,29 @@ from indexes import (
     run_of,
     served,
     stamps_of,
-    store,
     walk,
 )
 from msgspec import structs
+from store.sides import CAPACITY_BYTES, STORE, Side, giving_all_to
 
-from kvpact.cluster.errands import Question
-from kvpact.cluster.map.shares import first_map, renumbered
-from kvpact.cluster.map.storemap import Volume
-from kvpact.cluster.node.handover import Giver, Ranges, Taker
-from kvpact.net._pump import gather, scatter
 from kvpact.net.links import ProtocolError
-from kvpact.node.copy.shelf import Shelf
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.protocol import codes
 from kvpact.protocol.messages import PIECE_BYTES, Offload
 from kvpact.protocol.revocations import withdrawal
+from kvpact.protocol.version import LEVEL, OLDEST_LEVEL
 from kvpact.timing import EXPIRY_S
 
-CAPACITY_BYTES = 4 << 20
-VOLUMES = Volume("a", "a:1"), Volume("b", "b:1")
 
-
-def giving_all_to(name, after=0):
-    """A map that lists no holder."""
-    first = first_map(VOLUMES, Random(0))
-    owners = ("ab".index(name),) * len(first.owners)
-    return renumbered(structs.replace(first, owners=owners), after, Random(after))
-
-
-class Side:
-    """Stands for a node."""
-
-    def __init__(self, name, disk=None, capacity_bytes=CAPACITY_BYTES):
-        self.disk = disk or Disk(cells=2000)
-        self.index = self.disk.open(capacity_bytes)
-        self.region = SimpleNamespace(view=memoryview(bytearray(capacity_bytes)))
-        self.loop, self.clock = SimpleNamespace(now=0.0), lambda: 0.0
-        self.context = SimpleNamespace(tier=None)
-        self.shelf, self.ranges = Shelf(self), Ranges(VOLUMES["ab".index(name)])
-        self.giver = Giver(name, self.ranges, self.shelf, self.clock)
-        self.taker = Taker(self.ranges, self.shelf, self.clock)
-        self._errand, self._reply = self.giver.run(), None
-
-    def store(self, blocks, size):
-        stamps = store(self.index, blocks, size)
-        self.fill(blocks, stamps)
-        return stamps
-
-    def fill(self, blocks, stamps):
-        for stamp, extents, _ in served(self.index, blocks, stamps).values():
-            data = Random(stamp).randbytes(sum(size for _, size in extents))
-            scatter(self.region.view, extents, memoryview(data))
-
-    def contents(self, blocks, stamps=()):
-        return {
-            block: (stamp, sums, gather(self.region.view, extents, sum(n for _, n in extents)))
-            for block, (stamp, extents, sums) in served(self.index, blocks, stamps).items()
-        }
-
-    def step(self, other):
-        """Takes the last answer in, and asks the next question. Returns the pieces in that."""
-        step, self._reply = self._errand.send(self._reply), None
-        if isinstance(step, Question):
-            self._reply = other.taker.answer(self, step.request)
-            return step.request.pieces
-        return []
-
-    def give(self, other, steps=200):
-        for _ in range(steps):
-            self.step(other)
+@pytest.fixture(autouse=True, params=[LEVEL, OLDEST_LEVEL], ids=["parcels", "as with 0.9"])
+def _either_way(request, monkeypatch):
+    monkeypatch.setattr(Side, "speaks", request.param)
 
 
 def pair(**options):
     giver, taker = Side("a"), Side("b", **options)
     for side in (giver, taker):
-        side.ranges.follow(giving_all_to("b"))
+        side.follow(giving_all_to("b"))
     return giver, taker
 
 
@@ -104,7 +49,7 @@ def test_blocks_keep_their_bytes_stamps_and_fork_points_through_a_restart(size):
         walk(giver.index, chain[:2] + run_of(rng, 1))
     if size == 1:  # so its records are still unread
         giver = Side("a", giver.disk)
-        giver.ranges.follow(taker.ranges.map)
+        giver.follow(taker.ranges.map)
     before = Side("a", giver.disk.copy()).contents(chain) if size == 1 else giver.contents(chain)
     giver.give(taker)
     assert taker.contents(chain) == before and len(before) == len(chain)
@@ -168,10 +113,10 @@ def test_a_confirmation_that_comes_after_the_range_has_been_back_deletes_nothing
     while not giver.step(taker):
         pass
     for side in (giver, taker):
-        side.ranges.follow(giving_all_to("a", after=5))
+        side.follow(giving_all_to("a", after=5))
     taker.give(giver)
     assert not any(held(taker.index, blocks))
-    giver.ranges.follow(giving_all_to("b", after=6))
+    giver.follow(giving_all_to("b", after=6))
     giver.step(taker)
     assert all(held(giver.index, blocks))
 
@@ -181,7 +126,7 @@ def test_two_nodes_that_each_take_the_other_for_the_owner_delete_nothing():
     one.store(blocks, 10)
     while not one.step(other):
         pass
-    other.ranges.follow(giving_all_to("a", after=5))
+    other.follow(giving_all_to("a", after=5))
     other.give(one)
     assert all(held(other.index, blocks))
 
@@ -189,11 +134,11 @@ def test_two_nodes_that_each_take_the_other_for_the_owner_delete_nothing():
 def test_a_giver_takes_writes_until_the_new_owner_has_the_map():
     giver, taker, blocks = Side("a"), Side("b"), run_of(Random(0), 2)
     for side in (giver, taker):
-        side.ranges.follow(giving_all_to("a"))
-    giver.ranges.follow(later := giving_all_to("b", after=5))
+        side.follow(giving_all_to("a"))
+    giver.follow(later := giving_all_to("b", after=5))
     giver.give(taker)
     assert not giver.ranges.elsewhere(blocks) and not giver.giver.report().clean_at
-    taker.ranges.follow(later)
+    taker.follow(later)
     giver.give(taker)
     assert giver.ranges.elsewhere(blocks) == set(blocks)
     assert giver.giver.report().clean_at == later.version
@@ -267,7 +212,7 @@ def test_a_write_in_doubt_follows_each_move_of_its_range():
     one.give(other)
     for version, giver, taker in [(5, other, Side("a")), (6, one, Side("b"))]:
         for side in (one, other, taker):
-            side.ranges.follow(giving_all_to("a" if giver is other else "b", after=version))
+            side.follow(giving_all_to("a" if giver is other else "b", after=version))
         giver.give(taker)
         assert all(held(taker.index, blocks, stamps)) and giver.giver.is_idle
 
@@ -299,16 +244,16 @@ def test_a_write_in_doubt_that_was_handed_over_holds_up_no_writer_and_can_be_rev
 @pytest.mark.parametrize("positions", [[0], [0, 0], [0, 2]])
 def test_writes_in_doubt_need_a_position_each(positions):
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
-    _, (piece,) = giver.shelf.read(list(zip(blocks, orphaned(giver, blocks)[1], strict=True)), 0)
+    piece = giver.piece(zip(blocks, orphaned(giver, blocks)[1], strict=True))
     piece.unsettled.positions = array("H", positions).tobytes()
     with pytest.raises(ProtocolError):
-        taker.shelf.write(giver, piece)
+        taker.taker.take(giver, piece)
 
 
 def test_a_node_names_the_ranges_that_no_map_has_listed_it_for():
     (giver, taker), blocks = pair(), run_of(Random(0), 2, place=(7).to_bytes(4, "little"))
     giver.store(blocks, 10)
-    taker.ranges.follow(giving_all_to("b", after=5))  # so that it takes none
+    taker.follow(giving_all_to("b", after=5))  # so that it takes none
     giver.give(taker)
     assert giver.giver.report().strays == (7,)
 
@@ -332,13 +277,27 @@ def test_a_block_that_could_never_fit_holds_up_no_drain():
     assert giver.giver.is_idle
 
 
-def test_a_long_block_that_the_giver_loses_half_way_leaves_nothing():
+def test_a_long_block_that_the_giver_loses_half_way_arrives_whole():
+    (giver, taker), blocks = pair(), run_of(Random(0), 1)
+    giver.store(blocks, 3 * PIECE_BYTES)
+    whole = giver.contents(blocks)
+    while not giver.step(taker):
+        pass
+    drop(giver.index, blocks)
+    giver.store(others := run_of(Random(1), 4), 3 * PIECE_BYTES)
+    drop(giver.index, others)
+    giver.give(taker)
+    assert taker.contents(blocks) == whole and not giver.index.snapshot().used_bytes
+
+
+def test_a_long_block_whose_link_breaks_half_way_leaves_nothing():
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
     giver.store(blocks, 3 * PIECE_BYTES)
     rest = giver.contents(blocks[1:])
     while not giver.step(taker):
         pass
     drop(giver.index, blocks[:1])
+    giver.copying.copier.sender(STORE, "b:1").close()
     giver.give(taker)
     assert taker.contents(blocks) == rest
     assert taker.index.snapshot().used_bytes == 3 * PIECE_BYTES
@@ -347,6 +306,6 @@ def test_a_long_block_that_the_giver_loses_half_way_leaves_nothing():
 @pytest.mark.parametrize("field", ["ids", "stamps", "sums", "forks", "data"])
 def test_a_piece_that_does_not_add_up_is_refused(field):
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
-    _, (piece,) = giver.shelf.read(list(zip(blocks, giver.store(blocks, 10), strict=True)), 0)
+    piece = giver.piece(zip(blocks, giver.store(blocks, 10), strict=True))
     with pytest.raises(ProtocolError):
-        taker.shelf.write(giver, structs.replace(piece, **{field: getattr(piece, field)[1:]}))
+        taker.taker.take(giver, structs.replace(piece, **{field: getattr(piece, field)[1:]}))

@@ -35,12 +35,6 @@ PATIENCE_S: Final = 2.5 * CALL_TIMEOUT_S
 """A node that starts or stops tries etcd this long, which takes it past two silent members."""
 PARTING_S: Final = LONGEST_ROUND_S + 0.2
 """A drained node answers this long after its last map, until every rank has that map too."""
-PIECE_S: Final = 4.0
-"""A giver has this long to hand over one piece, which needs a link of 0.5 Mbit/s."""
-TURN_S: Final = 0.5
-"""A taker tells other givers to wait for this long after it has let one begin."""
-SHORTEST_REST_S: Final = 0.025
-"""A giver saves its rests up until they are this long, since its loop's ticks are no finer."""
 
 assert LONGEST_ROUND_S < CALL_TIMEOUT_S, "every node has read a new map within a call's time"
 assert CALL_TIMEOUT_S < ALIVE_TTL_S - LONGEST_ROUND_S, "a call lost as a break ends evicts no node"

@@ -28,8 +28,8 @@ MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
 MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not released
 SUCCESSOR_BYTES = 4
 TICKETS = 1 << 12
-PIECE_BYTES = 256 << 10  # of blocks, in one message of a handover
-MAX_PIECES = 32  # in that message, which keeps each node busy for a few milliseconds
+PIECE_BYTES = 256 << 10  # of blocks, in one `Hand`
+MAX_PIECES = 32  # in one message, which keeps each node busy for a few milliseconds
 MAX_HOLD_TAGS = 1024
 SMALL_TRIAL_BYTES, LARGE_TRIAL_BYTES = 1 << 20, 4 << 20
 MAX_DESCRIPTION_CHARACTERS = 1024
@@ -386,6 +386,7 @@ class Reach(Tagged, tag=13):
     marks: list[int] = []  # the blocks that a `Mark` has named, held or not
     on_disk: bool = False  # some of the HELD blocks are not in memory
     jammed: bool = False  # it sheds reloads and has a long queue, so the blocks are out of reach
+    is_refilling: bool = False  # as in `Answer`
 
 
 class Working(Tagged, tag=14):
@@ -527,8 +528,75 @@ class Piece(Plain):
     keeping: Amendment | None = None
 
 
+class Known(Plain):
+    """Some writes that a node holds, and what may have changed about them."""
+
+    ids: Blocks
+    stamps: Stamps
+    keeping: Amendment | None = None
+    ends_in_fork: bool = False
+    on_disk: bool = False  # so the other node confirms them only once they are on one too
+    in_doubt: bool = False
+
+
+class Check(Tagged, tag=55):
+    """From a node: which of these writes are here? `node/copy/outcomes.py` has the codes."""
+
+    id: int
+    # Empty, or what makes this node the one to keep them. If it disagrees, all are MOVED.
+    view: bytes
+    writes: Annotated[list[Known], Meta(max_length=MAX_BATCH_BLOCKS)]
+    is_use: bool = False  # they count as used
+
+
+class Parcel(Tagged, tag=56):
+    """From a node: pieces without their data. Leads to `Grant`s for that, or to `Shed`, and is then
+    answered like a `Check`."""
+
+    id: int
+    view: bytes
+    pieces: Annotated[list[Piece], Meta(min_length=1, max_length=MAX_PIECES)]
+    is_urgent: bool  # a replica waits for it
+
+
+class Load(Tagged, tag=57):
+    """The frame's one slice has the bytes of that parcel's next turn. Answered by a `Release`."""
+
+    id: int
+
+
+class Copy(Tagged, tag=58):
+    """From an executor: give these writes to the node at that address. HIT once that one has it."""
+
+    id: int  # answered, unless 0
+    blocks: Blocks
+    stamps: Stamps
+    address: str
+    # That the copies are to have. Without one they are second copies, so the racks must differ.
+    place: Annotated[int, Meta(ge=0, lt=1 << 32)] | None = None
+
+
+class Roster(Tagged, tag=59):
+    """The fixed list that is the link's store, and the node's index in it. Not answered."""
+
+    id: int
+    nodes: list[str]
+    own: Annotated[int, Meta(ge=0)]
+
+
+class AskOwed(Tagged, tag=60):
+    """From a node. The answer has a code if this one may hold second copies that the asker should
+    have by its map, and may lack."""
+
+    id: int
+    address: str  # the asker's, like the next two
+    process: Id
+    map_version: int
+
+
 class Hand(Tagged, tag=42):
-    """From a node to the owner of these blocks. With none, it only asks. The answer is `Handed`."""
+    """From a node: has this one that map? Only release 0.9 sends, or is sent, blocks in it. The
+    answer is `Handed`."""
 
     map_id: bytes
     pieces: Annotated[list[Piece], Meta(max_length=MAX_PIECES)]
@@ -545,7 +613,7 @@ class Handed(Tagged, tag=43):
     map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
     kept: bytes = b""  # for each block, whether the giver is done with it, or SAVING
     offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
-    wait: bool = False  # another giver has the turn, or the node's disks are behind
+    wait: bool = False  # the node's disks are behind, or another giver has the turn
 
 
 class Answer(Tagged, tag=10):
@@ -559,6 +627,7 @@ class Answer(Tagged, tag=10):
     rival_still_s: float = 1e12  # of a claim: since a rival that it waits for got any further
     rival_long_s: float | None = None  # likewise, since one had a long transfer under way
     map_version: int = 0  # the node's, by which it said MOVED
+    is_refilling: bool = False  # so the seconds may have blocks that it lacks
 
 
 class NodeStats(Struct, tag=11, array_like=True):
@@ -643,6 +712,9 @@ class NodeStats(Struct, tag=11, array_like=True):
     retainable_bytes: int = 0
     disk_retained_bytes: int = 0
     disk_retainable_bytes: int = 0
+    copied_in_bytes: int = 0  # from other nodes
+    copied_out_bytes: int = 0
+    short_blocks: int = 0  # that it holds, and whose other copy is missing or not yet confirmed
 
 
 HIT_RATIOS = {
@@ -659,7 +731,8 @@ BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | 
 NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog
 TenantRequest = AskWiped | AskTenants
-Request = BlockRequest | NodeRequest | LogRequest | TenantRequest
+CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed
+Request = BlockRequest | NodeRequest | LogRequest | CopyRequest | TenantRequest
 
 _REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}
 _decode_request = msgpack.Decoder(Request).decode

@@ -24,7 +24,6 @@ from kvpact.cluster.rank.finder import read_seeds
 from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
 from kvpact.net.address import join_address, split_address
 from kvpact.net.links import Network
-from kvpact.node.copy.shelf import Shelf
 from kvpact.node.serve.node import Node
 from kvpact.notes import cache_path, write_note
 from kvpact.protocol.revocations import store_id
@@ -81,8 +80,8 @@ class Agent:
         self._record = Record(volume, os.urandom(12).hex(), formerly, rack=node.rack)
         last = self._maps.get(location.name, _Saved(location.endpoints, b""))
         known = last.packed_map, read_seeds(location)
-        store, shelf = store_id(location.scope), Shelf(node)
-        self.member = Member(network, store, self._record, node.logs, shelf, *known)
+        store = store_id(location.scope)
+        self.member = Member(network, store, self._record, node.logs, node.copying, *known)
         node.join(self.member)
         self._client = Client(location)
         etcd = Etcd(self._client, location.name)

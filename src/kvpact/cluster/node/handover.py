@@ -17,34 +17,39 @@ since it may have been reported `stored`. The giver keeps that one too, so that 
 the verdict. But it may be about to leave the store by then, so it also has the verdict's sender
 tell all other nodes.
 
-A giver sends one message at a time and rests as long as it took, and a taker lets one giver go on
-at a time. So a handover uses about half of a link, and builds no long queue on it.
+Each owner is served by a chore of its own, the most valuable blocks first, in the time that the
+replicas leave on both links. Blocks with two copies are left to `node/copy/pairs.py`.
 """
 
-import struct
-from collections import OrderedDict
-from collections.abc import Callable, Sequence
-from itertools import chain, compress
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterable
+from itertools import compress
 from math import inf
 
-from kvpact.cluster.errands import Errand, Question
 from kvpact.cluster.map.registry import Report
 from kvpact.cluster.map.storemap import StoreMap, Volume
-from kvpact.cluster.timing import (
-    HURRIED_ROUND_S,
-    LONGEST_ROUND_S,
-    PIECE_S,
-    SHORTEST_REST_S,
-    TURN_S,
-)
+from kvpact.cluster.timing import HURRIED_ROUND_S, LONGEST_ROUND_S
 from kvpact.keys.identity import ID_BYTES, split_ids
-from kvpact.node.copy.shelf import Shelf, Write
-from kvpact.protocol.messages import MAX_BATCH_BLOCKS, SAVING, Hand, Handed, Piece
+from kvpact.node.copy import piecemeal
+from kvpact.node.copy.backlog import Backlog
+from kvpact.node.copy.chores import Chore, Pending
+from kvpact.node.copy.copier import Manner
+from kvpact.node.copy.ends import Ends
+from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNWANTED
+from kvpact.node.copy.service import Copying
+from kvpact.node.copy.shelf import RETAINED, Write
+from kvpact.protocol import codes
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Hand, Handed
 from kvpact.protocol.stamps import first_stamp
 from kvpact.timing import COMMIT_S, TICK_S
 
 MAX_PASSED_ON = 1 << 19  # offloads; a node holds no more orphans than this
-_WRITE = struct.Struct(f"<{ID_BYTES}sQ")
+_UNHEARD = (codes.MOVED, codes.NODE_UNHEALTHY)
+
+
+def view_of(current: StoreMap, address: str) -> bytes:
+    """As in `Check`."""
+    return current.id.pack() + address.encode(errors="replace")
 
 
 class Ranges:
@@ -91,27 +96,31 @@ class Ranges:
 
 
 class Giver:
-    def __init__(self, name: str, ranges: Ranges, shelf: Shelf, clock: Callable[[], float]) -> None:
-        self._name, self._ranges, self._shelf, self._clock = name, ranges, shelf, clock
-        # The writes that it has yet to give, by their owners' addresses. They are in the order of
-        # the scan, so that the blocks of one offload stay together.
-        self._strays: dict[str, bytearray] = {}
+    def __init__(self, name: str, store_id: bytes, ranges: Ranges, copying: Copying) -> None:
+        self._copying, copier = copying, copying.copier
+        self._name, self._store_id, self._ranges = name, store_id, ranges
+        self._copier, self._shelf, self._loop = copier, copier.shelf, copier.loop
+        self._strays: dict[str, Backlog] = {}  # that it has yet to give, by their owners' addresses
         self._stray_ranges: set[int] = set()
         self._copied: set[Write] = set()  # in doubt, and confirmed since it last closed a range
         self._scanned: object = None  # the state that the last scan began in, unless it found some
         self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
         self._clean_since = -1  # `Ranges.closed`, when it had nothing left to give
         self._returns = 0  # of the shelf's drives, as of the last scan
-        self._owed_s = 0.0  # of rest
+        self._closing: dict[str, Pending] = {}  # chores by address, like the next
+        self._giving: dict[str, Pending] = {}
+        self._gave_s = -inf  # when it last got rid of a block
         # By `first_stamp`, which a copy's tag shares. An earlier process may have passed on any.
-        self._passed_on = OrderedDict.fromkeys(map(first_stamp, shelf.awaited()))
+        self._passed_on = OrderedDict.fromkeys(map(first_stamp, self._shelf.awaited()))
 
     def has_passed_on(self, tag: bytes) -> bool:
         return first_stamp(tag) in self._passed_on
 
     @property
     def is_idle(self) -> bool:
-        return self._clean_since == self._ranges.closed and not self._ranges.leaving
+        pairs = self._copying.pairs_of(self._store_id)
+        is_clean = self._clean_since == self._ranges.closed and not self._ranges.leaving
+        return is_clean and not (pairs and pairs.may_have_strays)
 
     def report(self) -> Report:
         ranges = self._ranges
@@ -120,109 +129,129 @@ class Giver:
         if self.is_idle:
             return Report(clean_at=current.version)
         unlisted = ranges.leaving.union(self._stray_ranges if self._is_listed(current) else ())
+        if pairs := self._copying.pairs_of(self._store_id):
+            unlisted.update([key % len(current.owners) for key in pairs.stray_keys])
         unlisted -= ranges.owned | current.held_by(self._name)
         return Report(0, tuple(sorted(unlisted)), len(current.owners)) if unlisted else Report()
 
-    def run(self) -> Errand[None]:
-        gap_s = 0.0
+    def run(self) -> Chore[None]:
+        start = self._copier.chores.start
         while True:
-            current, gave = self._ranges.map, False
-            if current and self._ranges.is_member:
-                yield from self._close_ranges(current)
+            self._closing, self._giving = _running(self._closing), _running(self._giving)
+            if (current := self._ranges.map) and self._ranges.is_member:
+                for address, ranges in _by_owner(current, sorted(self._ranges.leaving)).items():
+                    if address not in self._closing:
+                        self._closing[address] = start(self._close(current, address, ranges))
                 yield from self._look_for_strays(current)
-                for address in list(self._strays):
-                    gave |= yield from self._give(current, address)
-            is_stuck = self._strays and not gave and current is self._ranges.map
-            gap_s = min(max(2 * gap_s, HURRIED_ROUND_S), LONGEST_ROUND_S) if is_stuck else 0.0
-            yield None
-            yield 0.0 if gave else gap_s or HURRIED_ROUND_S
+                for address in self._strays:
+                    if address not in self._giving:
+                        self._giving[address] = start(self._give(address))
+            yield HURRIED_ROUND_S
 
     def _is_listed(self, current: StoreMap) -> bool:
         return self._listed_in == (self._ranges.closed, len(current.owners))
 
-    def _close_ranges(self, current: StoreMap) -> Errand[None]:
-        for address, ranges in _by_owner(current, sorted(self._ranges.leaving)).items():
-            if current is self._ranges.map and (yield from self._hand(current, address, [])):
-                self._ranges.close(set(ranges))
+    def _close(self, current: StoreMap, address: str, ranges: list[int]) -> Chore[None]:
+        """Once their new owner has that map."""
+        yield (owner := self._copier.sender(self._store_id, address)).opened
+        answer = yield owner.ask(Hand(current.id.pack(), []))
+        if answer and answer.map_id == current.id.pack() and current is self._ranges.map:
+            self._ranges.close(set(ranges))
+        elif not answer:
+            yield LONGEST_ROUND_S / 4
 
-    def _look_for_strays(self, current: StoreMap) -> Errand[None]:
+    def _look_for_strays(self, current: StoreMap) -> Chore[None]:
         """A stray appears only when a range is closed, when a write there gets its verdict or
         becomes an orphan's, or when a drive returns."""
         ranges, shelf, closed = self._ranges, self._shelf, self._ranges.closed
         if shelf.returns != self._returns:
             self._returns, self._scanned = shelf.returns, None
-        if self._is_listed(current) and (self._strays or self._scanned == (closed, set(), [])):
+        is_listed = self._is_listed(current)
+        if is_listed and (self._strays or self._scanned == (closed, set(), [])):
             return
         unsettled = ranges.elsewhere(list(shelf.unsettled()))
         orphaned = shelf.orphaned(ranges.elsewhere)
-        if (state := (closed, unsettled, orphaned)) != self._scanned or not self._is_listed(
-            current
-        ):
-            self._copied.intersection_update(orphaned if self._is_listed(current) else ())
-            uncopied = [write for write in orphaned if write not in self._copied]
-            strays: dict[str, bytearray] = {}
-            found, nodes, mask = set[int](), current.nodes, len(current.owners) - 1
-            for writes in chain([uncopied], shelf.scan(ranges.elsewhere)):
-                for block, stamp in writes:
-                    found.add(index := int.from_bytes(block[:4], "little") & mask)
-                    owner = nodes[current.owners[index]]
-                    strays.setdefault(owner, bytearray()).extend(_WRITE.pack(block, stamp))
+        if (state := (closed, unsettled, orphaned)) != self._scanned or not is_listed:
+            self._copied.intersection_update(orphaned if is_listed else ())
+            strays, found = defaultdict[str, Backlog](Backlog), set[int]()
+            nodes, owners, mask = current.nodes, current.owners, len(current.owners) - 1
+
+            def note(writes: Iterable[Write], worth: int) -> None:
+                by_owner = defaultdict[int, list[Write]](list)
+                for write in writes:
+                    found.add(index := int.from_bytes(write[0][:4], "little") & mask)
+                    by_owner[owners[index]].append(write)
+                for owner, own in by_owner.items():
+                    strays[nodes[owner]].add(own, worth)
+
+            note([write for write in orphaned if write not in self._copied], 0)
+            for some in shelf.scan():
+                singles = [held for held in some if not held.pair]
+                astray = ranges.elsewhere([block for held in singles for block in held.blocks])
+                for blocks, stamps, _, worth in singles if astray else ():
+                    note([w for w in zip(blocks, stamps, strict=True) if w[0] in astray], worth)
                 yield 0.0
-            self._strays, self._stray_ranges, self._listed_in = strays, found, (closed, mask + 1)
-            self._scanned = None if strays else state
+            self._strays, self._stray_ranges = dict(strays), found
+            self._listed_in, self._scanned = (closed, mask + 1), None if strays else state
         self._clean_since = -1 if unsettled or self._strays else closed
 
-    def _give(self, current: StoreMap, address: str) -> Errand[bool]:
-        """Whether it got rid of any. The next scan finds those that the taker has no room for, and
-        those that have another owner by now."""
-        left, gave, offset = self._strays[address], False, 0
-        answer: Handed | None = None
-        saving, saved_s = list[Write](), self._clock()
-        while left and current is self._ranges.map and not (answer and answer.wait and not offset):
-            batch = list(_WRITE.iter_unpack(left[: MAX_BATCH_BLOCKS * _WRITE.size]))
-            due = [at for at, (block, _) in enumerate(batch) if self._owner_of(block) == address]
-            if not due:
-                del left[: len(batch) * _WRITE.size]
-                yield 0.0
-                continue
-            # The first message only asks for the turn.
-            dealt, pieces = (
-                self._shelf.read([batch[at] for at in due], offset) if answer else (0, [])
-            )
-            asked_s = self._clock()
-            if not (answer := (yield from self._hand(current, address, pieces))):
-                break
-            if dealt and not (offset := answer.offset):
-                sent = [(write, piece.unsettled) for piece in pieces for write in writes_of(piece)]
-                kept = list(compress(sent, _is_done(answer)))
-                saving += [write for write, _ in compress(sent, map(SAVING.__eq__, answer.kept))]
-                self._shelf.drop([write for write, in_doubt in kept if not in_doubt])
-                self._copied.update(write for write, in_doubt in kept if in_doubt)
-                del left[: (due[dealt - 1] + 1) * _WRITE.size]
-                gave |= bool(kept)
-            yield self._rest_s(self._clock() - asked_s)
-            if saving and not offset and self._clock() > saved_s + COMMIT_S:
-                gave |= yield from self._drop_when_saved(current, address, saving)
-                saved_s = self._clock()
-        gave |= yield from self._drop_when_saved(current, address, saving)
-        if not left:
+    def _give(self, address: str) -> Chore[None]:
+        """The next scan finds the blocks that the taker has no room for, or has lost, and those
+        that have another owner by now."""
+        saving, saved_s, began_s = list[Write](), self._loop.now, self._loop.now
+        while left := self._strays.get(address):
+            batch = left.take()
+            outcome = yield from self._hand(address, batch, is_saving=False)
+            saving += [write for write, code in outcome.items() if code == SAVING]
+            if unheard := [w for w, code in outcome.items() if code in _UNHEARD]:
+                left.add(unheard, RETAINED if codes.MOVED in outcome.values() else 0)
+                yield HURRIED_ROUND_S if codes.MOVED in outcome.values() else LONGEST_ROUND_S / 2
+            if saving and (not left or self._loop.now > saved_s + COMMIT_S):
+                yield from self._drop_when_saved(address, saving)
+                saved_s = self._loop.now
+            yield 0.0
+        if self._gave_s < began_s:  # so the next scan would find the same
+            yield LONGEST_ROUND_S / 4
+        if not self._strays.get(address, True):
             del self._strays[address]
-        return gave
 
-    def _drop_when_saved(
-        self, current: StoreMap, address: str, saving: list[Write]
-    ) -> Errand[bool]:
-        """Whether it got rid of any. The next scan finds those that the taker has lost."""
-        gave = False
+    def _drop_when_saved(self, address: str, saving: list[Write]) -> Chore[None]:
         while asked := saving[:MAX_BATCH_BLOCKS]:
-            if not (answer := (yield from self._hand(current, address, [], asked))):
-                saving.clear()
-                break
-            self._shelf.drop(saved := list(compress(asked, _is_done(answer))))
-            saving[: len(asked)] = compress(asked, map(SAVING.__eq__, answer.kept))
-            gave |= bool(saved)
-            yield TICK_S if SAVING in answer.kept else 0.0
-        return gave
+            outcome = yield from self._hand(address, asked, is_saving=True)
+            saving[: len(asked)] = [write for write, code in outcome.items() if code == SAVING]
+            yield TICK_S if SAVING in outcome.values() else 0.0
+
+    def _hand(self, address: str, writes: list[Write], is_saving: bool) -> Chore[dict[Write, int]]:
+        """Gives those that belong there, and deletes what is confirmed. Returns their outcomes,
+        which are MOVED unless both nodes have had one map throughout."""
+        yield (owner := self._copier.sender(self._store_id, address)).opened
+        current, writes = self._ranges.map, [w for w in writes if self._owner_of(w[0]) == address]
+        assert current
+        for tag in self._shelf.doubted_tags(writes):
+            self._passed_on[first_stamp(tag)] = None
+            if len(self._passed_on) > MAX_PASSED_ON:
+                self._passed_on.popitem(last=False)
+        outcome, terms = dict.fromkeys(writes, codes.MOVED), self._shelf.terms(writes)
+
+        def confirmed(found: bytes) -> None:
+            if current is self._ranges.map:
+                new = {
+                    w: code for w, code in zip(writes, found, strict=False) if outcome[w] != code
+                }
+                outcome.update(new)
+                self._copied.update([write for write, code in new.items() if code == IN_DOUBT])
+                if done := [write for write, code in new.items() if code in (KEPT, UNWANTED)]:
+                    self._shelf.drop(done, terms)
+                    self._gave_s = self._loop.now
+
+        if owner.takes_parcels or owner.is_closed:
+            giving = self._copier.give(owner, writes, Manner(view_of(current, address)), confirmed)
+        elif is_saving:
+            giving = piecemeal.ask_if_saved(owner, writes, current.id.pack())
+        else:
+            giving = piecemeal.hand_over(self._copier.ends, owner, writes, current.id.pack())
+        confirmed((yield from giving))
+        return outcome
 
     def _owner_of(self, block: bytes) -> str:
         """Its address, unless this node takes the block itself."""
@@ -231,61 +260,24 @@ class Giver:
             return ""
         return current.members[current.owners[index]].address
 
-    def _hand(
-        self, current: StoreMap, address: str, pieces: list[Piece], saving: Sequence[Write] = ()
-    ) -> Errand[Handed | None]:
-        """None unless both nodes have that map throughout."""
-        packed_id = current.id.pack()
-        for doubt in filter(None, (piece.unsettled for piece in pieces)):
-            self._passed_on[first_stamp(doubt.tag)] = None
-            if len(self._passed_on) > MAX_PASSED_ON:
-                self._passed_on.popitem(last=False)
-        answer = yield Question(address, Hand(packed_id, pieces, list(saving)), PIECE_S)
-        agrees = isinstance(answer, Handed) and answer.map_id == packed_id
-        return answer if agrees and current is self._ranges.map else None
 
-    def _rest_s(self, took_s: float) -> float:
-        self._owed_s += took_s
-        rest_s = self._owed_s if self._owed_s > SHORTEST_REST_S else 0.0
-        self._owed_s -= rest_s
-        return rest_s
+class Taker(piecemeal.Taker):
+    """Answers a `Hand`."""
 
-
-class Taker:
-    def __init__(self, ranges: Ranges, shelf: Shelf, clock: Callable[[], float]) -> None:
-        self._ranges, self._shelf, self._clock = ranges, shelf, clock
-        self._turn: tuple[object, float] = None, -inf  # whose, and until when
+    def __init__(self, ranges: Ranges, ends: Ends) -> None:
+        super().__init__(ends)
+        self._ranges = ranges
 
     def answer(self, giver: object, hand: Hand) -> Handed:
-        """`giver` stands for its link. Pieces are taken out of turn too, since they are here."""
-        current, now = self._ranges.map, self._clock()
-        if current is None or hand.map_id != current.id.pack() or not self._ranges.is_member:
-            return Handed()
-        if now > self._turn[1]:
-            self._turn = giver, now + TURN_S
-        answer = Handed(hand.map_id, wait=giver is not self._turn[0] or self._shelf.is_behind)
-        answer.kept = self._shelf.check(hand.saving)
-        for piece in hand.pieces:
-            if not self._ranges.owned.issuperset(map(self._ranges.of, split_ids(piece.ids))):
-                return Handed()
-            if isinstance(kept := self._shelf.write(giver, piece), int):
-                answer.offset = kept
-                break
-            answer.kept += bytes(kept)
-        return answer
-
-    def forget(self, giver: object) -> None:
-        self._shelf.forget(giver)
-        if giver is self._turn[0]:
-            self._turn = None, -inf
+        ranges, blocks = self._ranges, split_ids(b"".join([piece.ids for piece in hand.pieces]))
+        agrees = ranges.map and hand.map_id == ranges.map.id.pack() and ranges.is_member
+        if agrees and ranges.owned.issuperset(map(ranges.of, blocks)):
+            return super().answer(giver, hand)
+        return Handed()
 
 
-def _is_done(answer: Handed) -> list[bool]:
-    return [0 < kept < SAVING for kept in answer.kept]
-
-
-def writes_of(piece: Piece) -> list[Write]:
-    return list(zip(split_ids(piece.ids), memoryview(piece.stamps).cast("Q"), strict=True))
+def _running(chores: dict[str, Pending]) -> dict[str, Pending]:
+    return {address: chore for address, chore in chores.items() if not chore.is_over}
 
 
 def _by_owner(current: StoreMap, ranges: list[int]) -> dict[str, list[int]]:

@@ -21,6 +21,7 @@ from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import MapId, StoreMap, decode_map, names
 from kvpact.cluster.node.followers import Followers
 from kvpact.cluster.node.handover import Giver, Ranges, Taker
+from kvpact.cluster.node.layout import Mapped
 from kvpact.cluster.node.probes import Probes
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
@@ -31,7 +32,7 @@ from kvpact.cluster.timing import (
     UNPOLLED_S,
 )
 from kvpact.net.links import REFUSED, Network, ProtocolError, Refusal
-from kvpact.node.copy.shelf import Shelf
+from kvpact.node.copy.service import Copying
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Asker
 from kvpact.protocol.messages import (
@@ -71,7 +72,7 @@ class Member:
         store_id: bytes,
         record: Record,
         logs: Logs,
-        shelf: Shelf,
+        copying: Copying,
         packed_map: bytes = b"",
         seeds: Sequence[str] = (),
     ) -> None:
@@ -82,8 +83,8 @@ class Member:
         self._store_id, self._record, self._logs, self._seeds = store_id, record, logs, seeds
         self._errands, self._followers = Errands(network, store_id), Followers(self._news)
         self._ranges = ranges = Ranges(record.volume)
-        self._giver = Giver(record.volume.name, ranges, shelf, lambda: self._loop.now)
-        self._taker = Taker(ranges, shelf, lambda: self._loop.now)
+        self._giver = Giver(record.volume.name, store_id, ranges, copying)
+        self._copying, self._taker = copying, Taker(ranges, copying.copier.ends)
         self._packed_map, self._map_id, self._latest = b"", MapId(), MapId()
         self._packed_record = json.encode(record)  # as of its last round
         self._started_s, self._etcd_s = self._loop.now, -inf  # and when etcd last answered
@@ -218,7 +219,10 @@ class Member:
         if not self._latest.follows(current.id):
             self._latest = current.id
         self._map_id, self._packed_map = current.id, packed_map
+        owned, own = self._ranges.owned, self._record.volume
         self._ranges.follow(current)
+        layout = Mapped(current, own.name, own.address, self._ranges.owned)
+        self._copying.follow(self._store_id, layout, not self._ranges.owned <= owned)
         self._addresses = frozenset(current.nodes)
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.rise(current.first_level)
@@ -245,7 +249,7 @@ class Member:
         has_most &= self._loop.now > self._started_s + PATIENCE_S
         if has_most or (self._has_etcds_log and (self._merged_from or self._has_tried_peers)):
             self._is_caught_up = True
-            self._errands.start(self._giver.run())
+            self._copying.copier.chores.start(self._giver.run())
 
     # Its questions to other nodes.
 

@@ -1,46 +1,82 @@
-"""A node's blocks as a handover reads and writes them. `cluster/node/handover.py` has the rules.
+"""A node's blocks, as the copier finds, lends and takes them. Pure: no I/O and no clock.
 
-A block keeps its write's stamp and checksums, so a reader still checks it against what was written.
+A copy keeps its write's stamp, checksums and terms, so a reader still checks it against what was
+written, and whatever revokes the write revokes the copy.
 """
 
 from array import array
 from bisect import bisect
-from collections.abc import Callable, Collection, Iterator
-from itertools import accumulate, compress
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from itertools import accumulate, compress, groupby
 from typing import NamedTuple
 
 from kvpact.keys.identity import ID_BYTES, split_ids
-from kvpact.net._pump import gather, scatter
-from kvpact.net.links import ProtocolError
+from kvpact.net.transfer import DISCARD
+from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNWANTED
+from kvpact.node.copy.pieces import has_terms, stored_sizes
+from kvpact.node.disk.tier import Tier
+from kvpact.node.index.index import Index
 from kvpact.node.index.published import Stretch
 from kvpact.node.index.staging import Staging
-from kvpact.node.index.writes import Writes
-from kvpact.node.memory.arena import footprint
-from kvpact.node.memory.segment import Origin, Segment, block_sizes
-from kvpact.node.serve.node import Node
-from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.messages import MAX_PIECES, PIECE_BYTES, SAVING, Piece
+from kvpact.node.memory.arena import Numbers, footprint
+from kvpact.node.memory.segment import Origin, Segment
+from kvpact.protocol import codes
+from kvpact.protocol.keeping import Amendment, Keeping
+from kvpact.protocol.messages import MAX_PIECES, Known, Piece
+from kvpact.protocol.version import TERMS_LEVEL
+from kvpact.sizes import Extent
 
 SCANNED_BLOCKS = 2048  # at a time
-SUM_BYTES, SIZE_BYTES = 8, 4
+MAX_LOT_SLICES = 4096  # so that their sums and sizes fit in one message
+RECENCIES = 16  # by which blocks of one tier are ranked
+RETAINED, ONLY_ON_DISK = 1 << 16, -1  # the highest worth and the lowest
 
 Write = tuple[bytes, int]
 """A block's id, and the stamp of one write of it."""
 
 
-class _Arriving(NamedTuple):
-    """A block that is longer than a piece."""
+class Held(NamedTuple):
+    """Some writes that a scan has found."""
 
-    staging: Staging
-    writes: Writes
-    expected: tuple[bytes, bytes, bytes, int, int, int]  # as `_mark` gives it
+    blocks: list[bytes]
+    stamps: Sequence[int]
+    pair: int  # as in `Terms`
+    worth: int  # the higher, the more their loss would cost
+
+
+@dataclass(slots=True)
+class Lot:
+    """Blocks whose space stays as it is until `Shelf.take_back`."""
+
+    dealt: int = 0  # of the writes that were asked for. Those that the node lacks count
+    numbers: list[int] = field(default_factory=list)  # of its blocks, among those writes
+    pieces: list[Piece] = field(default_factory=list)
+    extents: list[Extent] = field(default_factory=list)
+    loan: Numbers = field(default_factory=lambda: array("Q"))
+
+
+class Berth(NamedTuple):
+    """Room for a piece. It stays free of other blocks until `Shelf.adopt` or `Shelf.abandon`."""
+
+    piece: Piece
+    extents: list[Extent]  # for all its bytes. Those of blocks that get no room are discarded
+    staging: Staging | None
+    loan: Numbers
 
 
 class Shelf:
-    def __init__(self, node: Node) -> None:
-        self._node, self._index, self._published = node, node.index, node.index.published
-        self._arriving: dict[object, _Arriving] = {}  # by giver
-        self._tier = node.context.tier
+    def __init__(
+        self,
+        index: Index,
+        tier: Tier | None,
+        clock: Callable[[], float],
+        level: Callable[[], int],
+    ) -> None:
+        """`clock` is as `Index.clock_s`, and `level` gives the one in force."""
+        self._index, self._published, self._tier = index, index.published, tier
+        self._clock, self._level = clock, level
+        self.capacity_bytes = index.arena.capacity_bytes
 
     @property
     def is_behind(self) -> bool:
@@ -52,34 +88,18 @@ class Shelf:
         """As `Tier.returns`."""
         return self._tier.returns if self._tier else 0
 
-    def scan(self, choose: Callable[[list[bytes]], Collection[bytes]]) -> Iterator[list[Write]]:
-        """The chosen among all that it holds throughout, a few milliseconds' work at a time."""
-        ids, stamps = bytearray(), array("Q")
+    # What it holds.
 
-        def chosen() -> list[Write]:
-            blocks = split_ids(bytes(ids))
-            wanted = choose(blocks)
-            found = (
-                [w for w in zip(blocks, stamps, strict=True) if w[0] in wanted] if wanted else []
-            )
-            del ids[:], stamps[:]
-            return found
-
-        for segments in self._published.scan():
-            for segment in segments:
-                ids += segment.packed_ids
-                stamps += segment.stamps
-            if len(stamps) >= SCANNED_BLOCKS or not segments:
-                yield chosen()
-        yield chosen()
-        # Memory comes first, since a block may go from there to a disk meanwhile.
-        for entries in self._tier.scan() if self._tier else ():
-            ids += b"".join([entry.id for entry in entries])
-            stamps.extend([entry.stamp for entry in entries])
-            if len(stamps) >= SCANNED_BLOCKS or not entries:
-                yield chosen()
-        if stamps:
-            yield chosen()
+    def scan(self) -> Iterator[list[Held]]:
+        """All that it holds throughout, a few milliseconds' work at a time."""
+        found, count = list[Held](), 0
+        for some in self._scan():
+            found += some
+            count += sum([len(held.blocks) for held in some])
+            if count >= SCANNED_BLOCKS or not some:
+                yield found
+                found, count = [], 0
+        yield found
 
     def unsettled(self) -> set[bytes]:
         """The blocks with a write whose verdict is still expected."""
@@ -98,119 +118,232 @@ class Shelf:
                 found += [w for w in zip(blocks, stamps, strict=True) if w[0] in wanted]
         return found
 
-    def read(self, writes: list[Write], offset: int) -> tuple[int, list[Piece]]:
-        """How many of the writes it has dealt with, and one message's worth of those that it holds.
-        A block that is too long for that comes alone, from `offset` on. It stops at a block that
-        has yet to come from a disk."""
-        if self._tier:
-            writes = writes[: self._tier.stream(*_apart(writes), False).ready(0, len(writes))]
-        pieces: list[Piece] = []
-        left_bytes, index, (blocks, stamps) = PIECE_BYTES, self._index, _apart(writes)
-        for at, segment, start, stop in _joined(index.find(blocks, index.order, stamps)[1]):
-            extra_bytes = (SUM_BYTES + SIZE_BYTES * bool(segment.sizes)) * segment.origin.ranks
-            ends = list(accumulate(map(extra_bytes.__add__, segment.stored_sizes(start, stop))))
-            if count := max(bisect(ends, left_bytes), not pieces):
-                pieces.append(self._piece(segment, start, start + count, 0 if pieces else offset))
-                left_bytes -= ends[count - 1]
-            if count < stop - start or len(pieces) == MAX_PIECES:
-                return at + count, pieces
-        return len(writes), pieces
+    def doubted_tags(self, writes: Sequence[Write]) -> list[bytes]:
+        """Of the offloads whose verdicts some of these still lack."""
+        doubts = [self._index.doubt_about(*stretch[1:]) for stretch in self._find(writes)]
+        return [doubt.tag for doubt in doubts if doubt]
 
-    def write(self, giver: object, piece: Piece) -> list[int] | int:
-        """As `Handed.kept`, or else the offset that the giver should go on from.
-        It is done with one that is here now, that is revoked, or that could never fit."""
-        index, stored = self._index, _checked_sizes(piece)
-        blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
-        if footprint(max(stored)) > index.arena.capacity_bytes:
-            return [True] * len(blocks)
-        index.clock_s = self._node.clock()
-        if room := self._room_for(giver, piece):
-            staging, writes = room
-            self._fill(writes, piece, stored)
-            if (offset := piece.offset + PIECE_BYTES) < stored[0]:
-                self._arriving[giver] = _Arriving(staging, writes, _mark(piece, offset))
-                return offset
-            if piece.unsettled:
-                index.adopt_in_doubt(staging, piece.unsettled, self._node.loop.now)
-            else:
-                index.adopt(staging, piece.depth)
-        self._published.mark_forks(list(compress(blocks, piece.forks)))
-        lacked = index.lacks(piece.generation, blocks, stamps, in_doubt=bool(piece.unsettled))
-        kept: list[int] = [not is_lacked for is_lacked in lacked]
-        if self._tier and piece.on_disk:
-            self._tier.writer.offer_handed(piece.ids, stamps)
-            for at in compress(range(len(blocks)), self._published.has(blocks, stamps)):
-                kept[at] = SAVING
-        return kept
+    def watch(
+        self,
+        used: Callable[[list[Segment]], None],
+        amended: Callable[[list[bytes], Numbers, int], None],
+    ) -> None:
+        """`amended` is given writes, and their pair."""
 
-    def check(self, saving: list[Write]) -> bytes:
-        """What has become of these, as `Handed.kept`."""
-        if not (self._tier and saving):
-            return bytes(len(saving))
-        return self._tier.secure(*_apart(saving))
+        def on_amend(blocks: list[bytes], stamps: Numbers) -> None:
+            for at, keeping in enumerate(self._index.keeper.keepings(blocks, stamps)):
+                if keeping and keeping.pair:
+                    amended(blocks[at : at + 1], stamps[at : at + 1], keeping.pair)
 
-    def forget(self, giver: object) -> None:
-        """Drop what is half-way in."""
-        if arriving := self._arriving.pop(giver, None):
-            self._index.abandon(arriving.staging)
+        self._published.on_use, self._index.keeper.on_amend = used, on_amend
 
-    def drop(self, writes: list[Write]) -> None:
+    def terms(self, writes: Sequence[Write]) -> dict[Write, Keeping | None]:
+        return dict(zip(writes, self._index.keeper.keepings(*_apart(writes)), strict=True))
+
+    def drop(self, writes: Sequence[Write], as_given: Mapping[Write, Keeping | None]) -> None:
+        """But not those whose `terms` have changed since, which the taker may not have heard."""
+        writes = [write for write, now in self.terms(writes).items() if now == as_given[write]]
         self._published.drop(*_apart(writes))
         if self._tier:
             self._tier.discard(*_apart(writes))
 
-    def _piece(self, segment: Segment, start: int, stop: int, offset: int) -> Piece:
+    # The giver's side.
+
+    def describe(self, writes: Sequence[Write]) -> tuple[list[int], list[Known]]:
+        """Those that it holds: their numbers among the writes, and what a `Check` says of them."""
+        numbers, described, (blocks, stamps) = list[int](), list[Known](), _apart(writes)
+        for at, segment, start, stop in self._find(writes):
+            numbers += range(at, at + stop - start)
+            ids, own = segment.ids[start:stop], segment.stamps[start:stop]
+            known = Known(b"".join(ids), own.tobytes(), self._on_wire(segment.keeping))
+            known.ends_in_fork = stop == segment.count and segment.is_fork
+            known.on_disk = self._tier is not None and self._tier.holds_any(ids)
+            known.in_doubt = self._index.doubt_about(segment, start, stop) is not None
+            described.append(known)
+        if self._tier and len(in_memory := set(numbers)) < len(writes):
+            for at, (_, _, entry) in self._tier.find(blocks, stamps, range(len(writes))):
+                if at not in in_memory:
+                    numbers.append(at)
+                    write, terms = (entry.id, stamps[at : at + 1].tobytes()), entry.keeping
+                    described.append(Known(*write, self._on_wire(terms), entry.is_fork, True))
+        return numbers, described
+
+    def lend(self, writes: Sequence[Write], most_bytes: int) -> Lot:
+        """The first of these, or one block if that is longer. It stops at a block that has yet to
+        come from a disk, and begins to read that."""
+        if self._tier:
+            writes = writes[: self._tier.stream(*_apart(writes), False).ready(0, len(writes))]
+        lot, lent, slices = Lot(len(writes)), list[Stretch](), MAX_LOT_SLICES
+        for at, segment, start, stop in self._find(writes):
+            ends = list(accumulate(sizes := segment.stored_sizes(start, stop)))
+            fitting = min(bisect(ends, most_bytes), slices // segment.origin.ranks)
+            if count := max(fitting, not lent):
+                lent.append((at, segment, start, start + count))
+                lot.numbers += range(at, at + count)
+                lot.pieces.append(self._piece(segment, start, start + count))
+                for block, size in zip(segment.starts[start : start + count], sizes, strict=False):
+                    lot.extents += self._index.arena.slices([block], 0, size)
+                most_bytes -= ends[count - 1]
+                slices -= count * segment.origin.ranks
+            if count < stop - start or len(lent) == MAX_PIECES:
+                lot.dealt = at + count
+                break
+        lot.loan = self._published.lend(lent)
+        return lot
+
+    def take_back(self, lot: Lot) -> None:
+        self._published.take_back(lot.loan)
+
+    # The taker's side.
+
+    def check(self, known: Known, is_use: bool) -> bytes:
+        """What has become of writes that another node holds; ABSENT for those that this one lacks.
+        It takes over what that node knows of them."""
+        index, blocks, stamps = self._index, split_ids(known.ids), array("Q", known.stamps)
+        if known.keeping and self._level() < TERMS_LEVEL:
+            return codes.whole(codes.UNSUPPORTED) * len(blocks)
+        index.clock_s = self._clock()
+        outcome = bytearray(index.look_up(blocks, index.order, stamps)[0])
+        if known.in_doubt:
+            return bytes(outcome).replace(codes.whole(KEPT), codes.whole(IN_DOUBT))
+        for at, segment, start, stop in index.find(blocks, index.order, stamps)[1]:
+            if index.doubt_about(segment, start, stop):
+                is_due = index.awaited(blocks[at : at + 1], index.order)
+                outcome[at] = SAVING if is_due else codes.ABSENT
+        self._amend(blocks, stamps, known.keeping)
+        if known.keeping and (retain_s := known.keeping.retain_s):
+            for at, held in enumerate(index.keeper.keepings(blocks, stamps)):
+                if held and outcome[at] == KEPT and held.retained_s < index.clock_s + retain_s:
+                    outcome[at] = codes.STORE_FULL
+        self._published.mark_forks(blocks[-1:] if known.ends_in_fork else [])
+        if is_use:
+            self._published.claimed(blocks, index.clock_s)
+        if self._tier and known.on_disk:
+            for at, state in enumerate(self._tier.secure(blocks, stamps)):
+                outcome[at] = SAVING if state > 1 and outcome[at] == KEPT else outcome[at]
+        return bytes(outcome)
+
+    def reserve(self, piece: Piece, now: float, is_last_copy: bool = True) -> Berth:
+        """A retained block that `is_last_copy` gets room only if it can be retained here too.
+        Raises ProtocolError if the piece does not add up."""
+        index, sizes, ranks = self._index, stored_sizes(piece), piece.ranks
+        extents = [[(DISCARD, size)] for size in sizes]
+        index.clock_s = self._clock()
+        keeping = piece.keeping.on_arrival(index.clock_s) if piece.keeping else Keeping()
+        origin = Origin(
+            *(piece.generation, piece.identity, piece.block_bytes, ranks),
+            *(index.clock_s - piece.age_s, piece.tenant, piece.era),
+            *(keeping.pair, keeping.expires_s),
+        )
+        blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
+        if (retained_s := keeping.retained_s) and not is_last_copy:
+            room_for = self._published.pins.room_for(origin, index.clock_s, is_promised=True)
+            retained_s *= room_for >= len(sizes)
+        how = now, bool(piece.unsettled), array("I", piece.sizes), retained_s
+        staging, loan, sums = None, array("Q"), array("Q", piece.sums)
+        if not self._refusal(piece) and (room := index.reserve(origin, blocks, stamps, *how)):
+            staging, writes = room
+            for at, n in enumerate(writes.positions):
+                writes.sums[at * ranks : (at + 1) * ranks] = sums[n * ranks : (n + 1) * ranks]
+                extents[n] = index.arena.slices([writes.starts[at]], 0, sizes[n])
+            # A revocation may end the staging while a thread still copies into its room.
+            self._published.loans.lend(loan := writes.starts[:])
+        return Berth(piece, [extent for each in extents for extent in each], staging, loan)
+
+    def hold(self, berth: Berth, now: float) -> None:
+        """Its bytes are still coming."""
+        if berth.staging:
+            self._index.hold(berth.staging.offload.tag, now)
+
+    def adopt(self, berth: Berth, now: float, is_awaited: bool = False) -> bytes:
+        """Its bytes have come. Returns what has become of each block. A write in doubt becomes an
+        orphan's, unless its verdict `is_awaited`."""
+        index, piece = self._index, berth.piece
+        blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
+        index.clock_s = self._clock()
+        self._published.take_back(berth.loan)
+        if berth.staging and piece.unsettled:
+            index.adopt_in_doubt(berth.staging, piece.unsettled, now)
+        elif berth.staging:
+            index.adopt(berth.staging, piece.depth)
+        if refusal := self._refusal(piece):
+            return codes.whole(refusal) * len(blocks)
+        self._amend(blocks, stamps, piece.keeping)
+        self._published.mark_forks(list(compress(blocks, piece.forks)))
+        kept = IN_DOUBT if piece.unsettled else KEPT
+        if self._tier and piece.on_disk and not piece.unsettled:
+            self._tier.writer.offer_handed(piece.ids, stamps)
+            kept = SAVING
+        lacked = index.lacks(piece.generation, blocks, stamps, in_doubt=bool(piece.unsettled))
+        found = index.look_up(blocks, index.order, stamps)[0]
+        return bytes(
+            codes.STORE_FULL if is_lacked else kept if code == codes.HIT else UNWANTED
+            for is_lacked, code in zip(lacked, found, strict=True)
+        )
+
+    def abandon(self, berth: Berth) -> None:
+        """Nothing writes to its room any more."""
+        self._published.take_back(berth.loan)
+        if berth.staging:
+            self._index.abandon(berth.staging)
+
+    def _refusal(self, piece: Piece) -> int:
+        if has_terms(piece) and self._level() < TERMS_LEVEL:
+            return codes.UNSUPPORTED
+        return UNWANTED if footprint(max(stored_sizes(piece))) > self.capacity_bytes else 0
+
+    def _amend(self, blocks: list[bytes], stamps: Numbers, terms: Amendment | None) -> None:
+        if terms:
+            keeping = terms.on_arrival(self._index.clock_s)
+            self._index.keeper.amend(blocks, stamps, keeping, is_promised=True)
+
+    def _on_wire(self, keeping: Keeping) -> Amendment | None:
+        return None if keeping == Keeping() else keeping.to_wire(self._clock())
+
+    def _find(self, writes: Sequence[Write]) -> list[Stretch]:
+        index, (blocks, stamps) = self._index, _apart(writes)
+        index.clock_s = self._clock()
+        return _joined(index.find(blocks, index.order, stamps)[1]) if writes else []
+
+    def _scan(self) -> Iterator[list[Held]]:
+        latest = self._published.policy.passed_bytes + 1
+        for segments in self._published.scan():
+            yield [Held(s.ids, s.stamps, s.origin.pair, self._worth(s, latest)) for s in segments]
+        # Memory comes first, since a block may go from there to a disk meanwhile.
+        for entries in self._tier.scan() if self._tier else ():
+            alike = [(pair, list(same)) for pair, same in groupby(entries, lambda e: e.pair)]
+            yield [
+                Held([e.id for e in same], [e.stamp for e in same], pair, ONLY_ON_DISK)
+                for pair, same in alike
+            ]
+
+    def _worth(self, segment: Segment, latest: int) -> int:
+        """Blocks that were used again come before those that were not, and recent before old."""
+        if segment.retained_s > self._index.clock_s:
+            return RETAINED
+        age = (latest - segment.passed_at) * RECENCIES // min(latest, self.capacity_bytes)
+        return (segment.tier + 1) * RECENCIES - min(max(age, 0), RECENCIES - 1)
+
+    def _piece(self, segment: Segment, start: int, stop: int) -> Piece:
         origin, count = segment.origin, stop - start
-        stored, extents = segment.stored_sizes(start, stop), []
-        offset = offset if offset < stored[0] > PIECE_BYTES else 0
-        lengths = _lengths(stored, offset)
-        for block, length in zip(segment.starts[start:stop], lengths, strict=True):
-            extents += self._index.arena.slices([block], offset, length)
-        is_fork = stop == segment.count and bool(segment.branches and segment.branches.is_fork)
         return Piece(
             *(origin.generation, origin.identity, origin.size, origin.ranks, segment.depth),
-            max(self._node.clock() - origin.written_s, 0.0),
+            max(self._clock() - origin.written_s, 0.0),
             segment.packed_ids[start * ID_BYTES : stop * ID_BYTES],
             segment.stamps[start:stop].tobytes(),
             segment.sums[start * origin.ranks : stop * origin.ranks].tobytes(),
-            bytes(count - 1) + bytes([is_fork]),
-            offset,
-            gather(self._node.region.view, extents, sum(lengths)),
+            bytes(count - 1) + bytes([stop == segment.count and segment.is_fork]),
+            *(0, b""),
             self._index.doubt_about(segment, start, stop),
             segment.sizes[start * origin.ranks : stop * origin.ranks].tobytes(),
             on_disk=self._tier is not None and self._tier.holds_any(segment.ids[start:stop]),
             tenant=origin.tenant,
             era=origin.era,
-            keeping=segment.keeping.to_wire(self._node.clock()) if segment.has_terms else None,
+            keeping=self._on_wire(segment.keeping),
         )
 
-    def _room_for(self, giver: object, piece: Piece) -> tuple[Staging, Writes] | None:
-        index, now, begun = self._index, self._node.loop.now, self._arriving.get(giver)
-        if begun and begun.expected == _mark(piece, piece.offset) and not begun.staging.closed:
-            del self._arriving[giver]
-            index.hold(begun.staging.offload.tag, now)
-            return begun.staging, begun.writes
-        self.forget(giver)
-        if piece.offset:
-            return None
-        written_s = index.clock_s - piece.age_s
-        origin = Origin(piece.generation, piece.identity, piece.block_bytes, piece.ranks, written_s)
-        keeping = piece.keeping.on_arrival(index.clock_s) if piece.keeping else Keeping()
-        origin = Origin(*origin[:5], piece.tenant, piece.era, keeping.pair, keeping.expires_s)
-        blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
-        sizes = array("I", piece.sizes)
-        return index.reserve(origin, blocks, stamps, now, bool(piece.unsettled), sizes)
 
-    def _fill(self, writes: Writes, piece: Piece, stored: list[int]) -> None:
-        ranks, sums, data = piece.ranks, array("Q", piece.sums), memoryview(piece.data)
-        offsets = list(accumulate(lengths := _lengths(stored, piece.offset), initial=0))
-        for at, n in enumerate(writes.positions):
-            writes.sums[at * ranks : (at + 1) * ranks] = sums[n * ranks : (n + 1) * ranks]
-            extents = self._index.arena.slices([writes.starts[at]], piece.offset, lengths[n])
-            scatter(self._node.region.view, extents, data[offsets[n] : offsets[n + 1]])
-
-
-def _apart(writes: list[Write]) -> tuple[list[bytes], "array[int]"]:
+def _apart(writes: Sequence[Write]) -> tuple[list[bytes], Numbers]:
     return [block for block, _ in writes], array("Q", [stamp for _, stamp in writes])
 
 
@@ -224,35 +357,3 @@ def _joined(stretches: list[Stretch]) -> list[Stretch]:
                 at, _, start, _ = joined.pop()
         joined.append((at, segment, start, stop))
     return joined
-
-
-def _mark(piece: Piece, offset: int) -> tuple[bytes, bytes, bytes, int, int, int]:
-    return piece.ids, piece.stamps, piece.sizes, piece.block_bytes, piece.ranks, offset
-
-
-def _lengths(stored: list[int], offset: int) -> list[int]:
-    """How many bytes a piece has of each block of these sizes."""
-    return [min(size - offset, PIECE_BYTES) for size in stored]
-
-
-def _checked_sizes(piece: Piece) -> list[int]:
-    """The stored bytes of each of its blocks."""
-    count, odd = divmod(len(piece.ids), ID_BYTES)
-    stored = [piece.block_bytes] * count
-    if piece.sizes:
-        if len(piece.sizes) != SIZE_BYTES * count * piece.ranks:
-            raise ProtocolError("a piece without a size for each slice")
-        stored = block_sizes(sizes := array("I", piece.sizes), piece.ranks)
-        most_bytes = min(piece.block_bytes, PIECE_BYTES) if count > 1 else piece.block_bytes
-        if 0 in sizes or max(stored) > most_bytes:
-            raise ProtocolError("a piece with impossible sizes")
-    size = sum(_lengths(stored, piece.offset))
-    lengths = len(piece.stamps), len(piece.sums), len(piece.forks), len(piece.data)
-    fits = lengths == (8 * count, SUM_BYTES * count * piece.ranks, count, size)
-    fits &= len(piece.tenant) in (0, 12)
-    if fits and (doubt := piece.unsettled):
-        positions = set(array("H", doubt.positions)) if len(doubt.positions) == 2 * count else set()
-        fits = len(positions) == count and all(at < doubt.count for at in positions)
-    if odd or min(stored) <= piece.offset or not fits or not all(array("Q", piece.stamps)):
-        raise ProtocolError("a piece that does not add up")
-    return stored

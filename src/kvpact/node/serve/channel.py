@@ -76,6 +76,7 @@ class Channel(Client):
     def answer(self, answer: Answer, payload: Payload | None = None) -> None:
         answer.unasked_bytes = self.node.inbound.unasked_bytes
         answer.map_version = self.node.map_version
+        answer.is_refilling = self.node.copying.is_refilling
         self.send(answer, payload)
 
     def send(self, message: Struct, payload: Payload | None = None) -> None:

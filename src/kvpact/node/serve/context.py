@@ -8,6 +8,7 @@ from msgspec import msgpack
 
 from kvpact.memory import Region
 from kvpact.net.links import Network
+from kvpact.node.copy.service import Copying
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.link.turns import Turns
@@ -44,6 +45,8 @@ class Receiver(Protocol):
 
 
 class Context:
+    copying: Copying  # set once the node has its disks
+
     def __init__(
         self, network: Network, region: Region, index: Index, clock: Callable[[], float]
     ) -> None:

@@ -10,6 +10,9 @@ from msgspec import DecodeError, msgpack
 from kvpact.keys.identity import ID_BYTES
 from kvpact.memory import Region
 from kvpact.net.links import Link, Network, ProtocolError, Refusal
+from kvpact.node.copy.ends import Ends, Way
+from kvpact.node.copy.service import Copying
+from kvpact.node.copy.shelf import Shelf
 from kvpact.node.disk.seam import Disks
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
@@ -103,6 +106,7 @@ class Node:
             self.context.tier = tier
             self.logs.keep_on(tier)
             self.logs.learn(disks.records)
+        self.copying = self.context.copying = self._begin_copying(network)
         network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
 
     @property
@@ -125,6 +129,7 @@ class Node:
         """Take new writes only where this member's map says."""
         self.context.member = member
         self.index.obey_map(member.elsewhere)
+        self.copying.receiver.elsewhere = member.elsewhere
 
     def stop(self) -> None:
         """Take no more writes, and go on serving until `stopped`."""
@@ -143,6 +148,7 @@ class Node:
             context.abstained = False
             self._volume.save_abstentions(self.index.abstentions())
         sleep_s = context.member.turn(now) if context.member else HEARTBEAT_S
+        self.copying.turn(now)
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)
@@ -151,6 +157,7 @@ class Node:
                 self._sweep(now)
         has_room = not inbound.jobs or self.index.prepare(self._coming_bytes())
         sleep_s = min(sleep_s, inbound.advance(now) if has_room else 0, outbound.advance(now))
+        sleep_s = min(sleep_s, self.copying.copier.advance(now))
         self.loop.flush()
         if self._turn_disks(now) | self.index.tidy():
             return 0
@@ -171,6 +178,7 @@ class Node:
 
     def stats(self) -> NodeStats:
         stats, context = self.index.snapshot(), self.context
+        stats.short_blocks = self.copying.short_blocks
         stats.connections = len(context.clients)
         stats.release, stats.level, stats.level_in_force = RELEASE, LEVEL, self.level.in_force
         stats.rack = self.rack
@@ -185,6 +193,13 @@ class Node:
         if context.tier:
             context.tier.count()
         return stats
+
+    def _begin_copying(self, network: Network) -> Copying:
+        index, context = self.index, self.context
+        shelf = Shelf(index, context.tier, self.clock, lambda: self.level.in_force)
+        ways = Way.beside(context.inbound), Way.beside(context.outbound)
+        ends = Ends(network, self._process, self.region, shelf, index.stats, *ways)
+        return Copying(ends, self.rack, index.published.revoked)
 
     def _wake(self) -> None:
         self.context.settled = True

@@ -27,22 +27,28 @@ from kvpact.protocol.messages import (
     Ask,
     AskIdentities,
     AskLog,
+    AskOwed,
     AskStats,
+    Check,
     Claim,
+    Copy,
     Drop,
     Echo,
     Get,
     Hold,
     Identify,
+    Load,
     LogPage,
     Lookup,
     Mark,
     NodeStats,
+    Parcel,
     Ping,
     Prefetch,
     Put,
     Release,
     Revoke,
+    Roster,
     Settle,
     Trial,
     Unsupported,
@@ -131,8 +137,13 @@ class Session(Channel):
                 self.echoed()
             case Withdraw():
                 self.withdraw(request.id)
+                node.copying.receiver.withdraw(self, request.id)
             case Drop():
                 self.reloads.drop(request)
+            case Load():
+                return node.copying.receiver.load(self, request, sums, slice_bytes)
+            case Check() | Parcel() | Copy() | Roster() | AskOwed():
+                self._about_copies(request)
             case Revoke() | AskLog():
                 self._about_the_log(request)
             case _:
@@ -144,6 +155,7 @@ class Session(Channel):
         self.node.clients.remove(self)
         if self.node.member:
             self.node.member.forget(self)
+        self.node.copying.receiver.forget(self)
         self.offloads.close()
         self.reloads.close()
 
@@ -157,6 +169,7 @@ class Session(Channel):
     def check_progress(self, now: float) -> None:
         link = self.link
         owes = link.busy or self.reloads.owes_receipts or self.offloads.owes_slices
+        owes = owes or self.node.copying.receiver.is_owed_by(self)
         progress = link.progress() if owes else -1
         if progress < 0 or progress != self._progress:
             self._progress, self._progress_s = progress, now
@@ -174,6 +187,11 @@ class Session(Channel):
                 raise ProtocolError("a request for blocks of no store")
         if self.use:
             self.use.used_s = self.node.index.clock_s
+
+    def _about_copies(self, request: Check | Parcel | Copy | Roster | AskOwed) -> None:
+        if not self.store_id:
+            raise ProtocolError("a request for blocks of no store")
+        self.node.copying.answer(self, self.store_id, request)
 
     def _about_the_log(self, request: Revoke | AskLog) -> None:
         if not self.store_id:

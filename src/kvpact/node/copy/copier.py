@@ -1,0 +1,151 @@
+"""Gives writes to other nodes. Whoever calls it decides which writes, and to whom.
+
+A copy that a replica waits for is *urgent*, and takes its turns among the replicas'. Any other gets
+only the time that they leave.
+"""
+
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from kvpact.node.copy.chores import Chore, Chores, Pending, Permits
+from kvpact.node.copy.ends import Ends
+from kvpact.node.copy.outcomes import GONE
+from kvpact.node.copy.pieces import Cargo, move_to
+from kvpact.node.copy.receiver import Receiver
+from kvpact.node.copy.sender import Sender
+from kvpact.node.copy.shelf import Lot, Write
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Answer, Check, Parcel
+from kvpact.timing import DRIVE_S, HEARTBEAT_S, LONGEST_WAIT_S, TICK_S
+
+PARCEL_BYTES, PARCEL_SHARE = 16 << 20, 1 / 128  # at most, and of the giver's capacity
+PARCELS_A_CALL = 3  # that are open, so that the link never waits for an answer
+SPARE_PARCELS, URGENT_PARCELS = 8, 256  # that are open on a node. They keep their blocks' space
+
+_FAILURES = (codes.NODE_UNHEALTHY, codes.OVERLOADED, codes.MOVED)  # that the next parcel would meet
+
+
+class Manner(NamedTuple):
+    view: bytes = b""  # as in `Check`. With one, the giver may delete what is KEPT
+    is_use: bool = False  # as in `Check`
+    place: int | None = None  # that the copies are to have, if not their own
+
+
+class Copier:
+    def __init__(self, ends: Ends) -> None:
+        self.ends, self.shelf, self.loop = ends, ends.shelf, ends.network.loop
+        self.chores, self.receiver = Chores(), Receiver(ends)
+        self._senders: dict[tuple[bytes, str, bool], Sender] = {}
+        self._permits = Permits(SPARE_PARCELS), Permits(URGENT_PARCELS)
+        self._tick_s = 0.0
+
+    def sender(self, store_id: bytes, address: str, is_urgent: bool = False) -> Sender:
+        sender = self._senders.get(key := (store_id, address, is_urgent))
+        if sender is None or sender.is_closed:
+            sender = self._senders[key] = Sender(self.ends, *key)
+        return sender
+
+    def turn(self, now: float) -> None:
+        """After every batch of the node's input, and before it grants the replicas' turns."""
+        if now >= self._tick_s:
+            self._tick_s = now + TICK_S
+            self.receiver.tick()
+            for key, sender in list(self._senders.items()):
+                if sender.is_closed:
+                    del self._senders[key]
+                else:
+                    sender.tick()
+        self.chores.turn(now)
+
+    def advance(self, now: float) -> float:
+        """Grants the turns that the replicas have left. Returns how long the node may sleep."""
+        sleep_s = self.chores.sleep_s(now)
+        if not self.receiver.is_idle:
+            self.receiver.turn()
+            sleep_s = min(sleep_s, self.ends.inbound.spare.advance(now), TICK_S)
+        if self._senders:
+            sleep_s = min(sleep_s, self.ends.outbound.spare.advance(now), HEARTBEAT_S / 2)
+        return sleep_s
+
+    def give(
+        self,
+        to: Sender,
+        writes: Sequence[Write],
+        manner: Manner,
+        progress: Callable[[bytes], None] = lambda _: None,
+    ) -> Chore[bytes]:
+        """Returns one of `outcomes.py` for each of at most MAX_BATCH_BLOCKS writes. Meanwhile
+        `progress` is given those of ever more of the first."""
+        outcome = bytearray([GONE]) * len(writes)
+        yield to.opened
+        numbers, described = self.shelf.describe(writes)
+        if not to.takes_parcels:
+            code = codes.UNSUPPORTED if to.opened.result else codes.NODE_UNHEALTHY
+            _note(outcome, numbers, code)
+        elif not all(known.in_doubt and to.is_urgent for known in described):  # or they are new
+            for known in described:
+                known.on_disk &= bool(manner.view)
+                if manner.place is not None:
+                    move_to(manner.place, known)
+            check = Check(0, manner.view, described, manner.is_use)
+            _note(outcome, numbers, (yield to.ask(check)))
+        if lacked := sorted(number for number in numbers if outcome[number] == codes.ABSENT):
+            yield from self._carry(to, writes, lacked, manner, outcome, progress)
+        return bytes(outcome)
+
+    def _carry(
+        self,
+        to: Sender,
+        writes: Sequence[Write],
+        left: list[int],
+        manner: Manner,
+        outcome: bytearray,
+        progress: Callable[[bytes], None],
+    ) -> Chore[None]:
+        """Sends the writes with the numbers that are `left`, and notes what becomes of them."""
+        parcels, permits = deque[tuple[list[int], Pending]](), self._permits[to.is_urgent]
+        most_bytes = min(PARCEL_BYTES, int(self.shelf.capacity_bytes * PARCEL_SHARE))
+        patience_s, moved_s, failure = DRIVE_S if to.is_urgent else LONGEST_WAIT_S, None, 0
+        while parcels or (left and not failure):
+            if left and not failure and len(parcels) < PARCELS_A_CALL:
+                yield permits.take()
+                lot = self.shelf.lend([writes[number] for number in left], most_bytes)
+                (reply := self._send(to, lot, manner)).then(permits.give_back)
+                if lot.pieces:
+                    parcels.append(([left[at] for at in lot.numbers], reply))
+                left, moved_s = left[lot.dealt :], None if lot.dealt else moved_s or self.loop.now
+                if moved_s is not None:  # it waits for a drive
+                    failure = codes.NODE_UNHEALTHY if self.loop.now > moved_s + patience_s else 0
+                    yield TICK_S / 25
+            else:
+                numbers, reply = parcels.popleft()
+                _note(outcome, numbers, (yield reply))
+                progress(bytes(outcome[: numbers[-1] + 1]))
+                failure = outcome[numbers[0]] if outcome[numbers[0]] in _FAILURES else failure
+        _note(outcome, left, failure)
+
+    def _send(self, to: Sender, lot: Lot, manner: Manner) -> Pending:
+        if not lot.pieces:
+            (reply := Pending()).end()
+            return reply
+        if manner.place is not None:
+            for piece in lot.pieces:
+                move_to(manner.place, piece)
+        reply = to.send(Parcel(0, manner.view, lot.pieces, to.is_urgent), Cargo(lot.extents))
+        reply.then(partial(self.shelf.take_back, lot))
+        return reply
+
+
+def _note(outcome: bytearray, numbers: list[int], reply: object) -> None:
+    """`reply` is that of a `Sender`, or one code for all."""
+    if isinstance(reply, Answer) and len(reply.codes) == len(numbers):
+        found = reply.codes
+    elif isinstance(reply, int):
+        found = codes.whole(reply) * len(numbers)
+    else:
+        is_shed = reply is not None and not isinstance(reply, Answer)
+        found = codes.whole(codes.OVERLOADED if is_shed else codes.NODE_UNHEALTHY) * len(numbers)
+    for number, code in zip(numbers, found, strict=True):
+        outcome[number] = code

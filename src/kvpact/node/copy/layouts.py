@@ -1,0 +1,77 @@
+"""Which two nodes are to keep a block with two copies, as a node sees it. Pure."""
+
+from collections.abc import Collection, Container, Sequence
+from itertools import islice
+from typing import Protocol
+
+from kvpact.keys.seconds import listed, listed_place, one_a_rack
+
+
+class Layout(Protocol):
+    """A *key* stands for the blocks that have the same keepers. Nodes go by their addresses."""
+
+    @property
+    def own(self) -> str: ...
+
+    @property
+    def nodes(self) -> Collection[str]: ...
+
+    @property
+    def version(self) -> int:
+        """Of the map, or 0."""
+
+    def shape(self, gone: frozenset[str]) -> object:
+        """It stays equal for as long as all keepers do. `gone` are those that are long silent."""
+
+    def key(self, block: bytes, pair: int) -> int: ...
+
+    def keepers(self, key: int, gone: Container[str]) -> tuple[str, ...]:
+        """Two, or one if there is no other rack."""
+
+    def sources(self, silent: Container[str]) -> Collection[str]:
+        """The nodes at which readers look for the blocks that this one owns and lacks."""
+
+    def view(self, address: str) -> bytes:
+        """As in `Check`."""
+
+    def is_asked_first(self, key: int) -> bool:
+        """Whether a block can go from here to its keepers without slipping past a reader."""
+
+    def note_rack(self, address: str, rack: str) -> None:
+        """From that node's greeting."""
+
+
+class Listed:
+    """A fixed list has no eviction. So a node stands in for one that it finds long silent."""
+
+    version = 0
+
+    def __init__(self, store_id: bytes, nodes: Sequence[str], own: int, rack: str) -> None:
+        self.nodes, self.own = nodes, nodes[own]
+        self._store_id, self._entry, self._racks = store_id, own, {self.own: rack}
+
+    def shape(self, gone: frozenset[str]) -> object:
+        return gone, self._racks
+
+    def key(self, block: bytes, pair: int) -> int:
+        return listed_place(block, pair) % len(self.nodes)
+
+    def keepers(self, key: int, gone: Container[str]) -> tuple[str, ...]:
+        living = (node for node in listed(self.nodes, key) if node not in gone)
+        return tuple(islice(one_a_rack(living, self._racks), 2))
+
+    def sources(self, silent: Container[str]) -> Collection[str]:
+        others = (n for n in listed(self.nodes, self._entry) if n != self.own and n not in silent)
+        return tuple(islice(one_a_rack(others, self._racks), 2))
+
+    def view(self, address: str) -> bytes:
+        """The keepers need not agree. One of them is before the giver in the succession, so the
+        first node that has a block never deletes it."""
+        return self._store_id
+
+    def is_asked_first(self, key: int) -> bool:
+        return True
+
+    def note_rack(self, address: str, rack: str) -> None:
+        if self._racks.get(address, "") != rack:
+            self._racks = self._racks | {address: rack}

@@ -1,0 +1,11 @@
+"""What has become of a write that a giver has offered. Any other code says why it failed."""
+
+from typing import Final
+
+from kvpact.protocol import codes
+
+KEPT: Final = codes.HIT
+IN_DOUBT: Final = codes.STORED  # both have it, and the giver has no verdict
+SAVING: Final = codes.STAGED  # the taker has it, but has yet to get it on a disk, or its verdict
+UNWANTED: Final = codes.RETIRED  # it is revoked or expired there, or could never fit
+GONE: Final = codes.ABSENT  # the giver no longer has it

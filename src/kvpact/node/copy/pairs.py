@@ -1,0 +1,253 @@
+"""Keeps two copies of the blocks that were written with two. Pure: the clock is given.
+
+One rule: a node offers each such block that it holds to its *keepers*, the owner and the second.
+If it is neither, the block is a *stray*, which it deletes once both have confirmed. It goes through
+all its blocks when the keepers change or one of them has restarted, and offers single ones again
+whenever they are used or amended. So the other copy ages no faster, and has the same terms.
+
+A node that has just started, or has inherited ranges, may lack blocks that others hold for it. It
+is *refilling*, and says so in its answers, until those others have said that they owe it nothing.
+Readers meanwhile ask them too.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import NamedTuple
+
+from kvpact.keys.seconds import pair_of
+from kvpact.node.copy.backlog import Backlog
+from kvpact.node.copy.chores import Chore
+from kvpact.node.copy.copier import Copier, Manner
+from kvpact.node.copy.layouts import Layout
+from kvpact.node.copy.outcomes import GONE, KEPT, SAVING, UNWANTED
+from kvpact.node.copy.sender import Sender
+from kvpact.node.copy.shelf import Write
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer, AskOwed
+from kvpact.timing import BRIEF_WAIT_S, RECOVERY_S, SWEEP_S
+
+PARTNERS_A_SWEEP = 8  # that are asked whether they are still there, and the same process
+
+
+class _Route(NamedTuple):
+    takers: tuple[str, ...]  # the keepers, but for this node
+    is_stray: bool
+    is_news: bool = False  # the takers are thought to have them already
+
+
+@dataclass(slots=True)
+class _Line:
+    """The writes that have one route."""
+
+    scanned: Backlog = field(default_factory=Backlog)
+    later: dict[Write, None] = field(default_factory=dict)  # came since, or are to be tried again
+    under_way: int = 0
+    has_failed: bool = False
+
+    @property
+    def count(self) -> int:
+        return len(self.scanned) + len(self.later) + self.under_way
+
+    def take(self) -> list[Write]:
+        if not (batch := self.scanned.take()):
+            for write in (batch := list(islice(self.later, MAX_BATCH_BLOCKS))):
+                del self.later[write]
+        self.under_way = len(batch)
+        return batch
+
+
+class Pairs:
+    def __init__(
+        self,
+        copier: Copier,
+        store_id: bytes,
+        layout: Layout,
+        reach: Callable[[str], Sender],
+    ) -> None:
+        """`reach` gives the link to a node."""
+        self.layout = layout
+        self._copier, self._shelf, self._loop = copier, copier.shelf, copier.loop
+        self._pair, self._reach = pair_of(store_id, is_placed=True), reach
+        self._lines: dict[_Route, _Line] = {}
+        self._routes: dict[int, _Route] = {}  # by key, since the last scan began
+        self._scanned: object = None  # the state in which the last whole scan began
+        self._restarts = 0  # and returns, of its partners
+        self._processes: dict[str, bytes] = {}  # by address, like the next
+        self._silent_s: dict[str, float] = {}  # since when
+        self._gone = frozenset[str]()  # those of them that are long silent
+        self._asking, self._owing, self._quits = set[str](), set[str](), set[str]()
+        self._awaited = set(layout.sources(()))  # that owe it blocks, or have yet to say
+        copier.chores.start(self._scan())
+        copier.chores.start(self._watch())
+
+    @property
+    def is_refilling(self) -> bool:
+        return bool(self._awaited)
+
+    @property
+    def stray_keys(self) -> list[int]:
+        return [key for key, way in self._routes.items() if way.is_stray and way in self._lines]
+
+    @property
+    def may_have_strays(self) -> bool:
+        return self._scanned != self._state or any(route.is_stray for route in self._lines)
+
+    @property
+    def short_blocks(self) -> int:
+        """Those that are not known to be at all their keepers. Any thread may ask."""
+        lines = list(self._lines.items())
+        return sum([line.count for route, line in lines if line.has_failed or not route.is_news])
+
+    def follow(self, layout: Layout, has_inherited: bool) -> None:
+        self.layout = layout
+        for known in (self._silent_s, self._processes):
+            for address in known.keys() - layout.nodes:
+                del known[address]
+        self._owing.intersection_update(layout.nodes)
+        if has_inherited:
+            self._quits.clear()
+        self._review()
+
+    def note(self, blocks: Sequence[bytes], stamps: Sequence[int], pair: int) -> None:
+        """These writes are new here, or were used or amended."""
+        for route, writes in self._sort(blocks, stamps, pair).items():
+            line = self._line(route._replace(is_news=not route.is_stray))
+            line.later.update(dict.fromkeys(writes))
+
+    def owes(self, ask: AskOwed) -> bool:
+        if ask.address in self.layout.nodes:
+            self._heard(ask.address, ask.process)
+        is_behind = self.layout.version < ask.map_version or self._scanned != self._state
+        return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
+
+    # Giving.
+
+    @property
+    def _state(self) -> object:
+        return self.layout.shape(self._gone), self._restarts, self._shelf.returns
+
+    def _scan(self) -> Chore[None]:
+        while True:
+            if (state := self._state) != self._scanned:
+                self._scanned, self._lines, self._routes = None, {}, {}
+                for some in self._shelf.scan():
+                    for blocks, stamps, pair, worth in some:
+                        for route, writes in self._sort(blocks, stamps, pair).items():
+                            self._line(route).scanned.add(writes, worth)
+                    yield 0.0
+                self._scanned = state
+            yield BRIEF_WAIT_S
+
+    def _sort(
+        self, blocks: Sequence[bytes], stamps: Sequence[int], pair: int
+    ) -> dict[_Route, list[Write]]:
+        by_route, layout = defaultdict[_Route, list[Write]](list), self.layout
+        for write in zip(blocks, stamps, strict=True) if pair | 1 == self._pair else ():
+            if (route := self._routes.get(key := layout.key(write[0], pair))) is None:
+                keepers = layout.keepers(key, self._gone)
+                takers = tuple([node for node in keepers if node != layout.own])
+                route = self._routes[key] = _Route(takers, layout.own not in keepers)
+            by_route[route].append(write)
+        return by_route
+
+    def _line(self, route: _Route) -> _Line:
+        if (line := self._lines.get(route)) is None:
+            line = self._lines[route] = _Line()
+            self._copier.chores.start(self._work(route, line))
+        return line
+
+    def _work(self, route: _Route, line: _Line) -> Chore[None]:
+        while self._scanned is None and not route.is_news:  # or the best would not go first
+            yield BRIEF_WAIT_S / 4
+        while self._lines.get(route) is line:
+            if not (batch := line.take()):
+                del self._lines[route]
+                return
+            left, line.has_failed = yield from self._offer(route, batch)
+            line.later.update(dict.fromkeys(left))
+            line.under_way = 0
+            if len(left) == len(batch) and line.has_failed:
+                yield SWEEP_S / 2
+            else:  # news gathers meanwhile, so that a busy node sends few messages
+                yield BRIEF_WAIT_S if len(line.scanned) + len(line.later) <= len(left) else 0.0
+
+    def _offer(self, route: _Route, batch: list[Write]) -> Chore[tuple[list[Write], bool]]:
+        """Returns those to be offered again, and whether any is not at a keeper."""
+        layout, left, has_failed = self.layout, set[Write](), not route.takers
+        terms = self._shelf.terms(batch) if route.is_stray else {}
+        for taker in route.takers:
+            manner = Manner(layout.view(taker) if route.is_stray else b"", route.is_news)
+            outcome = yield from self._copier.give((yield from self._open(taker)), batch, manner)
+            pairs = zip(batch, outcome, strict=True)
+            left.update([write for write, code in pairs if code not in (KEPT, UNWANTED, GONE)])
+            has_failed |= not {KEPT, UNWANTED, GONE, SAVING}.issuperset(outcome)
+        if not route.takers:  # they count as short until another rack comes, or they go
+            left.update(map(batch.__getitem__, self._shelf.describe(batch)[0]))
+        if route.is_stray:
+            for write in batch:
+                if not (layout is self.layout and layout.is_asked_first(layout.key(write[0], 1))):
+                    left.add(write)
+            self._shelf.drop([write for write in batch if write not in left], terms)
+        return [write for write in batch if write in left], has_failed
+
+    # Its partners.
+
+    def _watch(self) -> Chore[None]:
+        turn = deque[str]()
+        while True:
+            turn = turn or deque(sorted({t for r in self._routes.values() for t in r.takers}))
+            due = [turn.popleft() for _ in range(min(PARTNERS_A_SWEEP, len(turn)))]
+            self._ask_each([*due, *self._silent_s, *sorted(self._awaited)])
+            long_ago_s = self._loop.now - RECOVERY_S
+            self._gone = frozenset([n for n, at_s in self._silent_s.items() if at_s < long_ago_s])
+            yield SWEEP_S
+
+    def _ask_each(self, addresses: Sequence[str]) -> None:
+        for address in addresses:
+            if address not in self._asking and address in self.layout.nodes:
+                self._asking.add(address)
+                self._copier.chores.start(self._ask(address))
+
+    def _ask(self, address: str) -> Chore[None]:
+        link, layout = (yield from self._open(address)), self.layout
+        answer = None
+        if link.takes_parcels:
+            answer = yield link.ask(
+                AskOwed(0, layout.own, self._copier.ends.process, layout.version)
+            )
+        self._asking.discard(address)
+        if not isinstance(answer, Answer):
+            self._fell_silent(address)
+        elif answer.codes:
+            self._owing.add(address)
+        elif layout is self.layout:
+            self._owing.discard(address)
+            self._quits.add(address)
+        self._review()
+
+    def _open(self, address: str) -> Chore[Sender]:
+        link = self._reach(address)
+        if (greeting := (yield link.opened)) and link.takes_parcels:
+            self.layout.note_rack(address, greeting.rack)
+            self._heard(address, greeting.process)
+        return link
+
+    def _heard(self, address: str, process: bytes) -> None:
+        was_silent = self._silent_s.pop(address, None) is not None
+        if self._processes.setdefault(address, process) != process or was_silent:
+            self._processes[address], self._gone = process, self._gone - {address}
+            self._restarts += 1
+            self._quits.discard(address)
+            self._review()
+
+    def _fell_silent(self, address: str) -> None:
+        self._owing.discard(address)
+        if address not in self._silent_s and address in self.layout.nodes:
+            self._silent_s[address] = self._loop.now
+            self._restarts += 1  # so that its blocks count as short
+
+    def _review(self) -> None:
+        unasked = set(self.layout.sources(self._silent_s)) - self._quits - self._owing
+        self._awaited = unasked | self._owing
+        self._ask_each(sorted(unasked))

@@ -1,0 +1,135 @@
+"""All of a node's copying, as its loop and its links see it."""
+
+from array import array
+from collections.abc import Sequence
+from functools import partial
+
+from kvpact.keys.identity import split_ids
+from kvpact.net.links import ProtocolError
+from kvpact.node.copy.chores import Chore
+from kvpact.node.copy.copier import Copier, Manner
+from kvpact.node.copy.ends import Ends
+from kvpact.node.copy.layouts import Layout, Listed
+from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING
+from kvpact.node.copy.pairs import Pairs
+from kvpact.node.copy.pieces import count_writes
+from kvpact.node.copy.receiver import Peer
+from kvpact.node.copy.sender import Sender
+from kvpact.node.memory.segment import Segment
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Answer, AskOwed, Check, Copy, Parcel, Roster
+from kvpact.protocol.revocations import HAS_PAIRS, Log, store_id
+
+MAX_ORDERS = 8192  # `Copy` requests that are open on a node
+
+_FOR_EXECUTORS = bytes.maketrans(bytes([IN_DOUBT, SAVING]), bytes([KEPT, KEPT]))
+
+
+class Copying:
+    def __init__(self, ends: Ends, rack: str, log: Log) -> None:
+        """`log` has the entries that are in force."""
+        self.copier = Copier(ends)
+        self.receiver = self.copier.receiver
+        self._rack, self._log = rack, log
+        self._layouts: dict[bytes, Layout] = {}  # by store, like the next
+        self._pairs: dict[bytes, Pairs] = {}  # only once the log says that there are any
+        self._orders = 0
+
+    @property
+    def is_refilling(self) -> bool:
+        """As in `pairs.py`."""
+        return HAS_PAIRS in self._log and any(each.is_refilling for each in self._all_pairs())
+
+    @property
+    def short_blocks(self) -> int:
+        return sum([each.short_blocks for each in list(self._pairs.values())])
+
+    def pairs_of(self, store: bytes) -> Pairs | None:
+        if store not in self._pairs and store in self._layouts and HAS_PAIRS in self._log:
+            self.copier.shelf.watch(self._used, self._changed)
+            reach = partial(self._reach, store, is_urgent=False)
+            self._pairs[store] = Pairs(self.copier, store, self._layouts[store], reach)
+        return self._pairs.get(store)
+
+    def follow(self, store: bytes, layout: Layout, has_inherited: bool) -> None:
+        if earlier := self._layouts.get(store):
+            self.receiver.views.discard(earlier.view(earlier.own))
+        if layout.own in layout.nodes:
+            self.receiver.views.add(layout.view(layout.own))
+        self._layouts[store] = layout
+        if pairs := self._pairs.get(store):
+            pairs.follow(layout, has_inherited)
+
+    def turn(self, now: float) -> None:
+        if len(self._pairs) < len(self._layouts) and HAS_PAIRS in self._log:
+            self._all_pairs()
+        self.copier.turn(now)
+
+    def _used(self, segments: list[Segment]) -> None:
+        """They were published, read or found."""
+        for segment in segments:
+            if segment.origin.pair:
+                self._changed(segment.ids, segment.stamps, segment.origin.pair)
+
+    def _changed(self, blocks: Sequence[bytes], stamps: Sequence[int], pair: int) -> None:
+        if not self.receiver.is_checking:  # or the two keepers would tell each other for ever
+            for pairs in self._pairs.values():
+                pairs.note(blocks, stamps, pair)
+
+    def answer(
+        self, peer: Peer, store: bytes, request: Check | Parcel | Copy | Roster | AskOwed
+    ) -> None:
+        match request:
+            case Check():
+                peer.send(Answer(request.id, self.receiver.check(request)))
+            case Parcel():
+                self.receiver.announce(peer, request)
+            case Copy():
+                self._order(peer, store, request)
+            case Roster() if store not in self._layouts:
+                if request.own >= len(request.nodes) or store_id(",".join(request.nodes)) != store:
+                    raise ProtocolError("a list that is not that of the link's store")
+                self.follow(store, Listed(store, request.nodes, request.own, self._rack), True)
+            case AskOwed():
+                pairs = self.pairs_of(store)
+                owes = pairs is not None and pairs.owes(request)
+                peer.send(Answer(request.id, codes.whole(codes.STAGED) * owes))
+
+    def _all_pairs(self) -> list[Pairs]:
+        return list(filter(None, map(self.pairs_of, self._layouts)))
+
+    def _reach(self, store: bytes, address: str, is_urgent: bool) -> Sender:
+        """A listed node is told its list first, since no executor may have done so."""
+        sender, layout = self.copier.sender(store, address, is_urgent), self._layouts[store]
+        if isinstance(layout, Listed) and not sender.introduction:
+            sender.introduction = Roster(0, list(layout.nodes), layout.nodes.index(address))
+        return sender
+
+    def _order(self, peer: Peer, store: bytes, copy: Copy) -> None:
+        """It calls no address but those of its store."""
+        count, layout = count_writes(copy.blocks, copy.stamps), self._layouts.get(store)
+        if layout and copy.address in layout.nodes and self._orders < MAX_ORDERS:
+            self._orders += 1
+            self.copier.chores.start(self._copy(peer, store, copy))
+        elif copy.id:
+            code = codes.OVERLOADED if self._orders >= MAX_ORDERS else codes.NODE_UNHEALTHY
+            peer.send(Answer(copy.id, codes.whole(code) * count))
+
+    def _copy(self, peer: Peer, store: bytes, copy: Copy) -> Chore[None]:
+        told = 0
+
+        def tell(outcome: bytes) -> None:
+            nonlocal told
+            if copy.id and len(outcome) > told:
+                stamps = copy.stamps[8 * told : 8 * len(outcome)]
+                peer.answer(Answer(copy.id, outcome[told:].translate(_FOR_EXECUTORS), stamps, told))
+                told = len(outcome)
+
+        writes = list(zip(split_ids(copy.blocks), array("Q", copy.stamps), strict=True))
+        taker = self._reach(store, copy.address, is_urgent=True)
+        greeting = yield taker.opened
+        if copy.place is None and self._rack and greeting and greeting.rack == self._rack:
+            tell(codes.whole(codes.UNSUPPORTED) * len(writes))
+        else:
+            tell((yield from self.copier.give(taker, writes, Manner(place=copy.place), tell)))
+        self._orders -= 1
