@@ -13,7 +13,7 @@ from math import inf
 from msgspec import Struct, msgpack
 
 from kvpact.agreement.messages import NO_ID
-from kvpact.net._pump import decode, encode, gather, scatter
+from kvpact.net._pump import decode, decrypt, encode, encrypt, gather, scatter
 from kvpact.net.links import ProtocolError
 from kvpact.protocol import messages as store_messages
 from kvpact.protocol.messages import PURPOSE
@@ -33,6 +33,7 @@ class Frame:
     __slots__ = (
         "data",
         "end",
+        "hidden",
         "message",
         "payload",
         "sent_s",
@@ -48,21 +49,27 @@ class Frame:
         self.payload = payload  # until its slices have been copied
         self.sums, self.slice_bytes, self.data = _NO_SUMS, 0, b""
         self.sizes = ALL_PLAIN
+        self.hidden = None  # the first plain slice, if this link has encrypted it
         if payload:
             self.sums, self.slice_bytes, self.sizes = (
                 payload.sums,
                 payload.slice_bytes,
                 payload.sizes,
             )
-            if number_type := payload.compress and payload.number_type():
+            number_type = payload.compress and payload.number_type()
+            if number_type or payload.binding:
                 self._encode(payload, number_type)
         self.slices_at = start + PREFIX_BYTES + len(message) + 8 * len(self.sums)
         self.slices_at += 4 * len(self.sizes)
         self.end = self.slices_at + (sum(self.sizes) or self.slice_bytes * len(self.sums))
 
     def _encode(self, payload, number_type):
-        plain = payload.region.view, payload.extents, self.slice_bytes, self.sums
-        sizes, self.data = encode(*plain, number_type)
+        plain = payload.region.view, payload.extents, payload.plain_bytes
+        if payload.binding:
+            self.hidden = gather(*plain)
+            sizes, self.data = encrypt(*plain, self.sums, number_type, payload.binding)
+        else:
+            sizes, self.data = encode(*plain, self.sums, number_type)
         self.sums, self.payload = self.sums[:], None
         if len(self.data) < payload.size:
             self.sizes = array("I", sizes)
@@ -74,6 +81,8 @@ class Frame:
 
     def first_slice(self):
         """Its plain bytes, once they have been taken."""
+        if self.hidden:
+            return self.hidden
         if not self.sizes:
             return self.data[: self.slice_bytes]
         plain, stored = bytearray(self.slice_bytes), self.data[: self.sizes[0]]
@@ -264,7 +273,7 @@ class Link:
             if payload:
                 self._receiving = None
                 self._fill(payload, frame, end)
-                if payload.checksummed and not frame.sizes:
+                if payload.checksummed and not (frame.sizes or payload.binding):
                     payload.mix_checksums()
                 if payload.arrived:
                     payload.arrived(True)
@@ -297,7 +306,9 @@ class Link:
         frame.take_slices()
         data = memoryview(frame.data)[: max(end - frame.slices_at, 0)]
         where = payload.region.view, payload.extents
-        if payload.checksummed and frame.sizes:
+        if payload.binding:
+            decrypt(*where, payload.plain_bytes, payload.sums, frame.sizes, data, payload.binding)
+        elif payload.checksummed and frame.sizes:
             decode(*where, frame.slice_bytes, payload.sums, frame.sizes, data)
         else:
             scatter(*where, data)

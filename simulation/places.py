@@ -7,8 +7,9 @@ from kvpact.executor.operations.layout import ShardLayout
 from kvpact.keys.chains import WIDTH, Groups, homes, owner
 from kvpact.keys.forms import hash_of, inexact, is_placed
 from kvpact.keys.identity import generation_id
+from kvpact.keys.keyring import parse_keyring
 from kvpact.sizes import MAX_KEY_BYTES
-from simulation.rank import NAMESPACE
+from simulation.rank import ENCRYPTION_KEY, NAMESPACE
 
 
 def nodes_of(operation):
@@ -31,10 +32,10 @@ def node_of(key, operation):
     else:
         key = hash_of(key)
         shards = [setup.shard_of(rank) for rank in range(setup.ranks)]
-        layout = ShardLayout([0], shards, [setup.slice_sizes[shard] for shard in shards])
+        layout = ShardLayout([0], shards, [setup.stored_sizes[shard] for shard in shards])
         generation = generation_id(operation.first.completion.generation)
         scope = layout.shape.scope(
-            NAMESPACE.fields(), generation, ",".join(n.address for n in nodes)
+            _namespace(setup), generation, ",".join(n.address for n in nodes)
         )
         place = block_ids(scope, bytes([len(key)]), key, b"")[:8]
     return owner(nodes, int.from_bytes(place, "little")).name
@@ -44,6 +45,11 @@ def moved_to(node, keys, operation):
     """The placed keys that this match would have given, had it chosen that node for all."""
     place = _nodes(operation).index(node).to_bytes(4, "little")
     return [key[: MAX_KEY_BYTES - 4] + place + key[MAX_KEY_BYTES:] for key in map(inexact, keys)]
+
+
+def _namespace(setup):
+    fields = NAMESPACE.fields()
+    return parse_keyring(ENCRYPTION_KEY).mark(fields) if setup.encrypted else fields
 
 
 def _nodes(operation):

@@ -14,6 +14,7 @@ from simulation.network import address_of
 from simulation.slots import Slots
 from simulation.system import System
 
+ENCRYPTION_KEY = "simulated:" + "5" * 64
 NAMESPACE = Namespace(model="simulated", dtype="bfloat16")
 IDLE_POLL_S = 0.25  # a scheduler without an executor polls unprompted, which starts another
 
@@ -230,6 +231,7 @@ class Rank:
             generation=generation,
             max_queued_blocks=setup.max_queued_blocks,
             secret=b"simulated",
+            encryption_keys=ENCRYPTION_KEY if setup.encrypted else None,
             shard=self.shard,
         )
 

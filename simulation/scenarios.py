@@ -200,6 +200,7 @@ def _draw_setup(clock, ranks, capacity_blocks, slice_sizes):
         durable=clock.draw("durable", (False, False, True)),
         drives=drives,
         compressible=clock.draw("compressible", (0, 0.5, 1)),
+        encrypted=clock.given("encrypted", False),
         poll_lags_s=clock.draw("poll_lags_s", ((0.0,), (0.0005,), (0.0005, 0.03))),
         delay_s=clock.draw("delay_s", (0.0002, 0.003, 0.02)),
         backs_off=clock.draw("backs_off", (False, True)),

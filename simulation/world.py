@@ -11,6 +11,7 @@ from unittest.mock import patch
 
 from kvpact import Kind
 from kvpact.node.memory.arena import GRAIN_BYTES, footprint
+from kvpact.sizes import ENCRYPTION_BYTES
 from simulation.audit import Audit
 from simulation.checks import Checks
 from simulation.deliveries import Deliveries
@@ -66,6 +67,7 @@ class Setup:
     node_bytes_per_s: float | None = None  # of each node's link, each way
     replica_bytes_per_s: float | None = None  # of the link that a replica's ranks share
     buffer_s: float = 0.02  # of the switch, in time on such a link
+    encrypted: bool = False
     hasty: bool = False  # see HASTY
 
     def __post_init__(self):
@@ -76,7 +78,12 @@ class Setup:
     def block_bytes(self):
         """The most that a block takes of a node's capacity. Coded slices are rounded up apart."""
         rounding_bytes = self.is_coded * len(self.slice_sizes) * GRAIN_BYTES
-        return footprint(sum(self.slice_sizes)) + rounding_bytes
+        return footprint(sum(self.stored_sizes)) + rounding_bytes
+
+    @property
+    def stored_sizes(self):
+        """Of slices that are not coded."""
+        return [size + self.encrypted * ENCRYPTION_BYTES for size in self.slice_sizes]
 
     @property
     def is_coded(self):

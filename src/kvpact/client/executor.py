@@ -25,7 +25,7 @@ from kvpact.client.arguments import (
     checked_slots,
 )
 from kvpact.client.calls import OpenCalls
-from kvpact.client.encryption import resolve_keyring
+from kvpact.client.encryption import check_tags, resolve_keyring
 from kvpact.client.generations import Generations, check_name
 from kvpact.client.names import UsedNames
 from kvpact.client.pool import HostPool
@@ -155,6 +155,7 @@ class Executor:
             shard=self.rank if shard is None else operator.index(shard),
             layout_parts=b"" if self.rank else pack(namespace.layout_parts),
         )
+        check_tags(config)
         checked_exchange = _checking_name(exchange, generation) if exchange else None
         options = Options(ranks, checked_exchange, listen, checked_cpus(cpus), metrics)
         process = system.start(config, pool, options)

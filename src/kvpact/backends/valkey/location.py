@@ -42,7 +42,6 @@ def parse_location(store: str) -> ValkeyLocation:
         )
     if find_spec("valkey") is None:
         raise ValueError("a valkey:// store needs kvpact's valkey extra: pip install '.[valkey]'")
-    requires_tags()  # a mistake there is best raised in the process that the user started
     return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password), uses_tls)
 
 
