@@ -13,9 +13,9 @@ from kvpact.cluster.map.shares import first_map
 from kvpact.cluster.map.storemap import Volume
 from kvpact.executor.matching.past_homes import HomesInRacks, ListedHomes
 from kvpact.executor.matching.prompts import Prompts
-from kvpact.executor.transfer.listed_racks import RACK, ListedRacks, in_racks
+from kvpact.executor.transfer.listed_racks import ListedRacks, in_racks
 from kvpact.keys.chains import PLACES, WIDTH, Groups, owner
-from kvpact.protocol.revocations import ENTRY, Log
+from kvpact.protocol.revocations import ENTRY, RACK, Log
 
 
 def dealt(*sizes):

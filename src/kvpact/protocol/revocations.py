@@ -27,6 +27,7 @@ QUOTA = 4  # the subject is a tenant's id and a version; the number is as `Quota
 MODEL_RETIREMENT = 5  # the subject is a digest of a generation's id and a model's name
 IDENTITY_RETIREMENT = 6  # the subject is an identity
 UPGRADE = 7  # no subject; the number is the level that is in force from now on
+RACK = 8  # the subject is a node's position in a fixed list, and its rack; the number is a version
 PAIRS = 10  # no subject and no number
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 PAGE_ENTRIES = 2048  # in one message

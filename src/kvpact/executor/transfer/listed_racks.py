@@ -16,9 +16,8 @@ from operator import itemgetter
 
 from kvpact.keys.chains import Groups
 from kvpact.keys.identity import digest
-from kvpact.protocol.revocations import ENTRY, Log
+from kvpact.protocol.revocations import ENTRY, RACK, Log
 
-RACK = 8  # the kind of entry; its number is the version
 _SUBJECT = struct.Struct("<I12s")  # a node's position in the list, and its rack's id
 _NO_RACK = bytes(12)
 

@@ -88,6 +88,7 @@ class Published:
         self.loans = Loans(arena)
         self.below: Below | None = None  # on a node with disks
         self.on_use: Callable[[list[Segment]], None] | None = None  # or their publication
+        self.on_listed: Callable[[Segment], None] | None = None  # it can be found from now on
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
@@ -726,6 +727,8 @@ class Published:
         segment.untrack()
         self.work += 1 + count // BLOCKS_A_WORK
         self._listed_blocks += count
+        if self.on_listed:
+            self.on_listed(segment)
         if origin.tenant:
             self.tenants.count_held(segment, 1)
         if origin.expires_s < self._first_expiry_s:

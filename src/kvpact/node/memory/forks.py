@@ -56,6 +56,7 @@ class Branches(Struct, gc=False):
     next_ids: dict[bytes, float] = field(default_factory=dict)
     walks: Recent | None = None  # that have passed it since it became a fork point
     copy_due_s: float = inf
+    has_lasted: bool = False  # until its first copy was due. Only then can it be viral
 
     def stopped(self, next_id: bytes | None, now: float) -> None:
         """Of a walk's blocks, this is the last that the node holds. `next_id` stands for the block
@@ -159,4 +160,6 @@ class Walks:
                 longest_shared.copy_due_s = now + VIRAL_COPY_GAP_S
             elif reach.copy or longest_shared.copy_due_s == inf:
                 longest_shared.copy_due_s = now + COPY_GAP_S
+            longest_shared.has_lasted |= reach.copy
+            reach.viral *= longest_shared.has_lasted
         return reach
