@@ -51,6 +51,7 @@ class NodeHost:
         """With what the real node's main loop measures."""
         self._node.stalls.look(network.clock(), HEARTBEAT_S)
         self._node.trials.wanted_cores = float(self.process.wants_more_cpu)
+        self._node.context.has_read(everything=not self.process.has_unread)
         return self._node.turn()
 
     def limit(self, frames_per_s):

@@ -72,6 +72,7 @@ class Process:
         self.doom = None  # where to die (a crash point or a count of calls), and who kills
         self.frame_cost_s = 0.0  # of its one core, to read a frame
         self.frames_read = 0
+        self.has_unread = False  # input that this turn has no time for
         self.ran_s = self.waited_s = 0.0  # on a core and for one, while it was starved
         self._turn_s, self._share = 0.0, 1.0
         self._has_core = False
@@ -110,7 +111,7 @@ class Process:
 
     @property
     def wants_more_cpu(self):
-        return self._share < 1 or self.frames_read * self.frame_cost_s >= MAX_TURN_S
+        return self._share < 1 or self.has_unread
 
     def kill(self, silent_s=0.0):
         """Peers notice after `silent_s`. What is still on its way may be lost."""
@@ -165,6 +166,7 @@ class Process:
         while batch and self.frames_read * self.frame_cost_s < MAX_TURN_S:
             action, args = batch.popleft()
             action(*args)
+        self.has_unread = bool(batch)
         sleep_s = self.turn()
         self.flush()
         if self.frame_cost_s:

@@ -119,7 +119,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.memory import Region, available_bytes
     from kvpact.migrations.node import upgrade
     from kvpact.net import address, cores
-    from kvpact.net.loop import Loop, spare_the_collector
+    from kvpact.net.loop import MAX_EVENTS, Loop, spare_the_collector
     from kvpact.net.pump import Pump
     from kvpact.net.tcp import TcpNetwork
     from kvpact.node.disk.mounts import Mounts
@@ -230,7 +230,7 @@ def run(arguments: argparse.Namespace) -> None:
         # Only blocks in files outlive the process, so only they are worth waiting for.
         if node.stopped if data_dir or disks else node.stopping:
             break
-        loop.run_once(min(sleep_s, TICK_S))
+        node.context.has_read(everything=loop.run_once(min(sleep_s, TICK_S)) < MAX_EVENTS)
         node.stalls.look(network.clock())
     if agent:
         agent.leave()

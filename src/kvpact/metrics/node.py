@@ -34,6 +34,7 @@ _COUNTERS = {
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
     "wrong_tags": ("wrong_tags", "Frames of slices that had changed since they were sent."),
     "evicted": ("evicted_blocks", "Blocks dropped to make room."),
+    "shed_walks": ("shed_walks", "Matches' questions that it was too far behind to answer."),
     "trials": ("trials", "Times that the node has timed its link for a replica."),
     "failed_trials": ("failed_trials", "Trials in which its link was too slow."),
 }

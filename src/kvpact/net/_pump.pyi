@@ -158,8 +158,8 @@ class Poller:
     _timer_s: float  # when `_run_timers` is due
     _max_step_s: float  # of `now`, in one turn
 
-    def run_once(self, timeout_s: float, /) -> bool:
-        """Wait for events, handle them, and say if there were any. The caller flushes first."""
+    def run_once(self, timeout_s: float, /) -> int:
+        """Wait for events, handle them, and return their count. The caller flushes first."""
 
     def flush(self) -> None:
         """Make the calls in `before_sleep`, until there are none."""

@@ -14,7 +14,7 @@ from kvpact.net import proofs
 from kvpact.net.address import numeric_address, split_address, tune
 from kvpact.net.connection import Connection
 from kvpact.net.endpoint import Endpoint
-from kvpact.net.links import Opened, Refusal
+from kvpact.net.links import OWN_SHORTAGE, Opened, Refusal
 from kvpact.net.names import Answer, Target
 from kvpact.net.proofs import Challenge, Hello, Proof
 from kvpact.net.same_user import refuse_other_users
@@ -23,6 +23,8 @@ from kvpact.protocol.version import PROTOCOL_VERSION
 
 NEXT_ADDRESS_S = 0.1  # the least that RFC 8305 advises
 MAX_REASON_CHARACTERS = 1000
+# Of descriptors, memory and ports.
+_SHORTAGES = {errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM, errno.EADDRNOTAVAIL}
 
 
 class Dial:
@@ -81,10 +83,13 @@ class Dial:
         """`cause` says why the last address did not do."""
         loop = self._network.loop
         while self._untried:
+            family, target = self._untried.pop()
             try:
-                sock = _start_connecting(*self._untried.pop(), self._port)
+                sock = _start_connecting(family, target, self._port)
             except OSError as error:
-                cause = str(error.strerror).lower()
+                lacks_ipv6 = (family, error.errno) == (socket.AF_INET6, errno.EADDRNOTAVAIL)
+                is_own = error.errno in _SHORTAGES and not lacks_ipv6
+                cause = OWN_SHORTAGE * is_own + str(error.strerror).lower()
                 continue
             self._connect_s = loop.now
             self._connecting.append(sock)

@@ -25,6 +25,8 @@ class Refusal(Struct, array_like=True, tag=True):
 
 REFUSED = Refusal("connection refused", final=False)
 """Nothing listens at the address."""
+OWN_SHORTAGE = "this machine can open no more connections: "
+"""Opens the reason for a failed dial that says nothing of the other side."""
 
 
 class Handler(Protocol):

@@ -15,12 +15,14 @@ from kvpact.net._pump import Poller
 from kvpact.timing import MAX_STEP_S
 
 READ_BYTES = 120 << 10
+MAX_EVENTS = 256  # in one turn; epoll gives the others first in the next
 
 
 def spare_the_collector() -> None:
-    """For a process that only serves: its requests make no cycles, so collect them rarely."""
+    """For a process that only serves: its requests make no cycles, so only growth sets the
+    collector off. It then looks at a few thousand new objects, and at all only after millions."""
     gc.freeze()
-    gc.set_threshold(20_000)
+    gc.set_threshold(4000, 0, 250)
 
 
 class Loop(Poller):

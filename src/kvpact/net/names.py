@@ -1,5 +1,6 @@
 """Name look-ups that never hold up the loop, or each other."""
 
+import errno
 import socket
 import threading
 from collections import Counter
@@ -7,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from kvpact.net.links import OWN_SHORTAGE
 from kvpact.net.loop import Loop
 
 SLOW_S = 0.1
@@ -80,5 +82,6 @@ def _look_up(host: str, flags: int = 0) -> Answer:
     try:
         found = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM, flags=flags)
     except (OSError, UnicodeError) as error:
-        return f"cannot look up {host}: {getattr(error, 'strerror', error)}"
+        is_own = getattr(error, "errno", 0) in (errno.EMFILE, errno.ENFILE)
+        return f"{OWN_SHORTAGE * is_own}cannot look up {host}: {getattr(error, 'strerror', error)}"
     return list(dict.fromkeys((family, target) for family, _, _, _, target in found))

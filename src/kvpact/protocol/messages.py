@@ -385,7 +385,7 @@ class Reach(Tagged, tag=13):
     map_version: int = 0  # the node's
     marks: list[int] = []  # the blocks that a `Mark` has named, held or not
     on_disk: bool = False  # some of the HELD blocks are not in memory
-    jammed: bool = False  # it sheds reloads and has a long queue, so the blocks are out of reach
+    jammed: bool = False  # it is overloaded, so its blocks are out of reach, whatever `held` says
     is_refilling: bool = False  # as in `Answer`
 
 
@@ -705,6 +705,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     unwiped: int = 0  # erasures and retirements whose writes may not all be overwritten yet
     trials: int = 0
     failed_trials: int = 0  # not counting `quick` ones
+    shed_walks: int = 0
     lapsed: int = 0  # blocks that have left memory because their `expire_s` was over
     retentions: int = 0  # blocks, each time that it was asked for
     retentions_refused: int = 0

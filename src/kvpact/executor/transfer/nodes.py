@@ -14,6 +14,7 @@ import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from heapq import nsmallest
 from math import inf
 from typing import NamedTuple, Protocol
 
@@ -27,7 +28,7 @@ from kvpact.health.contact import Contact
 from kvpact.health.exams import Exams
 from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
-from kvpact.net.links import Network
+from kvpact.net.links import OWN_SHORTAGE, Network
 from kvpact.protocol import codes
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, STARTING, Reach
 from kvpact.timing import (
@@ -51,6 +52,7 @@ WINDOW_BYTES = 8 << 20  # each way, to a node that grants no turns
 SMALL_STORE_NODES = 16  # links to so few are never closed, and a sample of a large store is this
 GREETED_NODES = 64  # a store of up to this many is greeted whole
 GREETED_LINK_SHARE = 1 / 6  # of IDLE_LINK_S, for a link that has carried no work
+SPARED_LINKS = 8  # idle ones that are closed when the executor runs out of descriptors
 
 log = logging.getLogger(__name__)
 
@@ -111,6 +113,7 @@ class Nodes:
         self._report = report
         self._view = View({})
         self._sweep_s = self._poll_s = 0.0
+        self._short_s = -inf  # when a shortage of descriptors was last logged
         self._ungreeted: list[str] = []  # of a large store, in random order
         self.revocations = LogExchange(
             log_copy, lambda: self._loop.now, self.written_to, self._call_others
@@ -164,6 +167,13 @@ class Nodes:
             return self._send(node, line, batch)
         line.queued.setdefault(batch.task, deque()).append(batch)
         self._feed(node)
+
+    def dial_ahead(self, addresses: Iterable[str]) -> None:
+        """For work that goes to one node after another, so that their dials overlap."""
+        for address in addresses:
+            is_linked = (node := self.in_use.get(address)) and node.linked
+            if not is_linked and self.is_up(address) and not (node := self._use(address)).probing:
+                self._probe(node)
 
     def unqueue(self, batch: Batch) -> None:
         if node := self.in_use.get(batch.node):
@@ -386,8 +396,13 @@ class Nodes:
 
     def failed(self, address: str, cause: str, final: bool) -> None:
         node, now, starting = self.in_use[address], self._loop.now, cause.startswith(STARTING)
+        if cause.startswith(OWN_SHORTAGE):
+            return self._run_short(node, cause)
         if node.linked:
             log.info("the link to store node %s is closed: %s", address, cause)
+            if len(self.members) > SMALL_STORE_NODES and self._is_unneeded(node) and not final:
+                # A restart closes a whole fleet's links. Each is dialled by its next work.
+                return self._forget(node)
             was_silent = node.waiting and now - node.awaited_s > NODE_SILENCE_S
             if now - node.heard_s > NODE_SILENCE_S and not (was_silent or final):
                 # A machine that loses power closes no link, so an idle one may be found dead long
@@ -639,6 +654,29 @@ class Nodes:
             node.contact.failed(now)
             self._note_standing(node)
             self._lose(self._unqueue(node))
+
+    def _is_unneeded(self, node: NodeState) -> bool:
+        """Whether it is well, and nothing waits for it."""
+        return node.address not in self._watched and not self.revocations.is_awaited(node.address)
+
+    def _run_short(self, node: NodeState, cause: str) -> None:
+        """The executor itself could not dial, so the node is not blamed. Idle links make room. If
+        there are none, its work is shed."""
+        if (now := self._loop.now) - self._short_s > IDLE_LINK_S:
+            self._short_s = now
+            log.warning("%s; raise `ulimit -Hn`, or widen the range of local ports", cause)
+        idle = [
+            other for other in self.in_use.values() if other.linked and self._is_unneeded(other)
+        ]
+        for other in nsmallest(SPARED_LINKS, idle, key=lambda other: other.keep_until_s):
+            self._forget(other)
+        if idle:
+            return self._dial_again(node)
+        node.contact.put_off(now, is_urgent=False)
+        batches = self._unqueue(node) + self._close(node)
+        self.revocations.unreachable(node.address)
+        for batch in batches:
+            self._owner.lost(batch, codes.OVERLOADED)
 
     def _forget(self, node: NodeState) -> None:
         del self.in_use[node.address]

@@ -125,6 +125,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         arriving=[tag for reach in said for tag in reach.arriving],
         restored=any(reach.restored for reach in said),
         on_disk=any(reach.on_disk for reach in said),
+        jammed=any(reach.jammed for reach in said),
         capacity_blocks=last.capacity_blocks,
         stamps=b"".join(stamps[at] for at in sorted(stamps)),
     )

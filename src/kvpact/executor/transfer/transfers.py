@@ -253,7 +253,8 @@ class Transfers:
 
     def lost(self, batch: Batch, code: int) -> None:
         if batch.step is WALK:
-            self.walks.reached(batch, None)
+            refusal = Reach(0, bytes(batch.task.count), jammed=True)
+            self.walks.reached(batch, refusal if code == codes.OVERLOADED else None)
         elif batch in batch.task.batches:
             task = batch.task
             if code == codes.OVERLOADED or (code == codes.DEADLINE and task.offload):
@@ -304,6 +305,8 @@ class Transfers:
         ]
         if step is CLAIM:
             self.claims.line_up(batches)
+            if len(groups) > 1:
+                self.nodes.dial_ahead(groups)
         else:
             for batch in batches:
                 self._submit(batch)

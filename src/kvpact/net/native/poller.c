@@ -8,7 +8,7 @@
 #include <sys/epoll.h>
 #include <time.h>
 
-#define MAX_EVENTS 256 /* in one turn; epoll gives the others first in the next */
+#define MAX_EVENTS 256 /* as in loop.py */
 #define MAX_WAIT_S 3600.0
 
 typedef struct {
@@ -73,7 +73,7 @@ static PyObject *run_once(Poller *poller, PyObject *argument) {
     if (poller->timer_s <= now
         && call_failed(PyObject_CallMethod((PyObject *)poller, "_run_timers", NULL)))
         return NULL;
-    return PyBool_FromLong(count);
+    return PyLong_FromLong(count);
 }
 
 static PyObject *flush(Poller *poller, PyObject *unused) {

@@ -16,7 +16,7 @@ SHARERS = 2  # other nodes fill the same queue, so each aims at one that is so m
 PASSED = 0.5  # of a turn's time; if one that was granted so much later came first, it was passed
 OFTEN = 0.5  # of a replica's turns; fewer are passed if a rank is late, or a small turn slips by
 UNEVEN_S = 4 * LINK_MEMORY_S  # replicas must share the link so long with no such sign, to be even
-MAX_REPLICAS = 1024  # whose links are remembered
+MAX_REPLICAS = 4096  # whose links are remembered: twice the largest fleet
 
 
 class ReplicaLink:

@@ -15,7 +15,8 @@ from kvpact.node.serve.context import Attempt, Context, Waiter
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, Answer, Echo, Job, Shed
 from kvpact.timing import LONGEST_WAIT_S, VERDICT_WAIT_S
 
-MAX_WAITERS = 8192  # on a node, which tries them all at every tick; each holds up to 32 KiB
+# One for each rank of the largest fleet. All are tried at every tick, and each holds up to 32 KiB.
+MAX_WAITERS = 16_384
 MAX_UNCOUNTED_BYTES = 256 << 10  # copies count as backlog only once they are flushed
 
 _encode = msgpack.Encoder().encode

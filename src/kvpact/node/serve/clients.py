@@ -16,6 +16,7 @@ from kvpact.timing import IDLE_LINK_S
 MAX_CLIENTS = 1 << 16
 OWN_DESCRIPTORS = 32  # and a quarter of all are for callers that have yet to prove the secret
 MAX_BACKLOG_BYTES = 256 << 20
+CHECKS_A_TICK = 128  # which take about half a millisecond
 
 log = logging.getLogger(__name__)
 
@@ -45,6 +46,7 @@ class Clients:
         self._backlog_bytes = 0  # their sum, which may count answers that have left since
         self._silent: OrderedDict[Client, None] = OrderedDict()  # those that may not have asked
         self._crowded = False
+        self._unchecked: list[Client] = []
         self._callers: dict[Client, bytes] = {}
         self._numbers: dict[bytes, dict[Client, int]] = {}  # of each caller's links
         self.older_count = 0  # links of executors of an earlier release
@@ -99,6 +101,17 @@ class Clients:
             del self._numbers[caller][client]
             if not self._numbers[caller]:
                 del self._numbers[caller]
+
+    def begin_checks(self) -> None:
+        """Of every client's progress, unless the last round is still going on."""
+        # An OrderedDict's own iterator would look up each key.
+        self._unchecked = self._unchecked or list(dict.keys(self._backlogs))
+
+    def check_some(self, now: float) -> None:
+        some, self._unchecked[:CHECKS_A_TICK] = self._unchecked[:CHECKS_A_TICK], []
+        for client in some:
+            if not client.link.closed:
+                client.check_progress(now)
 
     def note_use(self, client: Client) -> None:
         """Unlike `charge`, this closes no link, so it is safe in the middle of a request."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from math import inf
 from typing import Protocol
 
 from msgspec import msgpack
@@ -64,6 +65,8 @@ class Context:
         self.abstained = False  # a rank has, in this turn
         self.stopping = False  # so it takes no more writes
         self._round_s = self._spoke_s = -1.0  # see `keep_talking`
+        self.is_behind = False  # with its requests, and so it turns walks away
+        self._unread_s = inf  # since when every turn has left some links unread
 
     @property
     def map_version(self) -> int:
@@ -74,6 +77,12 @@ class Context:
         down they may be the only queue, so the time that they are taking counts too."""
         now = self.loop.now
         return max(self.inbound.wait_for_s(tenant), now - min(self.slow_puts.values(), default=now))
+
+    def has_read(self, everything: bool) -> None:
+        """Call it after each batch of input. Requests on links that a turn has not got to wait in
+        the kernel, unseen, and their callers would soon take the node for silent."""
+        self._unread_s = inf if everything else min(self._unread_s, self.loop.now)
+        self.is_behind = self.loop.now - self._unread_s > OVERDUE_S
 
     def keep_talking(self) -> None:
         """Call it between requests. The loop reads all links before it answers on any, which takes

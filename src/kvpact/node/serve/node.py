@@ -155,6 +155,7 @@ class Node:
             self.trials.tick()
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
+            context.clients.check_some(now)
         has_room = not inbound.jobs or self.index.prepare(self._coming_bytes())
         sleep_s = min(sleep_s, inbound.advance(now) if has_room else 0, outbound.advance(now))
         sleep_s = min(sleep_s, self.copying.copier.advance(now))
@@ -273,5 +274,4 @@ class Node:
         self._swept_s = now
         self.trials.sweep()
         self.index.expire(now)
-        for client in list(self.context.clients):
-            client.check_progress(now)
+        self.context.clients.begin_checks()

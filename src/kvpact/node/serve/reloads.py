@@ -93,6 +93,11 @@ class Reloads:
         """It is answered at once. Only the walker can tell whether a PENDING block is worth waiting
         for, since another node may know that its offload is far from its verdict."""
         node, index = self._node, self._index
+        if node.is_behind:  # each walk that is turned away spares the node a reload too
+            index.stats.shed_walks += 1
+            nothing = bytes(len(walk.blocks) // ID_BYTES)
+            refusal = Reach(walk.id, nothing, map_version=node.map_version, jammed=True)
+            return self._channel.send(refusal)
         node.outbound.give_way(node.loop.now)
         blocks, order = unpack_ids(walk.blocks), index.order
         if len(walk.successors) != SUCCESSOR_BYTES * len(blocks):
