@@ -178,7 +178,7 @@ class Calls:
                 self._closed.popitem(last=False)
         if operation in self._handles:
             agreed = entry.codes, index, entry.plan, entry.digest, entry.stamps, entry.visit
-            self._decide(Decided(self._close(operation), *agreed))
+            self._decide(Decided(self._close(operation), *agreed, entry.details))
 
     def report(self, epoch: int, accepted: int, applied: int) -> Report:
         floors = self._seen[:]

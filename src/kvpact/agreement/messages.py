@@ -59,6 +59,7 @@ class Vote(Plain):
     # For each of its ranks that has a twin: the shard, and the checksums of the slices to offload.
     checksums: tuple[tuple[int, bytes], ...] = ()
     draw: Draw = 0  # of a match: this rank's part in `Entry.visit`
+    details: bytes = b""  # see `protocol/details.py`. A match has one for each block too
 
 
 class Entry(Plain):
@@ -68,6 +69,7 @@ class Entry(Plain):
     digest: bytes = b""  # of the no vote that ended it, whose reason is true only of that call
     stamps: bytes = b""  # the write that each positive code speaks of
     visit: Draw = 0  # that a match's keys name (see `client/generations.py`)
+    details: bytes = b""
 
     def without_blocks(self) -> "Entry":
         """A failure, as it is remembered."""
@@ -238,6 +240,7 @@ class Decided(Plain):
     digest: bytes = b""  # as in `Entry`
     stamps: bytes = b""  # likewise
     visit: int = 0  # likewise
+    details: bytes = b""  # likewise
 
 
 class Learned(Plain):

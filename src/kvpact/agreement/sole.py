@@ -25,7 +25,8 @@ class SoleCalls(Calls):
         if self._open.pop(handle, False):
             verdict, stamps = combine([vote])
             index = next(self._numbers)
-            self._events.append(Decided(handle, verdict, index, vote.plan, b"", stamps, vote.draw))
+            agreed = verdict, index, vote.plan, b"", stamps, vote.draw, vote.details
+            self._events.append(Decided(handle, *agreed))
 
     def cancel(self, handle: int, code: int) -> None:
         if self._open.pop(handle, False):

@@ -5,7 +5,7 @@ entry an operation can get is its first.
 """
 
 from collections import deque
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from functools import reduce
 from operator import gt, xor
 
@@ -41,6 +41,18 @@ def combine(votes: list[Vote]) -> tuple[bytes, bytes]:
     for lists in by_shard.values():
         verdict = _require_equal(verdict, lists)
     return verdict, stamps
+
+
+def combine_details(verdict: bytes, votes: Iterable[Vote]) -> bytes:
+    """Each is a node's word, so one member is enough. But only one whose code has become the
+    verdict speaks of the agreed write."""
+    told = [vote for vote in votes if vote.details]
+    if len(told) < 2 and all(vote.codes == verdict for vote in told):
+        return told[0].details if told else b""
+    return b"".join(
+        max([b"\0", *[vote.details[at : at + 1] for vote in told if vote.codes[at] == code]])
+        for at, code in enumerate(verdict)
+    )
 
 
 def _name_writes(verdict: bytes, votes: list[Vote]) -> tuple[bytes, bytes]:
@@ -129,8 +141,9 @@ class Tally:
         if not codes.any_yes(verdict):
             return Entry(operation, verdict)
         plan = max(v.plan for v in votes.values())
+        details = combine_details(verdict, votes.values())
         visit = reduce(xor, [v.draw for v in votes.values()]) if plan else 0
-        return Entry(operation, verdict, plan, stamps=stamps, visit=visit)
+        return Entry(operation, verdict, plan, stamps=stamps, visit=visit, details=details)
 
     def close_hopeless(self, now: float) -> list[Entry]:
         """Fail what a member has skipped or is late for. One at work may take its time."""

@@ -453,7 +453,7 @@ class OpenCalls:
 
     def _on_result(self, result: Result) -> None:
         if isinstance(result, Done):
-            self._decide(result.handle, result.codes, result.plan, result.stamps)
+            self._decide(result.handle, result.codes, result.plan, result.stamps, result.details)
         else:
             self._recovering = result
 
@@ -466,7 +466,12 @@ class OpenCalls:
             self._decide(submission._handle, codes.whole(recovered.code))
 
     def _decide(
-        self, handle: int, verdict: bytes, plan: Plan | None = None, stamps: bytes = b""
+        self,
+        handle: int,
+        verdict: bytes,
+        plan: Plan | None = None,
+        stamps: bytes = b"",
+        details: bytes = b"",
     ) -> None:
         submission = self.undecided.get(handle)
         if submission is None:
@@ -482,7 +487,7 @@ class OpenCalls:
             submission._retry_after_s = self._retry_after_s(Pressure.OVERLOADED)
         if codes.RETIRED in verdict:
             self.words[GENERATION_RETIRED] = 1
-        submission._stamps = stamps
+        submission._stamps, submission._details = stamps, details
         submission._codes = verdict if len(verdict) == count else verdict[:1] * count
         self._make_ready(submission)
 

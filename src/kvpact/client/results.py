@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import StrEnum, auto
 from functools import lru_cache
+from operator import and_
 from typing import NoReturn, Protocol
 
 from kvpact.client._pack import make_keys
@@ -11,7 +12,7 @@ from kvpact.client.arguments import checked_hashes, placed_keys
 from kvpact.keys.chains import Cursor, Piece, Plan
 from kvpact.keys.forms import NO_ORIGIN, OF_PLAIN, header, origin_of
 from kvpact.keys.identity import tenant_id
-from kvpact.protocol import codes
+from kvpact.protocol import codes, details
 from kvpact.protocol.terms import Terms
 
 
@@ -47,7 +48,7 @@ class PerBlock(tuple[bool, ...]):
     __slots__ = ()
 
     def __bool__(self) -> NoReturn:
-        raise TypeError("ok has one boolean for each block; use all(ok), any(ok) or ok[i]")
+        raise TypeError("this has one boolean for each block; use all(ok), any(ok) or ok[i]")
 
 
 class Reason(StrEnum):
@@ -235,6 +236,12 @@ class Completion:
         return _ok(self._codes)
 
     @property
+    def retained(self) -> PerBlock:
+        """For each block, whether its node has promised to keep it for this call's `retain_s`."""
+        said = self.submission._details.ljust(len(self._codes), b"\0")
+        return PerBlock(map(and_, self.ok, map(details.RETAINED.__eq__, said)))
+
+    @property
     def reasons(self) -> tuple[Reason | None, ...]:
         return tuple(map(REASONS.get, self._codes))
 
@@ -277,6 +284,7 @@ class Submission:
         "_calls",
         "_cancelled",
         "_codes",
+        "_details",
         "_handed_out",
         "_handle",
         "_keys",
@@ -321,6 +329,7 @@ class Submission:
         self._packed_slots = b""
         self._codes = b""  # one a block, once there is a verdict
         self._stamps = b""  # of the write that each positive code speaks of
+        self._details = b""
         self._after: Cursor | None = None  # the end of the chain that a match continues
         self._plan: Plan | None = None
         self._retry_after_s = 0.0

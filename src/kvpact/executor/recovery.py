@@ -24,18 +24,24 @@ class Recovery:
         self._in_doubt = {each.operation: handle for handle, each in inherited if not each.codes}
 
     def learn(
-        self, operation: tuple[int, int], verdict: bytes, plan: Plan | None, stamps: bytes
+        self,
+        operation: tuple[int, int],
+        verdict: bytes,
+        plan: Plan | None,
+        stamps: bytes,
+        details: bytes = b"",
     ) -> None:
         """From the sealed log. `end` must follow."""
         if handle := self._in_doubt.pop(operation, None):
             outcome = self._outcomes.inherited[handle]
             outcome.codes, outcome.plan, outcome.stamps = verdict, plan, stamps
+            outcome.details = details
             self._outcomes.put(handle, outcome)
 
     def end(self, code: int) -> None:
         """The verdict of all that are still in doubt."""
         for operation in list(self._in_doubt):
-            self.learn(operation, codes.whole(code), None, b"")
+            self.learn(operation, codes.whole(code), None, b"", b"")
         self.pass_on()
 
     def pass_on(self) -> None:

@@ -88,13 +88,18 @@ class Schedulers:
             self.observers[index].done(result.handle)
 
     def deliver(
-        self, handles: Sequence[int], verdict: bytes, plan: Plan | None, stamps: bytes
+        self,
+        handles: Sequence[int],
+        verdict: bytes,
+        plan: Plan | None,
+        stamps: bytes,
+        details: bytes = b"",
     ) -> None:
         """Give each rank the same result, under its own handle."""
         if "reported" in crashpoints.armed and codes.any_yes(verdict):
-            self.write(0, Done(handles[0], verdict, plan, stamps))
+            self.write(0, Done(handles[0], verdict, plan, stamps, details))
             crashpoints.reach("reported")
-        records = map(_encode, map(Done, handles, repeat(verdict), repeat(plan), repeat(stamps)))
+        records = map(_encode, map(Done, handles, *map(repeat, (verdict, plan, stamps, details))))
         read_to = map(_results_read, self._words)
         ends = map(ring.write_record, self._results, self._written, records, read_to)
         self._written = list(filter(None, ends))

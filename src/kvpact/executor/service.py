@@ -335,7 +335,9 @@ class Service:
             case Learned():
                 entry = event.entry
                 plan = match_result(entry).plan if entry.plan else None
-                self._recovery.learn(entry.operation, entry.codes, plan, entry.stamps)
+                self._recovery.learn(
+                    entry.operation, entry.codes, plan, entry.stamps, entry.details
+                )
             case Joined():
                 self._join()
             case Frozen():

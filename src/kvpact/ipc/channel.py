@@ -38,8 +38,8 @@ RINGS_AT = sum(_PARTS)
 _REQUEST_BYTES_A_BLOCK = 128
 _MATCH_REQUEST_BYTES = 1200  # for the sixteen hashes that matches have for a block of the limit
 # Three kinds can each have a call open for every block of the limit, and crashes may repeat a
-# call's result. So can matches, whose plans and stamps take the rest.
-_RESULT_BYTES_A_BLOCK = 4 * 176 + 768
+# call's result. So can matches, whose plans, stamps and details take the rest.
+_RESULT_BYTES_A_BLOCK = 4 * 192 + 832
 _MIN_RESULT_BYTES = 128 * MAX_KEYS
 
 

@@ -34,6 +34,7 @@ class Outcome(Struct, array_like=True, gc=False):
     codes: bytes = b""  # the verdict, if it is known. This and the rest are as in `Done`
     plan: Plan | None = None
     stamps: bytes = b""
+    details: bytes = b""
 
 
 class Epoch(Struct, array_like=True):
@@ -84,7 +85,7 @@ class Outcomes:
         index, undecided = self.epoch.ranks.index(rank), codes.whole(codes.UNDECIDED)
         calls = [call for call in self.inherited.values() if call.handles and call.handles[index]]
         results: list[Result] = [
-            Done(call.handles[index], call.codes or undecided, call.plan, call.stamps)
+            Done(call.handles[index], call.codes or undecided, call.plan, call.stamps, call.details)
             for call in calls
             if call.codes or final
         ]

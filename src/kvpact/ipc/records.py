@@ -75,6 +75,7 @@ class Done(RingRecord, tag=10):
     codes: bytes  # one a block, or one negative code for all
     plan: Plan | None = None  # of a match, which then has one positive code
     stamps: bytes = b""  # array("Q"): the agreed write of each block whose code is positive
+    details: bytes = b""  # see `protocol/details.py`
 
 
 class Recovered(RingRecord, tag=13):

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from kvpact.keys.identity import MAX_TENANT_CHARS, TENANT_BYTES
+from kvpact.protocol.keeping import Amendment
 from kvpact.protocol.revocations import MAX_ERA
 from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
 
@@ -33,6 +34,12 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     def __post_init__(self) -> None:
         if len(self.tenant) not in (0, TENANT_BYTES):
             raise ValueError(f"a tenant's id has {TENANT_BYTES} bytes")
+
+    @property
+    def amendment(self) -> Amendment | None:
+        """What they ask of a write that is stored already."""
+        has_times = self.retain_s or self.expire_s is not None
+        return Amendment(self.retain_s, self.expire_s) if has_times else None
 
     @property
     def least_level(self) -> int:

@@ -17,12 +17,14 @@ _ALLOWED = {
 
 
 def answer_fits(batch: Batch, answer: Answer) -> bool:
-    blocks = len(answer.codes)
+    blocks, allowed = len(answer.codes), _ALLOWED[batch.step]
+    if batch.step is LOOKUP and batch.task.terms and batch.task.terms.retain_s:
+        allowed += codes.whole(codes.RETAINED)
     return (
         answer.start >= 0
         and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)
         and (len(answer.stamps) == 8 * blocks or not (answer.stamps or codes.HIT in answer.codes))
-        and not answer.codes.strip(_ALLOWED[batch.step])
+        and not answer.codes.strip(allowed)
     )
 
 

@@ -52,7 +52,8 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
     if batch.step is WALK:
         return Walk(request_id, blocks, task.chain, task.terms)
     if task.offload is None:
-        return Lookup(request_id, blocks, task.progress.patient, _wanted(task, positions))
+        wanted, amendment = _wanted(task, positions), task.terms.amendment if task.terms else None
+        return Lookup(request_id, blocks, task.progress.patient, wanted, amendment)
     patience_s = max(task.progress.patient_until_s + OVERDUE_S - now, 0.0)
     where = task.offload, _packed(positions), blocks
     return Claim(request_id, *where, patience_s, _ticket(batch), task.chain, batch.beside_rivals)

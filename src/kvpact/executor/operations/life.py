@@ -5,6 +5,7 @@
 | WAITING | the loop; a repeat of its keys to be settled; | its I/O begins                    |
 |         | for an offload also its id, and any roll call |                                   |
 | WORKING | the nodes, and the checksums of shared slices | the executor has its vote         |
+|         | then any amendments (`amendments.py`)         |                                   |
 | VOTED   | its id, to send the vote; then the verdict;   | the result goes to the schedulers |
 |         | for `stored`, the nodes' word that they have  |                                   |
 |         | it too, unless they are away                  |                                   |
@@ -37,6 +38,7 @@ from kvpact import crashpoints
 from kvpact.agreement import messages
 from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
+from kvpact.backends.progress import Progress
 from kvpact.backends.slices import Slots
 from kvpact.backends.task import Task
 from kvpact.executor.gathering import Call
@@ -44,6 +46,7 @@ from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.waiting import Wait, Waits
 from kvpact.executor.matching.walk import Walk
+from kvpact.executor.operations.amendments import Amending, of_match, of_offload
 from kvpact.executor.operations.backlog import Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
@@ -102,8 +105,14 @@ class _Operation(Struct, gc=False):
     is_saved: bool = False  # among the outcomes
     delayed: bool = False  # the leader has been told that the vote waits for others
     cancelled: bool = False
+    is_due: bool = False  # some rank's deadline has come
     vote: Vote | None = None  # that waits for the id
     verdict: Decided | None = None
+    amending: Amending | None = None
+
+    @property
+    def last_task(self) -> Task | None:
+        return self.amending.task if self.amending else self.task
 
 
 class Operations:
@@ -360,6 +369,8 @@ class Operations:
         operation = self.open[task.handle]
         if operation.verdict:
             return self._finish(operation, operation.verdict)
+        if operation.amending:
+            return self._cast(operation, operation.amending.ended_vote())
         if task.stopped == codes.OVERLOADED or (task.offload and task.stopped == codes.DEADLINE):
             return self._cast(operation, Vote(_NO_ID, b"", codes.whole(task.stopped)))
         if task.handle in self._summing:
@@ -372,12 +383,31 @@ class Operations:
             vote.checksums = tuple(
                 (shard, self._tasks.comparable(sums, task)) for shard, sums in operation.sums
             )
-        self._cast(operation, vote)
+        if task.offload and task.terms and task.terms.amendment:
+            operation.amending = of_offload(task, vote, self._progress_of(operation))
+        self._amend_and_cast(operation, vote, task.stopped)
 
     def _walked(self, operation: _Operation, result: MatchResult) -> None:
         del self._walks[operation.handle]
         crashpoints.reach("transferred")
-        self._cast(operation, Vote(operation.id, operation.digest, _YES, plan=_encode(result)))
+        vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
+        if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
+            found = result.plan, self._tasks.chain(call)[1], self._transfers.walks.identity
+            progress = self._progress_of(operation)
+            operation.amending = of_match(operation.handle, call.terms, *found, vote, progress)
+        self._amend_and_cast(operation, vote, 0)
+
+    def _progress_of(self, operation: _Operation) -> Progress:
+        return Progress(self._loop.now, operation.deadline_s)
+
+    def _amend_and_cast(self, operation: _Operation, vote: Vote, stopped: int) -> None:
+        if not (amending := operation.amending):
+            self._cast(operation, vote)
+        elif stopped or operation.is_due:
+            amending.task.codes[:] = codes.whole(stopped or codes.DEADLINE) * amending.task.count
+            self._cast(operation, amending.ended_vote())
+        else:
+            self._transfers.start(amending.task)
 
     def _cast(self, operation: _Operation, vote: Vote) -> None:
         operation.stage, operation.vote, vote.operation = VOTED, None, operation.id
@@ -416,6 +446,7 @@ class Operations:
             self._backlog.remove(handle)
             self._begin(handle)  # for the sake of its keys
         if not self.stop_waiting_for_nodes(handle) and (operation := self.open.get(handle)):
+            operation.is_due = True
             self._give_up(operation, codes.DEADLINE)
 
     def _set_deadline(self, operation: _Operation, deadline_s: float) -> None:
@@ -444,8 +475,8 @@ class Operations:
             if operation.handle not in self.open or now - moved_s <= NODE_SILENCE_S:
                 continue
             if operation.stage is WORKING:
-                if now - moved_s > self._transfers.longest_still_s(operation.task):
-                    self._give_up(operation, self._transfers.why_still(operation.task))
+                if now - moved_s > self._transfers.longest_still_s(operation.last_task):
+                    self._give_up(operation, self._transfers.why_still(operation.last_task))
             elif operation.handle in self._backlog.waiting:
                 if now - moved_s > STILL_S and self.welcome.turns_away:  # one burst may take longer
                     self._give_up(operation, codes.OVERLOADED)
@@ -462,7 +493,7 @@ class Operations:
     def _moved_s(self, operation: _Operation) -> float:
         if walk := self._walks.get(operation.handle):
             return max(operation.moved_s, walk.moved_s())
-        if (task := operation.task) is None:
+        if (task := operation.last_task) is None:
             return operation.moved_s
         return max(operation.moved_s, self._transfers.moved_s(task))
 
@@ -477,7 +508,7 @@ class Operations:
             self._member.cancel(operation.handle, code)
         if walk := self._walks.get(operation.handle):
             walk.stop(code)
-        elif task and task.batches:
+        elif (task := operation.last_task) and task.batches:
             self._transfers.stop(task, code)
 
     # From the verdict to the result.
@@ -495,8 +526,8 @@ class Operations:
             self._backlog.remove(verdict.handle)
         if walk := self._walks.pop(verdict.handle, None):
             walk.abandon()
-        if operation.task and operation.task.batches:
-            self._transfers.stop(operation.task, max(verdict.codes))
+        if (task := operation.last_task) and task.batches:
+            self._transfers.stop(task, max(verdict.codes))
         else:
             self._finish(operation, verdict)
 
@@ -507,7 +538,14 @@ class Operations:
         result = match_result(verdict) if verdict.plan else None
         plan, is_yes = result.plan if result else None, codes.any_yes(verdict.codes)
         if is_yes or verdict.codes[0] == codes.UNDECIDED:
-            outcome = Outcome(operation.id, operation.handles, verdict.codes, plan, verdict.stamps)
+            outcome = Outcome(
+                operation.id,
+                operation.handles,
+                verdict.codes,
+                plan,
+                verdict.stamps,
+                verdict.details,
+            )
             self._save(operation, outcome)
             if is_yes and operation.handles:
                 crashpoints.reach("committed")
@@ -561,7 +599,7 @@ class Operations:
         if not self.open:
             self._deadlines.clear()
         if operation.handles:
-            self._deliver(operation.handles, verdict.codes, plan, verdict.stamps)
+            self._deliver(operation.handles, verdict.codes, plan, verdict.stamps, verdict.details)
         if operation.is_saved:
             self._outcomes.remove(operation.handle)
         if operation.task and operation.task.offload:

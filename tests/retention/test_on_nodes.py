@@ -1,0 +1,99 @@
+"""`retain_s` and `expire_s` through the API, on real nodes."""
+
+import os
+import signal
+
+import pytest
+from cluster import eventually, together_and_apart
+from disk.nodes import disk_flags, quiet_folder
+from durable import restart
+from retention.prompts import Prompt, flood, replica_of, run
+
+from kvpact import Verdict
+
+
+@together_and_apart
+def test_53_retained_prompts_outlast_four_turnovers(cluster):
+    nodes = [cluster.node("4MiB") for _ in range(3)]
+    replica = replica_of(cluster)
+    kept, others = [Prompt(replica, 2, retain_s=300) for _ in range(53)], Prompt(replica)
+    assert all(all(prompt.stored.retained) for prompt in kept) and not any(others.stored.retained)
+    flood(replica, 48)
+    assert [prompt.hits() for prompt in kept] == [2] * 53 and others.hits() == 0
+    assert sum(node.stats().retained_bytes for node in nodes) == 53 * 2 * (16 << 10)
+
+
+@together_and_apart
+def test_a_match_or_an_offload_that_hits_retains_the_block_and_a_read_does_not(cluster):
+    cluster.node("2MiB")
+    matched, offered, read = (Prompt(replica) for replica in [replica_of(cluster)] * 3)
+    longer = run(matched.replica, "match", [*matched.hashes, b"new"], retain_s=300)
+    assert tuple(longer.retained) == (True,) * 4 + (False,)
+    again = offered.offload(retain_s=300)
+    assert set(again.verdicts) == {Verdict.HIT} and all(again.retained)
+    assert read.hits() == 4 and not any(matched.match().retained)
+    for _ in range(160):  # read more often than they were, so that only retention saves them
+        assert (other := Prompt(read.replica)).hits() == other.hits() == 4
+    assert (matched.hits(), offered.hits(), read.hits()) == (4, 4, 0)
+
+
+def test_without_room_a_block_is_stored_and_not_retained_until_others_have_lapsed(cluster):
+    node, replica = cluster.node("2MiB"), replica_of(cluster)
+    assert tuple(Prompt(replica, 64, retain_s=1).stored.retained) == (True,) * 48 + (False,) * 16
+    assert node.stats().retentions_refused == 16
+    eventually(lambda: not node.stats().retained_bytes)
+    assert all(Prompt(replica, 48, retain_s=300).stored.retained)
+    assert not any(Prompt(replica, retain_s=300).stored.retained)
+    assert all(Prompt(replica, retain_s=300, tenant="another").stored.retained)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kept_in", ["directory", "drive"])
+def test_the_terms_outlast_a_restart(cluster, kept_in):
+    folder = quiet_folder(cluster)
+    flags = (
+        ["--data-dir", folder] if kept_in == "directory" else disk_flags(folder, capacity="8MiB")
+    )
+    node, replica = cluster.node("2MiB", *flags), replica_of(cluster)
+    eventually(lambda: node.stats().drives_well == node.stats().drives)
+    kept, renewed, shortened = Prompt(replica, retain_s=300), Prompt(replica), Prompt(replica)
+    expiring, lasting = Prompt(replica, expire_s=3), Prompt(replica, expire_s=300)
+    assert all(renewed.match(retain_s=300).retained) and all(shortened.offload(expire_s=3).ok)
+    if kept_in == "drive":
+        eventually(lambda: not node.stats().retained_bytes)
+    restart(node)
+    shortened.wait_out(3)
+    assert (expiring.hits(), shortened.hits(), lasting.hits()) == (0, 0, 4)
+    flood(replica, 8)
+    while kept_in == "drive" and node.stats().disk_bytes_written < 24 << 20:
+        flood(replica, 1)
+    assert (kept.hits(), renewed.hits()) == (4, 4)
+
+
+@pytest.mark.slow
+@together_and_apart
+def test_the_earlier_expiry_holds_and_the_block_can_then_be_stored_anew(cluster):
+    replica = replica_of(cluster)
+    early, late = Prompt(replica, expire_s=2, retain_s=300), Prompt(replica, expire_s=300)
+    assert set(early.offload(expire_s=300).verdicts) == {Verdict.HIT}
+    assert set(late.offload(expire_s=200).verdicts) == {Verdict.HIT} and late.hits() == 4
+    assert set(late.offload(expire_s=2).verdicts) == {Verdict.HIT}
+    late.wait_out(2)
+    assert (early.hits(), late.hits()) == (0, 0)
+    assert set(late.offload().verdicts) == {Verdict.STORED} and late.match().leading_hits == 4
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("machines", "point"), [(1, "committed"), (3, "accepted")])
+def test_all_ranks_hear_of_the_retention_though_an_executor_dies(
+    cluster, tmp_path, monkeypatch, machines, point
+):
+    """Its successor finds the verdict in shared memory, or else in the sealed log."""
+    monkeypatch.setenv("KVPACT_CRASH_DIR", str(tmp_path))
+    replica = cluster.replica(3, machines=machines)
+    pid, numbers = replica.ranks[2].stats().executor_pid, iter(range(100))
+    (tmp_path / str(pid)).write_text(point)
+    os.kill(pid, signal.SIGUSR1)
+    while replica.ranks[2].stats().executor_pid == pid:
+        done = run(replica, "offload", [b"%d" % next(numbers)], [0], if_absent=True, retain_s=300)
+        assert tuple(done.retained) == tuple(done.ok)
