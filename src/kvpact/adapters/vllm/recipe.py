@@ -30,4 +30,5 @@ class ServerRecipe:
             self._published = identity, fingerprint
             if identity and fingerprint:
                 root = kv_cache_utils.NONE_HASH.hex()  # which vLLM sets after making its scheduler
-                self._publisher.publish(self._recipe(identity, fingerprint.hex(), root=root))
+                recipe = self._recipe(identity=identity, weights=fingerprint.hex(), root=root)
+                self._publisher.publish(recipe)

@@ -1,0 +1,147 @@
+"""Nodes and replicas of the previous release and of this one, together and under load."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from cluster import Cluster, eventually
+
+from benchmarks.upgrade.rig import NEW, OLD, Fleet
+from kvpact import Reason, Verdict
+from kvpact.protocol.version import RELEASE
+
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(not os.path.exists(OLD), reason="run scripts/install-previous first"),
+]
+in_both = pytest.mark.parametrize("in_etcd", [False, pytest.param(True, marks=pytest.mark.etcd)])
+BINDING_TERMS = [{"tenant": "acme"}, {"expire_s": 600}, {"copies": 2}]
+
+
+class MixedCluster(Fleet, Cluster):
+    together = True
+
+
+@pytest.fixture
+def fleet():
+    with MixedCluster() as fleet:
+        yield fleet
+
+
+def assert_sound(*replicas):
+    for counts in (chats.counts() for chats in replicas):
+        assert counts["hit"] and not (counts["wrong"] or counts["lost"] or counts["disagreed"])
+
+
+def assert_shares_the_chats(fleet, python, seed):
+    """Another replica has served them, so even their first turns hit."""
+    chats = fleet.chats(python, seed)
+    chats.serve(30)
+    counts = chats.counts()
+    chats.close()
+    assert counts["hit"] > 0.9 * counts["wanted"] and not counts["wrong"]
+
+
+@in_both
+@pytest.mark.cores(2)
+def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch):
+    if in_etcd:
+        monkeypatch.setenv("KVPACT_SECRET", "the same for both releases")
+    fleet.found(4, in_etcd, disks=True)
+    old, new = replicas = fleet.chats(OLD, "old"), fleet.chats(NEW, "new")
+    for chats in replicas:
+        chats.serve(100)
+    for node in fleet.nodes:
+        refused = fleet.command("upgrade")
+        assert refused.returncode == 2 and "still runs 0.9" in refused.stderr
+        fleet.restart(node, NEW)
+        for chats in replicas:
+            chats.serve(30)
+        eventually(lambda node=node: node.stats().hits and node.stats().published, 30)
+    assert fleet.command("upgrade").returncode == 0
+    for chats in replicas:
+        chats.serve(50)
+    assert_sound(old, new)
+    assert_shares_the_chats(fleet, NEW, "old")
+    assert_shares_the_chats(fleet, OLD, "new")
+
+
+@in_both
+def test_a_node_can_go_back_until_the_upgrade_is_finished(fleet, in_etcd):
+    fleet.found(2, in_etcd, disks=True)
+    for node in fleet.nodes:
+        fleet.restart(node, NEW)
+    replica, keys = fleet.replica(2), [b"%d" % n for n in range(16)]
+    for slot in range(16):
+        replica.fill(slot, slot)
+    done = replica.run("offload", keys, range(16), retain_s=600)
+    assert all(done.ok) and not any(done.retained)
+    eventually(lambda: sum(node.stats().disk_blocks for node in fleet.nodes) == 16)
+    assert "the upgrade is not finished" in fleet.command("status").stdout
+
+    for node in fleet.nodes:
+        fleet.restart(node, OLD)
+    eventually(lambda: sum(node.stats().disk_blocks for node in fleet.nodes) == 16)
+    assert sum(node.stats().blocks for node in fleet.nodes) == 16
+    reader = fleet.replica(2)
+    assert all(reader.run("reload", done.exact_keys, range(16)).ok)
+    assert all(reader.holds(slot, slot) for slot in range(16))
+
+
+@in_both
+def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in_etcd):
+    fleet.found(2, in_etcd)
+    fleet.restart(fleet.nodes[0], NEW)
+    replica = fleet.replica(2, 32)
+
+    def offload(terms):
+        keys = [f"{terms} {n}".encode() for n in range(32)]
+        return replica.run("offload", keys, range(32), if_absent=True, **terms)
+
+    for terms in BINDING_TERMS:
+        assert set(offload(terms).reasons) == {Reason.UNSUPPORTED}
+    assert not any(node.stats().blocks or node.stats().staged_writes for node in fleet.nodes)
+    status = json.loads(fleet.command("status", "--json").stdout)
+    assert {node["release"] for node in status["nodes"]} == {"0.9", RELEASE}
+    assert "releases differ" in fleet.command("status").stdout
+
+    fleet.restart(fleet.nodes[1], NEW)
+    assert fleet.command("upgrade").returncode == 0
+    for terms in BINDING_TERMS:  # on a link that has been open all along, too
+        eventually(lambda terms=terms: all(offload(terms).ok), 30)
+    assert "not finished" not in fleet.command("status").stdout
+
+    (node := fleet.nodes[0]).kill()
+    back = subprocess.run([OLD, *node.command[1:]], capture_output=True, text=True, timeout=60)
+    assert back.returncode == 2 and "data format version 8" in back.stderr
+    node.start()
+    eventually(lambda: set(offload({"tenant": "acme"}).verdicts) == {Verdict.HIT}, 30)
+    assert not node.stats().published
+
+
+def test_status_counts_the_links_of_older_replicas(fleet):
+    node = fleet.node()
+    fleet.replica(2)
+    assert "earlier release" not in fleet.command("status").stdout
+    (old := fleet.chats(OLD, "old")).serve(1)
+    assert "replicas of an earlier release have 1 links" in fleet.command("status").stdout
+    old.close()
+    eventually(lambda: not node.stats().older_links)
+
+
+@pytest.mark.etcd
+@pytest.mark.cores(2)
+def test_blocks_are_handed_between_releases_both_ways(fleet):
+    fleet.found(2, in_etcd=True)
+    replicas = fleet.chats(OLD, "old"), fleet.chats(NEW, "new")
+    for chats in replicas:
+        chats.serve(100)
+    joiner = fleet.node("256MiB", "--data-dir", fleet.root / "joiner")
+    fleet.etcd.wait_formed(3, fleet.nodes)
+    eventually(lambda: joiner.stats().blocks > joiner.stats().published, 30)
+    assert joiner.stats().level_in_force < joiner.stats().level
+    assert fleet.command("drain", joiner.address).returncode == 0
+    joiner.process.wait(60)
+    assert_sound(*replicas)
+    assert_shares_the_chats(fleet, NEW, "old")
