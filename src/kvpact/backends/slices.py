@@ -13,15 +13,38 @@ from kvpact.memory import Region
 from kvpact.net.transfer import Binding, Payload, Regions, pack_spans
 from kvpact.protocol.messages import Part
 
+Span = tuple[int, int, int]
+
+
+def cut(spans: Sequence[Span], count: int) -> tuple[list[Span], list[Span]]:
+    """The spans of a slice's first `count` bytes, and those of the rest."""
+    front, back = [], []
+    for at, length, step in spans:
+        taken = min(length, count)
+        count -= taken
+        if taken:
+            front.append((at, taken, step))
+        if taken < length:
+            back.append((at + taken, length - taken, step))
+    return front, back
+
 
 class Slots:
     """One rank's memory, in equal slots."""
 
-    def __init__(self, region: Region, spans: Sequence[tuple[int, int, int]]) -> None:
+    def __init__(self, region: Region, spans: Sequence[Span]) -> None:
         self.region = region
         self.spans = spans
         self.slice_bytes = sum(length for _, length, _ in spans)
         self.packed_spans = pack_spans(spans)
+
+    def by_shard(self, count: int) -> "list[Slots]":
+        """The same memory as so many pools, each with an equal part of every slot."""
+        pools, rest = [], self.spans
+        for _ in range(count):
+            own, rest = cut(rest, self.slice_bytes // count)
+            pools.append(Slots(self.region, own))
+        return pools
 
     def payload(self, slots: Sequence[int], sums: "array[int]") -> Payload:
         return Payload(self.region, (self.packed_spans, slots), self.slice_bytes, sums, True)

@@ -62,10 +62,11 @@ from kvpact.keys.chains import Cursor
 from kvpact.keys.forms import NO_ORIGIN
 from kvpact.keys.identity import ID_BYTES, Namespace
 from kvpact.keys.layout_parts import pack
+from kvpact.keys.shards import checked_holding
 from kvpact.net.address import parse_addresses, resolve_secret
 from kvpact.net.compression import compression_mode
 from kvpact.protocol.terms import Terms
-from kvpact.sizes import MAX_KEYS, MAX_RANKS
+from kvpact.sizes import MAX_KEYS
 from kvpact.store_option.locator import normalize_store
 from kvpact.timing import GOSSIP_S, OPENING_S, PEER_TIMEOUT_S, SUSPECT_S, VERDICT_S
 
@@ -92,7 +93,8 @@ class Executor:
     Give either `ranks`, where each rank of the replica listens, or `exchange`, which gets this
     rank's address and returns every rank's. `generation` names the weights. A lone rank may give
     None, for a fresh private name. Ranks that give the same `shard` hold equal slices, of which one
-    copy is stored.
+    copy is stored. With `shards`, a slot is those shards in equal parts, and replicas that cover
+    the same shards share blocks with any number of ranks.
     `cpus` keeps the executor process on those cores. `metrics`, a port or HOST:PORT, is where that
     process serves Prometheus metrics. `encryption_keys`, by default KVPACT_ENCRYPTION_KEYS, has the
     slices encrypted before they leave the machine.
@@ -120,6 +122,7 @@ class Executor:
         secret: str | bytes | None = None,
         encryption_keys: str | Sequence[str] | None = None,
         shard: int | None = None,
+        shards: Iterable[int] | None = None,
         peer_timeout_s: float = PEER_TIMEOUT_S,
         max_queued_blocks: int | None = None,
         cpus: Iterable[int] | None = None,
@@ -134,8 +137,7 @@ class Executor:
         self._limit = checked_queue_limit(
             max(pool.slots, MAX_KEYS) if max_queued_blocks is None else max_queued_blocks
         )
-        if shard is not None and not 0 <= operator.index(shard) < MAX_RANKS:
-            raise ValueError(f"shard is 0 to {MAX_RANKS - 1}, not {shard}")
+        holding = checked_holding(rank, shard, shards, pool.slice_bytes)
         compression_mode()  # a mistake there is best raised in the process that the user started
         self.pool, self.rank, self.namespace = pool, operator.index(rank), namespace
         system = self._system
@@ -152,7 +154,7 @@ class Executor:
             spans=list(pool.spans),
             scheduler=int.from_bytes(system.random_bytes(7)),
             max_queued_blocks=self._limit,
-            shard=self.rank if shard is None else operator.index(shard),
+            holding=holding,
             layout_parts=b"" if self.rank else pack(namespace.layout_parts),
         )
         check_tags(config)

@@ -68,6 +68,7 @@ from kvpact.ipc.shared import CLOSED_RANKS, JOINED_NS, NAME, OWES_VERDICTS, Shar
 from kvpact.ipc.table import Table
 from kvpact.ipc.writes import Writes
 from kvpact.keys.identity import Shape, digest
+from kvpact.keys.shards import shards_in
 from kvpact.memory import Region
 from kvpact.net.links import Network, ProtocolError
 from kvpact.protocol import codes
@@ -117,9 +118,10 @@ class Service:
         is_heir = any(each.scheduler in last.schedulers for each in configs)
         saved = Table(shared.agreement), last.id if is_heir else 0
         self.member = Member(numbers, size, config.peer_timeout_s, network.rng, *saved)
-        pools = [Slots(rank.pool, rank.config.spans) for rank in ranks]
+        count = len(shards_in(config.holding))  # the same for all ranks of an executor
+        pools = [s for rank in ranks for s in Slots(rank.pool, rank.config.spans).by_shard(count)]
         self._own = Greeting(
-            [Served(each.rank, each.scheduler, each.shard, each.seat) for each in configs],
+            [Served(each.rank, each.scheduler, each.holding, each.seat) for each in configs],
             config.ranks,
             config.namespace,
             digest(config.store),
@@ -353,8 +355,8 @@ class Service:
         greetings = [self._greetings[peer] for peer in member.members]
         by_rank = {each.rank: (each, g.slice_bytes) for g in greetings for each in g.served}
         served, sizes = zip(*map(by_rank.__getitem__, range(member.size)), strict=True)
-        shards = [each.shard for each in served]
-        self.operations.join(layout := ShardLayout(member.ranks, shards, sizes))
+        holdings = [each.holding for each in served]
+        self.operations.join(layout := ShardLayout(member.ranks, holdings, sizes))
         self._shape = layout.shape
         self._recovery.end(codes.UNDECIDED)  # what is left is of ranks that have all gone
         self.schedulers.set(EPOCH, 0)

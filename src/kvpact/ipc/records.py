@@ -9,6 +9,7 @@ from xxhash import xxh3_128_digest
 from kvpact.keys.chains import Cursor, Plan
 from kvpact.keys.identity import Shape
 from kvpact.keys.keyring import Keyring
+from kvpact.keys.shards import Holding
 from kvpact.protocol.terms import Terms
 
 OFFLOAD, RELOAD, LOOKUP, MATCH = range(4)
@@ -108,7 +109,7 @@ class Config(Struct):
     spans: list[tuple[int, int, int]]
     scheduler: int  # a random name, new each time that the rank opens
     max_queued_blocks: int
-    shard: int
+    holding: Holding
     layout_parts: bytes = b""  # packed; only rank 0 tells the nodes
     seat: bytes = b""  # names its listening socket, which no two ranks can hold at once
     keyring: Keyring | None = None

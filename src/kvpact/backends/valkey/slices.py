@@ -13,7 +13,7 @@ from functools import partial
 from typing import NamedTuple, TypeVar
 
 from kvpact.backends.protection import judge_decrypted
-from kvpact.backends.slices import Pools, Slices
+from kvpact.backends.slices import Pools, Slices, Span, cut
 from kvpact.backends.valkey.stream import PIECE_BYTES, Buffer, Stream, command
 from kvpact.backends.valkey.tags import TAG_BYTES, Tags
 from kvpact.memory import Region
@@ -29,7 +29,6 @@ MAX_COMMAND_BYTES = 64 << 20  # of several slices; Valkey closes a connection at
 TRAILER = struct.Struct("<QQ")  # the stamp and the checksum
 LABEL = struct.Struct("<16sQB")  # what a tag is for: a block, a stamp and a shard
 
-Span = tuple[int, int, int]
 T = TypeVar("T")
 
 
@@ -263,16 +262,3 @@ def _fill(stream: Stream, loan: Loan, views: list[memoryview]) -> None:
             target = view[at : at + PIECE_BYTES]
             stream.read_into(piece := stream.room(len(target)))
             loan.copy(piece, target)
-
-
-def cut(spans: Sequence[Span], count: int) -> tuple[list[Span], list[Span]]:
-    """The spans of a slice's first `count` bytes, and those of the rest."""
-    front, back = [], []
-    for at, length, step in spans:
-        taken = min(length, count)
-        count -= taken
-        if taken:
-            front.append((at, taken, step))
-        if taken < length:
-            back.append((at + taken, length - taken, step))
-    return front, back

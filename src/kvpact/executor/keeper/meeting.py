@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec import msgpack
 
 from kvpact.ipc.records import Config
+from kvpact.keys.shards import shards_in
 from kvpact.net.address import split_address
 from kvpact.net.same_user import stand_in_user
 from kvpact.sizes import MAX_RANKS
@@ -40,9 +41,11 @@ def name_of(config: Config, listener: socket.socket) -> bytes | None:
         return None
     spaces = [Path("/proc/self/ns", kind) for kind in _NAMESPACES]
     code = os.stat(__file__)  # which differs for each installation, and after an upgrade
+    shards = len(shards_in(config.holding))
     equal = (
         (config.ranks, host, own_host, config.store, config.namespace, config.secret),
         config.keyring,
+        (shards, config.rank // (MAX_RANKS // shards)),  # a request names at most so many slices
         (float(config.peer_timeout_s), sum(size for *_, size in config.spans)),
         (os.geteuid(), [space.stat().st_ino for space in spaces if space.exists()]),
         (code.st_dev, code.st_ino, code.st_mtime_ns),

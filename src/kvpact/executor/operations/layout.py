@@ -3,49 +3,58 @@
 from collections.abc import Sequence
 
 from kvpact.keys.identity import Shape
+from kvpact.keys.shards import Holding, shards_in
 from kvpact.protocol.messages import Part
 
 
 class ShardLayout:
-    """A block has one slice for each shard. Usually every rank is a shard of its own."""
+    """A block has one slice for each shard. Usually every rank is a shard of its own.
+
+    The executor has a pool for each shard of each of its ranks. An *index* names one of those.
+    """
 
     def __init__(
-        self, ranks: Sequence[int], shards: Sequence[int], slice_sizes: Sequence[int]
+        self, ranks: Sequence[int], holdings: Sequence[Holding], slice_sizes: Sequence[int]
     ) -> None:
-        """`ranks` are the executor's own. `shards` and `slice_sizes` have one entry for each rank
+        """`ranks` are the executor's own. `holdings` and `slice_sizes` have one entry for each rank
         of the replica."""
-        names = sorted(set(shards))
+        held = [(rank, name) for rank, own in enumerate(holdings) for name in shards_in(own)]
+        names = sorted({name for _, name in held})
+        holders = [[rank for rank, own in held if own == name] for name in names]
         self.ranks = ranks
-        self.sizes = [slice_sizes[shards.index(name)] for name in names]  # one for each shard
-        self.shape = Shape(tuple(self.sizes), tuple(shards))
+        self.sizes = [slice_sizes[each[0]] for each in holders]  # one for each shard
+        # With `shard=`, blocks are shared only if each rank gives the same number.
+        by_rank = tuple(own for own in holdings if isinstance(own, int))
+        numbers = by_rank if len(by_rank) == len(holdings) else tuple(names)
+        self.shape = Shape(tuple(self.sizes), numbers)
         self.block_bytes = sum(self.sizes)
-        self.reloaded_bytes = sum(slice_sizes)  # of one block; twins each read their slice
-        self.shared = len(names) < len(shards)  # some ranks have *twins*, whose slices are equal
-        self._numbers = shards  # as the ranks gave them
-        self._shards = [names.index(shard) for shard in shards]
-        self._own = [self._shards[rank] for rank in ranks]
-        self._twins = [self._ranks_of(shard) for shard in self._own]  # each rank itself included
-        # Those of its ranks that have twins, anywhere: the index in `ranks`, and the shard.
-        self.twinned = [(at, own) for at, own in enumerate(self._own) if len(self._twins[at]) > 1]
-        self.indexes = tuple(range(len(ranks)))
+        # Of one block; twins each read their slice.
+        self.reloaded_bytes = sum(slice_sizes[rank] for rank, _ in held)
+        self.slot_bytes = max(len(shards_in(holdings[at])) * slice_sizes[at] for at, _ in held)
+        self.shared = len(names) < len(held)  # some ranks have *twins*, whose slices are equal
+        self._rank_count = len(holdings)
+        self._own = [(rank, names.index(name)) for rank, name in held if rank in ranks]
+        self._twins = [holders[shard] for _, shard in self._own]  # each rank itself included
+        self.indexes = tuple(range(len(self._own)))
+        # Those of its pools that have twins, anywhere: the index, and the shard.
+        self.twinned = [(at, self._own[at][1]) for at in self.indexes if len(self._twins[at]) > 1]
 
     def senders(self, draw: int) -> tuple[int, ...]:
-        """The indexes of those of its ranks that offload. `draw` picks one rank of each shard."""
+        """The indexes of the pools that it offloads from. `draw` picks one rank of each shard."""
         if not self.twinned:
             return self.indexes
         drawn = [twins[draw % len(twins)] for twins in self._twins]
-        return tuple(at for at in self.indexes if drawn[at] == self.ranks[at])
+        return tuple(at for at in self.indexes if drawn[at] == self._own[at][0])
 
     def part(self, indexes: Sequence[int]) -> Part:
-        """Of those of its ranks."""
-        shards = tuple(self._own[at] for at in indexes)
+        shards = tuple(self._own[at][1] for at in indexes)
         offsets = tuple(sum(self.sizes[:shard]) for shard in shards)
         return Part(shards, offsets, self.sizes[shards[0]])
 
-    def _ranks_of(self, shard: int) -> list[int]:
-        return [rank for rank, own in enumerate(self._shards) if own == shard]
-
     def __str__(self) -> str:
-        sizes = self.sizes if len(set(self.sizes)) > 1 else self.sizes[0]
-        text = f"{len(self._shards)} ranks, {len(self.sizes)} slices of {sizes} bytes"
-        return text if list(self._numbers) == self._shards else f"{text}, shards {self._numbers}"
+        sizes, numbers = (
+            self.sizes if len(set(self.sizes)) > 1 else self.sizes[0],
+            self.shape.shards,
+        )
+        text = f"{self._rank_count} ranks, {len(self.sizes)} slices of {sizes} bytes"
+        return text if max(numbers) < len(self.sizes) else f"{text}, shards {list(numbers)}"

@@ -90,8 +90,8 @@ class _Operation(Struct, gc=False):
 
     handle: int  # that of its first rank's call. The copier's are negative
     call: Submit | CopyStep
-    handles: Sequence[int]  # by rank, like `slots`. The copier's have neither
-    slots: Sequence[bytes]
+    handles: Sequence[int]  # by rank. The copier's have neither these nor slots
+    slots: Sequence[bytes]  # by pool
     digest: bytes  # of all that the ranks' calls must have in common
     epoch: int
     taken_s: float
@@ -171,10 +171,12 @@ class Operations:
         submit, handle = call.submit, call.handles[0]
         assert submit
         submit.draw = call.draw
-        operation = self._add(handle, submit, call.handles, call.slots, _digest(submit))
+        shards = len(self._pools) // len(call.slots)  # of each rank, each with a pool of its own
+        slots = call.slots if shards == 1 else [own for own in call.slots for _ in range(shards)]
+        operation = self._add(handle, submit, call.handles, slots, _digest(submit))
         if call.deadline_s < inf:
             self._set_deadline(operation, call.deadline_s)
-        moved_bytes = len(call.slots[0]) // 4 * self._pools[0].slice_bytes
+        moved_bytes = len(call.slots[0]) // 4 * shards * self._pools[0].slice_bytes
         self.longest_bytes = max(self.longest_bytes, moved_bytes)
         if submit.terms and submit.terms.wait_s:
             self._wait_ends_s[handle] = call.first_s + submit.terms.wait_s
@@ -289,7 +291,7 @@ class Operations:
             self._offload_if_ready(operation)
 
     def _sum(self, operation: _Operation, twinned: Sequence[tuple[int, int]]) -> None:
-        """Begin on the checksums of those ranks, each given by its index and its shard."""
+        """Begin on the checksums of those pools, each given by its index and its shard."""
         call, steps = operation.call, []
         operation.sums = [(shard, array("Q")) for _, shard in twinned]
         for (index, _), (_, sums) in zip(twinned, operation.sums, strict=True):
@@ -568,7 +570,7 @@ class Operations:
         if isinstance(call, CopyStep):
             self._copier.ended(verdict.codes if same_epoch else codes.whole(codes.CANCELLED))
         elif result and result.copies and same_epoch and verdict.index is not None:
-            names, widest = self._tasks.chain(call)[1], max(self._tasks.layout.sizes)
+            names, widest = self._tasks.chain(call)[1], self._tasks.layout.slot_bytes
             terms = self._tasks.terms_of_copies(call)
             self._copier.start(verdict.index, call.generation, terms, names, result.copies, widest)
 

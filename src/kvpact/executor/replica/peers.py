@@ -22,6 +22,7 @@ from kvpact.executor.replica.welcome import LoadNews
 from kvpact.health.pace import Crawled
 from kvpact.health.tracker import Healed, Trouble, View
 from kvpact.keys.identity import digest
+from kvpact.keys.shards import Holding, shards_in
 from kvpact.net.links import Attempt, Link, Network, ProtocolError, Refusal
 from kvpact.sizes import MAX_RANKS
 from kvpact.timing import HEARTBEAT_S, SUSPECT_S, TICK_S
@@ -51,7 +52,7 @@ class Served(Struct, array_like=True):
 
     rank: Annotated[int, Meta(ge=0, lt=MAX_RANKS)]
     scheduler: int
-    shard: int
+    holding: Holding
     seat: bytes
 
 
@@ -61,7 +62,7 @@ class Greeting(Struct):
     namespace: tuple[str, str, str, str]
     store: bytes  # a digest
     incarnation: int
-    slice_bytes: int  # as stored, unless coded
+    slice_bytes: int  # of each shard: as stored, unless coded
     key_id: bytes = b""  # of the key that it encrypts with
 
     @property
@@ -269,10 +270,10 @@ class Peers:
             return Refusal(
                 f"ranks {own.rank} and {other.rank} differ in their first encryption key"
             )
-        shards = {each.shard: each.rank for each in own.served}
+        holders = {shard: each.rank for each in own.served for shard in shards_in(each.holding)}
         for each in other.served if own.slice_bytes != other.slice_bytes else ():
-            if each.shard in shards:
-                ranks = f"ranks {shards[each.shard]} and {each.rank}"
+            if both := holders.keys() & shards_in(each.holding):
+                ranks = f"ranks {holders[min(both)]} and {each.rank}"
                 return Refusal(f"{ranks} give the same shard, but their slices differ in size")
         if not own.rank < other.rank < len(own.ranks):
             return Refusal(f"another replica or order of ranks: rank {own.rank} listens there")

@@ -66,7 +66,7 @@ class Transfers:
         scheduler: int = 0,
         log_copy: LogCopy | None = None,
     ) -> None:
-        """For so many `ranks` of a replica of `size`, each with its pool."""
+        """For so many `ranks` of a replica of `size`, with a pool for each shard of each."""
         self._loop, self._clock = network.loop, network.clock
         self.pools = pools
         self._on_done = on_done
@@ -75,7 +75,8 @@ class Transfers:
         self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
         opener, width = partial(open_backend, store), pools[0].slice_bytes
-        self.nodes = Nodes(opener, ranks, network, width, scheduler, log_copy, self, on_health)
+        by_pool = sorted(ranks * (len(pools) // len(ranks)))
+        self.nodes = Nodes(opener, by_pool, network, width, scheduler, log_copy, self, on_health)
         self.walks = Walks(self.nodes)
         self.backend = self.nodes.backend
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
