@@ -95,7 +95,7 @@ class Fleet:
         location = parse_location(self._etcd.url)
         self._keys = Etcd(Client(location), location.name)
         shared = self._running, self._versions = [_spawn.RawArray("q", total) for _ in range(2)]
-        step, self._hosts = 4 * len(os.sched_getaffinity(0)), []
+        step, self._hosts = 2 * len(os.sched_getaffinity(0)), []
         for first in range(step):
             arguments = self._etcd.url, range(first, total, step), *shared
             (process := _spawn.Process(target=be_nodes, args=arguments, daemon=True)).start()

@@ -16,6 +16,7 @@ from typing import NamedTuple
 from msgspec import Struct, json, structs
 
 from kvpact.cluster.errands import Errand, Errands, Question
+from kvpact.cluster.map.differences import RecentMaps
 from kvpact.cluster.map.registry import Record, is_large, read_record
 from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import MapId, StoreMap, decode_map, names
@@ -92,6 +93,7 @@ class Member:
         self._merged_from: set[str] = set()  # addresses
         self._asking: set[str] = set()
         self._probes = Probes(network, self._errands, self._question, self._read_answer)
+        self._recent = RecentMaps()
         self._polled_s = -inf
         self._agreed_s: dict[Asker, float] = {}  # when each editor last knew what the node knows
         self._addresses: Collection[str] = ()  # of the members
@@ -151,9 +153,9 @@ class Member:
                 self._latest = known
             if request.editor:
                 self._hear_poll(asker, request, known)
-                asker.send(self._news(known))
+                asker.send(self._news(request))
             else:
-                self._followers.ask(asker, known)
+                self._followers.ask(asker, request)
         elif isinstance(request, Hand):
             asker.send(self._taker.answer(asker, request))
         else:
@@ -206,9 +208,14 @@ class Member:
     def _news_s(self) -> float:
         return max(self._etcd_s, self._polled_s)
 
-    def _news(self, known: MapId) -> MapNews:
-        packed = self._packed_map if self._map_id.follows(known) else b""
-        return MapNews(self._is_in_touch, self._map_id.pack(), packed, self._packed_record)
+    def _news(self, question: AskMap) -> MapNews:
+        packed = difference = b""
+        if self._map_id.follows(known := MapId.unpack(question.known_map_id)):
+            difference = self._recent.difference_from(known) if question.takes_difference else b""
+            packed = b"" if difference else self._packed_map
+        return MapNews(
+            self._is_in_touch, self._map_id.pack(), packed, self._packed_record, difference
+        )
 
     def _hear_map(self, packed_map: bytes) -> None:
         with suppress(ValueError):
@@ -223,6 +230,7 @@ class Member:
         self._ranges.follow(current)
         layout = Mapped(current, own.name, own.address, self._ranges.owned)
         self._copying.follow(self._store_id, layout, not self._ranges.owned <= owned)
+        self._recent.add(current)
         self._addresses = frozenset(current.nodes)
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.rise(current.first_level)
@@ -230,8 +238,8 @@ class Member:
         is_in = name in names(current.members)
         self._was_in |= is_in
         if is_in:
-            own = [member.name for member in current.members].index(name)
-            self.share = current.owners.count(own) / len(current.owners)
+            number = [member.name for member in current.members].index(name)
+            self.share = current.owners.count(number) / len(current.owners)
         self._is_out = name in names(current.drained) - names((*current.members, *current.absent))
         self._out_s = min(self._out_s, self._loop.now) if self._is_out else inf
 

@@ -36,9 +36,11 @@ from kvpact.cluster.node.attendance import Attendance, Role
 from kvpact.cluster.node.member import Member, View
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
+    CALL_TIMEOUT_S,
     HURRIED_ROUND_S,
     RESTART_S,
     ROUND_S,
+    VISIT_S,
 )
 from kvpact.protocol.version import OLDEST_LEVEL
 
@@ -89,6 +91,7 @@ class Rounds:
         self._listed_s = -inf  # when it last wrote who is missing
         self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
         self._crowd_gap_s = 0.0
+        self._patience_s = CALL_TIMEOUT_S  # doubles with each timeout before it has registered
         self._retry_gap_s = HURRIED_ROUND_S  # doubles with each failure in a row
 
     def run_one(self) -> float:
@@ -102,8 +105,12 @@ class Rounds:
         except EtcdError as error:
             self.trouble = member.etcd_trouble = str(error)
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
-            # Time that was spent on a timeout counts as the gap.
-            gap_s = max(gap_s - (host.now() - began_s), HURRIED_ROUND_S)
+            took_s = host.now() - began_s
+            gap_s = max(gap_s - took_s, HURRIED_ROUND_S)  # a timeout counts as the gap
+            if took_s >= CALL_TIMEOUT_S and not self._lease:
+                # A whole fleet may be starting, and swamping etcd.
+                gap_s += self._rng.uniform(0, self._patience_s)
+                self._patience_s = min(2 * self._patience_s, 2 * VISIT_S)
         else:
             self._retry_gap_s = HURRIED_ROUND_S
         members = len(view.map.members) if view.map and not self.trouble else 0

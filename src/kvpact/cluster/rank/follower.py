@@ -17,6 +17,7 @@ from typing import Protocol
 from msgspec import msgpack
 
 from kvpact.cluster.etcd.location import Location
+from kvpact.cluster.map.differences import apply_difference
 from kvpact.cluster.map.storemap import MAX_NEWS_BYTES, MapId, StoreMap, unpack_map
 from kvpact.cluster.rank.finder import Finder
 from kvpact.cluster.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, ROUND_S
@@ -147,9 +148,13 @@ class Follower:
             self._move_on(self._network.rng.uniform(ALIVE_TTL_S / 4, ALIVE_TTL_S / 2))
 
     def _read_map(self, news: MapNews) -> None:
-        if news.packed_map and MapId.unpack(news.map_id).follows(self._id):
+        if MapId.unpack(news.map_id).follows(self._id):
             try:
-                self._adopt(unpack_map(news.packed_map))
+                heard = unpack_map(news.packed_map) if news.packed_map else None
+                if news.difference and self.current:
+                    heard = apply_difference(self.current, news.difference)
+                if heard:
+                    self._adopt(heard)
             except ValueError as error:
                 raise ProtocolError(f"a map that cannot be read: {error}") from None
 
@@ -191,6 +196,10 @@ class Follower:
             self._finder.remember(nodes)
         if self._source and self._source.address not in nodes:
             self._move_on(0)
+        elif self.nodes and (drawn := self._network.rng.choice(nodes)) not in self.nodes:
+            # So each newcomer gets its part of the ranks, and the first nodes do not keep them all.
+            self._prefer([drawn])
+            self._move_on(0)
         self._id, self.obstacle = store_map.id, ""
         self.origin, self.version, _ = store_map.id
         self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
@@ -224,7 +233,10 @@ class _Source:
         return self._loop.now - max(self.asked_s, self.attempt.started_s)
 
     def ask(self, known: MapId) -> None:
-        self.asked_s, self._question = self._loop.now, msgpack.encode(AskMap(known.pack()))
+        self.asked_s, self._question = (
+            self._loop.now,
+            msgpack.encode(AskMap(known.pack(), takes_difference=True)),
+        )
         if self._link:
             self._link.send(self._question)
 
