@@ -177,7 +177,7 @@ class Checks:
         write = self._history.write_in(data)
         if (
             write is None
-            or data != write.slice(rank.shard, len(data))
+            or data != write.slot(rank.shards, len(data))
             or hash_of(write.key) != hash_of(operation.keys[position])
         ):
             self.fail("one write", f"{rank.name} got {data[:16]} at {position} of {operation}")

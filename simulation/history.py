@@ -132,6 +132,9 @@ class Write(NamedTuple):
     def stored(self):
         return self.verdict is Verdict.STORED
 
+    def slot(self, shards, size):
+        return b"".join([self.slice(shard, size // len(shards)) for shard in shards])
+
     def slice(self, shard, size):
         number, position = self.operation.number, self.position
         start = (31 * number + 7 * position + shard) % 256

@@ -26,11 +26,11 @@ class _Executor(Executor):
 
 
 class Replica:
-    def __init__(self, world, name, private=False):
+    def __init__(self, world, name, private=False, size=None):
         """With `private`, its one rank names no generation."""
         self.world = world
         self.name = name
-        self.size = world.setup.ranks
+        self.size = size or world.setup.ranks
         self.private = private
         self.weights = 0  # the latest, which its ranks switch to one by one
         self.ids, self.requests = count(1), count()
@@ -38,9 +38,10 @@ class Replica:
         self.knowers = defaultdict(dict)  # for each offload, when each executor had its verdict
         names, setup = [f"{name}-{index}" for index in range(self.size)], world.setup
         self.addresses = list(map(address_of, names))
-        # Only ranks whose slices are of one size can share an executor.
+        # Only ranks whose slices are of one size and number can share an executor.
         numbers = deal_ranks(world.shape, self.size, world.clock.rng)
-        homes = [(n, setup.slice_sizes[setup.shard_of(rank)]) for rank, n in enumerate(numbers)]
+        held = [setup.shards_of(rank, self.size) for rank in range(self.size)]
+        homes = [(n, setup.slice_sizes[s[0]], len(s)) for n, s in zip(numbers, held, strict=True)]
         machines = machines_for(world.network, names, homes)
         self.ranks = [Rank(self, n, names[n], machines[n]) for n in range(self.size)]
 
@@ -64,7 +65,7 @@ class Rank:
         self.index = index
         self.name = name
         self.machine, self.host = machine, machine.name
-        self.shard = replica.world.setup.shard_of(index)
+        self.shards = replica.world.setup.shards_of(index, replica.size)
         self._world = world = replica.world
         self._clock, self._checks, self._setup = world.clock, world.checks, world.setup
         self.poll_lag_s = world.clock.rng.choice(world.setup.poll_lags_s)
@@ -215,7 +216,8 @@ class Rank:
         self._switches += 1
         self.calls = {}  # by submission
         self.rosters, self.in_epoch = [], False  # the epochs that its executors have been in
-        self.slots = Slots(self._checks, setup.slots, setup.slice_sizes[self.shard], setup.split)
+        slot_bytes = len(self.shards) * setup.slice_sizes[self.shards[0]]
+        self.slots = Slots(self._checks, setup.slots, slot_bytes, setup.split)
         self._weights = 0 if setup.from_checkpoint else self._latest_weights
         self.names_held = {generation := self._name_of(self._weights)}
         self._blocked = self._poll_due = self._polling = False
@@ -232,7 +234,7 @@ class Rank:
             max_queued_blocks=setup.max_queued_blocks,
             secret=b"simulated",
             encryption_keys=ENCRYPTION_KEY if setup.encrypted else None,
-            shard=self.shard,
+            **{"shards": self.shards} if setup.replica_sizes else {"shard": self.shards[0]},
         )
 
     def _name_of(self, weights):
@@ -247,7 +249,7 @@ class Rank:
         elif operation.kind is Kind.OFFLOAD:
             size = self.slots.pool.slice_bytes
             for position, slot in enumerate(slots):
-                self.slots.write(slot, Write(operation, position).slice(self.shard, size))
+                self.slots.write(slot, Write(operation, position).slot(self.shards, size))
             options = {"if_absent": True, "generation": "other" if refuse else None}
         options |= {"label": operation.label, "deadline_s": operation.deadline_s}
         return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)

@@ -195,6 +195,7 @@ def _draw_setup(clock, ranks, capacity_blocks, slice_sizes):
         capacity_blocks=capacity_blocks + drives * BLOCKS_A_DRIVE,
         slice_sizes=clock.draw("slice_sizes", slice_sizes),
         ranks_a_shard=clock.draw("ranks_a_shard", (1, 2, ranks), (4, 1, 1)),
+        replica_sizes=clock.given("replica_sizes", ()),
         split=clock.chance(0.2),
         hasty=clock.draw("hasty", (False, True)),
         durable=clock.draw("durable", (False, False, True)),

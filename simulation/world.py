@@ -58,6 +58,8 @@ class Setup:
     compressible: float = 0  # the share of slices that hold bfloat16 numbers, and not noise
     slice_sizes: tuple[int, ...] = (64,)  # by shard; the last is repeated
     ranks_a_shard: int = 1
+    # Each replica's ranks, if they differ. A block then has `ranks` shards, all of one size.
+    replica_sizes: tuple[int, ...] = ()
     split: bool = False  # a slice is two spans
     slots: int = 64
     max_queued_blocks: int | None = None
@@ -71,6 +73,9 @@ class Setup:
     hasty: bool = False  # see HASTY
 
     def __post_init__(self):
+        if self.replica_sizes:
+            self.replicas, self.ranks_a_shard = len(self.replica_sizes), 1
+            self.slice_sizes = self.slice_sizes[:1]
         shards = self.shard_of(self.ranks - 1) + 1
         self.slice_sizes = (*self.slice_sizes, *self.slice_sizes[-1:] * shards)[:shards]
 
@@ -96,6 +101,12 @@ class Setup:
     def shard_of(self, rank):
         return rank // self.ranks_a_shard
 
+    def shards_of(self, rank, replica_size):
+        if not self.replica_sizes:
+            return [self.shard_of(rank)]
+        first, stop = (n * self.ranks // replica_size for n in (rank, rank + 1))
+        return [first, *range(first + 1, stop)]
+
 
 class World:
     def __init__(self, clock, setup):
@@ -112,8 +123,8 @@ class World:
             for i in range(setup.nodes)
         ]
         self.replicas = [
-            Replica(self, f"replica{i}", private=i < setup.private_replicas)
-            for i in range(setup.replicas)
+            Replica(self, f"replica{i}", private=i < setup.private_replicas, size=size)
+            for i, size in enumerate(setup.replica_sizes or [setup.ranks] * setup.replicas)
         ]
         self.ranks = [rank for replica in self.replicas for rank in replica.ranks]
         for node in self.nodes if setup.node_bytes_per_s else ():
