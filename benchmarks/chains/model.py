@@ -3,6 +3,7 @@
     python -m benchmarks.chains.model eviction --trace TRACE [--nodes 24] [--capacity-s 31]
     python -m benchmarks.chains.model balance --workload forks
     python -m benchmarks.chains.model cost
+    python -m benchmarks.chains.model viral --nodes 1000 --replicas 2000 [--racks 25]
 
 Requests that are due at one instant all match before any of them writes, and all their blocks are
 staged before any is published.
@@ -14,20 +15,26 @@ import random
 import sys
 from array import array
 from collections import Counter, OrderedDict, defaultdict
-from itertools import count, groupby, takewhile
+from itertools import count, groupby, islice, takewhile
 from operator import attrgetter
-from pathlib import Path
 
 from msgspec.structs import replace
 
+from kvpact.cluster.map.editor import next_map
+from kvpact.cluster.map.registry import Record, Report
+from kvpact.cluster.map.shares import first_map
+from kvpact.cluster.map.storemap import Volume
+from kvpact.executor.matching.past_homes import HomesInRacks, PastHomes
 from kvpact.executor.matching.prompts import Prompts
+from kvpact.executor.matching.spares import first_entries
 from kvpact.executor.matching.walk import Walk
 from kvpact.harness.workloads.trace_file import read_trace
-from kvpact.keys.chains import WIDTH, Groups
+from kvpact.keys.chains import WIDTH, Groups, owner
 from kvpact.keys.identity import digest, split_ids
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Offload, Part
+from kvpact.sizes import MIN_RANGES
 
 from .traffic import SPLIT, new_parser, workload_for
 
@@ -50,7 +57,31 @@ class Nodes:
         self.indexes = [Index(capacity_blocks * BLOCK_BYTES) for _ in self.owners]
         self.now = 0.0
         self.moved, self.counts = Counter(), Counter()
-        self._prompts, self._questions = Prompts(), []
+        self.asked, self.first_entries = Counter(), self.owners
+        self.executor = 0  # that makes the next match
+        self._prompts, self._questions, self._watches = defaultdict(Prompts), [], set()
+
+    def follow(self, store_map):
+        """In place of a fixed list. Call it first."""
+        self.owners, self.groups = store_map.owners, Groups(MIN_RANGES, WIDTH)
+        self.first_entries = first_entries(self.owners)
+        table = self.owners, store_map.since, self.groups
+        self.past_homes = PastHomes(*table)
+        if store_map.racks:
+            racks = {n: store_map.racks[member.name] for n, member in enumerate(store_map.members)}
+            self.past_homes = HomesInRacks(*table, racks, store_map.racks_since)
+
+    def node_of(self, place):
+        return owner(self.owners, place)
+
+    def may_hold(self, place, name):
+        """To begin a watch counts as a question."""
+        if (watch := (self.executor, place)) not in self._watches:
+            self._watches.add(watch)
+            self.asked[self.node_of(place)] += 1
+            return True
+        published = self.indexes[self.node_of(place)].published
+        return published.holds_any([place.to_bytes(4, "little") + name])
 
     def usable(self, place):
         return True
@@ -59,7 +90,7 @@ class Nodes:
         self._questions.append((place, split_ids(ids), successors, answered))
 
     def mark_fork(self, place, block):
-        self.indexes[place % self.node_count].published.marks.add(block)
+        self.indexes[self.node_of(place)].published.marks.add(block)
 
     def withdraw(self, answered):
         pass
@@ -67,7 +98,7 @@ class Nodes:
     def match(self, hashes):
         """The count of hits, and each block's place."""
         results = []
-        Walk(self, self._prompts, hashes, hashes, None, results.append).start()
+        Walk(self, self._prompts[self.executor], hashes, hashes, None, results.append).start()
         self.counts["matches"] += 1
         while not results:
             questions, self._questions = self._questions, []
@@ -104,17 +135,38 @@ class Nodes:
             index.settle(offload.tag, bytes([codes.STORED]) * offload.count)
 
     def _answer(self, place, blocks, successors, answered):
-        index = self.indexes[place % self.node_count]
+        index = self.indexes[node := self.node_of(place)]
+        self.asked[node] += 1
         held, _ = index.holdings(blocks, index.order, ())
         answered(index.published.walk(blocks, held, successors, self.now, 0.0))
 
     def _by_node(self, hashes, places):
         batches = defaultdict(lambda: ([], []))
         for at, place in enumerate(places):
-            ids, positions = batches[place % self.node_count]
+            ids, positions = batches[self.node_of(place)]
             ids.append(place.to_bytes(4, "little") + hashes[at])
             positions.append(at)
         return [(node, *batch) for node, batch in batches.items()]
+
+
+def grown_map(count, founders, racks):
+    """The store is founded by so many nodes, and grows by as many at a time."""
+    rng, volumes = random.Random(1), [Volume(f"{n:04}", f"{n:04}:1", 1) for n in range(count)]
+    named = {v.name: f"rack {n * racks // count}" * bool(racks) for n, v in enumerate(volumes)}
+    current = first_map(volumes[:founders], rng, dict(islice(named.items(), founders)))
+    for size in range(founders, count + founders, founders):
+        clean = Report(clean_at=1 << 30)
+        up = {v.name: Record(v, "", report=clean, rack=named[v.name]) for v in volumes[:size]}
+        while new := next_map(current, up, (), True, rng):
+            current = new
+    return current
+
+
+def roomy_nodes(args):
+    nodes = Nodes(args.nodes, 1 << 17)
+    if args.racks or args.founders:
+        nodes.follow(grown_map(args.nodes, args.founders or args.nodes, args.racks))
+    return nodes
 
 
 def play(nodes, requests, seed):
@@ -124,7 +176,7 @@ def play(nodes, requests, seed):
         for request in together:
             hashes = [((key + (seed << 80)) * MIXER % 2**96).to_bytes(12) for key in request.chain]
             hits, places = nodes.match(hashes)
-            yield len(hashes), [place % nodes.node_count for place in places[:hits]]
+            yield len(hashes), list(map(nodes.node_of, places[:hits]))
             nodes.reload(hashes[:hits], places[:hits])
             writes.append((hashes[hits:], places[hits:]))
         nodes.offload(writes)
@@ -163,7 +215,7 @@ def eviction(args):
 
 def balance(args):
     """`kept` is the share of hits that come before a node's first. Copies would keep more."""
-    workload, nodes = workload_for(args), Nodes(args.nodes, 1 << 17)
+    workload, nodes = workload_for(args), roomy_nodes(args)
     each = [workload.requests(replica, args.replicas, 0) for replica in range(args.replicas)]
     end_s = args.warmup + args.seconds
     due = takewhile(lambda request: request.due_s < end_s, heapq.merge(*each, key=_due_s))
@@ -183,7 +235,7 @@ def balance(args):
 
 def cost(args):
     """Of one match of each kind, with the Python calls of the walker and of all nodes' indexes."""
-    nodes, rng, figures = Nodes(args.nodes, 1 << 17), random.Random(args.seed), {}
+    nodes, rng, figures = roomy_nodes(args), random.Random(args.seed), {}
 
     def fresh(count):
         return [rng.randbytes(12) for _ in range(count)]
@@ -195,9 +247,9 @@ def cost(args):
         return chain
 
     def count_call(frame, event, _):
-        folder = Path(frame.f_code.co_filename).parent.name
-        if event == "call" and folder in ("kvpact", "matching", "store"):
-            nodes.counts["node_calls" if folder == "store" else "walker_calls"] += 1
+        module = frame.f_globals.get("__name__", "")
+        if event == "call" and module.startswith("kvpact."):
+            nodes.counts["node_calls" if module.startswith("kvpact.node.") else "walker_calls"] += 1
 
     prompts = {"": [], "short prompt, ": fresh(10), "long prompt, ": fresh(200)}
     for prompt in list(prompts.values()) * 200:
@@ -220,7 +272,29 @@ def cost(args):
     return figures
 
 
-MEASURES = {"eviction": eviction, "balance": balance, "cost": cost}
+def viral(args):
+    """Half of all requests begin with one prompt, and each then has new blocks of its own. The
+    figures are of the last third."""
+    nodes, rng, (shared, own) = roomy_nodes(args), random.Random(args.seed), args.blocks
+    prompt, total = [rng.randbytes(12) for _ in range(shared)], args.requests * args.nodes
+    for number in range(total):
+        nodes.now = number / (args.node_rate * args.nodes)
+        nodes.executor = rng.randrange(args.replicas)
+        if number == 2 * total // 3:
+            copied = nodes.counts["copies"]
+            nodes.moved.clear(), nodes.asked.clear(), nodes.counts.clear()
+        chain = prompt * (number % 2) + [rng.randbytes(12) for _ in range(own)]
+        hits, places = nodes.match(chain)
+        assert hits == len(chain) - own or number == 1
+        nodes.reload(chain[:hits], places[:hits])
+        nodes.offload([(chain[hits:], places[hits:])])
+    return {
+        f"{name}_over_mean": round(max(each.values()) * args.nodes / each.total(), 2)
+        for name, each in (("questions", nodes.asked), ("bytes", nodes.moved))
+    } | {"copies_of_prompt": round(copied / shared), **costs(nodes)}
+
+
+MEASURES = {"eviction": eviction, "balance": balance, "cost": cost, "viral": viral}
 
 
 def parse(arguments=None):
@@ -231,6 +305,11 @@ def parse(arguments=None):
     add("--capacity-s", type=float, default=31, help="of the trace's new blocks")
     add("--rate", type=float, default=30_000, help="blocks a second in all")
     add("--seed", type=int, default=0, help="of the hashes")
+    add("--racks", type=int, default=0, help="of a store in etcd, in place of a fixed list")
+    add("--founders", type=int, help="likewise; the store has grown from so many nodes")
+    add("--blocks", type=int, nargs=2, default=(16, 20), help="of the viral prompt, and after it")
+    add("--requests", type=int, default=300, help="for each node")
+    add("--node-rate", type=float, default=2.56, help="requests a second for each node")
     return parser.parse_args(arguments)
 
 

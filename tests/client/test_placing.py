@@ -11,6 +11,7 @@ import pytest
 from indexes import store
 
 from kvpact.executor.matching.prompts import Prompts
+from kvpact.executor.matching.spares import first_entries
 from kvpact.executor.matching.walk import NARROW_CUTS, Walk
 from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
 from kvpact.keys.identity import split_ids
@@ -63,6 +64,13 @@ class Nodes:
         self.asked[node := self.node(place)] += 1
         if node not in self.silent:
             self._answers.append((self._round + 1, node, split_ids(ids), successors, answered))
+
+    @property
+    def first_entries(self):
+        return first_entries(self.owners)
+
+    def may_hold(self, place, name):
+        return self.holds(name, place)
 
     def withdraw(self, answered):
         pass
@@ -356,17 +364,17 @@ def test_a_run_that_went_on_at_its_other_home_is_found_on_nodes_that_stop_at_gap
         (0, 8, 8, 2, 4),
         (0, 0, 300, 1, 8),
         (0, 200, 100, 2, 10),
-        (10, 0, 300, 1, 11),
-        (10, 200, 100, 3, 19),
-        (200, 0, 300, 1, 20),
-        (200, 200, 100, 2, 22),
+        (10, 0, 300, 1, 9),
+        (10, 200, 100, 2, 11),
+        (200, 0, 300, 1, 12),
+        (200, 200, 100, 2, 14),
     ],
 )
 def test_what_a_match_costs(prompt_blocks, stored, new, rounds, questions):
     nodes = Nodes(48)
     prompt = nodes.names(prompt_blocks)
-    for _ in range(100):
-        nodes.now += 0.05
+    for _ in range(500):  # until it has all its spares
+        nodes.now += 0.01
         nodes.serve(prompt + nodes.names(1))
     chain = prompt + nodes.names(stored)
     if stored:

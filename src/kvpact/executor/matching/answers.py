@@ -37,6 +37,10 @@ class Store(Protocol):
     def node_count(self) -> int: ...
 
     @property
+    def first_entries(self) -> Sequence[int]:
+        """One entry of `owners` for each node."""
+
+    @property
     def away(self) -> tuple[int, ...]: ...
 
     @property
@@ -44,6 +48,9 @@ class Store(Protocol):
         """Whether a node tells only of the blocks before the first that it lacks."""
 
     def usable(self, place: int) -> bool: ...
+
+    def may_hold(self, place: int, name: bytes) -> bool:
+        """False only if it is known, without a question, that one would not find that block."""
 
     def walk(
         self,
@@ -129,7 +136,7 @@ class Answers:
         self.forks: set[int] = set()  # the positions that follow a fork point
         self.marks: set[int] = set()  # those that follow a mark, on a node or in `Prompts`
         self.holders: list[Question] = []  # whose answers count, and have some block
-        self.drawn_homes: set[int] = set()  # where this chain is to read a viral prefix
+        self.spare_end = 0  # the length of the prefix that a spare is asked for
         self.arriving: set[bytes] = set()
         self.any_pending = self.any_jammed = False  # in any answer so far
         self.marked: set[Marked] = set()  # the fork points that either home of their run knows
@@ -208,6 +215,12 @@ class Answers:
             self._guessed_heads.add(head)
             self.reviewed &= head in self._given_heads or head not in map(_head, self._not_empty)
 
+    def trust_spare(self) -> None:
+        """It has all of the prefix, and stands for the homes, which have called that a fork point.
+        If they have forgotten it since, any walk guesses the run that begins there."""
+        self.forks.add(self.spare_end)
+        self.reviewed = False
+
     def review(self) -> None:
         """An answer counts only if earlier ones lead to its run. Otherwise a walk that asked ahead
         might put new blocks into a run that other walks cannot find."""
@@ -219,7 +232,7 @@ class Answers:
             head, reach = question.head, question.reach
             if not (head in self._given_heads or head in self.forks or head in self._guessed_heads):
                 continue
-            if question.spare and head >= self.viral:
+            if question.spare and self.spare_end not in self.forks:
                 continue
             self.holders.append(question)
             held |= int.from_bytes(question.holdings.replace(PENDING, NOT_HELD), "little")

@@ -52,7 +52,8 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss, stamps)
     if plan.pieces:
         tail.last_place = plan.pieces[-1][0]
-    return MatchResult(plan, _copies(answers, sources) if sources else [])
+    copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
+    return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
 
 
 # Where the hits are read.
@@ -60,19 +61,14 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
 
 def _sources(answers: Answers) -> list[_Source]:
     """Where several nodes hold a block, the one with the shortest wait is read. Without a wait, it
-    is the copy that this chain drew, or else a home that differs from chain to chain."""
+    is the spare that this chain drew, or else a home that differs from chain to chain."""
     at, hits, sources = answers.start, answers.hits, list[_Source]()
     if at == hits:
         return sources
     salt = next(candidates(answers.hashes[-1]))
 
     def preference(question: Question) -> tuple[float, bool, int]:
-        home = question.home
-        return (
-            _wait_s(question) // ALIKE_WAITS_S,
-            home not in answers.drawn_homes,
-            home * salt % 65521,
-        )
+        return _wait_s(question) // ALIKE_WAITS_S, not question.spare, question.home * salt % 65521
 
     holders = sorted(answers.holders, key=preference)
     while at < hits:
@@ -91,10 +87,9 @@ def _wait_s(question: Question) -> float:
 
 
 def _copies(answers: Answers, sources: list[_Source]) -> list[Copy]:
-    """The copies that this match asks for. There are two kinds:
+    """The copies to homes that this match asks for. There are two kinds:
 
-    - A prefix that many chains share goes to both homes of each of its runs, and to any spare group
-      that the walk asked.
+    - A prefix that many chains share goes to both homes of each of its runs.
     - A lane that is read often goes to its other home, if the wait there is far shorter.
     """
     reaches = [q.reach for q in answers.holders if q.reach and not q.spare]
@@ -105,14 +100,36 @@ def _copies(answers: Answers, sources: list[_Source]) -> list[Copy]:
     source_at = {at: question for question, start, stop in sources for at in range(start, stop)}
     copies = list[Copy]()
     for target in answers.questions:
-        if target.reach and answers.store.usable(target.place) and not answers.is_former(target):
+        is_home = not (target.spare or answers.is_former(target))
+        if is_home and target.reach and answers.store.usable(target.place):
             relieved = {q for q in hot if _wait_s(q) > _wait_s(target) + SHORT_WAIT_S}
             for at in _lacking(answers, target, answers.hits if relieved else shared):
                 source = source_at.get(at)
                 if source and source.head == target.head and (at < shared or source in relieved):
-                    stamp = int.from_bytes(source.stamps(at, at + 1), "little")
-                    copies.append(Copy(at, source.place, target.place, stamp))
-    return sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES]
+                    copies.append(_copy(at, source, target))
+    return copies
+
+
+def _copies_to_spare(answers: Answers, sources: list[_Source]) -> list[Copy]:
+    """Whoever finds a spare incomplete fills it, since chains that draw it must ask the homes until
+    then. But while links are full, only the few walkers do that the homes pick."""
+    if not answers.spare_end or answers.spare_end not in answers.forks:
+        return []
+    is_picked = any(q.reach and q.reach.copy and not q.spare for q in answers.holders)
+    return [
+        _copy(at, source, target)
+        for target in answers.questions
+        if target.spare and target.reach and NOT_HELD in target.reach.held
+        for source, start, stop in sources
+        if is_picked or max(_wait_s(source), target.reach.offload_wait_s) <= SHORT_WAIT_S
+        for at in range(max(start, target.spans[0][0]), min(stop, target.spans[0][1]))
+        if target.says(at) in (b"", NOT_HELD)
+    ]
+
+
+def _copy(position: int, source: Question, target: Question) -> Copy:
+    stamp = int.from_bytes(source.stamps(position, position + 1), "little")
+    return Copy(position, source.place, target.place, stamp)
 
 
 def _lacking(answers: Answers, target: Question, end: int) -> list[int]:
@@ -189,10 +206,10 @@ def _rate_homes(answers: Answers, head: int, small: bool) -> "list[list[_Lane]]"
 
 def _rate(question: Question | None, place: int, usable: bool, end: int) -> "_Lane":
     if question is None or (reach := question.reach) is None:
-        return _Lane(place, usable and question is None)
+        return _Lane(place, usable and question is None, is_sick=not usable)
     held = question.holdings[:end]
     blocks = len(held) - held.count(0) + bool(reach.arriving)
-    return _Lane(place, usable, blocks, reach.remembered, reach.offload_wait_s)
+    return _Lane(place, usable, blocks, reach.remembered, reach.offload_wait_s, not usable)
 
 
 def _choose_lanes(homes: "list[list[_Lane]]") -> tuple[int, ...]:
@@ -253,6 +270,7 @@ class _Lane(Struct, gc=False):
     blocks: int = 0  # of this chain, that it holds or is being sent
     remembered: bool = False
     wait_s: float = 0.0
+    is_sick: bool = False  # and not only late with its answer
 
 
 def _home_cost(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]:
@@ -268,7 +286,7 @@ def _home_cost(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]
     """
     blocks, unusable, wait_s = 0, 0, 0.0
     for lane in lanes:
-        blocks, unusable = blocks + lane.blocks, unusable + (not lane.usable)
+        blocks, unusable = blocks + lane.blocks, unusable + (not lane.usable) + lane.is_sick
         wait_s = max(wait_s, lane.wait_s)
     if second:
         wait_s = wait_s * SECOND_HOME_HANDICAP + LINK_QUEUE_S
@@ -278,4 +296,4 @@ def _home_cost(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]
 def _better_place(own: _Lane, other: _Lane) -> int:
     far_quicker = other.wait_s + SHORT_WAIT_S < own.wait_s and not own.blocks
     is_better = other.usable and (not own.usable or other.blocks > own.blocks or far_quicker)
-    return other.place if is_better else own.place
+    return other.place if is_better or own.is_sick > other.is_sick else own.place

@@ -5,19 +5,58 @@ point that both its homes have lost is marked there again by the first walk that
 """
 
 from collections import OrderedDict
+from dataclasses import dataclass
+from math import exp, log2
 
 MAX_FORK_POINTS = 1024  # of shared prefixes
 MAX_MARKS = 4096
+COOLING_WALKS = 256  # of the executor
+RECENT_WALKS = 64  # over which a prompt's share of them is taken
+MAX_HEAT = 16
+FEWEST_SPARES = 3  # fewer would do no better than the two homes
 
 Marked = tuple[int, int, int]
 """The head and the lane of a fork point's run, and the position after it in a walk's chain."""
 
 
+@dataclass(slots=True)
+class Prompt:
+    """A prefix that many chains share, and how many *spares* (see `spares.py`) it needs.
+
+    No node knows how often it is read in all. So the spares double whenever the one that was read
+    finds the prefix *viral* on its own node, and halve every COOLING_WALKS. They are also kept to
+    what this executor's own traffic would justify, if all executors had the same."""
+
+    met_at: int  # among the executor's walks
+    share: float = 0.0  # of the recent ones
+    heat: float = 0.0  # doublings
+    heads: tuple[int, ...] = ()  # of its runs, counted back from its end
+
+    def meet(self, walk: int) -> None:
+        age = walk - self.met_at
+        self.met_at, self.heat = walk, max(self.heat - age / COOLING_WALKS, 0)
+        self.share = self.share * exp(-age / RECENT_WALKS) + 1 / RECENT_WALKS
+
+    def warm(self, heat: float) -> None:
+        """A walk that began at this heat has found it viral. So walks at one time count once."""
+        self.heat = min(max(self.heat, heat + 1), MAX_HEAT)
+
+    @property
+    def is_hot(self) -> bool:
+        return 2**self.heat >= 2 * FEWEST_SPARES
+
+    def spares(self, most: int) -> int:
+        """How many there are to be, if `most` would use every node."""
+        self.heat = min(self.heat, log2(4 * most))
+        count = int(min(2**self.heat / 2, 4 * self.share * most, most))
+        return count if count >= FEWEST_SPARES else 0
+
+
 class Prompts:
     def __init__(self) -> None:
-        # For each shared fork point, by its block's name: whether it is *viral*, that is, read so
-        # often that it is copied beyond its two homes. The most recently met comes last.
-        self._is_viral: OrderedDict[bytes, bool] = OrderedDict()
+        # By the name of its last block. The most recently met comes last.
+        self._shared: OrderedDict[bytes, Prompt] = OrderedDict()
+        self._walks = 0
         # For any fork point, likewise: its run's blocks up to it, and its lane.
         self._marks: OrderedDict[bytes, tuple[int, int]] = OrderedDict()
 
@@ -35,19 +74,23 @@ class Prompts:
         while len(self._marks) > MAX_MARKS:
             self._marks.popitem(last=False)
 
-    def expect(self, names: list[bytes]) -> tuple[list[int], int]:
-        """The positions in this chain that follow such a fork point, and the last viral one."""
-        forks, viral = [], 0
-        for name in filter(self._is_viral.__contains__, names):
-            forks.append(names.index(name) + 1)
-            if self._is_viral[name]:
-                viral = forks[-1]
-        return forks, viral
+    def expect(self, names: list[bytes]) -> dict[int, Prompt]:
+        """Counts a walk. Returns the shared prefixes of its chain, by their length."""
+        self._walks += 1
+        expected = {}
+        for name in filter(self._shared.__contains__, names):
+            (prompt := self._shared[name]).meet(self._walks)
+            self._shared.move_to_end(name)
+            expected[names.index(name) + 1] = prompt
+        return expected
 
-    def learn(self, names: list[bytes], expected: list[int], found: list[int], viral: int) -> None:
-        for position in expected:
-            self._is_viral.pop(names[position - 1], None)
-        for position in found:
-            self._is_viral[names[position - 1]] = position <= viral
-        while len(self._is_viral) > MAX_FORK_POINTS:
-            self._is_viral.popitem(last=False)
+    def add(self, name: bytes) -> Prompt:
+        """Of the prefix that ends with this block."""
+        if (prompt := self._shared.get(name)) is None:
+            prompt = self._shared[name] = Prompt(self._walks)
+        if len(self._shared) > MAX_FORK_POINTS:
+            self._shared.popitem(last=False)
+        return prompt
+
+    def forget(self, name: bytes) -> None:
+        self._shared.pop(name, None)

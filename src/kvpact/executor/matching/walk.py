@@ -8,6 +8,9 @@ as a fork point. So walks have each fork point *marked* at both homes of its run
 executor, and look for a run after each mark too. Each of the three brings the others back. Walks
 also look for a run that begins at the first missing block.
 
+A viral prefix is read from a *spare*, a further copy. Its homes are then left in peace, provided
+that the spare has all of it, and that they are known to lack the chain's next block.
+
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 """
 
@@ -17,14 +20,14 @@ from math import inf
 
 from kvpact.executor.matching.answers import Answers, Question, Store
 from kvpact.executor.matching.placing import MatchResult, conclude
-from kvpact.executor.matching.prompts import Prompts
-from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Plan, Tail, candidates, deal, owner
+from kvpact.executor.matching.prompts import Prompt, Prompts
+from kvpact.executor.matching.spares import Spares
+from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Plan, Tail, deal
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, MAX_WALK_BLOCKS, PENDING, SUCCESSOR_BYTES, Reach
 from kvpact.protocol.terms import Terms
 from kvpact.timing import TICK_S
 
-MAX_SPARE_HOMES = 32
 # Release 0.2 kept a run on one node, up to a lane's length. Such a run is *narrow*. It may end
 # anywhere, and may have a rival that was cut in parts at these positions.
 NARROW_CUTS = (64, 128, 192)
@@ -56,11 +59,14 @@ class Walk:
         self._terms = terms
         self._answers = Answers(store, hashes, after)
         self._width = self._answers.groups.width
-        self._expected_forks, self._expected_viral = prompts.expect(names)
+        self._expected = prompts.expect(names)
+        self._spare: list[Question] = []  # its parts
+        self._heat = 0.0  # of its prompt, when it was drawn
+        self._homes_from = 0  # the spare stands for the runs that begin before this position
+        self._first_tick_s = inf
         self._recalled = prompts.recall(names)
         self._answers.marks.update([position for _, _, position in self._recalled])
         self._lanes_asked: dict[int, int] = {}  # by head
-        self._spares_asked: set[int] = set()  # heads
         self._deep_asked: set[tuple[int, int]] = set()  # heads and lanes
         self._unanswered = 0
         self._moved_s = -inf
@@ -73,12 +79,19 @@ class Walk:
         return self._moved_s
 
     def start(self) -> None:
+        if self._expected:
+            self._asking = True
+            self._ask_spare()
         self._advance()
 
     def tick(self, now: float) -> None:
         """Once no open answer can add a hit, wait one more tick. Those answers still help to choose
         the nodes for new blocks."""
         self._advance()
+        self._first_tick_s = min(self._first_tick_s, now)
+        if self._awaits_spare and now - self._first_tick_s >= 2 * TICK_S:  # it may be silent
+            self._homes_from = 0
+            self._advance()
         if self._awaited():
             self._idle_from_s = None
         elif self._idle_from_s is None:
@@ -94,9 +107,8 @@ class Walk:
             self._ask_all()
         self.abandon()
         answers = self._answers
-        if answers.shared or self._expected_forks:
-            found = [fork for fork in answers.forks if fork <= answers.shared]
-            self._prompts.learn(self._names, self._expected_forks, found, answers.viral)
+        if answers.shared or self._expected:
+            self._learn_prompts()
         if marked := answers.marked | self._recalled:
             self._prompts.remember(self._names, marked)
             for place, at in answers.unmarked(marked):
@@ -152,7 +164,7 @@ class Walk:
             return
         self._unanswered -= not question.answered
         self._answers.add(question, reach)
-        leads_on = reach and (reach.restored or (reach.forks and not self._expected_forks))
+        leads_on = reach and (reach.restored or (reach.forks and not self._expected))
         if (leads_on or not self._unanswered) and not self._asking:
             self._advance()
 
@@ -167,6 +179,8 @@ class Walk:
         answers = self._answers
         while answered < len(answers.questions) - self._unanswered or not answers.reviewed:
             answered = len(answers.questions) - self._unanswered
+            if self._awaits_spare:
+                self._review_spare()
             answers.review()
             self._ask_more()
         self._asking = False
@@ -179,6 +193,8 @@ class Walk:
             return False
         if (hits := answers.hits) == len(self._hashes):
             return False
+        if self._awaits_spare:
+            return True
         for question in answers.questions:
             if question.spare:
                 continue
@@ -194,18 +210,15 @@ class Walk:
     def _ask_more(self) -> None:
         """Ask about each head that the answers so far point to, and each that is expected."""
         answers, width = self._answers, self._width
-        heads = sorted(
-            {*answers.heads(), *self._expected_forks, *[q.head for q in answers.holders]}
-        )
-        prompt_end = max(self._expected_forks, default=0)
-        viral = max(answers.viral, self._expected_viral)
+        heads = sorted({*answers.heads(), *self._expected, *[q.head for q in answers.holders]})
+        prompt_end = max(self._expected, default=0)
         # New blocks do not go into a prompt's run, so its empty lanes need not tell their waits.
         reached = max(answers.hits, prompt_end)
         for head in heads:
             lanes = (reached - head) // PIECE_BLOCKS + 1 if head < prompt_end else width
             self._ask_homes(head, min(lanes, width))
-            if head < viral and head not in self._spares_asked:
-                self._ask_spare(head, viral)
+        if self._store.past_homes and not self._deep_asked and reached == prompt_end:
+            self._ask_deep_lane(prompt_end, 0)  # a new chain then needs no second round
         if not self._awaited():
             self._guess_heads()
             if self._store.past_homes and answers.hits < len(self._hashes):
@@ -241,12 +254,15 @@ class Walk:
         if answers.after and hits == answers.start:
             heads.add(hits - answers.after.in_run)
         for head in sorted(heads):
-            lane = (hits - head) // PIECE_BLOCKS % self._width
-            if (head, lane) not in self._deep_asked and hits < answers.boundary_after(head):
-                self._deep_asked.add((head, lane))
-                if homes := answers.deep_homes(head, lane):
-                    spans = self._spans(head, len(self._hashes))
-                    self._ask_lanes(head, homes, spans, range(lane, lane + 1), spare=False)
+            if hits < answers.boundary_after(head):
+                self._ask_deep_lane(head, (hits - head) // PIECE_BLOCKS % self._width)
+
+    def _ask_deep_lane(self, head: int, lane: int) -> None:
+        if (head, lane) not in self._deep_asked and self._homes_from <= head < len(self._hashes):
+            self._deep_asked.add((head, lane))
+            if homes := self._answers.deep_homes(head, lane):
+                spans = self._spans(head, len(self._hashes))
+                self._ask_lanes(head, homes, spans, range(lane, lane + 1), spare=False)
 
     def _ask_past_gap(self, hits: int) -> None:
         """A run may have gone on at its other home, which then lacks its first blocks."""
@@ -258,7 +274,7 @@ class Walk:
 
     def _ask_homes(self, head: int, lanes: int) -> None:
         asked, length = self._lanes_asked.get(head, 0), len(self._hashes)
-        if asked >= lanes or head >= length:
+        if asked >= lanes or not self._homes_from <= head < length:
             return
         self._lanes_asked[head] = lanes
         spans = self._spans(head, length)
@@ -267,22 +283,64 @@ class Walk:
         homes = self._answers.homes_to_ask(head)
         self._ask_lanes(head, homes, spans, range(asked, lanes), spare=False)
 
-    def _ask_spare(self, head: int, viral: int) -> None:
-        """A viral prefix may have a copy on every group. Each chain draws one of them."""
-        self._spares_asked.add(head)
-        answers, groups, owners = self._answers, self._answers.groups, self._store.owners
-        homes = answers.homes(head)
-        count = min(self._store.node_count // groups.width, MAX_SPARE_HOMES)
-        if count <= len(homes):
-            return
-        number = next(candidates(self._hashes[-1])) % count
-        spare = groups.shifted(homes[0][0], number * groups.entries // groups.width // count)
-        for home in homes:  # its group has a copy already
-            if owner(owners, spare) in [owner(owners, place) for place in home]:
-                return answers.drawn_homes.add(home[0])
-        answers.drawn_homes.add(spare)
-        spans = self._spans(head, viral)
-        self._ask_lanes(head, [groups.lanes(spare)], spans, range(self._width), spare=True)
+    def _ask_spare(self) -> None:
+        """Each chain draws one spare of its longest viral prefix."""
+        store, answers = self._store, self._answers
+        for end, prompt in reversed(self._expected.items()):
+            if not (prompt.is_hot and store.node_count > max(self._width, 2)):
+                continue
+            spares = Spares(self._hashes[:end], self._width, store.first_entries, len(store.owners))
+            if count := prompt.spares(spares.most):
+                parts = spares.draw(self._hashes[-1], count, store.usable)
+                self._spare = [Question(0, p, 0, p, [(at, to)], spare=True) for p, at, to in parts]
+                answers.spare_end, self._heat = end, prompt.heat
+                if parts and not self._may_go_on_at_homes(end, prompt):
+                    self._homes_from = end
+                for question in self._spare:
+                    self._ask([question])
+                return
+
+    def _may_go_on_at_homes(self, end: int, prompt: Prompt) -> bool:
+        """Whether the chain's block after that prefix may be in one of the prefix's own runs."""
+        answers, after = self._answers, self._answers.after
+        if after and (after.overhang or answers.start - after.in_run < end < answers.start):
+            return True
+        boundary = answers.boundary_after(end) - answers.groups.run_blocks
+        places = set[int]()
+        for head in {boundary, *[end - back for back in prompt.heads]}:
+            if boundary <= head < end < len(self._names):
+                for lane in {0, (end - head) // PIECE_BLOCKS % self._width}:  # 0 if it is narrow
+                    homes = answers.homes_to_ask(head) + answers.deep_homes(head, lane)
+                    places.update([home[lane] for home in homes])
+        return True in [self._store.may_hold(place, self._names[end]) for place in sorted(places)]
+
+    def _review_spare(self) -> None:
+        """While the homes of its prefix are not asked."""
+        answered = [question.reach for question in self._spare if question.answered]
+        if not all(reach and not reach.held.strip(HELD) for reach in answered):
+            self._homes_from = 0
+        elif len(answered) == len(self._spare):
+            self._answers.trust_spare()
+
+    @property
+    def _awaits_spare(self) -> bool:
+        return bool(self._homes_from) and self._homes_from not in self._answers.forks
+
+    def _learn_prompts(self) -> None:
+        answers, prompts, names = self._answers, self._prompts, self._names
+        for end in sorted({*answers.forks, *self._expected}):
+            known = self._expected.get(end)
+            if end <= self._homes_from:
+                continue
+            if end in answers.forks and (end <= answers.shared or (known and known.is_hot)):
+                prompt = prompts.add(names[end - 1])
+                prompt.heads = tuple({end - q.head for q in answers.holders if q.head < end})
+                if answers.spare_end < end <= answers.viral:
+                    prompt.warm(prompt.heat)
+            elif known and not known.is_hot:  # homes that are too busy to answer need no more
+                prompts.forget(names[end - 1])
+        if self._spare and (reach := self._spare[-1].reach) and reach.viral:
+            self._expected[answers.spare_end].warm(self._heat)
 
     def _spans(self, head: int, end: int) -> list[list[tuple[int, int]]]:
         """For each lane of the run, its pieces that come before `end`."""

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from kvpact.backends.task import WALK, Batch, Task
 from kvpact.executor.matching.past_homes import FixedHomes, HomesInRacks, ListedHomes, PastHomes
+from kvpact.executor.matching.spares import first_entries
 from kvpact.executor.transfer.listed_racks import ListedRacks
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
@@ -42,6 +43,7 @@ class Walks:
         self._by_batch: dict[Batch, _Question] = {}
         self._awaiting_map: dict[_Question, int] = {}  # with the version
         self._past_homes: PastHomes | None = None
+        self._first_entries: tuple[object, Sequence[int]] = None, ()  # with their table
         self._listed: ListedRacks | None = None
         backend, exchange = nodes.backend, nodes.revocations
         if backend.grants_turns and not backend.maps:
@@ -88,6 +90,12 @@ class Walks:
         return len(self._nodes.members)
 
     @property
+    def first_entries(self) -> Sequence[int]:
+        if self._first_entries[0] is not self.owners:
+            self._first_entries = self.owners, first_entries(self.owners)
+        return self._first_entries[1]
+
+    @property
     def away(self) -> tuple[int, ...]:
         """The value of `Tail.away`.
 
@@ -111,6 +119,9 @@ class Walks:
         if not (owners and shares):
             return bool(owners)
         return is_admitted([owner(owners, place)], place, True, shares)
+
+    def may_hold(self, place: int, name: bytes) -> bool:
+        return True  # nodes tell only when asked
 
     def walk(
         self,
