@@ -59,6 +59,19 @@ class Prompt:
         time.sleep(max(self.ended_s + seconds - time.monotonic(), 0))
 
 
+def share(prompt):
+    """Many chats begin with it, so it is copied. Returns the exact keys of each copy."""
+    copies = set()
+
+    def has_a_copy():
+        found = run(prompt.replica, "match", [*prompt.hashes, b"chat %d" % next(_numbers)])
+        copies.add(found.exact_keys[:-1])
+        return len(copies) > 1
+
+    eventually(has_a_copy)
+    return copies
+
+
 def flood(replica, mebibytes):
     for _ in range(4 * mebibytes):
         keys = [b"flood %d" % next(_numbers) for _ in range(16)]

@@ -7,9 +7,9 @@ import pytest
 from cluster import eventually, together_and_apart
 from disk.nodes import disk_flags, quiet_folder
 from durable import restart
-from retention.prompts import Prompt, flood, replica_of, run
+from retention.prompts import Prompt, flood, replica_of, run, share
 
-from kvpact import Verdict
+from kvpact import Reason, Verdict
 
 
 @together_and_apart
@@ -97,3 +97,23 @@ def test_all_ranks_hear_of_the_retention_though_an_executor_dies(
     while replica.ranks[2].stats().executor_pid == pid:
         done = run(replica, "offload", [b"%d" % next(numbers)], [0], if_absent=True, retain_s=300)
         assert tuple(done.retained) == tuple(done.ok)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first_expire_s", [None, 300])
+def test_a_later_offload_ends_a_copy_on_a_node_that_is_away(cluster, first_expire_s):
+    nodes = [cluster.node("2MiB", "--data-dir", quiet_folder(cluster)) for _ in range(2)]
+    prompt = Prompt(replica := replica_of(cluster), expire_s=first_expire_s)
+    (other,) = [node for node in nodes if not node.stats().blocks]
+    copies = share(prompt)
+    other.kill()
+    assert set(prompt.offload(expire_s=0.5).verdicts) == {Verdict.HIT}
+    prompt.wait_out(0.5)
+    other.start()
+
+    def reasons():
+        return {reason for keys in copies for reason in run(replica, "lookup", keys).reasons}
+
+    assert eventually(lambda: Reason.NODE_UNHEALTHY not in (r := reasons()) and r) == {
+        Reason.ABSENT
+    }

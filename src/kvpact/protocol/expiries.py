@@ -11,12 +11,12 @@ from heapq import heappop, heappush
 from itertools import groupby
 from math import inf
 
-from kvpact.protocol.revocations import ENTRY, MAX_ENTRIES, withdrawal
+from kvpact.protocol.revocations import ENTRY, EXPIRY, MAX_ENTRIES, withdrawal
 
-EXPIRY = 9  # the kind. The subject is a `_WINDOW`, and the number a Unix time in milliseconds
 MAX_EXPIRIES = MAX_ENTRIES // 4  # so that offloads leave room for an operator's entries
 WINDOW_STAMPS = 64
 
+# An entry's subject. Its number is a Unix time in milliseconds.
 _WINDOW = struct.Struct("<QQ")  # a stamp that WINDOW_STAMPS divides, and a bit for each from it on
 
 

@@ -28,6 +28,7 @@ MODEL_RETIREMENT = 5  # the subject is a digest of a generation's id and a model
 IDENTITY_RETIREMENT = 6  # the subject is an identity
 UPGRADE = 7  # no subject; the number is the level that is in force from now on
 RACK = 8  # the subject is a node's position in a fixed list, and its rack; the number is a version
+EXPIRY = 9  # see `expiries.py`
 PAIRS = 10  # no subject and no number
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 PAGE_ENTRIES = 2048  # in one message

@@ -8,6 +8,9 @@
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
 
+local STORE_FULL = '\7'
+local MAX_EXPIRIES = 262144 -- as in expiries.py, but all entries of the log count
+local SHORTEN = '\253' -- as in jobs.py
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
 
@@ -60,7 +63,10 @@ end
 local steps = {}
 
 -- ELSEWHERE is a HIT whose slices are not under the block's key.
-function steps.get(block, wanted)
+--
+-- With `arguments[4]` the write is read to be copied. One that `expires` never is, so its own key's
+-- life is all that it takes to end it.
+function steps.get(block, wanted, arguments)
   local key, stamp
   if wanted == '' or wanted == NO_STAMP then
     key, stamp = find_any(block)
@@ -68,8 +74,25 @@ function steps.get(block, wanted)
   else
     key, stamp = find_exact(block, wanted), wanted
   end
-  if not key then return ABSENT end
+  if not key or (arguments[4] and call('HEXISTS', key, 'expires') == 1) then return ABSENT end
   return key == block and HIT or ELSEWHERE, stamp, key
+end
+
+-- No write of the block is to last for over `arguments[4]` more milliseconds. With `arguments[5]`
+-- it is placed, and so may have been copied. SHORTEN then asks for an entry of the log, and gives
+-- the time in place of a stamp.
+function steps.shorten(block, wanted, arguments)
+  local key, life_ms = find_exact(block, wanted), arguments[4]
+  if not key then return ABSENT end
+  local at_ms, spare = now_ms + life_ms, call('HGET', block, 'spare')
+  local needs_entry = arguments[5] and call('HEXISTS', key, 'expires') == 0
+    and not is_withdrawn(wanted, at_ms)
+  if needs_entry and #entries >= MAX_EXPIRIES then return STORE_FULL end
+  for _, each in ipairs({key, block, spare and block .. spare or nil}) do
+    call('PEXPIRE', each, life_ms, 'LT')
+  end
+  if needs_entry then return SHORTEN, string.format('%016x', at_ms) end
+  return HIT, wanted
 end
 
 -- Answered once for each ticket, so that all ranks hear the same. If that answer is forgotten they
@@ -102,13 +125,14 @@ local function tenancy_of(write, tenant, era)
 end
 
 -- After a rank has set its slice. The arguments go on with the generation, how many fields all ranks
--- set, the stamps if these are copies, 'again' if the rank has asked before, the tenant and the era.
+-- set, the stamps if these are copies, 'again' if the rank has asked before, the write's life in
+-- milliseconds if it expires, the tenant and the era.
 --
 -- Only one rank finds exactly that many fields, since it adds two more. The write is judged again
 -- then, since its claim may have been overtaken.
 function steps.put(block, ticket, arguments, number)
   local write, generation = block .. ticket, arguments[4]
-  local tenancy = arguments[8] and tenancy_of(write, arguments[8], arguments[9])
+  local tenancy = arguments[9] and tenancy_of(write, arguments[9], arguments[10])
   local missing = tonumber(arguments[5]) + (tenancy and 1 or 0) - call('HLEN', write)
   -- The rank that completed it may be asking again, having lost the answer with its link.
   if missing < 0 then return arguments[7] == 'again' and STORED or STAGED end
@@ -135,6 +159,10 @@ function steps.put(block, ticket, arguments, number)
   local stamp = sub(arguments[6] or '', (number - 1) * STAMP + 1, number * STAMP)
   call('HSET', write, 'stamp', stamp ~= '' and stamp or ticket, 'generation', generation)
   call('EXPIRE', write, BLOCK_LIFE_S) -- it may be reported `stored` from now on
+  if (arguments[8] or '') ~= '' then
+    call('HSET', write, 'expires', '')
+    call('PEXPIRE', write, arguments[8])
+  end
   doubts.set(block, {ticket = ticket, since_ms = now_ms})
   return STORED
 end
@@ -143,7 +171,8 @@ end
 function steps.hold(block, ticket)
   local write, fate = block .. ticket, fates.get(ticket)
   if fate then fates.set(ticket, fate) end
-  local exists = call('EXPIRE', write, STAGING_LIFE_S, 'GT') == 1 or call('EXISTS', write) == 1
+  local exists = call('HEXISTS', write, 'stamp') == 1
+    or call('EXPIRE', write, STAGING_LIFE_S) == 1
   if not exists and (fate == BEGUN or not fate) then return ABSENT end
 end
 

@@ -13,8 +13,10 @@ from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
     JOBS,
     MOVED,
+    SHORTEN,
     BatchJob,
     Check,
+    LookupJob,
     MarkFork,
     Open,
     ReadLog,
@@ -155,6 +157,8 @@ class ValkeyClient:
         self._cluster.closed(self)
 
     def _finish(self, job: BatchJob) -> None:
+        if isinstance(job, LookupJob) and SHORTEN in job.codes:
+            return self._log_expiries(job)
         batch = job.batch
         del self._jobs[batch]
         if MOVED in job.codes or (isinstance(job, WalkJob) and not job.reach):
@@ -166,6 +170,17 @@ class ValkeyClient:
             keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
             self._links[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
         self._listener.finished(batch, bytes(job.codes), job.stamps)
+
+    def _log_expiries(self, job: LookupJob) -> None:
+        def answered() -> None:
+            code = codes.HIT if revoke.is_saved else codes.STORE_FULL
+            job.codes = job.codes.replace(codes.whole(SHORTEN), codes.whole(code))
+            self._finish(job)
+
+        entries = job.entries_for_the_log()
+        revoke = Revoke(b"".join(entries), partial(Server, self._location, self.node))
+        self._links[0].add(revoke, answered)
+        self._listener.revoked(self.node, entries)  # which brings them to all other servers
 
     # What the links report.
 

@@ -23,6 +23,7 @@ from kvpact.backends.valkey.slices import Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.protocol import codes
+from kvpact.protocol.expiries import expiries
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.stamps import first_stamp, stamps_from
@@ -32,6 +33,7 @@ PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
 ELSEWHERE = 254  # the library's code for a hit that is not under the block's key
 GIVE_UP = 255  # and for a rival that is not worth waiting for
+SHORTEN = 253  # and for a hit whose earlier expiry must go into the log
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 MAX_DETOURS = 4  # of a reload, after a write that is renamed each time just as it is fetched
 
@@ -231,12 +233,29 @@ class _Read(BatchJob):
 
     def _question(self, positions: list[int], keys: list[bytes]) -> bytes:
         wanted = pick(self._task.wanted, positions) if self._task.wanted else ()
-        return _on_link(self._serial, b"get", *_writes(keys, wanted))
+        for_copy = [b"copy"] * (self._task.handle < 0)
+        return _on_link(self._serial, b"get", *_writes(keys, wanted), *for_copy)
 
 
 class LookupJob(_Read):
     def send(self, stream: Stream) -> None:
-        stream.send([self._question(*self._asked())])
+        (positions, keys), task = self._asked(), self._task
+        if life_ms := _life_ms(task):
+            words = (
+                *_writes(keys, pick(task.wanted, positions)),
+                life_ms,
+                *[b"placed"] * task.placed,
+            )
+            stream.send([_on_link(self._serial, b"shorten", *words)])
+        else:
+            stream.send([self._question(positions, keys)])
+
+    def entries_for_the_log(self) -> list[bytes]:
+        due = [i for i, code in enumerate(self.codes) if code == SHORTEN]
+        at_s = min([self.stamps[i] for i in due]) / 1000
+        for i in due:
+            self.stamps[i] = self._task.wanted[self.batch.positions[i]]
+        return expiries([self.stamps[i] for i in due], at_s)
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
@@ -300,6 +319,11 @@ class GetJob(_Read):
         return self._done_waiting()
 
 
+def _life_ms(task: Task) -> bytes:
+    expire_s = task.terms.expire_s if task.terms else None
+    return b"" if expire_s is None else b"%d" % (expire_s * 1000)
+
+
 def _tenancy(task: Task) -> list[bytes]:
     """The tenant, if there is one, and the era of a copy."""
     if not ((terms := task.terms) and terms.tenant):
@@ -328,7 +352,7 @@ class PutJob(BatchJob):
         if self._sent:
             fields = b"%d" % (self._slices[0].fields_a_slice * task.offload.ranks)
             details = task.offload.generation, fields, _hex(stamps if task.wanted else ())
-            rest = b"again" * self.batch.repeated, *_tenancy(task)
+            rest = b"again" * self.batch.repeated, _life_ms(task), *_tenancy(task)
             stream.send([_on_link(self._serial, b"put", *_writes(keys, tickets), *details, *rest)])
 
     def receive(self, stream: Stream) -> bool:

@@ -2,7 +2,7 @@
 -- Everything is in hex here.
 
 local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
-local ERASURE = '0300000000000000'
+local ERASURE, EXPIRY = '0300000000000000', '0900000000000000'
 local ENTRY, SUM, TENANT = 64, 32, 24 -- characters
 local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 
@@ -13,7 +13,8 @@ local libraries_read = '' -- how many libraries the server had when its saved en
 
 local retired = {} -- true by generation
 local eras = {} -- by tenant
--- A stamp is too long for a Lua number. By its first 12 digits: ranges of its last four.
+-- A stamp is too long for a Lua number. By its first 12 digits: ranges of its last four, each with
+-- the time from which they are withdrawn.
 local withdrawn = {}
 
 local function from_hex(byte)
@@ -26,14 +27,35 @@ local function little_endian(digits)
   return number
 end
 
-local function withdraw(subject, count)
+local function withdraw(subject, skip, count, from_ms)
   local start, high = little_endian(sub(subject, 1, 4)), little_endian(sub(subject, 5, STAMP))
+  start = start + skip
   local stop = start + math.min(count, MAX_KEYS)
   while stop > 0 do
     withdrawn[high] = withdrawn[high] or {}
-    table.insert(withdrawn[high], {start, stop})
+    table.insert(withdrawn[high], {start, stop, from_ms})
     start, stop, high = 0, stop - 65536, high + 1
   end
+end
+
+-- See kvpact/protocol/expiries.py.
+local function expire(subject, at_ms)
+  for byte = 0, 7 do
+    local bits = tonumber(sub(subject, STAMP + 2 * byte + 1, STAMP + 2 * byte + 2), 16)
+    for n = 0, 7 do
+      if bit.band(bits, 2 ^ n) > 0 then withdraw(subject, 8 * byte + n, 1, at_ms) end
+    end
+  end
+end
+
+local function is_withdrawn(stamp, by_ms)
+  local ranges = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
+  if not ranges then return false end
+  local low = tonumber(sub(stamp, -4), 16)
+  for _, range in ipairs(ranges) do
+    if range[1] <= low and low < range[2] and range[3] <= by_ms then return true end
+  end
+  return false
 end
 
 -- `tenancy` is a write's tenant and then its era, in decimal.
@@ -42,14 +64,7 @@ local function is_erased(tenancy)
 end
 
 local function is_revoked(stamp, generation, tenancy)
-  if retired[generation] or is_erased(tenancy) then return true end
-  local ranges = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
-  if not ranges then return false end
-  local low = tonumber(sub(stamp, -4), 16)
-  for _, range in ipairs(ranges) do
-    if range[1] <= low and low < range[2] then return true end
-  end
-  return false
+  return retired[generation] or is_erased(tenancy) or is_withdrawn(stamp, now_ms)
 end
 
 local function add(entry, its_sum)
@@ -59,7 +74,9 @@ local function add(entry, its_sum)
   if kind == RETIREMENT then
     retired[(string.gsub(subject, '..', from_hex))] = true
   elseif kind == WITHDRAWAL then
-    withdraw(subject, little_endian(sub(entry, 49)))
+    withdraw(subject, 0, little_endian(sub(entry, 49)), 0)
+  elseif kind == EXPIRY then
+    expire(subject, little_endian(sub(entry, 49)))
   elseif kind == ERASURE then
     local tenant = sub(subject, 1, TENANT)
     eras[tenant] = math.max(eras[tenant] or 0, little_endian(sub(subject, TENANT + 1)))
