@@ -2,12 +2,12 @@
 
 import argparse
 import sys
-import time
 from collections.abc import Sequence
+from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:  # so that other commands start without them
-    from kvpact.store_option.locator import EtcdStore, FixedStore, Store
+    from kvpact.store_option.locator import EtcdStore, Store
 
 IN_USE_S = 60.0  # since the last request
 TIMEOUT_S = 5.0
@@ -27,6 +27,7 @@ def add_parser(subparsers: Any) -> None:
     parser = subparsers.add_parser("retire", help=about, description=about)
     parser.add_argument("generation", metavar="GENERATION")
     parser.add_argument("--store", required=True, help="HOST:PORT,..., etcd://... or valkey://...")
+    parser.add_argument("--model", help="retire it only for this model (default: for all)")
     parser.add_argument(
         "--force", action="store_true", help="even if it is in use, or unknown to the store"
     )
@@ -34,37 +35,64 @@ def add_parser(subparsers: Any) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    from kvpact.cli.revoking import add_entry, await_wipes
     from kvpact.client.generations import check_name
     from kvpact.executor.transfer.log_file import LogFile
     from kvpact.keys.identity import generation_id
     from kvpact.protocol.revocations import retirement
-    from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
+    from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 
-    generation = arguments.generation
+    generation, model = arguments.generation, arguments.model
     check_name(generation)
-    store = parse_store(arguments.store)
+    store, name = parse_store(arguments.store), repr(generation)
+    entry, of_model = retirement(generation_id(generation)), None
+    if model is not None:
+        entry = of_model = _entry_for(store, generation, model)
+        name += f" of model {model!r}"
     if not arguments.force:
-        _confirm(generation, _use_of(store, generation))
-    entry = retirement(generation_id(generation))
-    if isinstance(store, EtcdStore):
-        status = _retire_in_etcd(store, generation, entry)
-        LogFile(arguments.store).add([entry])
-        return status
-    outcomes: Sequence[object]
-    if isinstance(store, FixedStore):
-        outcomes = _revoke_in_list(store, entry)
-    else:
+        _confirm(name, _use_of(store, generation, of_model))
+    if isinstance(store, ValkeyStore):
         from kvpact.backends.valkey.retire import retire
 
-        outcomes = retire(store, generation)
-    if not all(isinstance(outcome, ConnectionError) for outcome in outcomes):
+        if done := (outcomes := retire(store, generation)).count(None):
+            LogFile(arguments.store).add([entry])
+        return _report(name, done, list(filter(None, outcomes)))
+    outcome = add_entry(store, entry)
+    if outcome.confirmed or isinstance(store, EtcdStore):
         LogFile(arguments.store).add([entry])  # this machine's ranks bring it to the other nodes
-    return _report(outcomes, generation)
+    for error in await_wipes(outcome, entry, TIMEOUT_S):
+        print(f"its bytes are not yet overwritten on {error}")
+    if isinstance(store, EtcdStore):
+        return _report_of_etcd(name, store, outcome.unconfirmed)
+    return _report(name, len(outcome.confirmed), outcome.unconfirmed)
 
 
-def _use_of(store: "Store", generation: str) -> GenerationUse:
+def _entry_for(store: "Store", generation: str, model: str) -> bytes:
+    """Raises ValueError unless the whole store can tell that model from others."""
+    from kvpact.cli.identities import nodes_of
+    from kvpact.keys.identity import generation_id
+    from kvpact.net.query import ask_nodes
+    from kvpact.protocol.messages import AskStats, NodeStats
+    from kvpact.protocol.revocations import MAX_MODEL_CHARS, described_model, model_retirement
+    from kvpact.protocol.version import TERMS_LEVEL
+    from kvpact.store_option.locator import ValkeyStore
+
+    if isinstance(store, ValkeyStore):
+        raise ValueError("Valkey does not know a block's model, so it cannot obey --model")
+    if not model or len(repr(model)) > MAX_MODEL_CHARS:
+        raise ValueError(f"--model takes a name of 1 to {MAX_MODEL_CHARS - 2} characters")
+    nodes, store_id = nodes_of(store)
+    for stats in ask_nodes(nodes, AskStats(0), None, TIMEOUT_S, store_id):
+        if isinstance(stats, NodeStats) and stats.level_in_force < TERMS_LEVEL:
+            raise ValueError("--model needs a finished upgrade; run `kvpact upgrade` first")
+    return model_retirement(generation_id(generation), described_model(model))
+
+
+def _use_of(store: "Store", generation: str, of_model: bytes | None) -> GenerationUse:
+    """`of_model` is the entry that retires only one model."""
     from kvpact.cli.identities import list_identities
     from kvpact.keys.identity import generation_id
+    from kvpact.protocol.revocations import model_retirement
     from kvpact.store_option.locator import ValkeyStore
 
     if isinstance(store, ValkeyStore):
@@ -75,17 +103,20 @@ def _use_of(store: "Store", generation: str) -> GenerationUse:
         unreached = [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
         return GenerationUse(bool(idle), 0, min(idle, default=None), unreached)
     identities, unreached = list_identities(store, TIMEOUT_S, generation_id(generation))
+    if of_model:
+        named = partial(model_retirement, generation_id(generation))
+        identities = [each for each in identities if named(each.description) == of_model]
     idle = [identity.idle_s for identity in identities if identity.idle_s is not None]
     links = sum(identity.links for identity in identities)
     return GenerationUse(bool(identities), links, min(idle, default=None), unreached)
 
 
-def _confirm(generation: str, use: GenerationUse) -> None:
+def _confirm(name: str, use: GenerationUse) -> None:
     """Retiring cannot be undone. Raises ValueError unless it is clearly what was meant."""
     if not use.known:
         unreached = f" (could not reach {use.unreached[0]})" if use.unreached else ""
         raise ValueError(
-            f"the store knows no generation {generation!r}{unreached}. Check the name (on kvpact's "
+            f"the store knows no generation {name}{unreached}. Check the name (on kvpact's "
             "own nodes, with `kvpact status --identities`), or give --force"
         )
     if use.idle_s is not None and use.idle_s < IN_USE_S:
@@ -94,7 +125,7 @@ def _confirm(generation: str, use: GenerationUse) -> None:
         sign = "running replicas used it last"
     else:
         return
-    warning = f"{generation!r} seems to be in use: {sign}. Its replicas would stop caching"
+    warning = f"{name} seems to be in use: {sign}. Its replicas would stop caching"
     if not sys.stdin.isatty():
         raise ValueError(f"{warning}. Switch them first, or give --force")
     print(f"{warning}. Retire it for good? [y/N] ", end="", file=sys.stderr, flush=True)
@@ -102,42 +133,9 @@ def _confirm(generation: str, use: GenerationUse) -> None:
         raise ValueError("nothing was retired")
 
 
-def _revoke_in_list(store: "FixedStore", entry: bytes) -> list[object]:
-    from kvpact.backends.placement import FixedList
-    from kvpact.net.query import ask_nodes
-    from kvpact.protocol.messages import Answer, Revoke
-    from kvpact.protocol.revocations import store_id
-
-    greeting = store_id(FixedList(store.nodes).scope)
-    outcomes = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, greeting)
-    return [
-        ConnectionError(f"{node}: it could not save the revocation; {_why(node, greeting)}")
-        if isinstance(outcome, Answer) and outcome.codes
-        else outcome
-        for node, outcome in zip(store.nodes, outcomes, strict=True)
-    ]
-
-
-def _why(node: str, greeting: bytes) -> str:
-    from kvpact.net.query import ask_nodes
-    from kvpact.protocol.messages import AskStats, NodeStats
-    from kvpact.timing import VERDICT_S
-
-    for wait_s in (0, VERDICT_S):  # a node takes that long to call a write hung
-        time.sleep(wait_s)
-        (stats,) = ask_nodes([node], AskStats(0), None, TIMEOUT_S, greeting)
-        if not (isinstance(stats, NodeStats) and stats.drives):
-            break
-        if stats.disk_trouble:
-            return stats.disk_trouble
-    return "see its log"
-
-
-def _retire_in_etcd(store: "EtcdStore", generation: str, entry: bytes) -> int:
-    from kvpact.cluster.operator.admin import Admin
-
-    if not (unconfirmed := Admin(store).revoke(entry)):
-        print(f"retired {generation!r} in {store}")
+def _report_of_etcd(name: str, store: "EtcdStore", unconfirmed: Sequence[ConnectionError]) -> int:
+    if not unconfirmed:
+        print(f"retired {name} in {store}")
         return 0
     for error in unconfirmed:
         print(f"kvpact retire: not confirmed by {error}", file=sys.stderr)
@@ -149,9 +147,8 @@ def _retire_in_etcd(store: "EtcdStore", generation: str, entry: bytes) -> int:
     return 1
 
 
-def _report(outcomes: Sequence[object], generation: str) -> int:
-    missed = [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
-    print(f"retired {generation!r} on {len(outcomes) - len(missed)} of {len(outcomes)} nodes")
+def _report(name: str, done: int, missed: Sequence[ConnectionError]) -> int:
+    print(f"retired {name} on {done} of {done + len(missed)} nodes")
     for error in missed:
         print(f"kvpact retire: could not reach {error}", file=sys.stderr)
     if missed:

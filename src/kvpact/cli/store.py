@@ -124,6 +124,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.net.tcp import TcpNetwork
     from kvpact.node.disk.mounts import Mounts
     from kvpact.node.disk.seam import Disks
+    from kvpact.node.disk.worker import run_once
     from kvpact.node.index.index import Index
     from kvpact.node.memory.arena import GRAIN_BYTES
     from kvpact.node.memory.unmapping import keep_few_pages_mapped
@@ -205,6 +206,7 @@ def run(arguments: argparse.Namespace) -> None:
     node.rack = rack
     if directory:
         node.level.mark_with(directory.mark_level)
+        node.erasures.sync = partial(run_once, "sync", loop.call_from_thread, directory.sync_blocks)
     if location:
         lasting_id = volume.id if directory or disks else b""
         agent = Agent(location, node, network, advertised, lasting_id, directory, old_etcd.upgrade)

@@ -6,8 +6,8 @@ busiest. It may then use what the others have no need of, but is *owed* only a p
 
 | The others have | It is owed                                                              |
 |-----------------|-------------------------------------------------------------------------|
-| half or more    | what it would get if it were no busier than the busiest of them         |
-| 30% to half     | less and less of that                                                   |
+| 40% or more     | what it would get if it were no busier than the busiest of them         |
+| 30% to 40%      | less and less of that                                                   |
 | 5% to 30%       | nothing                                                                 |
 | under 5%        | half, or a tenant that has left would keep the only remaining one out   |
 
@@ -20,9 +20,9 @@ from operator import itemgetter
 
 # Each pair is for a tenant that does not flood yet, and for one that does.
 LEAST_SHARES = 0.25, 0.2
-LEAST_LEADS = 2.0, 1.5  # over the next busiest
+LEAST_LEADS = 2.5, 2.0  # over the next busiest
 MOST_FLOODING = 4  # which those shares allow
-FULLY_OWED_BELOW, NOTHING_OWED_ABOVE = 0.5, 0.7  # their share of the traffic, together
+FULLY_OWED_BELOW, NOTHING_OWED_ABOVE = 0.6, 0.7  # their share of the traffic, together
 QUIET_SHARE = 0.05
 DECAY = 7 / 8  # at each review
 FORGOTTEN_SHARE = 1 / 1024  # a tenant with less counts only in the total

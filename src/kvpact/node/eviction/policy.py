@@ -252,12 +252,18 @@ class Policy:
         room_bytes = self._capacity_bytes - self.pinned_bytes
         accounts = self._tenants.overdrawn(room_bytes)
         flood_bytes = sum([account.queued_bytes for account in accounts])
-        age = self._clock // self._step_bytes - victim.used_at // self._step_bytes
-        worth = self._worths.by_tier[victim.tier][min(age, HORIZON_STEPS)]
-        is_dear = worth * flood_bytes > FLOOD_COST_SHARE * self._worths.hit_bytes_a_step
-        if is_dear or (flood_bytes > room_bytes / 2 and age < SPARED_STEPS):
-            return [segment for account in accounts for segment in account.oldest()]
+        cost_bytes = self._worth(victim) * flood_bytes
+        is_dear = cost_bytes > FLOOD_COST_SHARE * self._worths.hit_bytes_a_step
+        if is_dear or (flood_bytes > room_bytes / 2 and self._age(victim) < SPARED_STEPS):
+            return [own for each in accounts for own in sorted(each.oldest(), key=self._worth)]
         return []
+
+    def _age(self, segment: Segment) -> int:
+        """In steps, since its last use."""
+        return self._clock // self._step_bytes - segment.used_at // self._step_bytes
+
+    def _worth(self, segment: Segment) -> float:
+        return self._worths.by_tier[segment.tier][min(self._age(segment), HORIZON_STEPS)]
 
     def _is_flood(self, segment: Segment) -> bool:
         return bool(segment.origin.tenant) and self._tenants.is_contested(segment.origin.tenant)

@@ -1,7 +1,7 @@
 """Which identities use a node, so that an operator can see who shares blocks with whom."""
 
 from collections import Counter, OrderedDict
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -13,7 +13,7 @@ from kvpact.protocol.messages import (
     Identify,
     Identities,
 )
-from kvpact.protocol.revocations import MODEL_RETIREMENT, identity_retirement, model_retirement
+from kvpact.protocol.revocations import MODEL_RETIREMENT, Log, identity_retirement, model_retirement
 
 MAX_REMEMBERED = 1024
 
@@ -29,7 +29,7 @@ class Use:
     layout_parts: bytes = b""
     used_s: float | None = None
 
-    def retirements(self, entries: Container[bytes]) -> list[bytes]:
+    def retirements(self, entries: Log | set[bytes]) -> list[bytes]:
         """The entry that retires the identity, if these retire its model."""
         generation, identity = self.key
         is_retired = model_retirement(generation, self.description) in entries

@@ -17,6 +17,7 @@ from kvpact.node.disk.seam import Disks
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.serve.context import Context
+from kvpact.node.serve.erasures import Erasures
 from kvpact.node.serve.identities import Uses
 from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
@@ -95,7 +96,9 @@ class Node:
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self.context = Context(network, region, index, self.clock)
         self.trials = Trials(clock, self.stalls, index.stats)
-        self._desk = Desk(self.logs, Uses(), self.stats, self.trials)
+        self.erasures, uses = Erasures(self.context), Uses()
+        self.logs.implied = uses.retirements
+        self._desk = Desk(self.logs, uses, self.stats, self.trials, self.erasures)
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
         self._swept_s, self._started_s = self.loop.now, self.clock()
@@ -160,6 +163,7 @@ class Node:
         sleep_s = min(sleep_s, inbound.advance(now) if has_room else 0, outbound.advance(now))
         sleep_s = min(sleep_s, self.copying.copier.advance(now))
         self.loop.flush()
+        sleep_s = min(sleep_s, self.erasures.turn(now))
         if self._turn_disks(now) | self.index.tidy():
             return 0
         busy = context.waiters or context.receiving or inbound.jobs or outbound.jobs
@@ -191,6 +195,9 @@ class Node:
         stats.wait_in_s, stats.wait_out_s = inbound.wait_s, outbound.wait_s
         stats.shed_in, stats.shed_out = inbound.shed_jobs, outbound.shed_jobs
         stats.stalled_s, stats.stalled_share = self.stalls.total_s, self.stalls.share
+        tenants = self.index.published.tenants
+        stats.tenants, stats.unwiped = tenants.with_blocks, self.erasures.unwiped
+        stats.flooding_tenants = len(tenants.floods.flooding) * tenants.floods.is_contested
         if context.tier:
             context.tier.count()
         return stats
@@ -274,4 +281,6 @@ class Node:
         self._swept_s = now
         self.trials.sweep()
         self.index.expire(now)
+        if member := self.context.member:
+            self.index.published.tenants.follow_share(member.share, member.is_handing_over)
         self.context.clients.begin_checks()

@@ -15,10 +15,12 @@ from kvpact.node.serve.amendments import SYNC_WAIT_S, Amending
 from kvpact.node.serve.batches import unpack_ids
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
+from kvpact.node.serve.erasures import Erasures
 from kvpact.node.serve.identities import Uses
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.offloads import Offloads
 from kvpact.node.serve.reloads import Reloads
+from kvpact.node.serve.tenants import report_tenants
 from kvpact.node.serve.trials import Trials
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
@@ -29,6 +31,8 @@ from kvpact.protocol.messages import (
     AskLog,
     AskOwed,
     AskStats,
+    AskTenants,
+    AskWiped,
     Check,
     Claim,
     Copy,
@@ -67,6 +71,7 @@ class Desk(NamedTuple):
     uses: Uses
     stats: Callable[[], NodeStats]
     trials: Trials
+    erasures: Erasures
 
 
 class Session(Channel):
@@ -103,6 +108,7 @@ class Session(Channel):
                 self.offloads.ask(request)
             case Walk():
                 self._begin_use()
+                index.published.tenants.note_name(request.terms)
                 self.reloads.walk(request)
             case Mark():
                 self._begin_use()
@@ -226,6 +232,12 @@ class Session(Channel):
         match request:
             case Identify():
                 self.use = desk.uses.named(request)
+                if self.store_id:
+                    desk.logs.add(self.store_id, self.use.retirements(index.published.revoked))
+            case AskWiped():
+                self.send(desk.erasures.report(request))
+            case AskTenants():
+                self.send(report_tenants(request, node))
             case Trial():
                 desk.trials.ask(self, request)
             case AskStats():
