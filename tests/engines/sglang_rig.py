@@ -195,7 +195,9 @@ class Rank:
             "hicache_storage_backend_extra_config": self.extra_config,
         }
         server_args = ServerArgs(**defaults | arguments)
-        server_args._model_config = MagicMock(get_total_num_kv_heads=lambda: kv_heads)
+        server_args._model_config = MagicMock(
+            get_total_num_kv_heads=lambda: kv_heads, num_attention_heads=8, quantization=None
+        )
         publish(server_args, role="scheduler", ranks=SpawnRanks(world_rank=rank))
         parallel_state.init_distributed_environment(
             ranks, rank, f"file://{directory}/gloo", rank, "gloo"
@@ -429,13 +431,13 @@ def _tokens(prompt, pages):
     return [prompt, *range(pages * PAGE_TOKENS - 1)]
 
 
-def _cache_params(*, mla=False, dtype="bfloat16", pages=512, layers=3, dim=8, v_dim=None):
+def _cache_params(*, mla=False, dtype="bfloat16", pages=512, layers=3, dim=8, v_dim=None, heads=1):
     tokens, dtype = pages * PAGE_TOKENS, getattr(torch, dtype)
     shape = (tokens, PAGE_TOKENS, dtype)
     if mla:
         kv = MLATokenToKVPool(*shape, 2 * dim, dim, layers, "cpu", False)
     else:
-        kv = MHATokenToKVPool(*shape, 1, dim, layers, "cpu", False, v_head_dim=v_dim)
+        kv = MHATokenToKVPool(*shape, heads, dim, layers, "cpu", False, v_head_dim=v_dim)
     allocator = PagedTokenToKVPoolAllocator(*shape, "cpu", kv, False)
     requests = ReqToTokenPool(4, tokens, "cpu", False)
     parallel = get_parallel()

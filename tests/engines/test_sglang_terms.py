@@ -6,11 +6,14 @@ from functools import partial
 
 import pytest
 import torch
+from cluster import eventually
 from engines import sglang_rig as rig
+from engines.floods import Flood
 from sglang.srt.managers.req_types import FINISH_LENGTH
 from sglang.srt.mem_cache.pool_host import mha
 
 from kvpact.adapters.terms import salt_for
+from kvpact.cli import main
 
 PAGES = 20
 ACME, BOLT = {"kvpact_tenant": "acme"}, {"kvpact_tenant": "bolt"}
@@ -72,7 +75,7 @@ def found(server, *request, **fields):
 
 
 @pytest.mark.parametrize("mode", ["cache", "buffer_only"])
-def test_tenants_share_nothing_through_the_store_or_through_sglangs_own_cache(server, mode):
+def test_tenants_share_nothing_through_the_store_or_through_sglangs_own_cache(server, store, mode):
     first, second, own = server(mode), server(mode), server(mode, tenant="acme")
     first.serve(1, ACME), first.serve(2, BOLT)
     assert (found(first, 1, ACME), found(second, 1, ACME), found(own, 1)) == (LOCAL, STORED, STORED)
@@ -80,6 +83,29 @@ def test_tenants_share_nothing_through_the_store_or_through_sglangs_own_cache(se
         assert found(each, 1, BOLT) == found(each, 1) == COLD
         assert found(each, 1, extra_key=salt_for("acme", None)) == COLD
     assert found(own, 2, BOLT) == COLD
+    own.serve(3)
+    assert main(["erase", "acme", "--store", store.address, "--yes"]) == 0
+    assert found(second, 1, ACME) == found(second, 3, ACME) == COLD
+    assert found(second, 2, BOLT) == STORED
+
+
+def test_retained_pages_outlast_a_flood(cluster, server, store):
+    first, keeping, reader = server(), server(retain_s=600), server()
+    first.serve(1), first.serve(2, {"kvpact_retain_s": 600} | ACME), keeping.serve(3)
+    first.serve(4), first.serve(4, {"kvpact_retain_s": 600})  # which SGLang does not back up again
+    eventually(lambda: 4 * (now := store.stats()).retained_bytes == 3 * now.used_bytes)
+    Flood(cluster).turn_store_over(5)
+    assert found(reader, 1) == COLD
+    assert found(reader, 2, ACME) == found(reader, 3) == found(reader, 4) == STORED
+
+
+def test_pages_are_not_served_after_their_expiry(server):
+    first, hasty, reader = server(), server(expire_s=0.5), server()
+    soon, late = {"kvpact_expire_s": 0.5}, {"kvpact_expire_s": 600}
+    first.serve(1, soon), first.serve(2, late), hasty.serve(3, late)
+    time.sleep(0.5)
+    assert found(reader, 1, soon) == found(reader, 3, late) == found(reader, 3) == COLD
+    assert found(reader, 2, late) == STORED
 
 
 def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(server, store):

@@ -439,16 +439,23 @@ def test_a_wrong_secret_ends_the_server_with_its_cause(cluster, tmp_path, monkey
 
 
 @pytest.mark.parametrize("ranks", ["1", "2"])
-def test_another_protocol_version_ends_the_server_with_its_cause(cluster, tmp_path, ranks):
+def test_a_store_of_another_protocol_version_is_named_and_used_once_it_fits(
+    cluster, tmp_path, ranks
+):
     (tmp_path / "sitecustomize.py").write_text(
         "from kvpact.protocol import version\nversion.PROTOCOL_VERSION += 1\n"
     )
     newer = cluster.node(env={"PYTHONPATH": str(tmp_path)})
     settings = {"store": newer.address, "generation": "first", "pool_size": "64MiB"}
     server = Server(cluster, MODEL, transfer_config(settings), tmp_path / "log", "-tp", ranks)
-    assert server.process.wait(300) != 0
+    server.wait_ready()
     cause = f"wrong protocol version: it speaks {PROTOCOL_VERSION + 1}, and you {PROTOCOL_VERSION}"
-    assert cause in server.log
+    assert re.search(f"serving without the store.*{cause}", server.log)
+    offload(server, new_prompt())
+    newer.kill()
+    del newer.env["PYTHONPATH"]
+    newer.start()
+    eventually(lambda: offload(server, new_prompt()) and newer.stats().blocks, 60)
 
 
 def test_status_names_the_settings_that_keep_two_servers_apart(

@@ -5,6 +5,7 @@ from functools import partial
 from unittest import mock
 
 import pytest
+from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, FOR_PREFILLER, SAMPLED, Engine
 from vllm.v1.request import RequestStatus
@@ -72,6 +73,22 @@ def test_a_full_prefiller_reuses_no_block_that_is_yet_to_be_stored(start):
         decoder.add(prompt, arguments={"kv_transfer_params": prefiller.answers[request.request_id]})
     decoder.run()
     assert decoder.counts["prefill_hit"] == 8
+
+
+@pytest.mark.cores(2)
+def test_the_blocks_outlast_a_flood_for_as_long_as_the_request_waits_in_its_decoder(cluster, start):
+    prefiller, decoder = start(prefill_retain_s=3), start(prefill_retain_s=3)
+    flood = Flood(cluster)
+    prefiller.generate(OTHER), decoder.generate([1, 2, 3])
+    params = prefill(prefiller, PROMPT)
+    prefiller.run()
+    request = decoder.add(PROMPT, arguments={"kv_transfer_params": params})
+    with decoder.requests_held():
+        until_s = time.monotonic() + 4
+        decoder.run(until=lambda: time.monotonic() > until_s)
+        flood.turn_store_over(5, meanwhile=decoder.step)
+    decoder.run()
+    assert (decoder.reused[request.request_id], decoder.generate(OTHER)) == (PREFIX, 0)
 
 
 def test_a_decoder_does_not_wait_for_blocks_that_cannot_come(start):

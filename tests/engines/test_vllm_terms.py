@@ -1,10 +1,14 @@
 """A tenant, retention, expiry and copies, for a whole engine and for one request."""
 
+import time
+
 import pytest
+from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
-from engines.vllm_rig import BLOCK, FOR_DECODER
+from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
 
 from kvpact.adapters.terms import salt_for
+from kvpact.cli import main
 
 PREFIX = 20 * BLOCK
 PROMPT = list(range(100, 100 + PREFIX + 5))
@@ -33,6 +37,57 @@ def test_an_engines_tenant_is_the_same_as_a_requests_and_cannot_be_changed(start
     assert own.generate(OTHER, arguments=BOLT) == own.generate(OTHER) == 0
     assert own.counts["bad_arguments"] == 1
     assert shared.generate(OTHER, arguments=ACME) == PREFIX
+
+
+def test_an_erasure_reaches_that_tenants_blocks_and_no_others(start, store):
+    writer, reader = start(), start()
+    writer.generate(PROMPT, arguments=ACME), writer.generate(PROMPT, arguments=BOLT)
+    start(tenant="acme").generate(OTHER)
+    assert main(["erase", "acme", "--store", store.address, "--yes"]) == 0
+    assert reader.generate(PROMPT, arguments=BOLT) == PREFIX
+    assert reader.generate(PROMPT, arguments=ACME) == reader.generate(OTHER, arguments=ACME) == 0
+    assert writer.generate(OTHER, arguments=ACME) == PREFIX  # which the reader has stored anew
+
+
+@pytest.fixture(params=["the engine", "a request", "a request that hits"])
+def store_with(request, start):
+    """Stores PROMPT with some terms, and OTHER without."""
+
+    def store_with(**terms):
+        engine = start()
+        engine.generate(OTHER)
+        if request.param == "the engine":
+            (engine := start(**terms)).generate(PROMPT)
+            return engine
+        if request.param == "a request that hits":
+            engine.generate(PROMPT)
+        engine.generate(PROMPT, arguments={f"kvpact_{name}": terms[name] for name in terms})
+        return engine
+
+    return store_with
+
+
+def found_by(reader):
+    return reader.generate(PROMPT), reader.generate(OTHER)
+
+
+def test_a_retained_prompt_outlasts_a_flood(cluster, start, store_with):
+    assert not store_with(retain_s=600).counts["not_retained"]
+    Flood(cluster).turn_store_over(5)
+    assert found_by(start()) == (PREFIX, 0)
+
+
+def test_blocks_that_the_store_has_no_room_to_retain_are_counted(cluster):
+    cluster.node("4MiB")
+    engine = Engine(cluster, retain_s=600, cache={"head_size": 128}, pool_size="4MiB")
+    engine.generate(PROMPT), engine.generate(OTHER)
+    assert engine.counts["offloaded"] == 40 > engine.counts["not_retained"] > 0
+
+
+def test_a_prompt_is_not_served_after_its_expiry(start, store_with):
+    store_with(expire_s=0.5)
+    time.sleep(0.5)
+    assert found_by(start()) == (0, PREFIX)
 
 
 MISTAKES = [

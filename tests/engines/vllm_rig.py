@@ -208,7 +208,7 @@ class Rank:
         )
         self.connector = kvpact_in(self.outer)
 
-        def join_replica(config, settings, pages, equal_ranks):
+        def join_replica(config, settings, pages, equal_ranks, heads):
             self.shard = rank // equal_ranks
             self.executor = Executor(
                 pages.pool,

@@ -33,7 +33,7 @@ def fingerprint_rank(weights: NamedTensors, logger: logging.Logger = _LOGGER) ->
     """
     hashes: list[bytes] = []
     for name, tensor in _unwrapped(weights):
-        if not _is_readable(tensor):
+        if not is_readable(tensor):
             return share_nothing(f"the weight {name}", logger)
         state = xxhash.xxh3_128()
         for chunk in _chunks(tensor.detach().as_subclass(torch.Tensor)):
@@ -69,7 +69,7 @@ def _unwrapped(weights: NamedTensors) -> Iterator[tuple[str, torch.Tensor]]:
             yield name, tensor
 
 
-def _is_readable(tensor: torch.Tensor) -> bool:
+def is_readable(tensor: torch.Tensor) -> bool:
     """Some kernels free a weight's memory once they have a copy, and leave it its shape."""
     if tensor.is_meta or tensor.layout != torch.strided or tensor.is_quantized:
         return False

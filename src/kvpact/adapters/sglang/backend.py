@@ -23,7 +23,7 @@ from sglang.srt.runtime_context import get_parallel
 from kvpact import Executor, GenerationError, HostPool, ReplicaError
 from kvpact.adapters.deadlines import ANSWER_S, Deadlines
 from kvpact.adapters.recipes import Publisher, SglangRecipe
-from kvpact.adapters.sglang import config, hooks, identity, pool
+from kvpact.adapters.sglang import config, hooks, identity, pool, sizes
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.terms import watch_requests
@@ -74,13 +74,16 @@ class KvpactStorage(HiCacheStorage):
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
-        self._pool = pool.wrap(mem_pool_host)
+        if heads := sizes.heads():
+            sizes.check_pool(self._config, mem_pool_host, heads)
+        self._pool = pool.wrap(mem_pool_host, by_head=bool(heads))
         self._generation_number = len(self._weights.generations) - 1
         self._executor = Executor(
             self._pool,
             store=self._options.store,
             rank=get_parallel().attn_tp_group.rank_in_group,
-            shard=config.shard(self._config, mem_pool_host),
+            shard=None if heads else config.shard(self._config, mem_pool_host),
+            shards=heads.shards if heads else None,
             exchange=gather,
             listen=config.listen_address(self._options),
             namespace=identity.namespace(self._config, mem_pool_host),

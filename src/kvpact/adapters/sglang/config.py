@@ -2,7 +2,7 @@
 
 import functools
 import json
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 import sglang
@@ -31,6 +31,7 @@ class StorageOptions(EngineTerms, frozen=True):
     metrics_host: str = "127.0.0.1"
     metrics_port: Port | None = None
     harmless: tuple[str, ...] = ()
+    share_across: tuple[Literal["tp_size"], ...] = ()
 
 
 def parse_options(extra_config: dict[str, Any]) -> StorageOptions:
@@ -60,7 +61,7 @@ def check_engine(storage: HiCacheStorageConfig) -> None:
         "pages split among ranks: drop --enable-kv-cache-sharding": argument(
             "enable_kv_cache_sharding"
         ),
-        f'sharing between rank counts: drop "tp_lcm_size" from {FLAG}': storage.tp_lcm_size,
+        'a key for each head: drop "tp_lcm_size", and see "share_across"': storage.tp_lcm_size,
         "a decode server, whose pages come from another server's weights: "
         "attach it to the prefill servers": is_decode_server(),
     }
@@ -92,9 +93,14 @@ def weights_at_launch() -> str:
 
 
 @functools.cache
+def options_at_launch() -> dict[str, Any]:
+    """They are read once, since a detach unsets the argument."""
+    return dict(json.loads(argument("hicache_storage_backend_extra_config")))
+
+
 def declared_harmless() -> tuple[str, ...]:
-    """The operator's own list. It is read once, at launch, since a detach unsets the argument."""
-    return tuple(json.loads(argument("hicache_storage_backend_extra_config")).get("harmless", ()))
+    """The operator's own list."""
+    return tuple(options_at_launch().get("harmless", ()))
 
 
 def shard(storage: HiCacheStorageConfig, host: Any) -> int:

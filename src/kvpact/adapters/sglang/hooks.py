@@ -26,7 +26,8 @@ from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.runtime_context import get_context, get_parallel, is_control_broadcast_local
 
 from kvpact.adapters.fingerprint import fingerprint_replica
-from kvpact.adapters.sglang import config, identity
+from kvpact.adapters.heads import join_pieces
+from kvpact.adapters.sglang import config, identity, sizes
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import WeightVersions
 
@@ -52,7 +53,7 @@ log = logging.getLogger(__name__)
 @functools.cache
 def watch_weights() -> "Watcher":
     watcher = Watcher(WeightVersions(config.weights_at_launch()))
-    config.declared_harmless()
+    config.options_at_launch()
     wrap(SchedulerWeightUpdaterManager, "__post_init__", watcher.launch)
     for name in UPDATE_METHODS:
         wrap(SchedulerWeightUpdaterManager, name, watcher.update)
@@ -173,6 +174,7 @@ class Watcher:
         method(updater)
         self._updater = updater
         self._device = identity.describe_device(self._controller.mem_pool_device)
+        identity.check_division(updater._select_runners())
         self._take_fingerprint(whole_server=True)
         self.weights.resume(self._fingerprint, cache_is_empty=True)
 
@@ -257,7 +259,9 @@ class Watcher:
         parallel, before = get_parallel(), self._fingerprint
         own = identity.fingerprint_runners(self._updater._select_runners(), self._device)
         own_group, nonces = zip(*gather((own, os.urandom(16))), strict=True)
-        if len(own_group) == parallel.tp_size:
+        if sizes.heads():
+            self._fingerprint = fingerprint_replica(join_pieces(own_group))
+        elif len(own_group) == parallel.tp_size:
             self._fingerprint = fingerprint_replica(own_group)
         elif whole_server:
             self._fingerprint = fingerprint_replica(gather(own, parallel.tp_group))

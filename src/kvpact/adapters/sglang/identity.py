@@ -29,6 +29,7 @@ from kvpact.adapters.identity import (
     save_settings,
     shown_settings,
 )
+from kvpact.adapters.sglang import sizes
 from kvpact.adapters.sglang.config import argument, declared_harmless
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.keys.identity import digest
@@ -88,6 +89,11 @@ _HARMLESS = [
     *(f"pool.{name}" for name in _HARMLESS_IN_POOLS.split()),
     *(f"*.{name}" for name in ("_name_or_path", "_commit_hash", "transformers_version")),
 ]
+# What differs with the number of ranks, and does not change a head's part of a page.
+_OF_RANKS = """
+    arguments.tp_size pool.head_num pool.size_per_token pool.token_stride_size pool.layout_dim
+    pool.element_dim pool.row_dim pool.v_row_dim
+"""
 
 
 def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
@@ -108,7 +114,7 @@ def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
         pool=_describe_pool(host),
     )
     digests, shown = zip(*gather((digest_settings(own), shown_settings(own))), strict=True)
-    layout = digest(*digests).hex()
+    layout = digest(*(dict.fromkeys(digests) if sizes.heads() else digests)).hex()
     log.info("kvpact: this replica's settings have digest %s", layout)
     return Namespace(
         model=storage.model_name,
@@ -138,8 +144,10 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
     ):
         return share_nothing("the experts that are kept on disk", log)
     parts: list[bytes | str] = [device]
+    heads, model = sizes.heads(), runners[0][1].model
     for role, runner in runners:
-        parts += [role, fingerprint_rank(weights_of(runner.model, declared_harmless()))]
+        if not (heads and runner.model is model):
+            parts += [role, fingerprint_rank(weights_of(runner.model, declared_harmless()))]
         parts.append(digest_code(runner.model))
         parts.append(digest_settings(_list("model's", model=runner.model_config.hf_config)))
         # An adapter given at launch is known to page hashes by its name and path alone. One that is
@@ -148,7 +156,19 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
         for lora_id in sorted({ref.lora_id for ref in argument("lora_paths") or ()} & set(loaded)):
             adapter = loaded[lora_id]
             parts += [lora_id, repr(adapter.scaling), fingerprint_rank(_lora_weights(adapter))]
-    return digest(*parts, size=FINGERPRINT_BYTES)
+    rest = digest(*parts, size=FINGERPRINT_BYTES)
+    if heads is None:
+        return rest
+    return heads.fingerprint(model, weights_of(model, declared_harmless()), rest, log)
+
+
+def check_division(runners: list[tuple[str, Any]]) -> None:
+    """Every rank calls it."""
+    heads, model = sizes.heads(), runners[0][1].model
+    if heads and (
+        names := heads.find_unmapped(model, weights_of(model, declared_harmless()), gather)
+    ):
+        raise sizes.cannot_map(f"the weight {names[0]}, which ranks divide in an unknown way")
 
 
 def _pages_from_disk(model: torch.nn.Module) -> bool:
@@ -168,6 +188,7 @@ def _describe_pool(pool: Any) -> dict[str, Any]:
 
 
 def _list(subject: str, /, **settings: object) -> dict[str, str]:
-    listed = list_settings(settings, [*_HARMLESS, *declared_harmless()])
+    of_ranks = _OF_RANKS.split() if sizes.heads() else ()
+    listed = list_settings(settings, [*_HARMLESS, *of_ranks, *declared_harmless()])
     save_settings(subject, listed, log)
     return listed

@@ -28,6 +28,7 @@ from kvpact.adapters.vllm.planner import Planner
 from kvpact.adapters.vllm.recipe import ServerRecipe
 from kvpact.adapters.vllm.replica import count_equal_ranks, host_for_scheduler, join_replica
 from kvpact.adapters.vllm.settings import check_scheduler, read_settings, refusal
+from kvpact.adapters.vllm.sizes import heads_of
 from kvpact.adapters.vllm.weights import Weights
 from kvpact.adapters.vllm.worker import Worker
 
@@ -79,7 +80,9 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         config, parallel = self._vllm_config, self._vllm_config.parallel_config
         ranks = parallel.tensor_parallel_size * parallel.pipeline_parallel_size
         caches = hooks.LocalCaches(scheduler, on_reset=self._prepare_reset)
-        weights = Weights(self._settings.generation, ranks, caches)
+        weights = Weights(
+            self._settings.generation, ranks, caches, in_pieces=self._settings.cuts_by_head
+        )
         self._planner = Planner(config, self._settings, self._layout, weights, scheduler)
         self._recipe = ServerRecipe(config, self._layout, self._settings.recipe_file)
         self._weights = weights
@@ -172,10 +175,17 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
             for name in spec.layer_names
             if name in kv_caches
         }
-        layers = [kv_caches[name] for name in groups]
-        pages = Pages(layers, cache.num_blocks, self._settings.pool_bytes, list(groups.values()))
+        layers, settings = {name: kv_caches[name] for name in groups}, self._settings
+        heads = self._heads = heads_of(self._vllm_config, layers) if settings.cuts_by_head else None
+        pages = Pages(
+            [*layers.values()],
+            cache.num_blocks,
+            settings.pool_bytes,
+            [*groups.values()],
+            by_head=bool(heads),
+        )
         equal_ranks = count_equal_ranks(self._vllm_config, cache)
-        executor = join_replica(self._vllm_config, self._settings, pages, equal_ranks)
+        executor = join_replica(self._vllm_config, settings, pages, equal_ranks, heads)
         self._worker = Worker(
             executor, pages, host_for_scheduler(self._vllm_config), self.update_flag
         )
@@ -184,7 +194,9 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
 
     def bind_vllm_worker(self, vllm_worker: Any) -> None:
         if self._model is None:  # vLLM shakes hands again when it wakes up
-            self._model = LoadedModel(self._vllm_config, vllm_worker, self._settings.harmless)
+            self._model = LoadedModel(
+                self._vllm_config, vllm_worker, self._settings.harmless, self._heads
+            )
             self.update_flag.shared_store = self._model.shared_store
             if (draft := self._model.draft()) is not None:
                 self.update_flag.watch_model(draft)

@@ -26,6 +26,7 @@ from kvpact.adapters.identity import (
     shown_settings,
 )
 from kvpact.adapters.vllm.settings import Settings, has_draft_model
+from kvpact.adapters.vllm.sizes import length_that_counts
 from kvpact.adapters.vllm.stages import steps_to_skip
 from kvpact.keys.identity import digest
 
@@ -79,6 +80,11 @@ _HARMLESS = {
         environment.{*_DEBUG,VLLM_DEBUG_*,*_FOR_PROFILING,VLLM_TRACE_FUNCTION,VLLM_KV_EVENTS_*}
     """,
 }
+# What differs with the number of ranks, and does not change a head's part of a block.
+_OF_RANKS = [
+    f"parallel_config.{name}"
+    for name in ("tensor_parallel_size", "world_size", "disable_custom_all_reduce")
+]
 # They say how media become tokens. vLLM's configuration holds only the part on images.
 _PROCESSOR_FILES = (
     "audio_tokenizer_config.json",
@@ -113,7 +119,10 @@ def namespace_of(config: VllmConfig, settings: Settings, rank: object) -> Namesp
     }
     if steps := steps_to_skip(config):  # releases without this line stored such stages' mistakes
         everything["steps_to_skip"] = steps
-    listed = list_settings(everything, [*_harmless_paths(), *settings.harmless])
+    of_ranks = _OF_RANKS if settings.cuts_by_head else ()
+    listed = list_settings(everything, [*_harmless_paths(), *of_ranks, *settings.harmless])
+    if settings.share_across and "model_config.max_model_len" in listed:
+        listed["model_config.max_model_len"] = repr(length_that_counts(config.model_config))
     save_settings("engine's", listed, logger)
     model = config.model_config
     commit = (

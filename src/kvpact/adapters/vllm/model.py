@@ -3,11 +3,12 @@
 import logging
 import time
 from collections.abc import Collection
+from functools import partial
 from typing import Any
 
 import torch
 from vllm.config import VllmConfig
-from vllm.distributed.parallel_state import get_dp_group
+from vllm.distributed.parallel_state import get_dp_group, get_tp_group
 
 from kvpact.adapters.code import digest_code
 from kvpact.adapters.fingerprint import (
@@ -16,8 +17,10 @@ from kvpact.adapters.fingerprint import (
     share_nothing,
     weights_of,
 )
+from kvpact.adapters.heads import Heads
 from kvpact.adapters.vllm.replica import gather
 from kvpact.adapters.vllm.settings import has_divided_experts, has_draft_model
+from kvpact.adapters.vllm.sizes import cannot_map
 
 logger = logging.getLogger("vllm.kvpact")
 
@@ -31,8 +34,13 @@ class LoadedModel:
     """
 
     def __init__(
-        self, config: VllmConfig, vllm_worker: Any, harmless: Collection[str] = ()
+        self,
+        config: VllmConfig,
+        vllm_worker: Any,
+        harmless: Collection[str] = (),
+        heads: Heads | None = None,
     ) -> None:
+        self._heads = heads
         self._harmless = harmless
         self._config = config
         self._vllm_worker = vllm_worker
@@ -44,6 +52,12 @@ class LoadedModel:
         if self._is_divided and not config.parallel_config.enable_elastic_ep:
             self.shared_store = get_dp_group().cpu_group.get_group_store()
             self._at_launch = fingerprint_replica(gather(self._read(), get_dp_group()))
+        if heads:
+            model, swap = vllm_worker.get_model(), partial(gather, group=get_tp_group())
+            if names := heads.find_unmapped(
+                model, weights_of(model, harmless, _packed_weight), swap
+            ):
+                raise cannot_map(f"the weight {names[0]}, which ranks divide in an unknown way")
 
     def fingerprint(self, untouched: bool) -> bytes:
         """`untouched` says that there has been no sign of an update since the launch."""
@@ -61,6 +75,10 @@ class LoadedModel:
         return [model for model in models if model is not None]
 
     def _read(self) -> bytes:
+        if self._heads:
+            (model,), (code,) = self._models(), self._code
+            tensors = weights_of(model, self._harmless, _packed_weight)
+            return self._heads.fingerprint(model, tensors, code, logger)
         weights = [fingerprint_model(self._config, each, self._harmless) for each in self._models()]
         return fingerprint_replica(self._code + weights)
 

@@ -2,6 +2,7 @@
 
 import logging
 import math
+from itertools import groupby
 from typing import Any
 
 import torch.distributed
@@ -11,6 +12,7 @@ from vllm.utils.network_utils import get_ip, join_host_port
 from vllm.v1.kv_cache_interface import KVCacheConfig
 
 from kvpact import Executor
+from kvpact.adapters.heads import Heads
 from kvpact.adapters.startup import await_store, metrics_address
 from kvpact.adapters.vllm.identity import describe_rank, namespace_of, namespace_of_replica
 from kvpact.adapters.vllm.operations import MAX_MATCH_BLOCKS
@@ -21,22 +23,27 @@ logger = logging.getLogger("vllm.kvpact")
 
 
 def join_replica(
-    config: VllmConfig, settings: Settings, pages: Pages, equal_ranks: int
+    config: VllmConfig, settings: Settings, pages: Pages, equal_ranks: int, heads: Heads | None
 ) -> Executor:
+    """With `heads`, a block has a shard for each head, and not for each set of equal ranks."""
     tensor, pipeline = get_tp_group(), get_pp_group()
     rank = pipeline.rank_in_group * tensor.world_size + tensor.rank_in_group
     parallel = config.parallel_config
     worker = parallel.data_parallel_index * parallel.world_size + rank
     host = "127.0.0.1" if len(set(_from_all_ranks(get_ip()))) == 1 else get_ip()
     namespace = namespace_of(config, settings, describe_rank(config) | {"pages": pages.describe()})
+    namespaces = _from_all_ranks(namespace)
     executor = Executor(
         pages.pool,
         store=settings.store,
         rank=rank,
-        shard=rank // equal_ranks,
+        shard=None if heads else rank // equal_ranks,
+        shards=heads.shards if heads else None,
         exchange=_from_all_ranks,
         listen=join_host_port(host, 0),
-        namespace=namespace_of_replica(_from_all_ranks(namespace)),
+        namespace=namespace_of_replica(
+            [each for each, _ in groupby(namespaces)] if heads else namespaces
+        ),
         generation=settings.generation,
         peer_timeout_s=settings.peer_timeout_s,
         max_queued_blocks=max(pages.pool.slots, MAX_MATCH_BLOCKS),

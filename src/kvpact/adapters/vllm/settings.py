@@ -1,7 +1,7 @@
 """The connector's settings, and the engine configurations that it refuses."""
 
 from collections.abc import Iterator
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import msgspec
 from vllm.config import VllmConfig
@@ -32,6 +32,7 @@ class Settings(EngineTerms, frozen=True):
     immutable_adapters: bool = False
     harmless: tuple[Name, ...] = ()
     recipe_file: Name | None = None
+    share_across: tuple[Literal["tensor_parallel_size", "max_model_len"], ...] = ()
     prefill_wait_s: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 10.0
     prefill_retain_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 15.0
 
@@ -39,6 +40,10 @@ class Settings(EngineTerms, frozen=True):
         super().__post_init__()
         if self.pool_bytes <= 0:
             raise ValueError('pool_size must be a positive size, such as "1GiB"')
+
+    @property
+    def cuts_by_head(self) -> bool:
+        return "tensor_parallel_size" in self.share_across
 
     @property
     def pool_bytes(self) -> int:

@@ -198,4 +198,5 @@ class WorkerTransfers:
             outcome = Outcome(done.op_id, done.leading_hits, decisive=False)
         if done.op_id in self._retaining:
             self._retaining.remove(done.op_id)
+            outcome.not_retained = sum(done.ok) - sum(done.retained)
         self._line.send(outcome)

@@ -12,6 +12,7 @@ import os
 from typing import Protocol
 
 from kvpact.adapters.fingerprint import fingerprint_replica
+from kvpact.adapters.heads import join_pieces
 from kvpact.adapters.vllm.messages import Fingerprint, Generation, StepPlan
 from kvpact.client.generations import MAX_NAME_CHARS
 
@@ -28,7 +29,10 @@ class Caches(Protocol):
 
 
 class Weights:
-    def __init__(self, generation: str, ranks: int, caches: Caches) -> None:
+    def __init__(
+        self, generation: str, ranks: int, caches: Caches, *, in_pieces: bool = False
+    ) -> None:
+        self._join = join_pieces if in_pieces else list
         self.ranks = ranks
         self.generation = Generation(0, generation)
         self.fingerprint = b""
@@ -90,7 +94,7 @@ class Weights:
 
     def _rekey(self, salt: bytes) -> None:
         self._salt = salt
-        self.fingerprint = fingerprint_replica([*self._digests, salt])
+        self.fingerprint = fingerprint_replica([*self._join(self._digests), salt])
         self.version += 1
 
     def begin_plan(self, step: int, *, awake: bool, fills_cache: bool, held: bool) -> StepPlan:
@@ -120,6 +124,8 @@ class Weights:
         as_launched = not self._digests[taken.rank] and not taken.updated
         self._digests[taken.rank], self._changed_steps[taken.rank] = taken.digest, taken.step
         self._rekey(salt=self._salt if as_launched else b"")
+        if all(self._digests):
+            logger.info("kvpact: all ranks' weights have fingerprint %s", self.fingerprint.hex())
         used_before = self._first_used_step is not None and self._first_used_step < taken.step
         if used_before and not self.mixed:
             self.mixed = True
