@@ -100,7 +100,7 @@ class Side:
         self.shelf = Shelf(self.index, rig and rig.tier, clock, lambda: self.in_force)
         ways, process = [Way.beside(Turns(1)) for _ in range(2)], id(self).to_bytes(16)
         self.ends = Ends(self, process, self.region, self.shelf, self.index.stats, *ways)
-        self.copying = Copying(self.ends, "", self.index.published.revoked)
+        self.copying = Copying(self.ends, str, self.index.published.revoked)
         self.ranges = Ranges(self._volume)
         self.giver = Giver(name, STORE, self.ranges, self.copying)
         self.taker = Taker(self.ranges, self.ends)

@@ -7,7 +7,7 @@ Everything is called on the loop's thread, and the listener is never called back
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from msgspec import Struct
@@ -19,6 +19,7 @@ from kvpact.health.pace import SlowFrames
 from kvpact.keys.chains import Groups
 from kvpact.net.links import Network
 from kvpact.protocol.messages import Finding, LogPage, Offload, Reach
+from kvpact.protocol.revocations import Log
 
 
 class Notice(Struct, eq=False, gc=False):
@@ -85,6 +86,7 @@ class Context:
     listener: Listener
     serials: Serials
     slow_frames: SlowFrames
+    log: Log = field(default_factory=Log)  # the executor's copy
 
 
 class NodeClient(Protocol):

@@ -1,6 +1,6 @@
 """Which node holds a block. All of a block's slices live on one node."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 
@@ -34,6 +34,9 @@ class Maps(Protocol):
     def holders(self, place: int) -> Sequence[str]:
         """The earlier owners that may still have blocks of this place, oldest first. All are among
         `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""
+
+    def succession(self, place: int) -> Iterable[str]:
+        """As in `keys/seconds.py`."""
 
     def awaits(self, version: int, node: str = "") -> bool:
         """Whether that map is later than this one, and may be known in a moment. It is fetched,

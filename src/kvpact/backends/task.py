@@ -31,9 +31,10 @@ class Step(IntEnum):
     LOOKUP = auto()  # HIT
     OFFER = auto()  # a claim that brings its slices: as CLAIM, but STAGED and STORED as for PUT
     WALK = auto()  # a Reach for all the task's blocks
+    COPY = auto()  # HIT, once the batch's `second` has the write too
 
 
-CLAIM, PUT, GET, LOOKUP, OFFER, WALK = Step  # `Step.GET` is a slow lookup on Python 3.11
+CLAIM, PUT, GET, LOOKUP, OFFER, WALK, COPY = Step  # `Step.GET` is a slow lookup on Python 3.11
 
 Stretch = tuple[int, int, int]
 """Consecutive blocks of a task that have one place: that place, and their start and stop."""
@@ -131,3 +132,5 @@ class Batch(Struct, eq=False, gc=False):
     final: bool = False  # asking again is useless
     rival_still_s: float = 0.0  # since the rival last got any further, where the node can say
     rival_long_s: float = 0.0  # since it had a long transfer under way, likewise
+    second: str = ""  # of a COPY: the address to copy to
+    is_refilling: bool = False  # as in the last `Answer`

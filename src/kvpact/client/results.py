@@ -74,6 +74,7 @@ class Reason(StrEnum):
     DEADLINE = auto()  # `deadline_s` came first, on this rank or another
     UNSUPPORTED = auto()  # the store cannot keep the call's terms, or not before `kvpact upgrade`
     WRONG_KEY = auto()  # it is encrypted by a key that this replica lacks, and stays stored
+    NO_SECOND_COPY = auto()  # with `copies=2`: no node in another rack has taken the block
 
 
 class Pressure(StrEnum):

@@ -36,6 +36,7 @@ REPEATED: Final = 23  # among executors only: all are to begin the offload again
 MOVED: Final = 24  # from a node to an executor only: by the node's map, the block belongs elsewhere
 UNSUPPORTED: Final = 25  # the call has terms that the store cannot keep, or not before its upgrade
 WRONG_KEY: Final = 26  # a slice is whole, but encrypted by a key that the reader lacks
+NO_SECOND_COPY: Final = 27  # two were asked for, and no node in another rack has taken one
 
 
 def any_yes(codes: bytes | bytearray) -> bool:

@@ -82,6 +82,7 @@ class Offload(Plain):
     ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
     block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
     terms: Terms | None = None
+    pair: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0  # of two copies: see `keys.seconds.pair_of`
 
 
 class Job(Plain):
@@ -574,6 +575,7 @@ class Copy(Tagged, tag=58):
     address: str
     # That the copies are to have. Without one they are second copies, so the racks must differ.
     place: Annotated[int, Meta(ge=0, lt=1 << 32)] | None = None
+    pair: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0  # for writes that had one copy so far
 
 
 class Roster(Tagged, tag=59):

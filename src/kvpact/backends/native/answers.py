@@ -1,6 +1,6 @@
 """Whether a node's answer fits the batch that it speaks of. One that does not costs its link."""
 
-from kvpact.backends.task import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch
+from kvpact.backends.task import CLAIM, COPY, GET, LOOKUP, OFFER, PUT, WALK, Batch
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, Answer, Reach
 
@@ -12,6 +12,7 @@ _ALLOWED = {
     PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     GET: _NEGATIVE + bytes((codes.HIT,)),
+    COPY: _NEGATIVE + bytes((codes.HIT, codes.UNSUPPORTED)),
     LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
 }
 

@@ -55,7 +55,9 @@ class NativeBackend:
         origin = self.maps.origin if self.maps else 0
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin, LEVEL)
         shared = self._context, self._occupants, self._ticking
-        return NativeClient(node, greeting.encode(), *shared, checks_address=not self.maps)
+        client = NativeClient(node, greeting.encode(), *shared, checks_address=not self.maps)
+        client.untold_list = () if self.maps else self.nodes
+        return client
 
     def close(self) -> None:
         if self.maps:

@@ -25,9 +25,11 @@ from kvpact.protocol.messages import (
     Ping,
     Prefetch,
     Revoke,
+    Roster,
     Settle,
     Trial,
 )
+from kvpact.protocol.revocations import HAS_PAIRS
 from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import OVERDUE_S
 
@@ -47,6 +49,7 @@ class NativeClient(NodeLink, TrialRunner):
         """It is in `ticking` while it needs `tick`, with the time for that."""
         super().__init__(node, introduction, context)
         self.log_sum = b""
+        self.untold_list: Sequence[str] = ()  # of a fixed list, until the node has been sent it
         self._context, self._occupants, self._ticking = context, occupants, ticking
         self._checks_address = checks_address
         self._address_check: AddressCheck | None = None
@@ -111,6 +114,8 @@ class NativeClient(NodeLink, TrialRunner):
         return self.takes_unasked(batch)
 
     def send(self, batch: Batch) -> None:
+        if self.untold_list and HAS_PAIRS in self._context.log:
+            self._tell_list()
         step, offload = batch.step, batch.task.offload
         if offload and offload.terms and offload.terms.least_level > self.level_in_force:
             self._turn_away(batch)
@@ -128,6 +133,12 @@ class NativeClient(NodeLink, TrialRunner):
         """The node would store the write without its terms. The ping is only there because the
         listener may not be called from inside `send`."""
         self.tell(Ping(self.expect(lambda _: self._listener.shed(batch, codes.UNSUPPORTED))))
+
+    def _tell_list(self) -> None:
+        """A listed node knows no other, and needs to only for copies."""
+        nodes, self.untold_list = self.untold_list, ()
+        if nodes and self.level > OLDEST_LEVEL:
+            self.tell(Roster(0, list(nodes), nodes.index(self.node)))
 
     def _is_striped(self, batch: Batch) -> bool:
         """No batch may overtake a revocation."""

@@ -350,6 +350,7 @@ class NodeLink(ABC):
 
     def _finish(self, batch: Batch, receiver: Receiver, answer: Answer) -> None:
         batch.map_version = max(batch.map_version, answer.map_version)
+        batch.is_refilling = answer.is_refilling
         if batch.answered + len(answer.codes) == len(batch.positions):
             self._forget(batch)
         receiver.finished(batch, answer.codes, array("Q", answer.stamps), answer.start)

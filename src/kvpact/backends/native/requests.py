@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Sequence
 
 from kvpact.backends.positions import pick
-from kvpact.backends.task import GET, WALK, Batch, Task
+from kvpact.backends.task import COPY, GET, WALK, Batch, Task
 from kvpact.keys.chains import PLACES
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
@@ -13,6 +13,7 @@ from kvpact.protocol.messages import (
     TICKETS,
     Ask,
     Claim,
+    Copy,
     Get,
     Job,
     Lookup,
@@ -46,7 +47,7 @@ def most_blocks(task: Task) -> int:
     return max(1, min(frame_bytes // pools.block_bytes, by_count, MAX_BATCH_BLOCKS))
 
 
-def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim:
+def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim | Copy:
     task, positions = batch.task, batch.positions
     blocks = task.ids_at(positions)
     if batch.step is WALK:
@@ -54,6 +55,9 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
     if task.offload is None:
         wanted, amendment = _wanted(task, positions), task.terms.amendment if task.terms else None
         return Lookup(request_id, blocks, task.progress.patient, wanted, amendment)
+    if batch.step is COPY:
+        stamps = array("Q", pick(task.stamps, positions)).tobytes()
+        return Copy(request_id, blocks, stamps, batch.second, pair=task.offload.pair)
     patience_s = max(task.progress.patient_until_s + OVERDUE_S - now, 0.0)
     where = task.offload, _packed(positions), blocks
     return Claim(request_id, *where, patience_s, _ticket(batch), task.chain, batch.beside_rivals)

@@ -10,7 +10,7 @@ etcd has, the rank's question tells the nodes so, and they skip ahead.
 
 import logging
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from math import inf
 from typing import Protocol
 
@@ -19,8 +19,10 @@ from msgspec import msgpack
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.map.differences import apply_difference
 from kvpact.cluster.map.storemap import MAX_NEWS_BYTES, MapId, StoreMap, unpack_map
+from kvpact.cluster.map.succession import succession_of
 from kvpact.cluster.rank.finder import Finder
 from kvpact.cluster.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, ROUND_S
+from kvpact.keys.seconds import Succession
 from kvpact.net.links import EventLoop, Link, Network, ProtocolError, Refusal
 from kvpact.protocol.messages import PURPOSE, AskMap, MapNews
 from kvpact.protocol.revocations import store_id
@@ -62,6 +64,7 @@ class Follower:
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self.since: Sequence[int] = ()  # the version that assigned each range
         self.racks: dict[str, str] = {}
+        self._succession: tuple[StoreMap, Succession] | None = None  # once one is needed
         self.current: StoreMap | None = None
         self.origin, self.version, self.is_moving, self.has_absent = 0, 0, False, False
         self.obstacle = f"{location} has not answered yet"
@@ -84,6 +87,13 @@ class Follower:
 
     def holders(self, place: int) -> Sequence[str]:
         return self._holders.get(place % len(self.owners), ())
+
+    def succession(self, place: int) -> Iterable[str]:
+        if not (current := self.current):
+            return ()
+        if not self._succession or self._succession[0] is not current:
+            self._succession = current, succession_of(current)
+        return self._succession[1](place)
 
     def awaits(self, version: int, node: str = "") -> bool:
         if not 0 < self.version < version:

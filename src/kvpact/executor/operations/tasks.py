@@ -20,8 +20,9 @@ from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.records import OFFLOAD, RELOAD, Config, Submit
 from kvpact.keys.chains import PIECE
 from kvpact.keys.identity import ID_BYTES, tenant_scope
+from kvpact.keys.seconds import pair_of
 from kvpact.protocol.messages import Job, Offload
-from kvpact.protocol.revocations import described_model
+from kvpact.protocol.revocations import described_model, store_id
 from kvpact.protocol.terms import Terms
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"  # a placed block's id is its place and then its name
@@ -98,6 +99,8 @@ class Tasks:
         if call.kind == OFFLOAD:
             count, moved_bytes = len(ids) // ID_BYTES, layout.block_bytes
             offload = Offload(tag, call.generation, count, len(layout.sizes), moved_bytes, terms)
+            if terms and terms.copies > 1:
+                offload.pair = pair_of(store_id(transfers.backend.scope), is_placed=bool(pieces))
             slices = self._slices(pools, slots, layout.senders(draw))
             step = CLAIM if slices else None
         elif call.kind == RELOAD:

@@ -21,7 +21,16 @@ from kvpact.protocol import codes
 
 MAX_ROUND = 1 << 48
 
-_LATER_CODES = bytes((codes.OVERLOADED, codes.DEADLINE, codes.REPEATED, codes.WRONG_KEY))
+_LATER_CODES = bytes(
+    (
+        codes.OVERLOADED,
+        codes.DEADLINE,
+        codes.REPEATED,
+        codes.WRONG_KEY,
+        codes.NO_SECOND_COPY,
+        codes.UNSUPPORTED,
+    )
+)
 _VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + _LATER_CODES
 _VERDICTS = bytes(range(codes.STORED, codes.UNDECIDED)) + _LATER_CODES
 _NOES = frozenset(code for code in _VERDICTS if code > codes.HIT)

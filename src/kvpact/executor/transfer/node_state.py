@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from kvpact.backends.base import NodeClient, Notice
-from kvpact.backends.task import GET, OFFER, PUT, Batch, Step, Task
+from kvpact.backends.task import COPY, GET, OFFER, PUT, Batch, Step, Task
 from kvpact.health.contact import Contact
 from kvpact.health.pace import Pace
 from kvpact.timing import NODE_SILENCE_S, PEERS_WORD_S, STILL_S
@@ -88,6 +88,7 @@ class NodeState:
     def __post_init__(self) -> None:
         self.lines = self.questions, self.reloads, self.offloads
         with_slices = {GET: self.reloads, PUT: self.offloads, OFFER: self.offloads}
+        with_slices[COPY] = self.offloads  # which waits for slices too, though on other links
         self.line_for = dict.fromkeys(Step, self.questions) | with_slices
 
     @property

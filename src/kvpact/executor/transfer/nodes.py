@@ -122,7 +122,15 @@ class Nodes:
         self._exams = Exams(examined, lambda: self._loop.now, network.rng)
         self._block_bytes = len(ranks) * slice_bytes
         serials = Serials(scheduler, network.clock)
-        context = Context(network, len(ranks), slice_bytes, self, serials, self.slow_frames)
+        context = Context(
+            network,
+            len(ranks),
+            slice_bytes,
+            self,
+            serials,
+            self.slow_frames,
+            log=self.revocations.log,
+        )
         self.backend = open_backend(context)
         self.window_blocks = max(2, WINDOW_BYTES // slice_bytes)
         self.nodes_changed()

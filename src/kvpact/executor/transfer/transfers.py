@@ -17,13 +17,14 @@ from kvpact.backends.base import Notice
 from kvpact.backends.positions import pick, put_at
 from kvpact.backends.progress import Progress
 from kvpact.backends.slices import Slots
-from kvpact.backends.task import CLAIM, GET, LOOKUP, OFFER, PUT, WALK, Batch, Step, Task, Trip
+from kvpact.backends.task import CLAIM, COPY, GET, LOOKUP, OFFER, PUT, WALK, Batch, Step, Task, Trip
 from kvpact.executor.transfer.claims import Claims
 from kvpact.executor.transfer.detours import NO_NODE, Detours
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import first_nodes, routes_of
+from kvpact.executor.transfer.seconds import Seconds
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.executor.transfer.walks import Walks
 from kvpact.health.tracker import Healed, Trouble
@@ -78,7 +79,7 @@ class Transfers:
         by_pool = sorted(ranks * (len(pools) // len(ranks)))
         self.nodes = Nodes(opener, by_pool, network, width, scheduler, log_copy, self, on_health)
         self.walks = Walks(self.nodes)
-        self.backend = self.nodes.backend
+        self.backend, self._seconds = self.nodes.backend, Seconds(self.nodes)
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told, ranks, size)
 
@@ -120,6 +121,11 @@ class Transfers:
         nothing is sent, that is NODE_UNHEALTHY."""
         positions = range(task.count)
         task.progress.moved(self._loop.now)
+        if task.offload and task.offload.pair:
+            if not self.backend.grants_turns:  # Valkey may lose what it has acknowledged
+                task.codes[:] = codes.whole(codes.UNSUPPORTED) * task.count
+                return self._on_done(task)
+            self._seconds.begin_offload(task)
         if (step := task.step) is None:
             return self._only_route(task)
         task.codes[:] = _UNSENT * len(positions)
@@ -220,6 +226,8 @@ class Transfers:
         if not batch.trip:  # there is nowhere else to ask
             block_codes = block_codes.replace(_MOVED, _UNSENT)
         put_at(task.codes, positions, block_codes)
+        if task.offload.pair if task.offload else batch.is_refilling:
+            self._seconds.note(batch, positions)
         if codes.HIT in block_codes:
             _note_hits(task, positions, block_codes, array("Q", stamps))
         claims = step is CLAIM or step is OFFER
@@ -277,7 +285,7 @@ class Transfers:
             self.claims.ended(batch)
             self._claim_next(task)
         del task.batches[batch]
-        if not task.batches:
+        if not (task.batches or self._go_to_seconds(task)):
             if task.offload:
                 self.claims.forget(task)
                 self._holds.withdraw_doubtful(task, self.nodes.is_busy)
@@ -323,6 +331,16 @@ class Transfers:
             return self._ask(task, CLAIM, groups, hop, trip)
         for positions in groups.values():
             task.fail(positions, codes.OVERLOADED)
+
+    def _go_to_seconds(self, task: Task) -> bool:
+        """False if the task is done."""
+        if not (batches := self._seconds.next_round(task)):
+            return False
+        task.batches[unrouted := Batch(task, NO_NODE, COPY, ())] = None
+        for batch in batches if not task.offload or self.verdicts.enter(task) else ():
+            self._submit(batch)
+        self._end(unrouted)
+        return True
 
     def _submit(self, batch: Batch) -> None:
         batch.task.batches[batch] = None

@@ -12,6 +12,7 @@ from kvpact.executor.matching.spares import first_entries
 from kvpact.executor.transfer.listed_racks import ListedRacks
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import is_admitted, is_outdated, merge, route
+from kvpact.executor.transfer.seconds import Seconds
 from kvpact.keys.chains import Groups, owner
 from kvpact.protocol.messages import HELD, Identify, Reach
 from kvpact.protocol.terms import Terms
@@ -31,6 +32,8 @@ class _Question(Struct, eq=False, gc=False):
     batches: list[Batch] = field(default_factory=list)
     moved_s: float = -inf  # when a node last answered, and another was still to be asked
     repeated: bool = False  # though its route had not changed
+    seconds: list[str] | None = None  # yet to be asked, once it has gone on to those
+    found: Reach | None = None  # by then
 
 
 class Walks:
@@ -39,6 +42,7 @@ class Walks:
     def __init__(self, nodes: Nodes) -> None:
         self.identity: Identify | None = None
         self._nodes, self._backend = nodes, nodes.backend
+        self._seconds = Seconds(nodes)
         self._questions: dict[Answered, _Question] = {}
         self._by_batch: dict[Batch, _Question] = {}
         self._awaiting_map: dict[_Question, int] = {}  # with the version
@@ -169,11 +173,14 @@ class Walks:
     def reached(self, batch: Batch, reach: Reach | None) -> None:
         if (question := self._by_batch.get(batch)) is None:
             return
+        if question.seconds is not None:
+            return self._second_reached(question, batch, reach)
         if not (reach and reach.pending):  # or else more follows
             del self._by_batch[batch]
             maps = self._backend.maps
             same_maps = not maps or (reach and reach.map_version == question.map_version)
-            if same_maps and len(question.route) == 1:  # the usual case, at less cost
+            is_usual = same_maps and reach and not reach.is_refilling
+            if is_usual and len(question.route) == 1:  # at less cost
                 return self._questions.pop(question.answered).answered(reach)
         if reach is None and batch.node not in self._nodes.members:  # it has left the store
             self._awaiting_map.pop(question, None)
@@ -223,11 +230,36 @@ class Walks:
             if lags and not question.repeated:
                 question.repeated = True
                 return self._begin(question)
-        self._answer(question, reach)
+        owners = reaches[-1] if reaches else None
+        is_whole = reach and (reach.pending or reach.held.count(HELD) == len(reach.held))
+        if is_whole or (owners and not owners.is_refilling) or not self._seconds.are_in_use:
+            return self._answer(question, reach)
+        self._drop_batches(question)
+        question.seconds = self._seconds.to_read(question.place, owners is not None)
+        question.found = reach
+        self._ask_a_second(question)
 
-    def _ask_next(self, question: _Question) -> None:
+    def _ask_a_second(self, question: _Question) -> None:
+        found = question.found
+        left = list(filter(self._nodes.is_up, question.seconds or ()))
+        if not left or (found and found.held.count(HELD) == len(found.held)):
+            return self._answer(question, found)
+        question.seconds = left[1:]
+        self._ask_next(question, left[0])
+
+    def _second_reached(self, question: _Question, batch: Batch, reach: Reach | None) -> None:
+        if reach and reach.pending:  # more follows
+            return
+        del self._by_batch[batch]
+        if reach:
+            question.moved_s = batch.moved_s
+            if HELD in reach.held:
+                question.found = merge([reach, question.found])
+        self._ask_a_second(question)
+
+    def _ask_next(self, question: _Question, second: str = "") -> None:
         task, hop = question.task, len(question.reaches)
-        batch = Batch(task, question.route[hop], WALK, range(task.count), hop)
+        batch = Batch(task, second or question.route[hop], WALK, range(task.count), hop)
         self._by_batch[batch] = question
         question.batches.append(batch)
         self._nodes.submit(batch)

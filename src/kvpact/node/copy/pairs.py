@@ -71,7 +71,8 @@ class Pairs:
         self._pair, self._reach = pair_of(store_id, is_placed=True), reach
         self._lines: dict[_Route, _Line] = {}
         self._routes: dict[int, _Route] = {}  # by key, since the last scan began
-        self._scanned: object = None  # the state in which the last whole scan began
+        self._routed_in: object = None  # the state in which that began
+        self._scanned: object = None  # the same, once it has ended
         self._restarts = 0  # and returns, of its partners
         self._processes: dict[str, bytes] = {}  # by address, like the next
         self._silent_s: dict[str, float] = {}  # since when
@@ -131,6 +132,7 @@ class Pairs:
         while True:
             if (state := self._state) != self._scanned:
                 self._scanned, self._lines, self._routes = None, {}, {}
+                self._routed_in = state
                 for some in self._shelf.scan():
                     for blocks, stamps, pair, worth in some:
                         for route, writes in self._sort(blocks, stamps, pair).items():
@@ -175,18 +177,22 @@ class Pairs:
     def _offer(self, route: _Route, batch: list[Write]) -> Chore[tuple[list[Write], bool]]:
         """Returns those to be offered again, and whether any is not at a keeper."""
         layout, left, has_failed = self.layout, set[Write](), not route.takers
-        terms = self._shelf.terms(batch) if route.is_stray else {}
+        terms, routed_in = self._shelf.terms(batch) if route.is_stray else {}, self._routed_in
         for taker in route.takers:
             manner = Manner(layout.view(taker) if route.is_stray else b"", route.is_news)
-            outcome = yield from self._copier.give((yield from self._open(taker)), batch, manner)
+            link = yield from self._open(taker)
+            if self._state != routed_in:  # the greeting may have shown that it is no keeper
+                return batch, False
+            outcome = yield from self._copier.give(link, batch, manner)
             pairs = zip(batch, outcome, strict=True)
             left.update([write for write, code in pairs if code not in (KEPT, UNWANTED, GONE)])
             has_failed |= not {KEPT, UNWANTED, GONE, SAVING}.issuperset(outcome)
         if not route.takers:  # they count as short until another rack comes, or they go
             left.update(map(batch.__getitem__, self._shelf.describe(batch)[0]))
         if route.is_stray:
+            is_current = layout is self.layout and self._state == routed_in
             for write in batch:
-                if not (layout is self.layout and layout.is_asked_first(layout.key(write[0], 1))):
+                if not (is_current and layout.is_asked_first(layout.key(write[0], 1))):
                     left.add(write)
             self._shelf.drop([write for write in batch if write not in left], terms)
         return [write for write in batch if write in left], has_failed

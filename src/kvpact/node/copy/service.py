@@ -1,7 +1,7 @@
 """All of a node's copying, as its loop and its links see it."""
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from kvpact.keys.identity import split_ids
@@ -26,7 +26,7 @@ _FOR_EXECUTORS = bytes.maketrans(bytes([IN_DOUBT, SAVING]), bytes([KEPT, KEPT]))
 
 
 class Copying:
-    def __init__(self, ends: Ends, rack: str, log: Log) -> None:
+    def __init__(self, ends: Ends, rack: Callable[[], str], log: Log) -> None:
         """`log` has the entries that are in force."""
         self.copier = Copier(ends)
         self.receiver = self.copier.receiver
@@ -89,7 +89,7 @@ class Copying:
             case Roster() if store not in self._layouts:
                 if request.own >= len(request.nodes) or store_id(",".join(request.nodes)) != store:
                     raise ProtocolError("a list that is not that of the link's store")
-                self.follow(store, Listed(store, request.nodes, request.own, self._rack), True)
+                self.follow(store, Listed(store, request.nodes, request.own, self._rack()), True)
             case AskOwed():
                 pairs = self.pairs_of(store)
                 owes = pairs is not None and pairs.owes(request)
@@ -126,9 +126,11 @@ class Copying:
                 told = len(outcome)
 
         writes = list(zip(split_ids(copy.blocks), array("Q", copy.stamps), strict=True))
+        if copy.pair:
+            self.copier.shelf.pair_up(writes, copy.pair)
         taker = self._reach(store, copy.address, is_urgent=True)
         greeting = yield taker.opened
-        if copy.place is None and self._rack and greeting and greeting.rack == self._rack:
+        if copy.place is None and greeting and greeting.rack and greeting.rack == self._rack():
             tell(codes.whole(codes.UNSUPPORTED) * len(writes))
         else:
             tell((yield from self.copier.give(taker, writes, Manner(place=copy.place), tell)))

@@ -137,6 +137,10 @@ class Shelf:
 
         self._published.on_use, self._index.keeper.on_amend = used, on_amend
 
+    def pair_up(self, writes: Sequence[Write], pair: int) -> None:
+        """They are to have two copies from now on."""
+        self._index.keeper.amend(*_apart(writes), Keeping(pair=pair))
+
     def terms(self, writes: Sequence[Write]) -> dict[Write, Keeping | None]:
         return dict(zip(writes, self._index.keeper.keepings(*_apart(writes)), strict=True))
 
@@ -263,7 +267,7 @@ class Shelf:
         index.clock_s = self._clock()
         self._published.take_back(berth.loan)
         if berth.staging and piece.unsettled:
-            index.adopt_in_doubt(berth.staging, piece.unsettled, now)
+            index.adopt_in_doubt(berth.staging, piece.unsettled, now, is_awaited)
         elif berth.staging:
             index.adopt(berth.staging, piece.depth)
         if refusal := self._refusal(piece):
@@ -274,7 +278,7 @@ class Shelf:
         if self._tier and piece.on_disk and not piece.unsettled:
             self._tier.writer.offer_handed(piece.ids, stamps)
             kept = SAVING
-        lacked = index.lacks(piece.generation, blocks, stamps, in_doubt=bool(piece.unsettled))
+        lacked = index.lacks(piece, blocks, stamps, in_doubt=bool(piece.unsettled))
         found = index.look_up(blocks, index.order, stamps)[0]
         return bytes(
             codes.STORE_FULL if is_lacked else kept if code == codes.HIT else UNWANTED

@@ -40,6 +40,7 @@ from kvpact.node.memory.extents import rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved, Segment
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, HIT_RATIOS, PENDING, NodeStats, Offload, Part, Unsettled
+from kvpact.protocol.revocations import Write
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import ALL_PLAIN, MAX_KEYS
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
@@ -414,11 +415,11 @@ class Index:
                 staging.abstained = abstained
 
     def lacks(
-        self, generation: bytes, blocks: list[bytes], stamps: Numbers, in_doubt: bool
+        self, origin: Write, blocks: list[bytes], stamps: Numbers, in_doubt: bool
     ) -> list[bool]:
         """For each write of another node's: whether it is neither here nor revoked. One that is in
         doubt here counts as here only if it is `in_doubt` there too."""
-        published, origin = self.published, Origin(generation, NO_IDENTITY, 0, 0, 0)
+        published = self.published
         if in_doubt:
             held = [code == codes.HIT for code in self.find(blocks, self.order, stamps)[0]]
         else:
@@ -444,7 +445,7 @@ class Index:
         The caller fills in their bytes and sums, for as long as `hold` says STAGED, and then calls
         `adopt`, `adopt_in_doubt` or `abandon`."""
         self._reservations += 1
-        lacked = self.lacks(origin.generation, blocks, stamps, in_doubt)
+        lacked = self.lacks(origin, blocks, stamps, in_doubt)
         wanted = {blocks[at]: at for at in compress(range(len(blocks)), lacked)}
         if retained_s > self.clock_s:
             count = self.published.pins.room_for(origin, self.clock_s, is_promised=True)
@@ -481,8 +482,12 @@ class Index:
             else:
                 self._room.free(staging, writes)
 
-    def adopt_in_doubt(self, reserved: Staging, unsettled: Unsettled, now: float) -> None:
-        """As `adopt`, but they become an orphan's."""
+    def adopt_in_doubt(
+        self, reserved: Staging, unsettled: Unsettled, now: float, is_awaited: bool = False
+    ) -> None:
+        """As `adopt`, but they become an orphan's, unless their verdict `is_awaited`."""
+        if is_awaited and unsettled.tag in self._tombstones:
+            self.abandon(reserved)
         if reserved.closed:
             return
         (room,), origin, tag = reserved.distinct_writes(), reserved.origin, _handed(unsettled.tag)
@@ -501,6 +506,8 @@ class Index:
         staging.originals |= new.originals
         self._take_up(staging, writes)
         self._orphans.add(staging)
+        if is_awaited:
+            self.hold(tag, now)
 
     def abandon(self, staging: Staging) -> None:
         """Drop all its writes, with no verdict."""
@@ -519,8 +526,9 @@ class Index:
             self.abandon(staging)
 
     def unsettled(self) -> set[bytes]:
-        """The blocks with a write that has been granted or has begun, and is no orphan's."""
-        stagings = self._stagings.values()
+        """The blocks with a write that has been granted or has begun, and is neither an orphan's
+        nor a second copy."""
+        stagings = [s for s in self._stagings.values() if not (s.origin.pair and s.originals)]
         begun = {block for each in stagings for w in each.distinct_writes() for block in w.ids}
         return begun.union(self._claims.lined_up)
 

@@ -28,7 +28,7 @@ def origin_of(offload: Offload, identity: bytes, clock_s: float, log: Log) -> Or
         return Origin(*plain)
     expires_s = inf if terms.expire_s is None else clock_s + terms.expire_s
     era = log.eras.get(terms.tenant, 0) if terms.era is None else terms.era
-    return Origin(*plain, terms.tenant, era, expires_s=expires_s)
+    return Origin(*plain, terms.tenant, era, offload.pair, expires_s)
 
 
 class Staging(Struct, eq=False, gc=False):

@@ -207,7 +207,7 @@ class Node:
         shelf = Shelf(index, context.tier, self.clock, lambda: self.level.in_force)
         ways = Way.beside(context.inbound), Way.beside(context.outbound)
         ends = Ends(network, self._process, self.region, shelf, index.stats, *ways)
-        return Copying(ends, self.rack, index.published.revoked)
+        return Copying(ends, lambda: self.rack, index.published.revoked)
 
     def _wake(self) -> None:
         self.context.settled = True

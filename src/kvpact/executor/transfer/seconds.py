@@ -1,0 +1,157 @@
+"""An executor's part in blocks with two copies. `keys/seconds.py` says where the other one lies.
+
+An offload writes each block once, as usual. The executor that hears that the write is complete, or
+that the block is there already, has that node copy it to the second, and votes yes only once the
+second has it. So both have one write, with one stamp. Both are given the verdict.
+
+A read goes on to the seconds if the owner is away, or says that it is refilling. It does so only in
+a store whose log says that it has such blocks, so no other pays for this.
+
+Both take a few *rounds*, which begin when a task has nothing else left to wait for.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import TypeVar
+
+from kvpact.backends.task import COPY, Batch, Task
+from kvpact.executor.transfer.nodes import Nodes
+from kvpact.keys.chains import owner
+from kvpact.keys.seconds import listed, one_a_rack, rack_of
+from kvpact.protocol import codes
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS
+from kvpact.protocol.revocations import HAS_PAIRS
+
+# A second that has just fallen silent costs most of the time that an operation may take after a
+# fault. So one more is tried, and that in yet another rack if there is one.
+MOST_FAILED_SECONDS = 2
+
+T = TypeVar("T")
+
+
+@dataclass(slots=True)
+class _Rounds:
+    """Of one task. All is by position."""
+
+    places: Sequence[int]
+    nodes: dict[int, str] = field(default_factory=dict)  # that have the write, or are refilling
+    left: dict[int, int] | None = None  # that need a second, with the codes that they had
+    asked: dict[int, tuple[str, ...]] = field(default_factory=dict)
+
+
+class Seconds:
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes, self._backend, self._log = nodes, nodes.backend, nodes.revocations.log
+        self._rounds: dict[Task, _Rounds] = {}
+
+    @property
+    def are_in_use(self) -> bool:
+        return HAS_PAIRS in self._log
+
+    def to_read(self, place: int, has_owner_answered: bool) -> list[str]:
+        """An owner that is away may have taken its rack with it. One that answers may have
+        inherited the place, and share a rack with its second."""
+        if not (owners := self._backend.owners):
+            return []
+        first = owner(owners, place)
+        others = (node for node in self._living(place) if node != first)
+        apart_from = () if has_owner_answered else (first,)
+        return list(islice(one_a_rack(others, self._backend.racks, apart_from), 2))
+
+    def begin_offload(self, task: Task) -> None:
+        """Every executor owes the verdict to the likely seconds, since the one that has the copy
+        made may die with the owner's rack."""
+        self._nodes.revocations.learn([HAS_PAIRS])
+        places = self._places(task)
+        if task.step:
+            self._rounds[task] = _Rounds(places)
+        for place in dict.fromkeys(places) if self._backend.owners else ():
+            if second := self._to_write(place, owner(self._backend.owners, place), ()):
+                task.nodes.setdefault(second, ())
+
+    def note(self, batch: Batch, positions: Sequence[int]) -> None:
+        """A node has answered for these, and is refilling or was sent an offload with a pair."""
+        if batch.task.offload is None and batch.task not in self._rounds:
+            self._rounds[batch.task] = _Rounds(self._places(batch.task))
+        if (rounds := self._rounds.get(batch.task)) and rounds.left is None:
+            rounds.nodes.update(dict.fromkeys(positions, batch.node))
+
+    def next_round(self, task: Task) -> list[Batch]:
+        """None once the task's codes are final."""
+        if (rounds := self._rounds.get(task)) is None:
+            if task.offload or codes.NODE_UNHEALTHY not in task.codes or not self.are_in_use:
+                return []
+            rounds = self._rounds[task] = _Rounds(self._places(task))
+        if not (batches := (self._copy if task.offload else self._read)(task, rounds)):
+            del self._rounds[task]
+        return batches
+
+    def _read(self, task: Task, rounds: _Rounds) -> list[Batch]:
+        if rounds.left is None:
+            rounds.left = {
+                at: code
+                for at, code in enumerate(task.codes)
+                if code == codes.NODE_UNHEALTHY or (code == codes.ABSENT and at in rounds.nodes)
+            }
+        rounds.left = {at: code for at, code in rounds.left.items() if task.codes[at] > codes.HIT}
+        groups, known = defaultdict[str, list[int]](list), dict[tuple[int, bool], list[str]]()
+        for at, code in rounds.left.items():
+            task.codes[at], asked = code, rounds.asked.get(at, ())
+            if (key := (rounds.places[at], code == codes.ABSENT)) not in known:
+                known[key] = [] if task.stopped else self.to_read(*key)
+            if node := next((node for node in known[key] if node not in asked), None):
+                rounds.asked[at] = *asked, node
+                groups[node].append(at)
+        assert task.step
+        return [Batch(task, node, task.step, positions) for node, positions in _cut(groups)]
+
+    def _copy(self, task: Task, rounds: _Rounds) -> list[Batch]:
+        if rounds.left is None:
+            yes = codes.STORED, codes.HIT
+            rounds.left = {at: code for at, code in enumerate(task.codes) if code in yes}
+        groups, racks = defaultdict[tuple[str, str], list[int]](list), self._backend.racks
+        known: dict[tuple[int, str, tuple[str, ...]], str] = {}
+        for at, code in list(rounds.left.items()):
+            node, asked, answer = rounds.nodes[at], rounds.asked.get(at, ()), task.codes[at]
+            if asked and answer == codes.HIT:
+                task.codes[at] = code
+                del rounds.left[at]
+                continue
+            if (key := (rounds.places[at], node, asked)) not in known:
+                failed = [each for each in asked if rack_of(each, racks) != rack_of(node, racks)]
+                is_over = task.stopped or len(failed) >= MOST_FAILED_SECONDS
+                known[key] = "" if is_over else self._to_write(*key)
+            task.codes[at] = task.stopped or codes.NO_SECOND_COPY
+            if second := known[key]:
+                rounds.asked[at] = *asked, second
+                task.nodes.setdefault(second, ())
+                groups[node, second].append(at)
+            else:
+                del rounds.left[at]
+        return [Batch(task, node, COPY, at, second=second) for (node, second), at in _cut(groups)]
+
+    def _to_write(self, place: int, node: str, failed: tuple[str, ...]) -> str:
+        """Where that node is to copy a block to, if anywhere."""
+        for apart_from in dict.fromkeys([(node, *failed), (node,)]):
+            others = (each for each in self._living(place) if each not in failed)
+            for second in one_a_rack(others, self._backend.racks, apart_from):
+                return second
+        return ""
+
+    def _living(self, place: int) -> Iterable[str]:
+        backend = self._backend
+        nodes = backend.maps.succession(place) if backend.maps else listed(backend.nodes, place)
+        return filter(self._nodes.is_up, nodes)
+
+    def _places(self, task: Task) -> Sequence[int]:
+        if not task.stretches:
+            return self._backend.places(task)
+        return [place for place, start, stop in task.stretches for _ in range(start, stop)]
+
+
+def _cut(groups: dict[T, list[int]]) -> Iterator[tuple[T, list[int]]]:
+    for key, positions in groups.items():
+        for start in range(0, len(positions), MAX_BATCH_BLOCKS):
+            yield key, positions[start : start + MAX_BATCH_BLOCKS]
