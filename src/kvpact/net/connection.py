@@ -186,6 +186,7 @@ class Connection(Framer):
         if receiving and receiving[1].arrived:
             receiving[1].arrived(False)
         self.handler.on_close(cause)
+        del self.handler  # so that the two need no collector
 
     def _start_sending(self, transfer: Transfer, copied_bytes: int, for_worker: bool) -> None:
         """Never closes the connection: a failure waits in line for `_check_sending`."""

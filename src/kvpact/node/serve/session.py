@@ -164,10 +164,12 @@ class Session(Channel):
         self.node.copying.receiver.forget(self)
         self.offloads.close()
         self.reloads.close()
+        del self.offloads, self.reloads  # a cycle would wait for a long collection of all garbage
 
     def withdraw(self, request_id: int) -> None:
-        self.offloads.withdraw(request_id)
-        self.reloads.withdraw(request_id)
+        if not self.link.closed:
+            self.offloads.withdraw(request_id)
+            self.reloads.withdraw(request_id)
 
     def backlog_bytes(self) -> int:
         return self.link.queued_bytes + self.reloads.cost_bytes
@@ -181,7 +183,7 @@ class Session(Channel):
             self._progress, self._progress_s = progress, now
         elif now - self._progress_s > RECOVERY_S:
             link.close("stalled")
-        if self.reloads.keeps_an_answer(progress, now):
+        if not link.closed and self.reloads.keeps_an_answer(progress, now):
             link.close("keeps an answer without reading it")
 
     def _begin_use(self) -> None:
