@@ -11,7 +11,7 @@ import sys
 from functools import partial
 
 from ..compare.config import positive
-from . import disks, idle, loads, peers
+from . import disks, idle, loads, peers, racks
 
 ROWS = {
     **{size: partial(peers.best_rates, size) for size in peers.SHAPES},
@@ -25,6 +25,9 @@ ROWS = {
     "workloads": disks.workloads,
     "disk-reads": disks.reads,
     "power-cut": disks.power_cut,
+    "lost-rack": racks.lost_rack,
+    "viral": racks.viral_questions,
+    "viral-model": racks.viral_bytes,
 }
 
 

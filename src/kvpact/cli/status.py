@@ -29,6 +29,7 @@ LOAD_HEADINGS = (
     "SHED/S",
     "STALLED",
     "RELEASE",
+    "RACK",
 )
 DISK_HEADINGS = (
     *("NODE", "DRIVES", "FILL", "CAPACITY", "BLOCKS", "HITS/S", "READ/S", "WRITTEN/S"),
@@ -156,6 +157,7 @@ def _explained(difference: "Difference") -> list[str]:
 
 
 def _table(status: "StoreStatus") -> str:
+    from kvpact.cli.racks import rack_rows
     from kvpact.cli.releases import describe_releases
 
     lines = aligned([HEADINGS, *map(_row, status.nodes)], left=2)
@@ -163,6 +165,8 @@ def _table(status: "StoreStatus") -> str:
         lines += ["", *aligned([LOAD_HEADINGS, *loads], left=1)]
     if tiered := [node for node in status.nodes if node.stats and node.stats["drives"]]:
         lines += ["", *aligned([DISK_HEADINGS, *map(_disk_row, tiered)], left=1)]
+    if racks := rack_rows(status.nodes):
+        lines += ["", *aligned(racks, left=1)]
     down = [f"{node.address} is {node.health}: {node.cause}" for node in status.nodes if node.cause]
     drained = [f"drained and kept out: {', '.join(status.drained)}"] * bool(status.drained)
     lines += ["", *down, *drained, *describe_releases(status.nodes), _summary(status)]
@@ -208,7 +212,8 @@ def _load_row(node: "NodeStatus") -> Sequence[str]:
     busy = [f"{min(rates[f'busy_{way}_s'], 1):.0%}" if rates else "-" for way in ("in", "out")]
     waits = [f"{1000 * (stats[f'wait_{way}_s'] or 0):,.0f} ms" for way in ("in", "out")]
     shed = f"{rates['shed_in'] + rates['shed_out']:,.1f}" if rates else "-"
-    return [node.address, *busy, *waits, shed, f"{stats['stalled_share']:.0%}", node.release or ""]
+    stalled = f"{stats['stalled_share']:.0%}"
+    return [node.address, *busy, *waits, shed, stalled, node.release or "", node.rack or ""]
 
 
 def _disk_row(node: "NodeStatus") -> Sequence[str]:

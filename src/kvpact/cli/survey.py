@@ -35,6 +35,7 @@ class NodeStatus(Struct):
     stats: dict[str, float | None] | None = None
     id: str | None = None  # of its directory, in a store in etcd
     release: str | None = None
+    rack: str | None = None
 
 
 class StoreStatus(Struct):
@@ -114,6 +115,7 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
     nodes = []
     for name, volume in sorted(volumes.items(), key=lambda item: item[1].address):
         node = NodeStatus(volume.address, share=ranges.get(name, 0) / all_ranges, id=_id(volume))
+        node.rack = current.racks.get(name)
         if name in snapshot.restarting:
             node.health, node.cause = "restarting", "it was stopped, and its share waits for it"
         elif name not in snapshot.running:
@@ -175,5 +177,6 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
         node = structs.replace(node, health="overloaded", cause=cause)
     elif node.health == "ok" and disk_trouble:
         node = structs.replace(node, health="degraded", cause=disk_trouble)
+    node = structs.replace(node, rack=counters.pop("rack") or None)
     release = counters.pop("release")
     return structs.replace(node, fill=fill, rates=rates, stats=counters, release=release)

@@ -93,6 +93,9 @@ class NodeMetrics(Collector):
             ("revocations", "Entries in force of the log of revocations.", len(revoked.entries)),
         ):
             yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
+        rack = GaugeMetricFamily("kvpact_node_rack", "1, labelled with --rack.", labels=["rack"])
+        rack.add_metric([stats.rack], 1)
+        yield rack
         for field, about in (_GAUGES | _DISK_GAUGES).items():
             yield GaugeMetricFamily(f"kvpact_node_{field}", about, getattr(stats, field))
         for field, (name, about) in (_COUNTERS | _DISK_COUNTERS).items():

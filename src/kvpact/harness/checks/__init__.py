@@ -3,9 +3,10 @@
 `agreement` compares the ranks of each replica, `writes` compares reloads with offloads across
 replicas, `readable` looks for stored blocks that were not found, `liveness` and `recovery`
 judge time, memory and load against the recorded faults, and `success` looks for failed work.
+`racks` judges where chains are put.
 """
 
-from kvpact.harness.checks import agreement, liveness, readable, recovery, success, writes
+from kvpact.harness.checks import agreement, liveness, racks, readable, recovery, success, writes
 from kvpact.harness.checks.events import renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints
@@ -35,6 +36,7 @@ def check_history(
             reach = Footprints(outcomes, keys, history.owners)
             lost_prefix = readable.check(history, reach, findings)
             success.check(history, reach, lost_prefix, findings)
+            racks.check(history, reach, findings)
     liveness.check(history, findings)
     recovery.check(history, outcomes, findings)
     return findings, outcomes

@@ -49,6 +49,8 @@ RULES = {
     "replica_stuck": (6, "a replica did not store again within 10 s of the healing"),
     "node_unused": (6, "a node got no write within 10 s of its healing"),
     "storm": (6, "a recovering node was sent over 1.1 times its usual load"),
+    "scattered": (6, "runs span racks, so a lost rack would cost more than its own share"),
+    "rack_needed": (6, "new chains still went to a rack 2 s after it was lost"),
     "failed": (7, "an operation was refused, shed or failed with no fault or overload of its own"),
     "taken_for_sick": (7, "a node was taken for sick with no fault on it or on the way to it"),
 }
