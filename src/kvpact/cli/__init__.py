@@ -13,6 +13,7 @@ COMMANDS = (
     "up",
     "status",
     "drain",
+    "pod",
     "retire",
     "erase",
     "quota",

@@ -62,7 +62,9 @@ def add_parser(subparsers: Any) -> None:
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
     parser.add_argument(
-        "--metrics", metavar="[HOST:]PORT", help="serve Prometheus metrics; on loopback by default"
+        "--metrics",
+        metavar="[HOST:]PORT",
+        help="serve /metrics, /livez and /readyz; on loopback by default",
     )
     parser.add_argument(
         "--exit-with-parent",
@@ -169,6 +171,7 @@ def run(arguments: argparse.Namespace) -> None:
     # Whatever may fail comes before the directory, which a start with other flags empties.
     if scrapes:
         from kvpact.metrics.node import NodeMetrics
+        from kvpact.metrics.probes import NodeProbes
         from kvpact.metrics.server import serve_scrapes
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
@@ -218,7 +221,7 @@ def run(arguments: argparse.Namespace) -> None:
         loop.run_once(min(node.turn(), SUBMIT_S))
     logs.announce(f"listening on {name}")
     if scrapes:
-        serve_scrapes(scrapes[0], NodeMetrics(node))
+        serve_scrapes(scrapes[0], NodeMetrics(node), NodeProbes(node, network.clock).by_path)
         logs.announce(f"metrics on http://{scrapes[1]}/metrics")
     cores.watch(loop, cores.process_use, lambda use: node.used_cores(use.ran, use.waited))
     spare_the_collector()

@@ -3,9 +3,11 @@
 import socket
 import threading
 import time
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
+from wsgiref.types import StartResponse, WSGIEnvironment
 
 from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
 from prometheus_client.registry import Collector
@@ -22,7 +24,10 @@ class _Handler(WSGIRequestHandler):
         """Scrapes are not logged."""
 
 
-def serve_scrapes(listener: socket.socket, collector: Collector) -> None:
+def serve_scrapes(
+    listener: socket.socket, collector: Collector, probes: Mapping[str, Callable[[], str]] = {}
+) -> None:
+    """`probes` are by path. Each returns why it fails, or nothing."""
     listener.setblocking(True)  # a host's `socket.setdefaulttimeout` would have made it poll
     registry = CollectorRegistry()
     registry.register(collector)
@@ -31,7 +36,17 @@ def serve_scrapes(listener: socket.socket, collector: Collector) -> None:
     server.socket.close()
     server.server_name, server.server_port = listener.getsockname()[:2]
     server.setup_environ()
-    server.set_app(make_wsgi_app(registry, disable_compression=True))
+    scrape: Callable[..., Iterable[bytes]] = make_wsgi_app(registry, disable_compression=True)
+
+    def answer(request: WSGIEnvironment, start: StartResponse) -> Iterable[bytes]:
+        if (probe := probes.get(request["PATH_INFO"].rstrip("/"))) is None:
+            return scrape(request, start)
+        failure = probe()
+        status = "503 Service Unavailable" if failure else "200 OK"
+        start(status, [("Content-Type", "text/plain; charset=utf-8")])
+        return [f"{failure or 'ok'}\n".encode()]
+
+    server.set_app(answer)
     threading.Thread(
         target=_Callers(server).accept, args=[listener], name="metrics", daemon=True
     ).start()

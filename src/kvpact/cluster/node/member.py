@@ -124,6 +124,13 @@ class Member:
         return ""
 
     @property
+    def absence(self) -> str:
+        current, own = self._ranges.map, self._record.volume
+        if current and own.name in names(current.drained):
+            return "it is being drained"
+        return "" if current and own in current.members else f"the map lacks it at {own.address}"
+
+    @property
     def trouble(self) -> str:
         is_cut_off = self.etcd_trouble and not self._is_in_touch
         return self.obstacle or (WITHOUT_ETCD + self.etcd_trouble if is_cut_off else "")

@@ -87,6 +87,19 @@ class Admin:
                 return volume
         raise ValueError(f"{node} is not in the store, which has {', '.join(current.nodes)}")
 
+    def running_at(self, address: str) -> Volume:
+        """Raises TimeoutError if no node is."""
+
+        def found(now: Snapshot) -> list[Volume]:
+            return [volume for volume in now.running.values() if volume.address == address]
+
+        deadline_s = time.monotonic() + ELECTION_S  # after one, nodes write their records anew
+        while not (volumes := found(self.snapshot())):
+            if time.monotonic() > deadline_s:
+                raise TimeoutError(f"no node of {self._location} is running at {address}")
+            time.sleep(ROUND_S / 4)
+        return volumes[-1]
+
     def start_drain(self, node: str) -> None:
         """It stays out until `end_drain`."""
         volume, deadline_s = self.find(node), inf

@@ -23,6 +23,10 @@ class Member(Protocol):
         """Why the node may serve no block now, if so. It still answers about its map and log."""
 
     @property
+    def absence(self) -> str:
+        """Why ranks cannot count on the node by its map, if so. Another thread may ask."""
+
+    @property
     def trouble(self) -> str:
         """For the operator: the obstacle, or anything lesser."""
 

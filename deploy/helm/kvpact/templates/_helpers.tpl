@@ -1,0 +1,25 @@
+{{- define "kvpact.labels" -}}
+app.kubernetes.io/name: kvpact
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{- define "kvpact.container" -}}
+image: {{ required "set image to one built from deploy/Dockerfile" .Values.image | quote }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end }}
+
+{{- define "kvpact.api" -}}
+--api "$KUBERNETES_SERVICE_HOST:$KUBERNETES_SERVICE_PORT" --account /srv/account
+{{- end }}
+
+{{- define "kvpact.claim" -}}
+accessModes: [ReadWriteOnce]
+{{- with .storageClass }}
+storageClassName: {{ . | quote }}
+{{- end }}
+resources:
+  requests: {storage: {{ .size | quote }}}
+{{- end }}

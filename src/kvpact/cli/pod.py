@@ -1,0 +1,100 @@
+"""`kvpact pod`: what a node's pod does in Kubernetes, before the node starts and before it ends."""
+
+import argparse
+import json
+import time
+from pathlib import Path
+from typing import Any
+
+ASK_S, TRIES, RETRY_S = 3.0, 5, 1.0  # for the API server; they fit in a failed probe's 30 s
+
+
+def add_parser(subparsers: Any) -> None:
+    about = "the steps of a node's pod in Kubernetes, which the Helm chart runs"
+    parser = subparsers.add_parser("pod", help=about, description=about)
+    steps = parser.add_subparsers(required=True, metavar="STEP")
+    rack = steps.add_parser("rack", help="print a label of a Kubernetes node")
+    rack.add_argument("machine")
+    rack.add_argument("label")
+    rack.set_defaults(run=print_rack)
+    leave = steps.add_parser("leave", help="drain the pod's node, if it is being scaled away")
+    leave.add_argument("namespace")
+    leave.add_argument("pod", help="its name, which ends with its number")
+    leave.add_argument("node", metavar="HOST:PORT")
+    leave.add_argument("--store", required=True, metavar="etcd://HOST:PORT,.../NAME")
+    leave.set_defaults(run=drain_if_scaled_away)
+    for step in (rack, leave):
+        step.add_argument("--api", required=True, metavar="HOST:PORT", help="the API server")
+        step.add_argument("--account", required=True, metavar="DIR", help="has token and ca.crt")
+
+
+def print_rack(arguments: argparse.Namespace) -> None:
+    from kvpact.keys.racks import checked_name
+
+    machine = _get(arguments, f"/api/v1/nodes/{arguments.machine}")
+    if not (rack := machine["metadata"].get("labels", {}).get(arguments.label)):
+        raise ValueError(
+            f"{arguments.machine} has no label {arguments.label}; label it, or keep the store off "
+            "it with the chart's nodeSelector"
+        )
+    print(checked_name(rack))
+
+
+def drain_if_scaled_away(arguments: argparse.Namespace) -> None:
+    """Kubernetes stops a pod in the same way for any reason, so only its StatefulSet can tell."""
+    from kvpact.cli.drain import TIMEOUT_S
+    from kvpact.cluster.etcd.location import parse_location
+    from kvpact.cluster.operator.admin import Admin
+    from kvpact.cluster.timing import PARTING_S
+    from kvpact.net.address import join_address, split_address
+
+    location, address = (
+        parse_location(arguments.store),
+        join_address(*split_address(arguments.node)),
+    )
+    name, _, number = arguments.pod.rpartition("-")
+    if not (name and number.isdecimal()):
+        raise ValueError(f"{arguments.pod} is no pod of a StatefulSet, as kvpact-0 is")
+    pods = _get(arguments, f"/apis/apps/v1/namespaces/{arguments.namespace}/statefulsets/{name}")
+    if not is_scaled_away(int(number), pods["spec"]):
+        print(f"{arguments.pod} will be back, so it keeps its share and its blocks")
+        return
+    admin = Admin(location)
+    node = admin.running_at(address).name  # the map may list an earlier pod at this address
+    admin.start_drain(node)
+    admin.wait_drained(node, TIMEOUT_S)
+    print(f"{arguments.pod} has left {location}", flush=True)
+    time.sleep(PARTING_S)  # SIGTERM follows, and some ranks may not have the last map yet
+
+
+def is_scaled_away(number: int, spec: dict[str, Any]) -> bool:
+    """With no pod left, there is nobody to hand the blocks to."""
+    first, count = spec.get("ordinals", {}).get("start", 0), spec["replicas"]
+    return bool(count) and number not in range(first, first + count)
+
+
+def _get(arguments: argparse.Namespace, path: str) -> Any:
+    import http.client
+    import ssl
+    from contextlib import closing
+
+    from kvpact.net.address import split_address
+
+    account, (host, port) = Path(arguments.account), split_address(arguments.api)
+    headers = {"Authorization": f"Bearer {(account / 'token').read_text().strip()}"}
+    context = ssl.create_default_context(cafile=account / "ca.crt")
+    for attempt in range(TRIES):
+        time.sleep(RETRY_S if attempt else 0)
+        api = http.client.HTTPSConnection(host, port, timeout=ASK_S, context=context)
+        try:
+            with closing(api):
+                api.request("GET", path, headers=headers)
+                if (reply := api.getresponse()).status == http.HTTPStatus.OK:
+                    return json.load(reply)
+        except (OSError, http.client.HTTPException) as error:
+            cause = str(error)
+            continue
+        cause = f"{reply.status} {reply.reason}"
+        if reply.status < http.HTTPStatus.TOO_MANY_REQUESTS:  # another try would end alike
+            break
+    raise ConnectionError(f"Kubernetes at {arguments.api} does not give {path}: {cause}")
