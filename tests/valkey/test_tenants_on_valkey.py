@@ -1,0 +1,62 @@
+"""Tenants and erasures on real Valkey servers."""
+
+import pytest
+from cluster import eventually
+
+from kvpact.backends.valkey import retire
+from kvpact.cli import main
+
+pytestmark = pytest.mark.valkey
+
+KEYS = [b"%d" % number for number in range(12)]
+
+
+def write(replica, tenant, label):
+    replica.fill(0, label)
+    placed = replica.run("match", KEYS, tenant=tenant).keys
+    done = [replica.run("offload", keys, [0] * 12, tenant=tenant) for keys in (KEYS, placed)]
+    assert {verdict for each in done for verdict in each.verdicts} == {"stored"}
+    return [each.exact_keys for each in done]
+
+
+def hits(replica, written):
+    return sum(sum(replica.run("reload", keys, range(1, 13)).ok) for keys in written)
+
+
+@pytest.mark.parametrize(("servers", "sweeps"), [(1, True), (1, False), (3, True)])
+def test_an_erasure_takes_one_tenants_earlier_blocks(
+    cluster, start, capsys, monkeypatch, servers, sweeps
+):
+    """Without the sweep the blocks are still there, as after the return to an old file."""
+    store = start(servers)
+    replica = cluster.replica(2, store=store.url)
+    kept = write(replica, None, "nobody") + write(replica, "other", "other")
+    before, old = len(store.held()), write(replica, "acme", "old")
+    if not sweeps:
+        monkeypatch.setattr(retire, "_sweep", lambda *_: None)
+    assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
+    assert "cannot overwrite" in capsys.readouterr().err
+    assert len(store.held()) == before + 24 * (not sweeps)
+    assert (hits(replica, old), hits(replica, kept)) == (0, 48)
+    new = write(replica, "acme", "new")
+    assert (hits(replica, old), hits(replica, new)) == (0, 24)
+    assert replica.holds(1, "new")
+    assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
+    assert not hits(replica, new)
+
+
+def test_an_erasure_takes_a_write_that_is_half_staged(cluster, start):
+    store = start()
+    first, second = cluster.replica(2, store=store.url, machines=2, peer_timeout_s=60).ranks
+    sets, options = store[0].calls("hset"), {"if_absent": True, "tenant": "acme"}
+    early = first.offload(1, [b"k"], [0], **options)
+    eventually(lambda: store[0].calls("hset") >= sets + 2)
+    assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
+    assert not store[0].ask("KEYS", "kvpact:{*")
+    assert second.offload(1, [b"k"], [0], **options).result(20).ok == early.result(20).ok == (False,)
+
+
+@pytest.mark.parametrize("words", [["quota", "acme", "1GiB"], ["retire", "g1", "--model", "m"]])
+def test_what_valkey_cannot_do_is_refused(start, capsys, words):
+    assert main([*words, "--store", start().url]) == 2
+    assert "Valkey" in capsys.readouterr().err
