@@ -42,6 +42,7 @@ class Operation:
     label: int | str | None = None
     deadline_s: float | None = None
     wait_s: float = 0.0
+    terms: dict = field(default_factory=dict)  # further options of its calls
     # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
     # that covers the blocks before the first.
     chain: tuple[bytes, ...] = ()

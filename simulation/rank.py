@@ -251,7 +251,7 @@ class Rank:
             for position, slot in enumerate(slots):
                 self.slots.write(slot, Write(operation, position).slot(self.shards, size))
             options = {"if_absent": True, "generation": "other" if refuse else None}
-        options |= {"label": operation.label, "deadline_s": operation.deadline_s}
+        options |= {"label": operation.label, "deadline_s": operation.deadline_s, **operation.terms}
         return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)
 
     def _at_once(self, name, method, *args, **options):

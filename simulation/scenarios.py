@@ -15,6 +15,7 @@ from simulation.faults import Faults
 from simulation.machine import SHAPES
 from simulation.repeats import repeated_prompts, repeats
 from simulation.replacements import replacements
+from simulation.retention import retention
 from simulation.revocations import revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
@@ -158,6 +159,7 @@ SCENARIOS = {
     repeats: 0,
     repeated_prompts: 0,
     waits: 0,
+    retention: 0,
 }
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}
 

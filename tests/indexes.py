@@ -58,9 +58,11 @@ def part_of(rank):
     return Part((rank,), (0,), 1)
 
 
-def complete(index, blocks, size=1, now=0.0, generation=b"g" * 16, identity=NO_IDENTITY):
+def complete(
+    index, blocks, size=1, now=0.0, generation=b"g" * 16, identity=NO_IDENTITY, terms=None
+):
     """Send a one-rank offload's slices. Returns its tag, and a code a block."""
-    offload = Offload(next(_tags).to_bytes(7) + bytes(9), generation, len(blocks), 1, size)
+    offload = Offload(next(_tags).to_bytes(7) + bytes(9), generation, len(blocks), 1, size, terms)
     staging, outcome = index.begin(offload, now, identity), b""
     for at in range(0, len(blocks), MAX_BATCH_BLOCKS):
         batch = blocks[at : at + MAX_BATCH_BLOCKS]

@@ -236,6 +236,11 @@ class Ledger:
         return entries
 
     def amend(self, segment: Segment, arena: Arena) -> bool:
+        if not segment.entries:  # it came from a disk, which may be unable to keep these terms
+            if added := self.add(segment, Doubt(bytes(ID_BYTES), 0, 0), arena):
+                self.publish(added)
+                segment.entries = added
+            return added is not None
         start, entries = 0, segment.entries
         for count in [len(list(same)) for _, same in groupby(entries, RECORD_BLOCKS.__rfloordiv__)]:
             data = _encode(segment, start, stop := start + count, arena)

@@ -1,0 +1,116 @@
+"""Retained blocks outlast floods and faults, and expired ones are never served."""
+
+from math import inf
+
+from kvpact import Kind, Reason, Verdict
+from kvpact.keys.forms import hash_of, stamp_of
+from simulation.ending import AFTERSHOCK_S
+from simulation.faults import DURATIONS_S, Faults
+from simulation.world import Setup, running
+
+MEMORY_BLOCKS, FLOOD_BLOCKS = 60, 20
+SMALL_DRIVE_BYTES = 1200 << 10  # is overwritten several times in a run
+TIMES_S = (0.3, 2.0, 6.0, 60.0)
+FAULTS = (
+    *("pause", "pause_node", "restart_node", "restart_node", "reset_link", "cut_from_node"),
+    *("crash_executor", "crash_at_verdict", "cut_at_verdict", "reset_at_verdict"),
+)
+
+
+def retention(clock, ranks):
+    rng = clock.rng
+    setup = Setup(min(ranks, 3), replicas=2, nodes=clock.draw("nodes", (1, 2)), durable=True)
+    setup.capacity_blocks, setup.slice_sizes = MEMORY_BLOCKS, (12_000 // setup.ranks,) * setup.ranks
+    setup.drives, setup.drive_bytes = clock.draw("drives", (0, 1)), SMALL_DRIVE_BYTES
+    fault_share = clock.draw("fault_share", (0, 0.15, 0.4))
+    with running(clock, setup) as world:
+        faults = Faults(world)
+        chains = [tuple(world.fresh_keys(rng.randint(1, 8))) for _ in range(rng.randint(2, 10))]
+        world.wait_healthy()
+        for _ in range(rng.randint(8, 16)):
+            if clock.chance(fault_share):
+                faults.strike(rng.choice(FAULTS), rng.choice(world.ranks), rng.choice(DURATIONS_S))
+            _ask_for_terms(world, rng.choice(chains))
+            _flood(world, rng.choice((0, 1, 4)))
+            _read(world, rng.choice(chains))
+            clock.run(clock.now + rng.choice((0, 0.2, 1.5)))
+        faults.disarm()
+        clock.run(max(clock.now, faults.end_s) + AFTERSHOCK_S)
+        world.wait_healthy()
+        _flood(world, 4 * setup.nodes)
+        for chain in chains:
+            _read(world, chain)
+        _judge(world)
+        clock.run(clock.now + max(TIMES_S) + 5)
+        for stats in [node.stats() for node in world.nodes]:
+            left = stats.retained_bytes + stats.disk_retained_bytes
+            world.checks.require(not left, "bounded state", f"{left} bytes are retained for ever")
+        return world.history
+
+
+def _call(world, kind, keys, replica=None, **terms):
+    replica = replica or world.clock.rng.choice(world.replicas)
+    operation = world.history.new(replica, kind, next(replica.ids), keys)
+    operation.terms = terms
+    for rank in replica.ranks:
+        rank.submit(operation)
+    return world.finish(operation)
+
+
+def _ask_for_terms(world, chain):
+    rng = world.clock.rng
+    match = _call(world, Kind.MATCH, chain, retain_s=rng.choice((None, None, *TIMES_S)))
+    if match.first and match.first.completion.end.placed and world.clock.chance(0.8):
+        terms = {"retain_s": rng.choice((None, *TIMES_S, max(TIMES_S)))}
+        terms["expire_s"] = rng.choice(TIMES_S) if world.clock.chance(0.4) else None
+        _call(world, Kind.OFFLOAD, match.first.completion.keys, match.replica, **terms)
+
+
+def _flood(world, offloads):
+    """Its blocks are read too, so the nodes think no less of them than of the others."""
+    for _ in range(offloads):
+        _call(world, Kind.OFFLOAD, keys := world.fresh_keys(FLOOD_BLOCKS))
+        _call(world, Kind.OFFLOAD, keys)
+
+
+def _read(world, chain):
+    _call(world, Kind.MATCH, chain)
+    known = world.history.exact_keys.items()
+    if keys := [key for (_, block), keys in known if block[0] in chain for key in keys]:
+        _call(world, world.clock.rng.choice((Kind.RELOAD, Kind.LOOKUP)), keys[-world.setup.slots :])
+
+
+def _judge(world):
+    """The calls were made one after another. A time counts from some moment during its call."""
+    require, counts = world.checks.require, world.history.counts
+    promised_s = {}  # by exact key
+    gone_s, may_go_s = {}, {}  # by stamp, and by key
+    for operation in world.history.operations:
+        retain_s, expire_s = map(operation.terms.get, ("retain_s", "expire_s"))
+        if expire_s:  # even one that fails may shorten the time of a block
+            for key in map(hash_of, operation.keys):
+                may_go_s[key] = [*may_go_s.get(key, ()), operation.began_s + expire_s - 0.01]
+        if not operation.first:
+            continue
+        done = operation.first.completion
+        ended = [call for call in operation.calls.values() if call.verdicts == done.verdicts]
+        agreed = all(call.completion.retained == done.retained for call in ended)
+        require(agreed, "one outcome", f"ranks differ in what {operation} retained", operation)
+        blocks = zip(operation.keys, done.exact_keys, done.verdicts, done.reasons, strict=True)
+        for (key, exact, verdict, reason), is_retained in zip(blocks, done.retained, strict=True):
+            if verdict is Verdict.HIT:
+                is_late = operation.began_s > gone_s.get(stamp_of(exact), inf)
+                require(not is_late, "expired", f"{operation} hits an expired block", operation)
+            counts["reads of expired blocks"] += operation.began_s > gone_s.get(stamp_of(key), inf)
+            stored_s, until_s = promised_s.get(key, (0, 0))
+            ends_s = [until_s, *[s for s in may_go_s.get(hash_of(key), ()) if s > stored_s]]
+            if operation.ended_s < min(ends_s):
+                counts["reads of retained blocks"] += 1
+                require(reason is not Reason.ABSENT, "retained", f"{operation} misses", operation)
+            if exact:
+                stored_s, until_s = promised_s.get(exact, (operation.began_s, 0))
+                until_s = max(until_s, operation.began_s + retain_s) if is_retained else until_s
+                promised_s[exact] = stored_s, until_s
+            if exact and expire_s:
+                stamp = stamp_of(exact)
+                gone_s[stamp] = min(gone_s.get(stamp, inf), operation.ended_s + expire_s)

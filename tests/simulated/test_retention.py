@@ -1,0 +1,59 @@
+"""Retention and expiry under floods and faults, and that the checks catch each planted bug."""
+
+from collections import Counter
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+from planted import assert_caught
+
+from kvpact.node.disk.index import DriveIndex
+from kvpact.node.disk.layout import Entry
+from kvpact.node.index.pins import Pins
+from kvpact.node.volume.ledger import Ledger
+from kvpact.protocol.expiries import Expiries
+from simulation.retention import retention
+from simulation.scenarios import simulate
+
+pytestmark = pytest.mark.slow
+CALM = {"ranks": 1, "nodes": 1, "fault_share": 0, "drives": 0}
+BUGS = {
+    "a pin does nothing": (Pins, "pin", lambda *_: None, "retained", CALM),
+    "the ring overwrites": (
+        DriveIndex,
+        "_reserve",
+        lambda *_: None,
+        "retained",
+        CALM | {"drives": 1},
+    ),
+    "a renewal is not saved": (
+        Ledger,
+        "amend",
+        lambda *_: True,
+        "retained",
+        CALM | {"fault_share": 1},
+    ),
+    "an earlier time is ignored": (Expiries, "take_due", lambda *_: [], "expired", CALM),
+    "a drive forgets the expiry": (
+        Entry,
+        "expires_s",
+        float("inf"),
+        "expired",
+        CALM | {"drives": 1},
+    ),
+    "a pin stays": (Pins, "lapse", lambda *_: False, "bounded state", CALM),
+}
+
+
+@pytest.mark.parametrize("first", [0, 5])
+def test_the_promises_hold(first):
+    runs = [simulate(seed, scenario=retention) for seed in range(first, first + 5)]
+    counts = sum((run.counts for run in runs), Counter())
+    assert counts["reads of retained blocks"] and counts["reads of expired blocks"]
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_a_planted_bug_is_caught(name):
+    *change, promise, given = BUGS[name]
+    run = partial(simulate, scenario=retention, **given)
+    assert_caught(partial(patch.object, *change), promise, run, 300)
