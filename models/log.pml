@@ -9,19 +9,33 @@
  * Checked: a node never serves the block once it has confirmed, unless it was put back. Even then
  * it serves no rank that has ever known of the entry, and every rank that had a link to a node as
  * that confirmed gets to know. No rank of the other store is told of it.
+ *
+ * With ERASURE the entry erases a tenant, and revokes the writes of its era 0. The first node has
+ * such a write. Nodes and ranks copy it, and ranks store new writes. Checked too: no copy of it
+ * ever escapes the entry, and the entry takes no new write of a rank that knew of it.
  */
 #define NODES 2
+#ifdef ERASURE
+#define RANKS 2
+#else
 #define RANKS 3
+#endif
 #define IS_OF_THE_STORE(r) ((r) < RANKS - 1)
 #define AT(r, n) ((r) * NODES + (n))
 
-mtype = { CLOSED, COMPARING, OPEN };
+mtype = { CLOSED, COMPARING, OPEN, IDLE, LOADING, LOADED };
 
 bit in_force[NODES], saved[NODES], confirmed[NODES];
 bit knows[RANKS], noted[RANKS];  /* in memory, and in its machine's cache folder */
 mtype link[RANKS * NODES] = CLOSED;
 bit to_node[RANKS * NODES], to_rank[RANKS * NODES];  /* the entry is on its way */
 bit ever_knew[RANKS], is_due[RANKS * NODES];         /* only for the checks */
+
+bit holds[NODES], era[NODES];           /* the erased write, and the era that its copy there has */
+mtype copying[RANKS] = IDLE;
+bit copy_era[RANKS];
+
+#define SERVES(n) (holds[n] && (era[n] || !in_force[n]))
 
 hidden byte i;
 
@@ -61,6 +75,15 @@ inline rank_learns(r) {
   assert(IS_OF_THE_STORE(r))
 }
 
+inline take_copy(n, its_era) {
+#ifdef COPY_GETS_THE_TAKERS_ERA
+  holds[n] = 1; era[n] = in_force[n];
+#else
+  if :: its_era || !in_force[n] -> holds[n] = 1; era[n] = its_era :: else fi;
+#endif
+  assert(!(SERVES(n) && in_force[n]))
+}
+
 inline restart_node(n) {
   in_force[n] = saved[n];
   for (i : 0 .. RANKS - 1) { close(AT(i, n)) }
@@ -75,6 +98,9 @@ end:
   :: d_step { restart_node(n) }
   /* It is put back. */
   :: d_step { saved[n] = 0; confirmed[n] = 0; restart_node(n) }
+#ifdef ERASURE
+  :: d_step { SERVES(1 - n) -> take_copy(n, era[1 - n]) }
+#endif
   od
 }
 
@@ -97,6 +123,23 @@ end:
   :: d_step { MAY_ASK(AT(r, n)) && !to_node[AT(r, n)] ->
        assert(in_force[n] || !(confirmed[n] || ever_knew[r]));
        assert(!is_due[AT(r, n)] || to_rank[AT(r, n)] || knows[r]) }
+#ifdef ERASURE
+  /* A new write, which gets the node's era. */
+  :: d_step { MAY_ASK(AT(r, n)) && !to_node[AT(r, n)] ->
+#ifdef NEW_WRITE_GETS_NO_ERA
+       assert(!knows[r])
+#else
+       assert(in_force[n] || !knows[r])
+#endif
+     }
+  :: d_step { MAY_ASK(AT(r, n)) && !to_node[AT(r, n)] && copying[r] == LOADING && SERVES(n) ->
+       copying[r] = LOADED }
+  :: d_step { MAY_ASK(AT(r, n)) && !to_node[AT(r, n)] && copying[r] == LOADED ->
+#ifdef ERA_IS_READ_AFTER_LOADING
+       copy_era[r] = knows[r];
+#endif
+       copying[r] = IDLE; take_copy(n, copy_era[r]) }
+#endif
   :: d_step { close(AT(r, n)) }
   od
 }
@@ -105,12 +148,16 @@ proctype rank(byte r) {
 end:
   do
   :: d_step { knows[r] = noted[r]; for (i : 0 .. NODES - 1) { close(AT(r, i)) }; skip }
+#ifdef ERASURE
+  :: d_step { IS_OF_THE_STORE(r) -> copying[r] = LOADING; copy_era[r] = knows[r] }
+#endif
   od
 }
 
 init {
   byte r, n;
   atomic {
+    holds[0] = 1;
     for (n : 0 .. NODES - 1) { run node(n) }
     for (r : 0 .. RANKS - 1) {
       run rank(r);

@@ -79,6 +79,10 @@ class Drive:
                 self._bytes[at : at + SECTOR_BYTES] = self._clock.rng.choice(contents)
         self._unsynced.clear()
 
+    @property
+    def contents(self):
+        return self._bytes
+
     def surveyed_log(self):
         """What a starting node reads before it serves. It does not wait for a sick drive."""
         with suppress(OSError):

@@ -8,6 +8,10 @@ from kvpact.cluster.operator import confirmations
 from kvpact.cluster.rank import follower
 from kvpact.executor.transfer import verdicts
 from kvpact.node.copy import copier
+from kvpact.node.disk.drive import Drive
+from kvpact.node.index import index
+from kvpact.node.index.wipe import MemoryWipe
+from kvpact.protocol.revocations import Log
 from simulation.bugs import _edit as edit
 from simulation.membership import stories
 
@@ -115,6 +119,19 @@ BUGS = {
         stories.replaced, "recovery", follower.Follower, "tick",
         "now > self._look_s", "not self.version",
     ),
+    "erasure revokes nothing": (
+        stories.erasure, "erased", Log, "erases",
+        "write.era < self.eras.get(write.tenant, 0)", "False",
+    ),
+    "new write gets the first era": (
+        stories.erasure, "lost", index.Index, "begin",
+        "if offload.terms and log.erases(origin):", "if not (origin := origin._replace(era=0)):",
+    ),
+    "free memory is not wiped": (
+        stories.erasure, "wiped", MemoryWipe, "_in_gaps",
+        "self._memory,", "memoryview(bytearray(self._memory)),",
+    ),
+    "drive is not wiped": (stories.erasure, "wiped", Drive, "zero", "== bytes(size)", ""),
 }
 # fmt: on
 

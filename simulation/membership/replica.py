@@ -63,6 +63,7 @@ class Finder:
 class Replica:
     def __init__(self, world, name, size, generation):
         self.world, self.generation = world, generation
+        self.tenant = None  # of all its calls
         self.knowers = defaultdict(dict)  # for `System`
         names = [f"{name}-{index}" for index in range(size)]
         addresses = list(map(address_of, names))
@@ -120,6 +121,7 @@ class Replica:
                 return clock.after(step, self._advance, None)
             (kind, *arguments), op_id = step, next(self._ids)
             options = {"if_absent": True} if kind == "offload" else {}
+            options["tenant"] = self.tenant
             made = [getattr(rank.api, kind)(op_id, *arguments, **options) for rank in self.ranks]
             self._open, self._completions = [each for each in made if each.accepted], []
             return None if self._open else clock.after(0.01, self._advance, None)

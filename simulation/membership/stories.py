@@ -13,7 +13,9 @@ from kvpact.timing import EXPIRY_S
 from simulation.checks import Violation
 from simulation.disks import SAFE_S
 from simulation.machine import SHAPES
+from simulation.membership import erasures
 from simulation.membership.etcd import Server
+from simulation.membership.node import STORE_ID
 from simulation.membership.replica import SLOTS
 from simulation.membership.world import World
 from simulation.network import Listener
@@ -822,13 +824,41 @@ def twins(world):
     world.require_all_blocks()
 
 
+def erasure(world):
+    """A node that joins is handed blocks by one that has yet to hear of their erasure."""
+    clock, rng = world.clock, world.rng
+    world.has_drives = clock.chance(0.5)
+    form(world, rng.randint(2, 3), durable=True, replicas=1)
+    acme, other = erasures.Tenant(world, "acme"), erasures.Tenant(world, "other")
+    old, others, new = acme.write(erasures.OLD), other.write(erasures.OTHER), []
+    world.wait(SAFE_S)
+    world.disturb()
+    if clock.chance(0.5):
+        strike(world, None, ("pause", "cut", "isolate", "restart", "move"))
+    joiner = world.join()
+    world.wait(rng.uniform(0, 2))
+    joiner.node.logs.add(STORE_ID, [erasures.ENTRY])  # as a rank may bring it
+    world.wait(rng.uniform(0, 1))
+    if world.revoke(erasures.ENTRY):
+        erasures.require_erased(acme, old)
+        new = acme.write(erasures.NEW)
+    if clock.chance(0.5):
+        strike(world, None, ("restart",))
+    world.wait(17)
+    heal(world, RESTART_S)
+    erasures.require_wiped(world)
+    erasures.require_erased(acme := erasures.Tenant(world, "acme"), old)
+    erasures.require_kept(world, acme, new)
+    erasures.require_kept(world, erasures.Tenant(world, "other"), others)
+
+
 STORIES = {
     story.__name__: story
     for story in (
         *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, old_directory),
         *(missed_retirement, rack, comeback, nuisance, breaks, blackout, last_map, new_login),
         *(replaced, straggler, long_load, crossing, stopped_leaver, twins, late_verdict, swap),
-        *(on_disks, minority, power_cut, reboot),
+        *(on_disks, minority, power_cut, reboot, erasure),
     )
 }
 

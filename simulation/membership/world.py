@@ -191,7 +191,14 @@ class World(ExitStack):
 
     def retire(self, generation):
         """Returns whether every node has confirmed."""
-        entry, outcomes = retirement(generation_id(generation)), {}
+        self.clock.note("retire", generation)
+        if is_confirmed := self.revoke(retirement(generation_id(generation))):
+            self.retired_s.setdefault(generation, self.clock.now)
+        return is_confirmed
+
+    def revoke(self, entry):
+        """Likewise."""
+        outcomes = {}
         assert EtcdLog(self.direct()).append([entry])
         snapshot, process = self.direct().snapshot(), Process(self.clock, "operator")
         errands = Errands(Endpoint(self.network, process), STORE_ID)
@@ -200,10 +207,8 @@ class World(ExitStack):
             errands.start(confirm(volume, entry, snapshot, outcomes))
         self.until(lambda: not errands, 60, "retire", "it has not ended")
         process.kill()
-        self.clock.note("retire", generation, [why for why in outcomes.values() if why])
-        if is_confirmed := not any(outcomes.values()):
-            self.retired_s.setdefault(generation, self.clock.now)
-        return is_confirmed
+        self.clock.note("unconfirmed", [why for why in outcomes.values() if why])
+        return not any(outcomes.values())
 
     # Replicas.
 

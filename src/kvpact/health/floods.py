@@ -22,7 +22,7 @@ from operator import itemgetter
 LEAST_SHARES = 0.25, 0.2
 LEAST_LEADS = 2.5, 2.0  # over the next busiest
 MOST_FLOODING = 4  # which those shares allow
-FULLY_OWED_BELOW, NOTHING_OWED_ABOVE = 0.6, 0.7  # their share of the traffic, together
+FULLY_OWED_BELOW, NOTHING_OWED_ABOVE = 0.6, 0.7  # the busiest one's share of the traffic
 QUIET_SHARE = 0.05
 DECAY = 7 / 8  # at each review
 FORGOTTEN_SHARE = 1 / 1024  # a tenant with less counts only in the total
@@ -74,7 +74,7 @@ class Floods:
         self.is_contested = count > 0 and 1 - own >= QUIET_SHARE
         if self.is_contested:
             level = shares[count] / (1 - own + count * shares[count])
-            part = (NOTHING_OWED_ABOVE - own) / (NOTHING_OWED_ABOVE - FULLY_OWED_BELOW)
+            part = (NOTHING_OWED_ABOVE - shares[0]) / (NOTHING_OWED_ABOVE - FULLY_OWED_BELOW)
             self.owed_share = level * min(max(part, 0), 1)
         else:
             self.owed_share = 0.5 / max(count, 1)
