@@ -107,7 +107,6 @@ def test_a_chain_is_found_whose_writer_stored_a_viral_prompts_end_again_in_a_new
     assert nodes.match(chain).hits == len(chain)
 
 
-@pytest.mark.skip("nodes do not tell yet")
 @pytest.mark.slow
 @together
 def test_real_nodes_tell_of_a_chain_that_joins_a_viral_prompts_run_late(cluster):

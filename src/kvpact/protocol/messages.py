@@ -27,6 +27,7 @@ MAX_BATCH_BLOCKS = 256
 MAX_WALK_BLOCKS = 2 * MAX_BATCH_BLOCKS  # a lane, and the blocks of a narrow run
 MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not released
 SUCCESSOR_BYTES = 4
+MAX_INVENTORY_BLOCKS = 1 << 14
 TICKETS = 1 << 12
 PIECE_BYTES = 256 << 10  # of blocks, in one `Hand`
 MAX_PIECES = 32  # in one message, which keeps each node busy for a few milliseconds
@@ -360,6 +361,19 @@ class Prefetch(Tagged, tag=45):
     """A match has found these blocks, so those on disks should be read now. Not answered."""
 
     blocks: Annotated[bytes, Meta(min_length=ID_BYTES, max_length=MAX_WALK_BLOCKS * ID_BYTES)]
+
+
+class Watch(Tagged, tag=50):
+    """For the `Inventory` of a place, and then for each addition. Only from TERMS_LEVEL on."""
+
+    place: Annotated[int, Meta(ge=0, lt=1 << 32)]
+
+
+class Inventory(Tagged, tag=51):
+    """More blocks at a watched place, each as in `Walk.successors`. None ends the watch."""
+
+    place: int
+    names: Annotated[bytes, Meta(max_length=MAX_INVENTORY_BLOCKS * SUCCESSOR_BYTES)] | None
 
 
 HELD, PENDING = b"\1", b"\2"
@@ -735,7 +749,7 @@ NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap
 LogRequest = Revoke | AskLog
 TenantRequest = AskWiped | AskTenants
 CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed
-Request = BlockRequest | NodeRequest | LogRequest | CopyRequest | TenantRequest
+Request = BlockRequest | Watch | NodeRequest | LogRequest | CopyRequest | TenantRequest
 
 _REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}
 _decode_request = msgpack.Decoder(Request).decode

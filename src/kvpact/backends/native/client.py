@@ -30,7 +30,7 @@ from kvpact.protocol.messages import (
     Trial,
 )
 from kvpact.protocol.revocations import HAS_PAIRS
-from kvpact.protocol.version import OLDEST_LEVEL
+from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.timing import OVERDUE_S
 
 PROBE_ID = 0
@@ -170,6 +170,10 @@ class NativeClient(NodeLink, TrialRunner):
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))
+
+    def may_hold(self, place: int, name: bytes) -> bool:
+        now = self._network.loop.now
+        return self.level < TERMS_LEVEL or self._watches.may_hold(place, name, now)
 
     def prefetch(self, blocks: bytes) -> None:
         self.tell(Prefetch(blocks))

@@ -14,6 +14,7 @@ from kvpact.backends.base import Context, Receiver
 from kvpact.backends.native import requests
 from kvpact.backends.native.answers import answer_fits, reach_fits
 from kvpact.backends.native.faults import find_faults
+from kvpact.backends.native.watches import Watches
 from kvpact.backends.positions import pick
 from kvpact.backends.slices import Slots
 from kvpact.backends.task import CLAIM, GET, OFFER, PUT, WALK, Batch
@@ -31,6 +32,7 @@ from kvpact.protocol.messages import (
     Finding,
     Grant,
     Identify,
+    Inventory,
     LogPage,
     NodeGreeting,
     Ping,
@@ -51,7 +53,18 @@ MAX_IGNORED = 64  # they count towards the node's limit on open requests
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(
-    Answer | Grant | Echo | Shed | Reach | Working | Busy | LogPage | Filler | Tried | Unsupported
+    Answer
+    | Grant
+    | Echo
+    | Shed
+    | Reach
+    | Working
+    | Busy
+    | LogPage
+    | Filler
+    | Tried
+    | Inventory
+    | Unsupported
 ).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
@@ -70,6 +83,7 @@ class NodeLink(ABC):
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
 
+        self._watches = Watches(self.tell)
         self._ids = count(1)
         self._batches: dict[int, tuple[Batch, Receiver]] = {}  # the reverse of `requests`
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
@@ -282,6 +296,9 @@ class NodeLink(ABC):
             self._unprompted, self.said_busy_s = True, self._network.loop.now
         elif isinstance(reply, LogPage):
             self._on_log_page(reply)
+        elif isinstance(reply, Inventory):
+            self._unprompted = True
+            self._watches.hear(reply, self._network.loop.now)
         elif isinstance(reply, Working):
             self._reported_bytes = reply.received
             if reply.put:

@@ -124,6 +124,9 @@ class ValkeyClient:
     def mark_fork(self, block: bytes) -> None:
         self._links[0].add(MarkFork(block))
 
+    def may_hold(self, place: int, name: bytes) -> bool:
+        return True
+
     def prefetch(self, blocks: bytes) -> None:
         """Never needed: all blocks are in memory."""
 

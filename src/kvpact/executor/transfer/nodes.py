@@ -289,6 +289,9 @@ class Nodes:
             node.client.mark_fork(block)
             self._watched[address] = node
 
+    def keep_link(self, address: str) -> None:
+        self.in_use[address].keep_until_s = self._loop.now + IDLE_LINK_S
+
     def prefetch(self, address: str, blocks: bytes) -> None:
         if (node := self.in_use.get(address)) and node.linked:
             node.client.prefetch(blocks)

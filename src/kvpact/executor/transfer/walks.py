@@ -125,7 +125,15 @@ class Walks:
         return is_admitted([owner(owners, place)], place, True, shares)
 
     def may_hold(self, place: int, name: bytes) -> bool:
-        return True  # nodes tell only when asked
+        asked = list(route(self._backend, place))
+        if self._seconds.are_in_use and not self._nodes.is_up(asked[-1]):
+            asked += self._seconds.to_read(place, False)
+        for address in filter(self._nodes.is_up, asked):
+            node = self._nodes.in_use.get(address)
+            if node is None or not node.linked or node.client.may_hold(place, name):
+                return True
+            self._nodes.keep_link(address)
+        return False
 
     def walk(
         self,

@@ -19,6 +19,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.erasures import Erasures
 from kvpact.node.serve.identities import Uses
+from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Member
@@ -98,7 +99,10 @@ class Node:
         self.trials = Trials(clock, self.stalls, index.stats)
         self.erasures, uses = Erasures(self.context), Uses()
         self.logs.implied = uses.retirements
-        self._desk = Desk(self.logs, uses, self.stats, self.trials, self.erasures)
+        self._inventories = Inventories(self.context)
+        self._desk = Desk(
+            self.logs, uses, self.stats, self.trials, self._inventories, self.erasures
+        )
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
         self._swept_s, self._started_s = self.loop.now, self.clock()
@@ -162,6 +166,8 @@ class Node:
         has_room = not inbound.jobs or self.index.prepare(self._coming_bytes())
         sleep_s = min(sleep_s, inbound.advance(now) if has_room else 0, outbound.advance(now))
         sleep_s = min(sleep_s, self.copying.copier.advance(now))
+        if self._inventories.turn():
+            sleep_s = 0
         self.loop.flush()
         sleep_s = min(sleep_s, self.erasures.turn(now))
         if self._turn_disks(now) | self.index.tidy():

@@ -17,6 +17,7 @@ from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.erasures import Erasures
 from kvpact.node.serve.identities import Uses
+from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.offloads import Offloads
 from kvpact.node.serve.reloads import Reloads
@@ -57,6 +58,7 @@ from kvpact.protocol.messages import (
     Trial,
     Unsupported,
     Walk,
+    Watch,
     Withdraw,
     decode_request,
 )
@@ -71,6 +73,7 @@ class Desk(NamedTuple):
     uses: Uses
     stats: Callable[[], NodeStats]
     trials: Trials
+    inventories: Inventories
     erasures: Erasures
 
 
@@ -113,6 +116,9 @@ class Session(Channel):
             case Mark():
                 self._begin_use()
                 index.published.marks.add(request.block)
+            case Watch():
+                self._begin_use()
+                self._desk.inventories.watch(self, request.place)
             case Prefetch():
                 self._begin_use()
                 if node.tier:
@@ -162,6 +168,7 @@ class Session(Channel):
         if self.node.member:
             self.node.member.forget(self)
         self.node.copying.receiver.forget(self)
+        self._desk.inventories.forget(self)
         self.offloads.close()
         self.reloads.close()
         del self.offloads, self.reloads  # a cycle would wait for a long collection of all garbage
