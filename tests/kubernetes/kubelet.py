@@ -60,7 +60,7 @@ class Pod(ExitStack):
         self._plane, self._folder, self._link = plane, folder, f"pod{number}"
         self._found = found | {"status": {"podIP": self.ip}}
         (self._container,) = found["spec"]["containers"]
-        self._volumes, self._network = {}, ""
+        self._volumes, self._environments, self._network = {}, {}, ""
 
     def probe(self, kind):
         """The status and the text of the answer."""
@@ -79,7 +79,9 @@ class Pod(ExitStack):
         with self:
             self._make_network()
             self._volumes = {volume["name"]: self._make(volume) for volume in spec["volumes"]}
-            for first in spec.get("initContainers", ()):
+            everyone = *spec.get("initContainers", ()), container
+            self._environments = {each["name"]: self._variables(each) for each in everyone}
+            for first in everyone[:-1]:
                 assert self._start(first).wait() == 0, f"{first['name']} of {self.name} has failed"
             while not self.is_deleted:
                 if not self.process or self.process.poll() is not None:
@@ -134,7 +136,7 @@ class Pod(ExitStack):
         return str(folder)
 
     def _start(self, container, hook=None):
-        variables = self._variables(container)
+        variables = self._environments[container["name"]]
         words = [*container["command"], *container.get("args", ())]
         words = [re.sub(r"\$\((\w+)\)", lambda found: variables[found[1]], word) for word in words]
         steps = [["mount", "-t", "tmpfs", "tmpfs", "/srv"]]

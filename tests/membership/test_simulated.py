@@ -6,9 +6,14 @@ from statistics import mean
 import pytest
 from planted import assert_caught
 
-from kvpact.cluster.timing import PARTING_S
+from kvpact.cluster.etcd.log import EtcdLog
+from kvpact.cluster.node import attendance
+from kvpact.cluster.timing import PARTING_S, UNPOLLED_S, VISIT_S
+from kvpact.keys.identity import generation_id
+from kvpact.protocol.revocations import retirement
 from simulation.membership import World, simulate
 from simulation.membership.bugs import BUGS, planted
+from simulation.membership.node import STORE_ID
 from simulation.membership.stories import FAILOVER_S, RECOVERY_S, STORIES, form, require_writes
 
 pytestmark = pytest.mark.slow
@@ -97,3 +102,23 @@ def test_a_node_whose_drain_is_undone_as_it_exits_is_not_waited_for():
         world.until(lambda: not leaver.alive, 2 * PARTING_S, "recovery", "it has not ended")
         assert leaver.name in world.map.shares()
         world.settle(FAILOVER_S + RECOVERY_S)
+
+
+def test_a_large_store_at_rest_leaves_etcd_alone_and_still_shares_its_log(monkeypatch):
+    monkeypatch.setattr(attendance, "LOOKS_A_SECOND", 0.1)  # as rare for each node as among 1,000
+    with World(0) as world:
+        world.make_large()
+        nodes = form(world, 30, durable=True, replicas=1)
+        world.wait(10)
+        before = world.counts["calls to etcd"]
+        world.wait(10)
+        assert world.counts["calls to etcd"] - before < 10 * 2 * len(nodes)  # a regular makes 5
+        snapshot = world.direct().snapshot()
+        assert len(snapshot.records) <= 8 and len(snapshot.running) == len(nodes)
+
+        in_etcd, on_a_node = (retirement(generation_id(name)) for name in ("one", "another"))
+        away = next(node for node in nodes if node.name not in snapshot.records)
+        assert away.node.logs.add(STORE_ID, [on_a_node])
+        assert EtcdLog(world.direct()).append([in_etcd])
+        world.wait(2 * (UNPOLLED_S + VISIT_S) + 2)
+        assert not any(node.member.log.lacks([in_etcd, on_a_node]) for node in nodes)

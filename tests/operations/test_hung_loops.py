@@ -8,6 +8,7 @@ from contextlib import contextmanager
 import pytest
 from cluster import eventually
 from operations.test_metrics import value
+from operations.test_probes import OK, prober
 
 
 @pytest.fixture
@@ -43,6 +44,17 @@ def test_a_stuck_node_does_not_serve_and_its_stall_counts_while_it_lasts(stuck, 
         assert value(address, "kvpact_node_serving") == 0
     eventually(lambda: stalled_s() and value(address, "kvpact_node_serving") == 1)
     assert seen_s == sorted(seen_s), "Prometheus would take a fall for a restart"
+
+
+@pytest.mark.slow
+def test_a_stuck_node_is_soon_not_ready_and_later_not_alive(stuck, cluster):
+    probe = prober(node := cluster.node("1MiB", "--metrics", "0"))
+    with stuck(node.process.pid):
+        eventually(lambda: probe("readyz")[0] == 503)
+        assert probe("livez") == OK
+        eventually(lambda: probe("livez")[0] == probe("healthz")[0] == 503, 30)
+        assert "has not turned" in probe("livez")[1]
+    eventually(lambda: probe("livez") == probe("readyz") == OK)
 
 
 def test_a_stuck_executor_is_not_ready(stuck, cluster):
