@@ -186,6 +186,19 @@ class Faults:
         node.process.pause(seconds)
         self._mark([node], seconds)
 
+    def lose_nodes(self, nodes, how, seconds):
+        """All at once, as those of a rack."""
+        for node in nodes:
+            if how == "death":
+                self.restart_now(node, seconds)
+                continue
+            if how == "pause":
+                node.process.pause(seconds)
+            for rank in self._world.ranks if how == "cut" else ():
+                self._network.cut(rank.name, node.name, seconds)
+                self._network.cut(node.name, rank.name, seconds)
+            self._mark([node], seconds)
+
     def freeze_node(self, rank, seconds):
         """Its machine is suspended, and its clocks go on from where they stopped."""
         node, seconds = self._rng.choice(self._world.nodes), self._long(seconds)

@@ -28,6 +28,7 @@ class NodeHost:
         self._region = new_region(capacity_bytes)
         self._frame_cost_s = 0.0
         self._ledger = None
+        self.rack = ""
         self._volume = NoVolume(network.clock.rng.randbytes(ID_BYTES))
         if durable:
             sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
@@ -44,6 +45,7 @@ class NodeHost:
                 self._volume.id = network.rng.randbytes(ID_BYTES)
         kept = {"volume": self._volume, "disks": disks_of(self.drives, self._volume.id, process)}
         self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
+        self._node.rack = self.rack
         process.turn, process.frame_cost_s = partial(self._turn, network), self._frame_cost_s
         process.rouse()
 
@@ -53,6 +55,10 @@ class NodeHost:
         self._node.trials.wanted_cores = float(self.process.wants_more_cpu)
         self._node.context.has_read(everything=not self.process.has_unread)
         return self._node.turn()
+
+    def put_in(self, rack):
+        """While the node is down, or has yet to be called."""
+        self.rack = self._node.rack = rack
 
     def limit(self, frames_per_s):
         """Give it a core that can read only so many frames."""

@@ -4,7 +4,8 @@ placement, so a new way to place blocks changes only this file."""
 from kvpact import Kind
 from kvpact.backends._blocks import block_ids
 from kvpact.executor.operations.layout import ShardLayout
-from kvpact.keys.chains import WIDTH, Groups, homes, owner
+from kvpact.executor.transfer.listed_racks import in_racks
+from kvpact.keys.chains import WIDTH, Groups, owner
 from kvpact.keys.forms import hash_of, inexact, is_placed
 from kvpact.keys.identity import generation_id
 from kvpact.keys.keyring import parse_keyring
@@ -19,8 +20,9 @@ def nodes_of(operation):
     # A run may begin at any block of the chain up to the first miss.
     chain, nodes = operation.chain or operation.keys, _nodes(operation)
     heads = chain[: len(chain) - len(operation.keys) + operation.first.completion.leading_hits + 1]
-    groups = Groups(len(nodes), min(WIDTH, len(nodes)))
-    places = (p for head in heads for home in homes(head, nodes) for p in groups.lanes(home))
+    plain = Groups(len(nodes), min(WIDTH, len(nodes)))
+    both = {plain, in_racks(plain, [node.rack for node in nodes])}
+    places = (p for g in both for head in heads for home in g.homes(head) for p in g.lanes(home))
     return {owner(nodes, place).name for place in places}
 
 

@@ -11,8 +11,9 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from simulation.checks import Violation
-from simulation.membership import simulate
-from simulation.membership.stories import STORIES
+from simulation.membership import racks, simulate, stories
+
+STORIES = stories.STORIES | racks.STORIES
 
 
 def _outcome(story, seed):

@@ -83,14 +83,17 @@ class Node:
         network = _BehindFirewall(world, self.process)
         self.index, region, volume = self._open(directory, network.rng)
         self.name = volume.id.hex() if directory else self.address
+        self.rack = world.rack_of(host)
         self.record = Record(
             Volume(self.name, self.address, capacity_bytes, bool(directory)),
             network.rng.randbytes(12).hex(),
+            rack=self.rack,
         )
         disks = disks_of(directory.drives, volume.id, self.process) if directory else None
         self.node = shipped.Node(
             network, self._listener, region, self.index, network.clock, (), volume, STORE_ID, disks
         )
+        self.node.rack = self.rack
         copying = self.node.copying
         saved = directory.packed_map if directory else world.cached_maps.get(host, b"")
         logs = self.node.logs

@@ -39,6 +39,8 @@ class Inventories:
         node.index.published.on_listed = self._listed
 
     def watch(self, client: Client, place: int) -> None:
+        if self._node.copying.is_refilling:  # walks then go on to the place's second
+            return _tell([client], place, None)
         if self._node.tier and not self._by_place:
             self._returns = self._node.tier.returns
         inventory = self._by_place.pop(place, None)
