@@ -83,7 +83,7 @@ class Node:
         network = _BehindFirewall(world, self.process)
         self.index, region, volume = self._open(directory, network.rng)
         self.name = volume.id.hex() if directory else self.address
-        self.rack = world.rack_of(host)
+        self.rack = world.rack_of(self.name)
         self.record = Record(
             Volume(self.name, self.address, capacity_bytes, bool(directory)),
             network.rng.randbytes(12).hex(),

@@ -61,7 +61,8 @@ class World(ExitStack):
         super().__init__()
         self.shape = shape
         self.has_drives = False  # nodes that join have little memory, a directory and a drive
-        self.racks = 0  # hosts are dealt to so many, in turn
+        self.racks = 0  # nodes are dealt to so many, in turn
+        self._numbers = {}  # of the nodes, by name
         self.sizes = 2, 5  # the fewest and the most nodes that a story begins with, by default
         self.clock = Clock(seed, trace)
         self.rng, self.etcd, self.counts = self.clock.rng, Server(self.clock), Counter()
@@ -109,8 +110,9 @@ class World(ExitStack):
     def new_host(self):
         return f"n{next(self._hosts)}"
 
-    def rack_of(self, host):
-        return f"rack{int(host[1:]) % self.racks}" if self.racks else ""
+    def rack_of(self, name):
+        number = self._numbers.setdefault(name, len(self._numbers))
+        return f"rack{number % self.racks}" if self.racks else ""
 
     def join(self, durable=True, host=None, weight=1):
         size = weight * (CAPACITY_OVER_A_DRIVE_BYTES if self.has_drives else CAPACITY_BYTES)
