@@ -225,7 +225,8 @@ class Calls:
         if operation in self._handles:
             return self._decide(Decided(handle, codes.whole(codes.PEER_MISMATCH)))
         if failure := self._closed.get(operation):
-            return self._decide(Decided(handle, failure.codes, digest=failure.digest))
+            verdict = Decided(handle, failure.codes, digest=failure.digest, details=failure.details)
+            return self._decide(verdict)
         self._handles[operation] = handle
         self._operations[handle] = operation
         self._unvoted[operation[0]][operation[1]] = None

@@ -73,7 +73,9 @@ class Entry(Plain):
 
     def without_blocks(self) -> "Entry":
         """A failure, as it is remembered."""
-        return Entry(self.operation, bytes([max(self.codes)]), digest=self.digest)
+        return Entry(
+            self.operation, bytes([max(self.codes)]), digest=self.digest, details=self.details[:1]
+        )
 
 
 class Offer(Plain):

@@ -46,7 +46,7 @@ def combine(votes: list[Vote]) -> tuple[bytes, bytes]:
 def combine_details(verdict: bytes, votes: Iterable[Vote]) -> bytes:
     """Each is a node's word, so one member is enough. But only one whose code has become the
     verdict speaks of the agreed write."""
-    told = [vote for vote in votes if vote.details]
+    told = [vote for vote in votes if vote.details and len(vote.codes) == len(verdict)]
     if len(told) < 2 and all(vote.codes == verdict for vote in told):
         return told[0].details if told else b""
     return b"".join(
@@ -127,7 +127,7 @@ class Tally:
         operation = vote.operation
         if not codes.any_yes(vote.codes):
             self.open.pop(operation, None)
-            return Entry(operation, vote.codes, digest=vote.digest)
+            return Entry(operation, vote.codes, digest=vote.digest, details=vote.details)
         votes = self.open.setdefault(operation, {})
         votes[member] = vote
         overdue = operation[1] <= self._overdue[operation[0]]
@@ -138,10 +138,10 @@ class Tally:
             return None
         del self.open[operation]
         verdict, stamps = combine(list(votes.values()))
-        if not codes.any_yes(verdict):
-            return Entry(operation, verdict)
-        plan = max(v.plan for v in votes.values())
         details = combine_details(verdict, votes.values())
+        if not codes.any_yes(verdict):
+            return Entry(operation, verdict, details=details)
+        plan = max(v.plan for v in votes.values())
         visit = reduce(xor, [v.draw for v in votes.values()]) if plan else 0
         return Entry(operation, verdict, plan, stamps=stamps, visit=visit, details=details)
 

@@ -62,6 +62,7 @@ class Task(Struct, frozen=True, eq=False, gc=False):
     batches: "dict[Batch, None]" = field(default_factory=dict)  # that it still waits for
     nodes: dict[str, Sequence[int]] = field(default_factory=dict)  # an offload's positions on each
     progress: Progress = field(default_factory=Progress)
+    causes: dict[int, int] = field(default_factory=dict)  # of some of a read's misses, by position
 
     @property
     def count(self) -> int:
@@ -75,6 +76,12 @@ class Task(Struct, frozen=True, eq=False, gc=False):
     @property
     def stopped(self) -> int:
         return self.progress.stopped
+
+    @property
+    def details(self) -> bytes:
+        """For a read's vote: why its first miss is one."""
+        at = min(self.causes, default=None)
+        return b"" if at is None else bytes(at) + bytes([self.causes[at]])
 
     def ids_at(self, positions: Sequence[int]) -> bytes:
         """End to end."""

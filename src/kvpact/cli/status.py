@@ -179,6 +179,7 @@ def _table(status: "StoreStatus") -> str:
         )
     if tiered:
         lines.append(_tiers(tiered))
+    lines += _retention(status.nodes)
     if status.trouble:
         lines.append(f"these are the nodes last known: {status.trouble}")
     return printable(lines)
@@ -245,6 +246,18 @@ def _tiers(nodes: Sequence["NodeStatus"]) -> str:
         f"{100 * for_space / wanted:.1f} points, and unlimited writes up to "
         f"{100 * for_budget / wanted:.1f}"
     )
+
+
+def _retention(nodes: Sequence["NodeStatus"]) -> list[str]:
+    def total(name: str) -> int:
+        return int(sum(node.stats[name] or 0 for node in nodes if node.stats))
+
+    held = [total(f"{tier}retained_bytes") for tier in ("", "disk_")]
+    limits = [total(f"{tier}retainable_bytes") for tier in ("", "disk_")]
+    asked = total("retentions") + (refused := total("retentions_refused"))
+    parts = [f"{format_size(a)} of {format_size(b)}" for a, b in zip(held, limits, strict=True)]
+    line = f"retained: {parts[0]} in memory" + f", {parts[1]} on disk" * bool(limits[1])
+    return [f"{line}; {refused:,} of {asked:,} blocks were refused"] * bool(asked or any(held))
 
 
 def _summary(status: "StoreStatus") -> str:

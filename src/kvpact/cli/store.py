@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from kvpact.cli.arguments import number
 from kvpact.sizes import format_size, parse_size
 
 if TYPE_CHECKING:
@@ -55,6 +56,14 @@ def add_parser(subparsers: Any) -> None:
         metavar="SIZE",
         help="the bytes that each drive may take in a day (default: three times its capacity), "
         "`unlimited`, or a share of what the node stores, as in 10%%",
+    )
+    parser.add_argument(
+        "--retained-share",
+        type=number(0, 0.8),
+        default=0.5,
+        metavar="SHARE",
+        help="of the capacity, for blocks with `retain_s`; each drive gives half as large a share "
+        "(default: 0.5)",
     )
     parser.add_argument("--rack", metavar="NAME", help="shared by nodes that may be lost together")
     parser.add_argument("--join", metavar="etcd://HOST:PORT,.../NAME", help="be part of this store")
@@ -200,6 +209,7 @@ def run(arguments: argparse.Namespace) -> None:
             f"node needs {format_size(WORKING_BYTES)} more; lower --capacity"
         )
     index.published.limit_memory(spare_bytes // 2)
+    index.published.pins.reserved.limit_bytes = arguments.retained_share * capacity_bytes
     addresses = [arguments.advertise] if arguments.advertise else []
     own_store = store_id(location.scope) if location else b""
     disks = disk_options and Disks(volume.id, *disk_options, mounts.ports, mounts.records)

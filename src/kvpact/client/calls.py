@@ -19,7 +19,15 @@ from msgspec import msgpack
 from kvpact.client._collector import hold_collections, release_collections
 from kvpact.client.arguments import MAX_WAIT_S
 from kvpact.client.generations import Generations
-from kvpact.client.results import KINDS, Completion, GenerationError, Kind, Pressure, Submission
+from kvpact.client.results import (
+    KINDS,
+    Completion,
+    GenerationError,
+    Kind,
+    MissCause,
+    Pressure,
+    Submission,
+)
 from kvpact.client.slots import SlotClaims
 from kvpact.client.system import Process, System
 from kvpact.ipc import records
@@ -30,6 +38,7 @@ from kvpact.ipc.channel import (
     HEARTBEAT_NS,
     LOAD,
     MAX_RECORD_BYTES,
+    MISSES,
     OUTCOMES,
     QUEUED,
     REFUSALS,
@@ -66,6 +75,7 @@ T = TypeVar("T")
 
 _encode = msgpack.Encoder().encode
 _decode = msgpack.Decoder(Result).decode
+_CAUSE_INDEX = {cause: index for index, cause in enumerate(MissCause)}
 _KIND_INDEX = {kind: index for index, kind in enumerate(KINDS)}
 _PRESSURES = tuple(Pressure)
 _OVERDUE_NS, _SUSPECT_NS = int(OVERDUE_S * 1e9), int(SUSPECT_S * 1e9)
@@ -525,7 +535,10 @@ class OpenCalls:
         except BaseException:
             self.mend()
             raise
-        return Completion(submission)
+        done = Completion(submission)
+        if cause := done.miss_cause:
+            words[MISSES + kind * CODES + _CAUSE_INDEX[cause]] += 1
+        return done
 
     def _announce(self) -> None:
         """Keep `fileno` readable for as long as `poll` has something to return."""

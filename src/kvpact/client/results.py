@@ -77,6 +77,19 @@ class Reason(StrEnum):
     NO_SECOND_COPY = auto()  # with `copies=2`: no node in another rack has taken the block
 
 
+class MissCause(StrEnum):
+    """What became of a block that was not found, as far as the nodes can tell."""
+
+    NEVER_STORED = auto()  # no node has any sign of it
+    IN_FLIGHT = auto()  # an offload of it has begun, and has no verdict yet
+    EVICTED = auto()
+    EXPIRED = auto()  # its `expire_s` was over
+    REVOKED = auto()  # it was retired, erased or withdrawn
+    LOST = auto()  # with a node, which is away or has come back without it
+    UNKNOWN = auto()  # the store does not say
+    NOT_READ = auto()  # it may be there. The call failed for another `Reason`
+
+
 class Pressure(StrEnum):
     """Why a submit was refused, or an operation shed."""
 
@@ -97,6 +110,15 @@ _NAMED = {codes.STORED: Verdict.STORED, codes.HIT: Verdict.HIT, codes.UNDECIDED:
 VERDICTS = {
     kind: [_NAMED.get(c, Verdict.FAILED if kind is Kind.OFFLOAD else Verdict.MISS) for c in _CODES]
     for kind in Kind
+}
+_BY_DETAIL = {
+    getattr(details, cause.name): cause for cause in MissCause if hasattr(details, cause.name)
+}
+_BY_CODE = {
+    codes.RIVAL_WRITE: MissCause.IN_FLIGHT,
+    codes.RETIRED: MissCause.REVOKED,
+    codes.NODE_UNHEALTHY: MissCause.LOST,
+    codes.CHECKSUM: MissCause.LOST,
 }
 _OK = [code in (codes.STORED, codes.HIT) for code in _CODES]
 
@@ -249,6 +271,16 @@ class Completion:
     @property
     def leading_hits(self) -> int:
         return len(self._codes) - len(self._codes.lstrip(codes.whole(codes.HIT)))
+
+    @property
+    def miss_cause(self) -> MissCause | None:
+        """Of the first block that missed. None for an offload, and if all blocks hit."""
+        if self.kind is Kind.OFFLOAD or (at := self.leading_hits) == len(self._codes):
+            return None
+        if self._codes[at] != codes.ABSENT:
+            return _BY_CODE.get(self._codes[at], MissCause.NOT_READ)
+        plan, said = self.submission._plan, self.submission._details
+        return _BY_DETAIL.get(plan.cause if plan else sum(said[at : at + 1]), MissCause.UNKNOWN)
 
     @property
     def undecided(self) -> bool:

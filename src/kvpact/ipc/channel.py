@@ -26,6 +26,7 @@ QUEUED = 16  # blocks, by kind
 REFUSALS = 24  # submits, by pressure
 OUTCOMES = 32  # blocks, by kind and then code
 CODES = 32
+MISSES = OUTCOMES + 4 * CODES  # calls, by kind and then cause; as many words for a kind
 MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 24)
 
 _WORDS_BYTES = 4 << 10

@@ -176,6 +176,7 @@ class Plan(Struct, array_like=True, gc=False):
     miss: int  # the code that says why the first block after the hits was not found
     stamps: bytes = b""  # array("Q"): the write of each hit
     visit: int = 0  # that the chain's keys name. Each rank fills it in from the verdict
+    cause: int = 0  # of the miss, as in `protocol/details.py`
 
 
 def deal(start: int, stop: int, width: int) -> list[tuple[int, int, int]]:

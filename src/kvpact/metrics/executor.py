@@ -9,9 +9,9 @@ from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
 from kvpact.backends.protection import outdated_slices
-from kvpact.client.results import KINDS, REASONS, VERDICTS, Pressure
+from kvpact.client.results import KINDS, REASONS, VERDICTS, MissCause, Pressure
 from kvpact.client.stats import read_stats
-from kvpact.ipc.channel import CODES, HEARTBEAT_NS, OUTCOMES, STATE, SWITCHING, Channel
+from kvpact.ipc.channel import CODES, HEARTBEAT_NS, MISSES, OUTCOMES, STATE, SWITCHING, Channel
 from kvpact.ipc.records import MATCH, OFFLOAD, READY, RELOAD, Config, Readiness
 from kvpact.protocol import codes
 from kvpact.timing import SUSPECT_S
@@ -85,6 +85,8 @@ class ExecutorMetrics(Collector):
         yield self._family(
             "blocks_total", "Blocks, by outcome.", self._outcomes(), "kind", "verdict", "reason"
         )
+        about = "Calls that missed a block, by what had become of the first."
+        yield self._family("misses_total", about, self._misses(), "kind", "cause")
         yield self._family(
             "refusals_total",
             "Operations refused at once.",
@@ -102,6 +104,14 @@ class ExecutorMetrics(Collector):
         for family in self._latency.collect():
             family.samples = [s for s in family.samples if not s.name.endswith("_created")]
             yield family
+
+    def _misses(self) -> dict[Labels, int]:
+        return {
+            (kind, cause): count
+            for index, kind in enumerate(KINDS)
+            for at, cause in enumerate(MissCause)
+            if (count := self._words[MISSES + index * CODES + at]) or index == MATCH
+        }
 
     def _outcomes(self) -> dict[Labels, int]:
         """A series that starts above 0 shows no increase, so those for alerts always exist."""

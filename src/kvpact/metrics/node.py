@@ -17,6 +17,8 @@ _GAUGES = {
     "blocks": "Blocks held.",
     "staged_writes": "Writes that await their verdict.",
     "connections": "Open connections.",
+    "retained_bytes": "Memory that is kept for retained blocks.",
+    "retainable_bytes": "The most that may be, for all tenants together.",
 }
 _COUNTERS = {
     "requests": ("requests", "Messages handled."),
@@ -34,6 +36,9 @@ _COUNTERS = {
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
     "wrong_tags": ("wrong_tags", "Frames of slices that had changed since they were sent."),
     "evicted": ("evicted_blocks", "Blocks dropped to make room."),
+    "lapsed": ("lapsed_blocks", "Blocks dropped from memory since their `expire_s` was over."),
+    "retentions": ("retentions", "Blocks retained or renewed, each time that was asked for."),
+    "retentions_refused": ("refused_retentions", "Blocks that could not be retained."),
     "shed_walks": ("shed_walks", "Matches' questions that it was too far behind to answer."),
     "trials": ("trials", "Times that the node has timed its link for a replica."),
     "failed_trials": ("failed_trials", "Trials in which its link was too slow."),
@@ -43,6 +48,8 @@ _DISK_GAUGES = {
     "drives_well": "Those that are indexed, and neither hang nor fail.",
     "disk_capacity_bytes": "Space for blocks on all drives.",
     "disk_used_bytes": "Space of the regions that hold blocks.",
+    "disk_retained_bytes": "Space of the retained blocks on the drives.",
+    "disk_retainable_bytes": "The most that they may have, for all tenants together.",
     "disk_blocks": "Blocks on the drives.",
     "disk_lifetime_bytes": "Bytes written to the drives, by earlier processes too.",
 }

@@ -402,6 +402,8 @@ class Reach(Tagged, tag=13):
     on_disk: bool = False  # some of the HELD blocks are not in memory
     jammed: bool = False  # it is overloaded, so its blocks are out of reach, whatever `held` says
     is_refilling: bool = False  # as in `Answer`
+    # For each block that is missing: why, as in `details.py`. 0 if the node has never heard of it.
+    causes: bytes | None = None
 
 
 class Working(Tagged, tag=14):
@@ -644,6 +646,7 @@ class Answer(Tagged, tag=10):
     rival_long_s: float | None = None  # likewise, since one had a long transfer under way
     map_version: int = 0  # the node's, by which it said MOVED
     is_refilling: bool = False  # so the seconds may have blocks that it lacks
+    cause: Annotated[int, Meta(ge=0, le=255)] = 0  # of a read's first miss, as in `details.py`
 
 
 class NodeStats(Struct, tag=11, array_like=True):

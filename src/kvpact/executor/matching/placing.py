@@ -7,6 +7,7 @@ from math import inf
 from msgspec import Struct, msgpack
 
 from kvpact.executor.matching.answers import NOT_HELD, Answers, Question
+from kvpact.executor.matching.causes import cause_of_miss
 from kvpact.keys.chains import LANE_BLOCKS, Piece, Plan, Tail, candidates, deal, lay_out, owner
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD
@@ -50,6 +51,7 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     miss = cut_short or (unreached if silent else codes.ABSENT)
     stamps = b"".join([question.stamps(start, stop) for question, start, stop in sources])
     plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss, stamps)
+    plan.cause = cause_of_miss(answers)
     if plan.pieces:
         tail.last_place = plan.pieces[-1][0]
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []

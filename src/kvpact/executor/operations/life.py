@@ -381,6 +381,8 @@ class Operations:
         if (late := task.codes.find(codes.DEADLINE)) >= 0:  # so the hits are a prefix
             task.fail(range(late, len(task.codes)), codes.DEADLINE)
         vote = Vote(operation.id, operation.digest, bytes(task.codes), task.stamps.tobytes())
+        if task.causes:
+            vote.details = task.details
         if operation.sums:
             vote.checksums = tuple(
                 (shard, self._tasks.comparable(sums, task)) for shard, sums in operation.sums

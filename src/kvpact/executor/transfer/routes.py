@@ -11,7 +11,7 @@ decides by its own map, so all ranks write to the same node, whichever maps they
 from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import compress
+from itertools import compress, zip_longest
 
 from kvpact.backends.base import Backend
 from kvpact.backends.task import Task
@@ -111,6 +111,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         stamps |= {at: reach.stamps[8 * n : 8 * n + 8] for n, at in enumerate(numbers)}
         for at in compress(range(len(held)), reach.held):
             held[at] = HELD[0] if at in stamps else PENDING[0]
+    told = [reach.causes for reach in said if reach.causes is not None]
     return (Reach if len(said) == len(reaches) else PartialReach)(
         last.id,
         bytes(held),
@@ -126,6 +127,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         restored=any(reach.restored for reach in said),
         on_disk=any(reach.on_disk for reach in said),
         jammed=any(reach.jammed for reach in said),
+        causes=bytes(map(max, zip_longest(*told, fillvalue=0))) if told else None,
         capacity_blocks=last.capacity_blocks,
         stamps=b"".join(stamps[at] for at in sorted(stamps)),
     )

@@ -46,6 +46,7 @@ class DriveIndex:
         self.evicted = 0  # blocks, so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         self.tenant_bytes = Counter[tuple[bytes, int]]()  # by tenant and era
+        self.on_overwrite: Callable[[bytes], None] = lambda _: None  # gets the packed ids
         self.reserved = Reserved()
         self.least_cost_bytes = 0  # of a retained block, since a cell holds only so many entries
         # Those that may have a retained block. The ring passes over these regions.
@@ -264,6 +265,7 @@ class DriveIndex:
         ids, group.entries = _ids(group.entries), b""
         group.marks.clear()
         self.evicted += len(ids)
+        self.on_overwrite(b"".join(ids))
         if self._earlier.keys().isdisjoint(ids):
             return self._newest.remove(b"".join(ids))
         for block in ids:

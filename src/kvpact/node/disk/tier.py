@@ -7,6 +7,7 @@ search the second. Whatever else befalls a drive, it can only hold too little.
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from math import inf
 from operator import attrgetter
 from random import Random
@@ -23,6 +24,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.index.published import Holding
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
+from kvpact.protocol import details
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import SAVING
 from kvpact.timing import SWEEP_S
@@ -53,6 +55,8 @@ class Tier:
             )
             for port in disks.ports
         ]
+        for bay in bays:
+            bay.index.on_overwrite = partial(index.published.departures.add, cause=details.EVICTED)
         self._stats.drives = len(bays)
         self._stats.disk_capacity_bytes = len(bays) * disks.capacity_bytes
         self._gains = Gains(self._stats.disk_capacity_bytes, index.stats)

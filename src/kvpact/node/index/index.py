@@ -605,6 +605,10 @@ class Index:
                 outcome[at], stamps[at] = codes.HIT, write.stamp
         return bytes(outcome), stamps
 
+    def are_coming(self, blocks: list[bytes]) -> Iterator[bool]:
+        """For each, whether an offload that is no orphan has claimed it or awaits its verdict."""
+        return map(self._claims.lined_up.__contains__, blocks)
+
     def may_serve_any(self, blocks: list[bytes]) -> bool:
         """False only if every read of these would miss."""
         return not self._claims.none_written(blocks)

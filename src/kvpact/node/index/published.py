@@ -27,9 +27,11 @@ from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
 from kvpact.node.memory._native import IdTable, locate, untrack
 from kvpact.node.memory.arena import Arena, Numbers, footprint
+from kvpact.node.memory.departures import Departures
 from kvpact.node.memory.forks import AbsentBranches, Branches, Marks, Walks, successor
 from kvpact.node.memory.loans import Loans
 from kvpact.node.memory.segment import Persistence, Saved, Segment
+from kvpact.protocol import details
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
@@ -85,6 +87,7 @@ class Published:
         self.revoked = Log()  # all that is in force on the node
         self.expiries = Expiries()  # of those
         self.clock_s = 0.0  # as in `Index`
+        self.departures = Departures(capacity_bytes)
         self.loans = Loans(arena)
         self.below: Below | None = None  # on a node with disks
         self.on_use: Callable[[list[Segment]], None] | None = None  # or their publication
@@ -552,18 +555,21 @@ class Published:
         """Or expired. False if it has no such block."""
         if segment.origin.expires_s <= self.clock_s:
             self._stats.lapsed += segment.count
-            self._remove(segment)
+            self._remove(segment, details.EXPIRED)
             return True
         if not self.is_revoked(segment.origin, segment.stamps):
             return False
         if self.revoked.erases(segment.origin):
-            self._remove(segment)
+            self._remove(segment, details.REVOKED)
             return True
         stop = segment.count
         for withdrawn, same in groupby(map(self.revoked.is_withdrawn, segment.stamps[::-1])):
             start = stop - len(list(same))
             if withdrawn:
-                self._remove(self._narrow(segment, start, stop))
+                has_expired = self.expiries.of(segment.stamps[start]) <= self.clock_s
+                self._stats.lapsed += (stop - start) * has_expired
+                cause = details.EXPIRED if has_expired else details.REVOKED
+                self._remove(self._narrow(segment, start, stop), cause)
             stop = start
         return True
 
@@ -738,11 +744,13 @@ class Published:
         holding.blocks += count
         holding.stored_bytes += segment.stored_bytes
 
-    def _remove(self, segment: Segment, evicted: bool = False) -> None:
+    def _remove(self, segment: Segment, cause: int = 0) -> None:
+        if cause and not segment.superseded:
+            self.departures.add(segment.packed_ids, cause)
         origin, count = segment.origin, segment.count
         if segment.pinned:
             self.pins.unpin(segment)
-        self.policy.remove(segment, remember=evicted and not segment.superseded)
+        self.policy.remove(segment, remember=cause == details.EVICTED and not segment.superseded)
         self._unname(segment)
         run = self._runs[segment.place]
         run.remove(segment)
@@ -783,7 +791,7 @@ class Published:
             stats.evicted_for_flooding += victim.count * self.tenants.is_contested(tenant)
         if victim.branches and victim.on_disk:
             self.absent.put(victim.last_id, victim.branches)
-        self._remove(victim, evicted=True)
+        self._remove(victim, details.EVICTED)
 
     @property
     def _counts(self) -> tuple[int, int, int]:

@@ -12,6 +12,9 @@ def detach_on_fault(view: memoryview, fd: int, /) -> None:
     """For the mapping of a whole file, which it keeps. A SIGBUS in any such mapping makes them all
     private, and then goes to the Python handler, which must have been set before the first call."""
 
+def note_departures(table: mmap, packed: bytes, cause: int, /) -> None: ...
+def find_departures(table: mmap, packed: bytes, /) -> bytes: ...
+
 class IdTable(Generic[_Value]):
     """Maps 16-byte ids to objects, which must not refer back to it. Bytes of any other length
     are never in it. `packed` is ids joined end to end. Unlike a dict it grows a little at a time,

@@ -9,6 +9,7 @@ from operator import not_
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.node.index.causes import causes_of
 from kvpact.node.index.peeks import peek
 from kvpact.node.index.published import Loan, Stretch, stamps_in
 from kvpact.node.link.turns import Rank, Transfer, Turn
@@ -20,7 +21,7 @@ from kvpact.node.serve.context import Attempt
 from kvpact.node.serve.frames import slice_extents
 from kvpact.node.serve.paging import PagedGet
 from kvpact.node.serve.verdict_wait import VerdictWait
-from kvpact.protocol import codes
+from kvpact.protocol import codes, details
 from kvpact.protocol.messages import (
     HELD,
     MAX_OPEN_REQUESTS,
@@ -108,6 +109,7 @@ class Reloads:
         else:
             now = node.loop.now
             reach = index.published.walk(blocks, held, walk.successors, now, index.clock_s)
+        reach.causes = causes_of(index, blocks, held, bool(tags)) if 0 in held else None
         reach.id, reach.map_version = walk.id, node.map_version
         tenant = walk.terms.tenant if walk.terms else b""
         reach.offload_wait_s = node.offload_wait_s(tenant)
@@ -203,8 +205,18 @@ class Reloads:
         outcome, stamps = self._index.look_up(blocks, order, wanted)
         if may_wait and codes.RIVAL_WRITE in outcome:
             return False
-        self._channel.answer(Answer(lookup.id, self._with_moves(blocks, outcome), stamps.tobytes()))
+        answer = Answer(lookup.id, self._with_moves(blocks, outcome), stamps.tobytes())
+        answer.cause = self._cause(blocks, wanted, outcome)
+        self._channel.answer(answer)
         return True
+
+    def _cause(self, blocks: list[bytes], wanted: "Numbers | None", outcome: bytes) -> int:
+        """An exact key proves that its write was stored once."""
+        at = len(outcome) - len(outcome.lstrip(codes.whole(codes.HIT)))
+        if at == len(outcome):
+            return 0
+        unknown = details.LOST if wanted and wanted[at] else details.NEVER_STORED
+        return max(causes_of(self._index, blocks[at : at + 1], b"\0"), default=unknown)
 
     def _find(
         self, blocks: list[bytes], wanted: "Numbers | None", order: int
@@ -284,6 +296,7 @@ class Reloads:
         index, (blocks, wanted) = self._index, _asked(get, turn)
         outcome, stamps, stretches = self._find(blocks, wanted, order)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
+        answer.cause = self._cause(blocks, wanted, outcome)
         if paged := self._paging(get):
             answer.start += paged.first
         payload = self._slices(get.part, stretches) if stretches else None

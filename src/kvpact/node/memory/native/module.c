@@ -25,6 +25,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (!module || add_type(module, &table_spec, &table_type)
         || add_type(module, &space_spec, &space_type)
+        || PyModule_AddFunctions(module, departure_functions)
         || PyModule_AddFunctions(module, detach_functions)
         || PyModule_AddFunctions(module, id_functions)
         || PyModule_AddFunctions(module, space_functions)

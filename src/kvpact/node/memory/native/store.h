@@ -7,6 +7,9 @@
 
 #define ID_BYTES 16
 
+/* departures.c */
+extern PyMethodDef departure_functions[];
+
 /* detach.c */
 extern PyMethodDef detach_functions[];
 
