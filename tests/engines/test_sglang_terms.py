@@ -91,9 +91,11 @@ def test_tenants_share_nothing_through_the_store_or_through_sglangs_own_cache(se
 
 def test_retained_pages_outlast_a_flood(cluster, server, store):
     first, keeping, reader = server(), server(retain_s=600), server()
-    first.serve(1), first.serve(2, {"kvpact_retain_s": 600} | ACME), keeping.serve(3)
+    keeping.serve(3)
+    prompt_bytes = store.stats().retained_bytes
+    first.serve(1), first.serve(2, {"kvpact_retain_s": 600} | ACME)
     first.serve(4), first.serve(4, {"kvpact_retain_s": 600})  # which SGLang does not back up again
-    eventually(lambda: 4 * (now := store.stats()).retained_bytes == 3 * now.used_bytes)
+    eventually(lambda: store.stats().retained_bytes == 3 * prompt_bytes)
     Flood(cluster).turn_store_over(5)
     assert found(reader, 1) == COLD
     assert found(reader, 2, ACME) == found(reader, 3) == found(reader, 4) == STORED
@@ -106,6 +108,15 @@ def test_pages_are_not_served_after_their_expiry(server):
     time.sleep(0.5)
     assert found(reader, 1, soon) == found(reader, 3, late) == found(reader, 3) == COLD
     assert found(reader, 2, late) == STORED
+
+
+def test_pages_with_two_copies_outlast_a_node(cluster, server, store):
+    other, twice = cluster.node(), {"kvpact_copies": 2}
+    server().serve(1, twice), server(copies=2).serve(2)
+    assert store.stats().blocks == other.stats().blocks == 2 * PAGES
+    reader = server()
+    store.kill()
+    eventually(lambda: found(reader, 1, twice) == found(reader, 2) == STORED)
 
 
 def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(server, store):

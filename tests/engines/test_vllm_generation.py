@@ -10,6 +10,7 @@ import shutil
 import socket
 import time
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -314,6 +315,22 @@ def test_ranks_that_share_a_key_value_head_store_it_once(tmp_path):
         assert_shared(fleet)
         stats = fleet.store.stats()
         assert (stats.slices_in, stats.slices_out) == (2 * 10, 4 * 10)
+
+
+def test_servers_of_this_release_and_the_previous_one_share_blocks(cluster, tmp_path):
+    previous = Path(__file__).parents[2] / ".venv-previous"
+    if not (previous / "commit").exists():
+        pytest.skip("run scripts/install-previous first")
+    (tmp_path / "kvpact").symlink_to(next(previous.glob("lib/*/site-packages/kvpact")))
+    model = write_random_model(tmp_path / "model", "llama", num_hidden_layers=2)
+    settings = {"store": cluster.node().address, "generation": "first", "pool_size": "64MiB"}
+    serve = partial(Server, cluster, model, transfer_config(settings))
+    old = serve(tmp_path / "old.log", "-tp", "2", env={"PYTHONPATH": str(tmp_path)})
+    new = serve(tmp_path / "new.log", "-tp", "2")
+    old.wait_ready(), new.wait_ready()
+    assert_shared(SimpleNamespace(first=old, second=new))
+    assert_shared(SimpleNamespace(first=new, second=old))
+    assert "all ranks' weights" in new.log and "all ranks' weights" not in old.log
 
 
 def test_a_compressed_cache_is_reloaded_from_memory_and_from_disk(tmp_path, cluster):

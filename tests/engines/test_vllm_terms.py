@@ -90,6 +90,15 @@ def test_a_prompt_is_not_served_after_its_expiry(start, store_with):
     assert found_by(start()) == (0, PREFIX)
 
 
+def test_a_prompt_with_two_copies_outlasts_a_node(cluster, start, store, store_with):
+    nodes = [store, cluster.node()]
+    store_with(copies=2)
+    assert sum(node.stats().blocks for node in nodes) == 2 * 20 + 20
+    reader = start()
+    store.kill()
+    assert reader.generate(PROMPT) == PREFIX
+
+
 MISTAKES = [
     *({"kvpact_tenant": name} for name in ("", 7, None, ["acme"], "x" * 257, "\ud800")),
     *({"kvpact_retain_s": time_s} for time_s in (-1, "60", float("nan"), 2**64 - 1, True)),

@@ -35,7 +35,7 @@ class Answer(NamedTuple):
 
 
 class Server:
-    def __init__(self, cluster, model, transfer, log_path, *options):
+    def __init__(self, cluster, model, transfer, log_path, *options, env=()):
         port = cluster.address().rpartition(":")[2]
         command = ["setpriv", "--pdeathsig", "TERM"]  # it ends with the tests, however they end
         command += [Path(sys.executable).with_name("vllm"), "serve", model, "--enforce-eager"]
@@ -48,7 +48,7 @@ class Server:
         self._log_path = log_path
         with log_path.open("w") as log:
             self.process = subprocess.Popen(
-                command, env=os.environ | CPU_ONLY, stdout=log, stderr=log, start_new_session=True
+                command, env=os.environ | CPU_ONLY | dict(env), stdout=log, stderr=log, start_new_session=True
             )
         cluster.callback(self.stop)
 
