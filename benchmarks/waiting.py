@@ -62,7 +62,9 @@ def main() -> None:
             process.cpu_percent()
             plain, ends = zip(*(one_round(writer, reader) for _ in range(ROUNDS)), strict=True)
             times_s = statistics.median(plain), statistics.median(ends), max(ends)
-            print(f"{count:7} {process.cpu_percent():18.0f}", *(f"{1e3 * s:15.1f}" for s in times_s))
+            print(
+                f"{count:7} {process.cpu_percent():18.0f}", *(f"{1e3 * s:15.1f}" for s in times_s)
+            )
             for other in others:
                 other.cancel()
                 other.result()

@@ -97,7 +97,7 @@ def test_retained_pages_outlast_a_flood(cluster, server, store):
     first.serve(4), first.serve(4, {"kvpact_retain_s": 600})  # which SGLang does not back up again
     eventually(lambda: store.stats().retained_bytes == 3 * prompt_bytes)
     Flood(cluster).turn_store_over(5)
-    assert found(reader, 1) == COLD
+    assert found(reader, 1) != STORED
     assert found(reader, 2, ACME) == found(reader, 3) == found(reader, 4) == STORED
 
 

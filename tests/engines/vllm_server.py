@@ -48,7 +48,11 @@ class Server:
         self._log_path = log_path
         with log_path.open("w") as log:
             self.process = subprocess.Popen(
-                command, env=os.environ | CPU_ONLY | dict(env), stdout=log, stderr=log, start_new_session=True
+                command,
+                env=os.environ | CPU_ONLY | dict(env),
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
         cluster.callback(self.stop)
 

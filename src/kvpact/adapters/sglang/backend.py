@@ -22,10 +22,12 @@ from sglang.srt.runtime_context import get_parallel
 
 from kvpact import Executor, GenerationError, HostPool, ReplicaError
 from kvpact.adapters.deadlines import ANSWER_S, Deadlines
+from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.recipes import Publisher, SglangRecipe
 from kvpact.adapters.sglang import config, hooks, identity, pool, sizes
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
+from kvpact.adapters.sglang.retention import Retention
 from kvpact.adapters.sglang.terms import watch_requests
 from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.sglang.weights import Version
@@ -104,6 +106,7 @@ class KvpactStorage(HiCacheStorage):
             mem_pool_host.page_size,
             lambda: self._weights.current,
         )
+        self._retention = Retention(self._executor, self._options)
         await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
@@ -139,8 +142,8 @@ class KvpactStorage(HiCacheStorage):
         """For the scheduler's thread, so it waits for nothing."""
         version = self._weights.current
         if version and version.number == self._generation_number and self._executor:
-            with contextlib.suppress(NameUsedError):
-                self._pages.retain(Stretch(version, (), keys, terms), attempt)
+            hashes = keys_under(version.fingerprint, map(bytes.fromhex, keys))
+            self._retention.retain(hashes, terms, attempt)
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1

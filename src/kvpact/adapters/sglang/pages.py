@@ -25,7 +25,6 @@ from kvpact.keys.forms import is_placed
 from kvpact.sizes import MAX_KEYS
 
 MAX_REQUESTS = 256  # whose pages have been found and not yet read
-BACKUP_WAIT_S = 10.0  # for the last pages of a request that is to be retained
 
 
 class Stretch(NamedTuple):
@@ -104,19 +103,6 @@ class StoredPages:
             None, keys[hits:], slots[hits:], if_absent=True, label=label, **options
         )
         return [True] * hits + list(self._await_write(offload, stretch).ok)
-
-    def retain(self, stretch: Stretch, attempt: str) -> None:
-        """It returns at once. The pages begin their chain, and some may not be stored yet."""
-        hashes, terms = _hashes(stretch.version, stretch.pages[:MAX_KEYS]), stretch.terms
-        match = self._executor.match(
-            None,
-            hashes,
-            tenant=terms.tenant,
-            retain_s=terms.retain_s,
-            wait_s=BACKUP_WAIT_S,
-            label=f"retain {attempt}",
-        )
-        self._waits.leave_open(match)
 
     def _await_write(self, call: Submission, stretch: Stretch) -> Completion:
         return self._waits.for_write(call, lambda: self._current() == stretch.version)

@@ -35,14 +35,9 @@ class Waits:
         try:
             return query.result(max(due_at - time.monotonic(), 0) + ANSWER_S)
         except TimeoutError:
-            self.leave_open(query)
+            with self._lock:
+                self._given_up.append(query)
             return None
-
-    def leave_open(self, query: Submission) -> None:
-        """Nobody is to wait for its verdict."""
-        with self._lock:
-            self._given_up.append(query)
-        self._drop_late_verdicts()
 
     def for_read(self, read: Submission, due_at: float) -> Completion:
         """SGLang reuses the pages as soon as this returns, and a frozen executor would write to

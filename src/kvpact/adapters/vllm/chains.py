@@ -133,7 +133,7 @@ class Chains:
         usable = self.is_current(chain) and not self._operations.stalled and (after or not start)
         if usable and 0 < stop - start <= self._operations.match_room:
             hashes, go_on = self._hashes(chain, start, stop), partial(self.renew, chain, stop)
-            self._operations.match(chain.generation, hashes, after, chain.order.terms, go_on)
+            self._operations.match(chain.generation, hashes, after, chain.order.match_terms, go_on)
 
     def name_block(self, chain: Chain, position: int) -> str:
         """The same on two servers only if they can share that block, and so all before it."""
@@ -172,7 +172,7 @@ class Chains:
             chain.generation,
             self._hashes(chain, start, stop),
             chain.end,
-            chain.order.terms,
+            chain.order.match_terms,
             partial(self._note_match, chain),
             deadline_s=None if chain.admitted else deadline_s,
             wait_s=wait_s or None,

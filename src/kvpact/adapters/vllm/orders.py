@@ -34,7 +34,12 @@ class Order:
     transfer: TransferParams | None = None  # None unless two servers share the request
     prompt_blocks: int = 0  # that pass between them
     wait_until: float = 0.0  # for those
+    transfer_terms: EngineTerms | None = None  # which retain those too
     mistake: str = ""  # why the request may not use the store
+
+    @property
+    def match_terms(self) -> EngineTerms:
+        return self.transfer_terms or self.terms
 
     @property
     def sends(self) -> bool:
@@ -88,12 +93,14 @@ class Orders:
         if (transfer := self._read_transfer(request.kv_transfer_params)) is None:
             return Order(terms, amends_hits)
         retain_s = max(terms.retain_s or 0, self._settings.prefill_retain_s)
+        retaining = msgspec.structs.replace(terms, retain_s=retain_s)
         return Order(
-            msgspec.structs.replace(terms, retain_s=retain_s),
+            retaining if transfer.do_remote_decode else terms,
             amends_hits,
             transfer,
             self._layout.filled_blocks(request, request.num_prompt_tokens),
             time.monotonic() + self._settings.prefill_wait_s,
+            retaining,
         )
 
     def _read_transfer(self, params: Any) -> TransferParams | None:
