@@ -80,6 +80,7 @@ class Network:
         self._backs_off = backs_off
         self._cut_until_s = defaultdict(float)
         self._lossy_until_s = defaultdict(float)
+        self._lost_shares = {}
         self._slow = defaultdict(lambda: (0.0, 0.0))
         self._troubled_until_s = 0.0
         self._inward, self._outward = {}, {}  # pipes, by host
@@ -93,8 +94,9 @@ class Network:
         path = (self.host(source), self.host(target))
         self._cut_until_s[path] = max(self._cut_until_s[path], self._trouble(seconds))
 
-    def lose(self, name, seconds):
+    def lose(self, name, seconds, share=0.3):
         host = self.host(name)
+        self._lost_shares[host] = share
         self._lossy_until_s[host] = max(self._lossy_until_s[host], self._trouble(seconds))
 
     def slow(self, host, seconds, delay_s):
@@ -142,9 +144,9 @@ class Network:
             held_s = RETRANSMIT_S if self._backs_off else until_s - now
             while self._backs_off and now + held_s < until_s:
                 held_s = 2 * held_s + RETRANSMIT_S
-        if any(now < self._lossy_until_s[host] for host in path):
+        if shares := [self._lost_shares[h] for h in path if now < self._lossy_until_s[h]]:
             wait_s = RETRANSMIT_S
-            while self.clock.chance(0.3) and wait_s < 1:
+            while self.clock.chance(max(shares)) and wait_s < 1:
                 held_s, wait_s = held_s + wait_s, 2 * wait_s
         slow = (self._slow[host] for host in path)
         return held_s + sum(delay_s for until_s, delay_s in slow if now < until_s)

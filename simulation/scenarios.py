@@ -5,6 +5,7 @@ from unittest.mock import patch
 from kvpact import Kind
 from kvpact.backends.native.client import NativeClient
 from kvpact.timing import EXPIRY_S
+from simulation.ailing import ailing
 from simulation.busy import busy, flooded
 from simulation.chains import Chains, Conversations
 from simulation.clock import Clock
@@ -159,6 +160,7 @@ SCENARIOS = {
     repeats: 0,
     repeated_prompts: 0,
     waits: 0,
+    ailing: 0,
     retention: 0,
 }
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS}

@@ -176,7 +176,7 @@ class TrialRunner(ABC):
         """Known once the node has answered."""
 
     @abstractmethod
-    def start_trial(self, size_bytes: int, quick: bool, done: Callable[[Finding], None]) -> None:
+    def start_trial(self, large: bool, quick: bool, done: Callable[[Finding], None]) -> None:
         """As `Trial`."""
 
 

@@ -17,7 +17,7 @@ from random import Random
 from statistics import median_low
 from typing import Protocol
 
-from kvpact.protocol.messages import LARGE_TRIAL_BYTES, SMALL_TRIAL_BYTES, Finding
+from kvpact.protocol.messages import LARGE_TRIAL_BYTES, Finding
 from kvpact.timing import HEARTBEAT_S, LATE_S, NODE_SILENCE_S, OVERDUE_S, TRIAL_MEMORY_S
 
 SLOW = "it is far slower than other nodes"
@@ -30,7 +30,7 @@ class Examined(Protocol):
     """An executor's nodes."""
 
     def start_trial(
-        self, address: str, size_bytes: int, quick: bool, done: Callable[[Finding], None]
+        self, address: str, large: bool, quick: bool, done: Callable[[Finding], None]
     ) -> None:
         """As `Trial`. `done` is not called once the node's link has closed."""
 
@@ -46,7 +46,7 @@ class Examined(Protocol):
 @dataclass(slots=True, eq=False)
 class _Exam:
     node: str
-    size_bytes: int
+    large: bool  # its trials are
     due_s: float = 0.0
     asked: str = ""  # the node whose finding is awaited
     questions: int = 0
@@ -80,8 +80,7 @@ class Exams:
 
     def begin(self, node: str, size_bytes: int = 0) -> None:
         """Large work needs a faster link, and so a larger trial."""
-        size_bytes = LARGE_TRIAL_BYTES if size_bytes >= LARGE_TRIAL_BYTES else SMALL_TRIAL_BYTES
-        self.open.setdefault(node, _Exam(node, size_bytes))
+        self.open.setdefault(node, _Exam(node, large=size_bytes >= LARGE_TRIAL_BYTES))
 
     def link_closed(self, node: str) -> None:
         for exam in self.open.values():
@@ -112,7 +111,7 @@ class Exams:
             exam.asked, exam.due_s = exam.node, inf
         exam.questions += 1
         done = partial(self._found, exam, exam.questions)
-        self._nodes.start_trial(exam.asked, exam.size_bytes, quick, done)
+        self._nodes.start_trial(exam.asked, exam.large, quick, done)
 
     def _found(self, exam: _Exam, question: int, finding: Finding) -> None:
         if self.open.get(exam.node) is not exam or question != exam.questions:
@@ -123,7 +122,7 @@ class Exams:
         elif finding is Finding.FAST:
             exam.comparisons, exam.is_compared, exam.due_s = max(exam.comparisons, 0) + 1, True, 0.0
         elif finding is Finding.SLOW:
-            exam.comparisons, exam.size_bytes = min(exam.comparisons, 0) - 1, SMALL_TRIAL_BYTES
+            exam.comparisons, exam.large = min(exam.comparisons, 0) - 1, False
             if exam.comparisons <= -COMPARISONS:
                 self._end(exam)
 

@@ -265,12 +265,16 @@ class Ping(Tagged, tag=6):
 
 
 class Trial(Tagged, tag=63):
-    """Can the node move so many bytes in TRIAL_S? It may send `Filler` and `Echo` to find out. The
+    """Can the node move `size_bytes` in TRIAL_S? It may send `Filler` and `Echo` to find out. The
     answer is `Tried`. From level 11 on."""
 
     id: int
-    size_bytes: Annotated[int, Meta(ge=SMALL_TRIAL_BYTES, le=LARGE_TRIAL_BYTES)]
+    large: bool
     quick: bool  # it has only QUICK_TRIAL_S, and must show it now and on this link
+
+    @property
+    def size_bytes(self) -> int:
+        return LARGE_TRIAL_BYTES if self.large else SMALL_TRIAL_BYTES
 
 
 class Filler(Tagged, tag=64):

@@ -164,9 +164,9 @@ class NativeClient(NodeLink, TrialRunner):
     def runs_trials(self) -> bool:
         return self.level > OLDEST_LEVEL
 
-    def start_trial(self, size_bytes: int, quick: bool, done: Callable[[Finding], None]) -> None:
+    def start_trial(self, large: bool, quick: bool, done: Callable[[Finding], None]) -> None:
         self._trials[request_id := next(self._ids)] = done
-        self.tell(Trial(request_id, size_bytes, quick))
+        self.tell(Trial(request_id, large, quick))
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))

@@ -21,11 +21,11 @@ class ExaminedNodes:
     report: Callable[[Trouble], None]
 
     def start_trial(
-        self, address: str, size_bytes: int, quick: bool, done: Callable[[Finding], None]
+        self, address: str, large: bool, quick: bool, done: Callable[[Finding], None]
     ) -> None:
         client = self.in_use[address].client
         assert isinstance(client, TrialRunner)
-        client.start_trial(size_bytes, quick, done)
+        client.start_trial(large, quick, done)
 
     def is_linked(self, address: str) -> bool:
         return self.in_use[address].linked
