@@ -1,10 +1,11 @@
 """Stores in racks: the loss of one, and the other stories with racks added."""
 
 from functools import partial
+from unittest.mock import patch
 
 from kvpact.cluster.map import shares
 from kvpact.cluster.map.dealing import groups_of
-from kvpact.executor.matching.past_homes import HomesInRacks
+from kvpact.executor.matching.past_homes import HomesInRacks, PastHomes
 from simulation.bugs import _edit as edit
 from simulation.checks import Violation
 from simulation.membership import stories
@@ -30,7 +31,7 @@ def lost_rack(world):
         else:
             node.kill(loses_power=how == "power")
             clock.after(seconds + rng.uniform(0, 2), world.start, node)
-    back_s, writer = clock.now + seconds + 2, world.replicas[0]
+    back_s, writer = clock.now + seconds, world.replicas[0]
     world.wait(DETOUR_S)
     for _ in range(12):
         if not world.finish(writer, world.traffic.write(writer, "chain", SLOTS)):
@@ -38,6 +39,8 @@ def lost_rack(world):
     if world.counts["chains not stored whole"] > 1:  # whose group may be one of the few split ones
         raise Violation("racks", "new chains still go to the lost rack")
     clock.run(back_s)
+    require_groups_in_racks(world, 0)
+    world.wait(2)
     heal(world, 30)
     require_groups_in_racks(world)
 
@@ -49,13 +52,13 @@ def in_racks(story, world):
         require_groups_in_racks(world)
 
 
-def require_groups_in_racks(world):
+def require_groups_in_racks(world, limit_s=5):
     def split_groups():
         current = world.map
         racks = [current.racks[current.members[number].name] for number in current.owners]
         return sum(len({racks[index] for index in group}) > 1 for group in groups_of(len(racks)))
 
-    world.until(lambda: split_groups() < world.racks, 5, "racks", "groups span racks")
+    world.until(lambda: split_groups() < world.racks, limit_s, "racks", "groups span racks")
 
 
 STORIES = {"lost_rack": lost_rack} | {
@@ -70,11 +73,11 @@ BUGS = {
         "racks",
     ),
     "homes may share a rack": (
-        partial(edit, HomesInRacks, "homes", "if self._rack(current[-1])", "if False and 0"),
+        partial(patch.object, HomesInRacks, "homes", PastHomes.homes),
         "racks",
     ),
     "opposite homes are not asked once the map has changed": (
-        partial(edit, HomesInRacks, "deep_homes", "if max(versions)", "if True or max(versions)"),
+        partial(patch.object, HomesInRacks, "deep_homes", PastHomes.deep_homes),
         "hidden",
     ),
 }
