@@ -24,13 +24,12 @@ so took any stranger for its own user. It now links with no one, unless it has a
 has a MAC of its lengths and message: a keyed BLAKE2b that has been fed all earlier frames of that direction, so no
 counter is needed against repeats. The keys come from the secret and both nonces.
 
-**Still open.** Slices have only their xxh3 checksums, so whoever is on the path can change a slice and mend its sum.
-That needs a cryptographic hash of every byte, at both ends. BLAKE2b took 6.2 µs for 4 kB here, or 0.64 GB/s on a
-loaded core, so the brief's 20 GB/s into a node would take about 30 cores, and a node could no longer lend its pages
-to the kernel unread. It was not built. An encrypted network, such as WireGuard's, closes the gap.
+**Slices.** Up to 0.9 they had only their xxh3 checksums, so whoever was on the path could change a slice and mend its sum.
+BLAKE2b does 0.64 GB/s on a loaded core, so it was left at that. Since 0.10 each frame of slices ends in a tag:
+see [authenticated-slices](../authenticated-slices.md). On Valkey, [K475](K475-tags-can-be-removed.md) remains.
 
 **Test.** `tests/security/test_other_users.py` and `test_frame_macs.py`; seven cases of the latter fail when a wrong
-MAC is let through. For slices, `tests/known_bugs/test_security.py`.
+MAC is let through. For slices, `test_slice_tags.py`.
 
 **Cost.** 18 µs at each end of a new link. Processes of different users, those that meet through a NAT, in an unmapped
 user namespace or on a kernel without `sock_diag`, need a secret. With a secret, a frame is 16 bytes longer and its MAC

@@ -333,6 +333,16 @@ def test_servers_of_this_release_and_the_previous_one_share_blocks(cluster, tmp_
     assert "all ranks' weights" in new.log and "all ranks' weights" not in old.log
 
 
+def test_servers_share_encrypted_blocks(tmp_path, monkeypatch):
+    monkeypatch.setenv("KVPACT_ENCRYPTION_KEYS", "test:" + "1" * 64)
+    model = write_random_model(tmp_path / "model", "llama", num_hidden_layers=2)
+    with two_servers(tmp_path, model) as fleet:
+        assert_shared(fleet)
+        stats = fleet.store.stats()
+        assert stats.plain_bytes_in // stats.slices_in % 1024 == 64  # which encryption adds
+        assert "1" * 64 not in fleet.first.log
+
+
 def test_a_compressed_cache_is_reloaded_from_memory_and_from_disk(tmp_path, cluster):
     flags = disk_flags(quiet_folder(cluster), capacity="256MiB")
     with two_servers(tmp_path, MODEL, "--dtype", "bfloat16", flags=flags) as fleet:

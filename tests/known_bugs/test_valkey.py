@@ -8,6 +8,7 @@ from cluster import eventually
 
 from kvpact import Reason, ReplicaError
 from tests.known_bugs.test_under_load import kvpact
+from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
@@ -85,6 +86,14 @@ def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
     dead.kill()
     eventually(lambda: b"cluster_state:fail" in kept.ask("CLUSTER", "INFO"))
     assert any(replica.run("lookup", KEYS).ok)
+
+
+@open_bug("K475")
+def test_with_a_secret_alone_a_forger_gains_nothing_by_removing_a_tag(cluster, start):
+    replica = protection.stored(cluster, (store := start()).url, secret="secret")
+    server, key = protection.forge(store)
+    server.ask("HDEL", key, "a00")
+    assert protection.reason(replica) is Reason.CHECKSUM
 
 
 @open_bug("K389")
