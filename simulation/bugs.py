@@ -42,6 +42,7 @@ from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.ipc.outcomes import ALL_CALLS, Outcome, Outcomes
 from kvpact.ipc.records import Cancel, Recovered
 from kvpact.keys.forms import is_placed
+from kvpact.node.copy.copier import Copier
 from kvpact.node.disk import layout
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.tier import Tier
@@ -461,8 +462,14 @@ def exact_keys_take_any_write():
     return _edit(Tasks, "build", 'b"" if call.kind == OFFLOAD else call.wanted', 'b""')
 
 
+_RESTAMPED = (  # the stamp is mixed into the sums
+    "move_to(manner.place, piece); piece.stamps, piece.sums = (bytes(b ^ (n % 8 == 5) "
+    "for n, b in enumerate(each)) for each in (piece.stamps, piece.sums))"
+)
+
+
 def copies_get_new_stamps():
-    return _edit(Tasks, "build", "call.stamps)", "() if call.kind == OFFLOAD else call.stamps)")
+    return _edit(Copier, "_send", "move_to(manner.place, piece)", _RESTAMPED)
 
 
 def later_write_replaces_the_earlier():

@@ -118,4 +118,7 @@ def test_hot_copies_are_coded_too(cluster):
         reader.fill(BLOCKS - 1, "other")
         assert all(reader.run("reload", keys, range(BLOCKS)).ok)
         assert all(reader.holds(slot, slot) for slot in range(BLOCKS))
-    assert sum(node.stats().slices_in for node in nodes) > 2 * BLOCKS and ratio_at(*nodes) > 1.44
+    stats, block_bytes = [node.stats() for node in nodes], 2 * writer.pools[0].slice_bytes
+    copies = sum(each.blocks for each in stats) - BLOCKS
+    assert copies and copies * block_bytes / sum(each.copied_in_bytes for each in stats) > 1.44
+    assert sum(each.slices_in for each in stats) == 2 * BLOCKS  # so no executor sent them

@@ -180,6 +180,19 @@ class TrialRunner(ABC):
         """As `Trial`."""
 
 
+class CopyMaker(ABC):
+    """A `NodeClient` whose node may be able to copy blocks to another."""
+
+    @property
+    @abstractmethod
+    def makes_copies(self) -> bool:
+        """Known once the node has answered."""
+
+    @abstractmethod
+    def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:
+        """As `Copy`, with no answer."""
+
+
 class Backend(Protocol):
     @property
     def nodes(self) -> Sequence[str]: ...

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from math import inf
 
-from kvpact.backends.base import Context, Notice, TrialRunner
+from kvpact.backends.base import Context, CopyMaker, Notice, TrialRunner
 from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.link import NodeLink
 from kvpact.backends.native.stripes import Stripes, is_large
@@ -17,6 +17,7 @@ from kvpact.protocol.messages import (
     Abstain,
     Answer,
     AskLog,
+    Copy,
     Finding,
     Hold,
     LogPage,
@@ -36,7 +37,7 @@ from kvpact.timing import OVERDUE_S
 PROBE_ID = 0
 
 
-class NativeClient(NodeLink, TrialRunner):
+class NativeClient(NodeLink, CopyMaker, TrialRunner):
     def __init__(
         self,
         node: str,
@@ -167,6 +168,14 @@ class NativeClient(NodeLink, TrialRunner):
     def start_trial(self, large: bool, quick: bool, done: Callable[[Finding], None]) -> None:
         self._trials[request_id := next(self._ids)] = done
         self.tell(Trial(request_id, large, quick))
+
+    @property
+    def makes_copies(self) -> bool:
+        return self.level > OLDEST_LEVEL
+
+    def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:
+        self._tell_list()
+        self.tell(Copy(0, blocks, stamps, address, place))
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))

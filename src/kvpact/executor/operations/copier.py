@@ -1,4 +1,5 @@
-"""Stores the blocks of a hot prefix again, at the places that a match has named.
+"""Stores the blocks of a hot prefix again, at the places that a match has named, in a store
+whose servers cannot do that themselves. That is Valkey.
 
 It is a reload into a private buffer and an offload from there to each place, all agreed like a
 scheduler's own. So a copy is whole, has passed its first writer's checksums, and keeps its

@@ -55,6 +55,7 @@ from kvpact.executor.replica.repeats import RepeatCount, Repeats
 from kvpact.executor.replica.roll_call import RollCall
 from kvpact.executor.replica.welcome import Welcome
 from kvpact.executor.scheduler import Schedulers
+from kvpact.executor.transfer.hot_copies import order_copies
 from kvpact.executor.transfer.transfers import Transfers
 from kvpact.ipc.outcomes import Outcome, Outcomes
 from kvpact.ipc.records import MATCH, OFFLOAD, RELOAD, Config, Submit
@@ -394,6 +395,9 @@ class Operations:
     def _walked(self, operation: _Operation, result: MatchResult) -> None:
         del self._walks[operation.handle]
         crashpoints.reach("transferred")
+        if result.copies and isinstance(call := operation.call, Submit):
+            names = self._tasks.chain(call)[1]
+            result.copies = order_copies(self._transfers.nodes, result.copies, names)
         vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
         if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
             found = result.plan, self._tasks.chain(call)[1], self._transfers.walks.identity

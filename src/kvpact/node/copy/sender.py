@@ -164,7 +164,7 @@ class Sender:
             said = msgpack.decode(greeting, type=NodeGreeting)
         except DecodeError:
             return self.close()
-        if said.process == self._ends.process:  # which would confirm its own blocks
+        if said.process == self._ends.process and not self.is_urgent:  # it would confirm itself
             return self.close()
         if self.introduction and said.level >= TERMS_LEVEL:
             self.tell(self.introduction)

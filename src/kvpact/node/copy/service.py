@@ -15,12 +15,14 @@ from kvpact.node.copy.pairs import Pairs
 from kvpact.node.copy.pieces import count_writes
 from kvpact.node.copy.receiver import Peer
 from kvpact.node.copy.sender import Sender
+from kvpact.node.copy.shelf import Write
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Answer, AskOwed, Check, Copy, Parcel, Roster
 from kvpact.protocol.revocations import HAS_PAIRS, Log, store_id
 
-MAX_ORDERS = 8192  # `Copy` requests that are open on a node
+MAX_ORDERS = 8192  # for second copies, that are open on a node
+MAX_HOT_COPIES = 8  # likewise. Later matches ask again for those that are dropped
 
 _FOR_EXECUTORS = bytes.maketrans(bytes([IN_DOUBT, SAVING]), bytes([KEPT, KEPT]))
 
@@ -34,6 +36,7 @@ class Copying:
         self._layouts: dict[bytes, Layout] = {}  # by store, like the next
         self._pairs: dict[bytes, Pairs] = {}  # only once the log says that there are any
         self._orders = 0
+        self._hot: set[tuple[int | None, bytes]] = set()  # under way: their places and blocks
 
     @property
     def is_refilling(self) -> bool:
@@ -108,30 +111,48 @@ class Copying:
     def _order(self, peer: Peer, store: bytes, copy: Copy) -> None:
         """It calls no address but those of its store."""
         count, layout = count_writes(copy.blocks, copy.stamps), self._layouts.get(store)
-        if layout and copy.address in layout.nodes and self._orders < MAX_ORDERS:
+        is_known = layout is not None and copy.address in layout.nodes
+        if copy.place is not None:
+            if (
+                is_known
+                and (key := (copy.place, copy.blocks)) not in self._hot
+                and len(self._hot) < MAX_HOT_COPIES
+            ):
+                self._hot.add(key)
+                self.copier.chores.start(self._copy_hot(store, copy))
+        elif is_known and self._orders < MAX_ORDERS:
             self._orders += 1
-            self.copier.chores.start(self._copy(peer, store, copy))
-        elif copy.id:
-            code = codes.OVERLOADED if self._orders >= MAX_ORDERS else codes.NODE_UNHEALTHY
-            peer.send(Answer(copy.id, codes.whole(code) * count))
+            self.copier.chores.start(self._copy_to_second(peer, store, copy))
+        else:
+            code = codes.OVERLOADED if is_known else codes.NODE_UNHEALTHY
+            peer.answer(Answer(copy.id, codes.whole(code) * count))
 
-    def _copy(self, peer: Peer, store: bytes, copy: Copy) -> Chore[None]:
-        told = 0
+    def _copy_hot(self, store: bytes, copy: Copy) -> Chore[None]:
+        """It is urgent, since its purpose is to relieve a link that has no time to spare."""
+        taker = self._reach(store, copy.address, is_urgent=True)
+        yield from self.copier.give(taker, _writes(copy), Manner(place=copy.place))
+        self._hot.discard((copy.place, copy.blocks))
+
+    def _copy_to_second(self, peer: Peer, store: bytes, copy: Copy) -> Chore[None]:
+        told, writes = 0, _writes(copy)
 
         def tell(outcome: bytes) -> None:
             nonlocal told
-            if copy.id and len(outcome) > told:
+            if len(outcome) > told:
                 stamps = copy.stamps[8 * told : 8 * len(outcome)]
                 peer.answer(Answer(copy.id, outcome[told:].translate(_FOR_EXECUTORS), stamps, told))
                 told = len(outcome)
 
-        writes = list(zip(split_ids(copy.blocks), array("Q", copy.stamps), strict=True))
-        if copy.pair:
-            self.copier.shelf.pair_up(writes, copy.pair)
         taker = self._reach(store, copy.address, is_urgent=True)
-        greeting = yield taker.opened
-        if copy.place is None and greeting and greeting.rack and greeting.rack == self._rack():
+        if not (other := (yield taker.opened)):
+            tell(codes.whole(codes.NODE_UNHEALTHY) * len(writes))
+        elif other.process == self.copier.ends.process or "" != other.rack == self._rack():
             tell(codes.whole(codes.UNSUPPORTED) * len(writes))
         else:
-            tell((yield from self.copier.give(taker, writes, Manner(place=copy.place), tell)))
+            self.copier.shelf.pair_up(writes, copy.pair)
+            tell((yield from self.copier.give(taker, writes, Manner(), tell)))
         self._orders -= 1
+
+
+def _writes(copy: Copy) -> list[Write]:
+    return list(zip(split_ids(copy.blocks), array("Q", copy.stamps), strict=True))
