@@ -146,6 +146,7 @@ class TestEightRanks:
         assert after.slices_in - before.slices_in == 8 * 10
         assert after.slices_out - before.slices_out == 8 * 10
         assert fleet.second.metric('vllm:kvpact_blocks_total.*"reloaded"') == 10
+        assert fleet.first.metric('vllm:kvpact_misses_total.*"never_stored"')
 
     def test_the_ranks_share_one_executor(self, fleet):
         family = psutil.Process(fleet.first.process.pid).children(recursive=True)

@@ -51,6 +51,7 @@ from vllm.v1.worker.utils import allocate_kv_cache
 
 from kvpact import Executor, Kind
 from kvpact.adapters.vllm import connector, hooks
+from kvpact.adapters.vllm.counts import miss
 from kvpact.adapters.vllm.identity import namespace_of
 
 MODEL = "EleutherAI/pythia-70m"
@@ -305,6 +306,7 @@ class Engine:
         self.answers = {}  # by request: its `kv_transfer_params`
         self.operations = Counter()  # by kind
         self.counts = Counter()  # blocks, by the outcome that vLLM's metrics would show
+        self.misses = Counter()  # requests, by cause
         self._watch_operations()
         self._aggregator = KVOutputAggregator(ranks)
         self._in_flight = deque()
@@ -340,7 +342,9 @@ class Engine:
 
         def kept_counts():
             stats = take_counts()
-            self.counts.update(stats.data if stats else {})
+            for name, count in stats.data.items() if stats else ():
+                cause = name.removeprefix(miss(""))
+                (self.counts if cause == name else self.misses)[cause] += count
             return stats
 
         operations.match, operations.end_step = counted_match, counted_step

@@ -134,7 +134,7 @@ class Calls:
         self._votes.append(vote)
         self.urgent = True
         if not codes.any_yes(vote.codes):
-            self._finish(vote.operation, vote.codes)
+            self._finish(vote.operation, vote.codes, vote.details)
 
     def cancel(self, handle: int, code: int) -> None:
         if handle in self._unpaired:
@@ -239,9 +239,9 @@ class Calls:
         self.missed.add(self._names.pop(handle))
         self._decide(Decided(handle, codes.whole(code)))
 
-    def _finish(self, operation: Operation, verdict: bytes) -> None:
+    def _finish(self, operation: Operation, verdict: bytes, details: bytes = b"") -> None:
         """End the call on this member alone, without an entry in the log."""
-        self._decide(Decided(self._close(operation), verdict))
+        self._decide(Decided(self._close(operation), verdict, details=details))
 
     def _close(self, operation: Operation) -> int:
         handle = self._handles.pop(operation)

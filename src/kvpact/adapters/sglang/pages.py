@@ -15,9 +15,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from kvpact import Completion, Executor, Submission
+from kvpact import Completion, Executor, MissCause, Reason, Submission
 from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.fingerprint import keys_under
+from kvpact.adapters.prospects import TOO_SLOW, Prospects
+from kvpact.adapters.sglang.counts import count_miss
 from kvpact.adapters.sglang.waits import Waits, left_s
 from kvpact.adapters.sglang.weights import Version
 from kvpact.adapters.terms import EngineTerms
@@ -39,6 +41,7 @@ class Stretch(NamedTuple):
 class _Placement(NamedTuple):
     keys: Sequence[bytes]  # one for each page; plain ones if the store lacks the prefix
     hits: int  # leading pages that the match found
+    miss_cause: MissCause | None
 
 
 class StoredPages:
@@ -54,15 +57,22 @@ class StoredPages:
     ) -> None:
         self._current = current
         self._deadlines = deadlines
+        self._prospects = Prospects(deadlines)
         self._page_tokens = page_tokens
         self._executor = executor
         self._waits = waits
         self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by attempt, then by page
 
     def count(self, stretch: Stretch, attempt: str) -> int:
-        """How many of the leading pages are stored."""
+        """How many of the leading pages are stored, and worth reading. Ranks may differ in the
+        latter, and SGLang goes by the lowest count."""
         deadline_s = self._deadlines.for_match(len(stretch.pages) * self._page_tokens)
-        if keys := self._find(stretch, f"count {attempt}", time.monotonic() + deadline_s):
+        keys, cause = self._find(stretch, f"count {attempt}", time.monotonic() + deadline_s)
+        unit, now = self._page_tokens, time.monotonic()
+        worth = self._prospects.worth_reloading(len(keys) * unit, unit, now) // unit
+        if self._executor.rank == 0 and (why := TOO_SLOW if worth < len(keys) else cause):
+            count_miss(why)
+        if keys := keys[:worth]:
             self._found[stretch.version, attempt] = dict(zip(stretch.pages, keys, strict=False))
             for forgotten in list(self._found)[:-MAX_REQUESTS]:
                 self._found.pop(forgotten, None)
@@ -75,7 +85,9 @@ class StoredPages:
         try:
             keys = [found[page] for page in stretch.pages]
         except KeyError:  # SGLang took the pages for stored without asking
-            keys = self._find(stretch, label, due_at)
+            keys, _ = self._find(stretch, label, due_at)
+        began_at, is_late = time.monotonic(), False
+        self._prospects.note_start(len(slots) * self._page_tokens, began_at)
         ok: list[bool] = []
         placed = bisect_left(keys, True, key=lambda key: not is_placed(key))  # which come first
         for part in (keys[:placed], keys[placed:]):  # the two kinds cannot share a call
@@ -84,7 +96,10 @@ class StoredPages:
                 read = self._executor.reload(
                     None, part, into, label=label, deadline_s=left_s(due_at)
                 )
-                ok += self._waits.for_read(read, due_at).ok
+                ok += (done := self._waits.for_read(read, due_at)).ok
+                is_late = not {Reason.DEADLINE, Reason.OVERLOADED}.isdisjoint(done.reasons)
+        now = time.monotonic()
+        self._prospects.note_end(sum(ok) * self._page_tokens, now - began_at, is_late, now)
         ok += [False] * (len(slots) - len(ok))
         if found and ok[-1] and stretch.pages[-1] == next(reversed(found)):
             self._found.pop((stretch.version, attempt), None)
@@ -95,7 +110,7 @@ class StoredPages:
         label = f"write {attempt}"
         if (placement := self._place(stretch, label, None)) is None:
             return [False] * len(slots)
-        keys, hits = placement
+        keys, hits, _ = placement
         if hits == len(slots):
             return [True] * hits
         options = {"generation": stretch.version.generation, **stretch.terms.as_arguments()}
@@ -107,11 +122,13 @@ class StoredPages:
     def _await_write(self, call: Submission, stretch: Stretch) -> Completion:
         return self._waits.for_write(call, lambda: self._current() == stretch.version)
 
-    def _find(self, stretch: Stretch, label: str, due_at: float) -> list[bytes]:
-        """The exact keys of the leading pages that are stored."""
+    def _find(
+        self, stretch: Stretch, label: str, due_at: float
+    ) -> tuple[list[bytes], MissCause | None]:
+        """The exact keys of the leading pages that are stored, and why there are no more."""
         if (placement := self._place(stretch, label, due_at)) is None:
-            return []
-        keys = list(placement.keys[: placement.hits])
+            return [], MissCause.NOT_READ
+        keys, cause = list(placement.keys[: placement.hits]), placement.miss_cause
         count = 1  # at first, since plain keys are rare and lie on all nodes
         while part := _hashes(stretch.version, stretch.pages[len(keys) : len(keys) + count]):
             lookup = self._executor.lookup(
@@ -121,7 +138,8 @@ class StoredPages:
             hits = done.leading_hits if done else 0
             keys += filter(None, done.exact_keys[:hits] if done else ())
             count = MAX_KEYS if hits == len(part) else 0
-        return keys
+            cause = done.miss_cause if done and hits else cause
+        return keys, cause
 
     def _place(self, stretch: Stretch, label: str, due_at: float | None) -> _Placement | None:
         """None if the match failed."""
@@ -129,7 +147,7 @@ class StoredPages:
         label += stretch.pages[-1]  # the stretches of a long chain match the same first part
         keys: list[bytes] = []
         hits, end, skipped = 0, None, len(stretch.prefix)
-        terms = stretch.terms
+        terms, cause = stretch.terms, None
         submit = partial(self._executor.match, tenant=terms.tenant, retain_s=terms.retain_s)
         for start in range(0, len(hashes), MAX_KEYS):
             part, deadline_s = hashes[start : start + MAX_KEYS], left_s(due_at)
@@ -142,10 +160,11 @@ class StoredPages:
             if done is None or not (end := done.end).placed:
                 return None
             keys += done.keys
+            cause = cause or done.miss_cause
             hits += done.leading_hits if hits == start else 0
         if hits < skipped:
-            return _Placement(hashes[skipped:], 0)
-        return _Placement(keys[skipped:], hits - skipped)
+            return _Placement(hashes[skipped:], 0, cause)
+        return _Placement(keys[skipped:], hits - skipped, cause)
 
 
 def _hashes(version: Version, pages: Sequence[str]) -> list[bytes]:

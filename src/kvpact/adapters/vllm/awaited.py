@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from dataclasses import dataclass, field
 
+from kvpact.adapters.prospects import Prospects
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.hooks import WaitingRequests
 from kvpact.adapters.vllm.layout import ChainLayout
@@ -26,6 +27,7 @@ SILENCE_S = 1.0  # the workers end a reload at its deadline, so after this more 
 class _Reload:
     chain: Chain
     pages: dict[int, Page]  # by position in the chain
+    tokens: int
     deadline_s: float
     step: int  # that took the present round to the workers
     asked: list[int] = field(default_factory=list)  # the positions of the present round
@@ -65,6 +67,7 @@ class AwaitedReloads:
         weights: Weights,
         waiting: WaitingRequests,
         counts: Counter[str],
+        prospects: Prospects,
     ) -> None:
         self._layout = layout
         self._chains = chains
@@ -72,6 +75,7 @@ class AwaitedReloads:
         self._weights = weights
         self._waiting = waiting
         self._counts = counts
+        self._prospects = prospects
         self._open: dict[str, _Reload] = {}  # by request
         self._parked: dict[str, _Reload] = {}
 
@@ -83,7 +87,10 @@ class AwaitedReloads:
         stop = chain.local + layout.blocks_in(tokens + layout.period_tokens - 1)
         in_chain = enumerate(layout.pages(request_id, chain.local, stop), chain.local)
         pages = {position: page for position, page in in_chain if page != DROPPED}
-        reload = self._open[request_id] = _Reload(chain, pages, deadline_s, self._operations.step)
+        reload = self._open[request_id] = _Reload(
+            chain, pages, tokens, deadline_s, self._operations.step
+        )
+        self._prospects.note_start(tokens, time.monotonic())
         self._ask(reload, [*pages], [chain.keys[position] for position in pages], deadline_s)
 
     def plan(self, plan: StepPlan) -> None:
@@ -136,6 +143,9 @@ class AwaitedReloads:
 
     def _park(self, request_id: str) -> None:
         reload = self._open.pop(request_id)
+        if (outcome := reload.outcome) and reload.pages and not reload.spares:
+            tokens = reload.tokens * outcome.blocks // len(reload.pages)
+            self._prospects.note_end(tokens, outcome.took_s, outcome.late, time.monotonic())
         if not reload.chain.request.is_finished():
             self._parked[request_id] = reload
 

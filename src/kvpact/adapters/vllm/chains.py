@@ -49,6 +49,8 @@ class Chain:
     keys: list[bytes] = field(default_factory=list)  # of the leading blocks; exact for the hits
     end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
+    miss_cause: str | None = None  # why it gave no more
+    is_skipped: bool = False  # some of its hits are not worth reloading
     filled: int = 0  # leading blocks that vLLM has filled, or fills in a planned step
     offloaded: int = 0  # leading blocks that need no offload any more
     fillers: list[int] = field(default_factory=list)  # positions that need their spare key filled
@@ -179,6 +181,7 @@ class Chains:
         )
 
     def _note_match(self, chain: Chain, outcome: Outcome) -> None:
+        chain.miss_cause = outcome.miss_cause
         if outcome.end is None:  # no keys, so offloads would leave a gap that nothing fills
             chain.given_up, chain.matching = True, False
             return

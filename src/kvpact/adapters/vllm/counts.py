@@ -8,9 +8,21 @@ from vllm.distributed.kv_transfer.kv_connector.v1.metrics import (
     KVConnectorStats,
 )
 
+from kvpact import MissCause
+from kvpact.adapters.prospects import TOO_SLOW
+
+_MISS = "as "  # since blocks and misses can both be `lost`
+
+
+def miss(cause: str) -> str:
+    """The name under which it is counted."""
+    return _MISS + cause
+
+
 OUTCOMES = {
     "blocks": ("reloaded", "late", "lost", "offloaded", "dropped", "not_retained"),
     "requests": ("prefill_hit", "prefill_missed", "bad_arguments"),
+    "misses": tuple(map(miss, (*MissCause, TOO_SLOW))),
 }
 _COUNTED = {outcome: what for what, outcomes in OUTCOMES.items() for outcome in outcomes}
 
@@ -44,7 +56,7 @@ class BlockMetrics(KVConnectorPromMetrics):
             for what in OUTCOMES
         }
         self._series = {
-            (engine, outcome): counters[what].labels(*labels, outcome)
+            (engine, outcome): counters[what].labels(*labels, outcome.removeprefix(_MISS))
             for engine, labels in self.per_engine_labelvalues.items()
             for outcome, what in _COUNTED.items()
         }

@@ -96,6 +96,8 @@ class Outcome(Struct, tag=True):
     keys: Sequence[bytes] = ()
     end: ChainEnd | None = None
     not_retained: int = 0  # of `blocks`, although that was asked for. Likewise only from rank 0
+    miss_cause: str | None = None  # of a match
+    took_s: float = 0.0  # a reload, with its wait for the pool
 
 
 class Doubt(Struct, tag=True):

@@ -15,9 +15,12 @@ from vllm.config import VllmConfig
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.request import Request
 
+from kvpact import MissCause
 from kvpact.adapters.deadlines import ANSWER_S
+from kvpact.adapters.prospects import TOO_SLOW, Prospects
 from kvpact.adapters.vllm.awaited import AwaitedReloads
 from kvpact.adapters.vllm.chains import Chain, Chains
+from kvpact.adapters.vllm.counts import miss
 from kvpact.adapters.vllm.hooks import WaitingRequests, connectors_of
 from kvpact.adapters.vllm.inputs import Inputs
 from kvpact.adapters.vllm.layout import ChainLayout
@@ -59,6 +62,7 @@ class Planner:
         )
         self._waiting = WaitingRequests(scheduler, self.take_back_reloads, self._holds)
         self._pace = Pace(settings.deadline_margin_s)
+        self._prospects = Prospects(self._pace)
         self._operations = OpenOperations(weights.ranks, self.counts, weights.doubt)
         self._orders = Orders(settings, layout, alone=self._alone)
         self._chains = Chains(
@@ -70,7 +74,13 @@ class Planner:
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
         self._planned_version = weights.version
         self._reloads = AwaitedReloads(
-            layout, self._chains, self._operations, weights, self._waiting, self.counts
+            layout,
+            self._chains,
+            self._operations,
+            weights,
+            self._waiting,
+            self.counts,
+            self._prospects,
         )
         self._paused_at = math.inf
         self._held = False  # some request sits this step out for the weights' sake
@@ -131,7 +141,11 @@ class Planner:
         wanted = min(reloadable, chain.to_match) - chain.local
         if wanted > 0 and self._is_worth_waiting(chain, layout.tokens_in(wanted)):
             return None
-        return max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
+        tokens = stored = max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
+        if not chain.order.receives:
+            tokens = self._prospects.worth_reloading(stored, layout.period_tokens, time.monotonic())
+        chain.is_skipped = tokens < stored
+        return tokens
 
     def admit(self, request: Request, reload_tokens: int) -> None:
         """vLLM has given the request blocks, and waits for `reload_tokens` to arrive in them."""
@@ -142,6 +156,13 @@ class Planner:
         if chain is None or chain.admitted:
             return
         chain.admitted = True
+        cause = MissCause.NOT_READ if chain.matching else chain.miss_cause
+        if (
+            self._reads
+            and chain.local < chain.to_match
+            and (cause := TOO_SLOW if chain.is_skipped else cause)
+        ):
+            self.counts[miss(cause)] += 1
         if reload_tokens:
             deadline_s = self._pace.for_reload(reload_tokens)
             if chain.order.receives:  # a prefill here would hold up every request that decodes

@@ -177,7 +177,8 @@ class WorkerReloads:
         dropped = self._updates.raised or job.stopped  # the flag falls only after the stop
         loaded = 0 if dropped else job.loaded
         late = not dropped and (job.late or loaded < job.end)
-        self._answer(Outcome(job.order.op_id, loaded, not loaded, late, job.fillers))
+        took_s = time.monotonic() - job.due_at + job.order.deadline_s
+        self._answer(Outcome(job.order.op_id, loaded, not loaded, late, job.fillers, took_s=took_s))
 
     def _mark(self, slots: range, *, taken: bool) -> None:
         self._taken[slots.start : slots.stop] = bytes([taken]) * len(slots)

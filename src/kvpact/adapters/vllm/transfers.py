@@ -196,6 +196,7 @@ class WorkerTransfers:
             outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
         elif done.end.placed:
             outcome = Outcome(done.op_id, done.leading_hits, decisive=False)
+        outcome.miss_cause = done.miss_cause and done.miss_cause.value
         if done.op_id in self._retaining:
             self._retaining.remove(done.op_id)
             outcome.not_retained = sum(done.ok) - sum(done.retained)
