@@ -26,7 +26,7 @@ def push_out(rig, rng, blocks=()):
     for _ in range(rig.memory_blocks // 2):
         rig.store(run_of(rng, 4))
     while any(rig.in_memory(list(blocks))):
-        assert rig.published.evict(rig.index.arena.capacity_bytes, rig.now)
+        assert rig.published.evictor.evict(rig.index.arena.capacity_bytes, rig.now)
 
 
 def test_walks_lookups_claims_and_exact_keys_find_blocks_that_are_only_on_a_disk(rng):

@@ -245,7 +245,7 @@ def test_of_runs_that_are_worth_the_same_the_deeper_goes_first_and_from_its_tail
 @pytest.mark.parametrize("length", [1, 40])
 def test_its_own_memory_stays_within_its_limit_however_small_the_blocks(length):
     rng, index = random.Random(0), Index(2 << 20)
-    index.published.limit_memory(400_000)
+    index.published.evictor.limit_memory(400_000)
     tracemalloc.start()
     try:
         for _ in range(4000 // length):

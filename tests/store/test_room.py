@@ -91,7 +91,7 @@ def test_a_write_for_which_the_ledger_has_no_room_is_refused_and_not_lost():
 def test_small_blocks_do_not_push_out_large_ones_while_there_is_room(full):
     rng, capacity_bytes = random.Random(0), 16 << 20
     index = Index(capacity_bytes) if full == "lists" else Disk(cells=1000).open(capacity_bytes)
-    index.published.limit_memory(2 << 20)
+    index.published.evictor.limit_memory(2 << 20)
     large = [run_of(rng, 4) for _ in range(8)]
     for blocks in large:
         store(index, blocks, 128 << 10)
@@ -102,7 +102,7 @@ def test_small_blocks_do_not_push_out_large_ones_while_there_is_room(full):
 
 def test_lists_that_are_full_of_new_blocks_are_not_searched_at_every_turn(monkeypatch):
     rng, index = random.Random(0), Index(8 << 20)
-    index.published.limit_memory(1 << 20)
+    index.published.evictor.limit_memory(1 << 20)
     monkeypatch.delattr(Ranking, "segments")  # which visits them all
     for _ in range(4000):
         store(index, run_of(rng, 1))
@@ -144,7 +144,7 @@ def test_a_ledger_that_a_dead_replica_has_filled_takes_offloads_within_10_s():
 
 def test_the_lists_stay_bounded_when_reads_cut_long_segments_to_pieces():
     rng, index = random.Random(0), Index(16 << 20)
-    index.published.limit_memory(1 << 20)
+    index.published.evictor.limit_memory(1 << 20)
     runs = [run_of(rng, 256) for _ in range(16)]
     for blocks in runs:
         store(index, blocks, 4096)

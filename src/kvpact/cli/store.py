@@ -208,7 +208,7 @@ def run(arguments: argparse.Namespace) -> None:
             f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "
             f"node needs {format_size(WORKING_BYTES)} more; lower --capacity"
         )
-    index.published.limit_memory(spare_bytes // 2)
+    index.published.evictor.limit_memory(spare_bytes // 2)
     index.published.pins.reserved.limit_bytes = arguments.retained_share * capacity_bytes
     addresses = [arguments.advertise] if arguments.advertise else []
     own_store = store_id(location.scope) if location else b""

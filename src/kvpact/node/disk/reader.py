@@ -150,7 +150,7 @@ class Reader:
             return False
         if not bay.can_read_more:
             return False
-        if not self.published.make_room_to_read(fetch.size_bytes, index.clock_s):
+        if not self.published.evictor.make_room_to_read(fetch.size_bytes, index.clock_s):
             return False
         starts = array("Q")
         for size, same in groupby([entry.size for entry in entries]):

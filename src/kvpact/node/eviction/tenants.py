@@ -152,6 +152,10 @@ class Tenants:
 
     # Quotas
 
+    @property
+    def any_quota(self) -> bool:
+        return bool(self._quotas)
+
     def quota_bytes(self, tenant: bytes) -> int | None:
         """This node's part."""
         quota = self._quotas.get(tenant)

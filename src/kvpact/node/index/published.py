@@ -23,10 +23,11 @@ from kvpact.node.eviction.tenants import Tenants
 from kvpact.node.index import costs
 from kvpact.node.index.below import Below, OnDisk
 from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHARE
+from kvpact.node.index.evictor import TURN_WORK, Evictor
 from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
 from kvpact.node.memory._native import IdTable, locate, untrack
-from kvpact.node.memory.arena import Arena, Numbers, footprint
+from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.departures import Departures
 from kvpact.node.memory.forks import AbsentBranches, Branches, Marks, Walks, successor
 from kvpact.node.memory.loans import Loans
@@ -40,13 +41,8 @@ from kvpact.sizes import MAX_KEYS
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
 MAX_OPEN_WALKS = 256  # many are never followed by a reload, so the count must not grow for ever
-AGE_SMOOTHING = 0.02
-LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
-MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
 LARGE_SHARE = 1 / 16  # of the capacity; a chain that has more may come to evict itself
 
-# Work is counted in segments made or removed, of about 15 microseconds each.
-TURN_WORK = 128  # in one turn, for each job that can wait
 # A large sweep's last segments cost ten times more, since each frees a megabyte of Python's heap.
 SWEEP_WORK = 16
 BLOCKS_A_WORK = 32  # blocks that cost one more unit of work; so do this many segments looked at
@@ -115,18 +111,11 @@ class Published:
         self.absent = AbsentBranches()
         self.marks = Marks()
         self._listed_blocks = self._sums = 0
-        self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
-        self._least_eviction_bytes = int(capacity_bytes * LEAST_EVICTION_SHARE)
+        self.evictor = Evictor(self, arena, stats, persistence, memory_bytes)
 
     @property
     def blocks(self) -> int:
         return self._listed_blocks + self._unread_blocks
-
-    def limit_memory(self, most_bytes: int) -> None:
-        """Where memory is short, hold fewer small blocks rather than be killed."""
-        listing_bytes, ghost_bytes = most_bytes * (1 - GHOSTS_SHARE), most_bytes * GHOSTS_SHARE
-        self._limit_listing(min(self._listing_limit_bytes, int(listing_bytes)))
-        self.policy.ghosts.limit_bytes = min(self.policy.ghosts.limit_bytes, int(ghost_bytes))
 
     def restore(self, saved: Saved) -> None:
         assert self._persistence
@@ -144,7 +133,7 @@ class Published:
             rest_s = EXPIRY_SWEEP_S + EXPIRY_SWEEP_S_A_SEGMENT * self.policy.held_segments
             if clock_s - self._swept_s >= rest_s:
                 self._sweep_cursor, self._first_expiry_s, self._swept_s = 0, inf, clock_s
-        return self.pins.lapse(clock_s) | self._trim(clock_s) | self._tidy_for(work)
+        return self.pins.lapse(clock_s) | self.evictor.trim(clock_s) | self._tidy_for(work)
 
     def holds_any(self, blocks: list[bytes]) -> bool:
         """Those on disks count, and revoked ones may."""
@@ -273,7 +262,7 @@ class Published:
             self.below.offer(parts)
         if self.on_use:
             self.on_use(parts)
-        self._trim(clock_s)
+        self.evictor.trim(clock_s)
 
     def bring_back(self, segment: Segment, forks: list[bytes], is_use: bool) -> None:
         """List blocks that were read from a disk, unless they have been revoked meanwhile."""
@@ -398,7 +387,7 @@ class Published:
         for segment in self.isolate_exactly(blocks, stamps):
             if segment.from_disk and self.below:
                 self.below.discard(segment.ids, segment.stamps)
-            self._remove(segment)
+            self.remove(segment)
 
     def revoke(self, entries: list[bytes]) -> None:
         if new := self.revoked.merge(entries):
@@ -406,73 +395,6 @@ class Published:
             self.tenants.review_quotas()
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
-
-    def evict(self, incoming_bytes: int, clock_s: float) -> bool:
-        """One step towards room for so many bytes. False if nothing may go."""
-        if self._tidy_for_room() or self.pins.lapse(clock_s):
-            return True
-        victim = self.policy.victim(incoming_bytes)
-        if not victim and self._tidy_a_little():  # older blocks may be unread, or revoked
-            return True
-        if victim := victim or self.policy.last_resort():
-            self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
-        return victim is not None
-
-    def make_room_to_read(self, size_bytes: int, clock_s: float) -> bool:
-        """For blocks from a disk. They do not count as written, so new blocks stay."""
-        while (missing_bytes := size_bytes - self._arena.free_bytes) > 0:
-            if victim := self.policy.victim():
-                self._evict_tail(victim, missing_bytes, clock_s)
-            elif not self.evict(0, clock_s):
-                return False
-        return True
-
-    def evict_costly(self, clock_s: float, even_new: bool = False) -> bool:
-        """One step towards room in the ledger. False if nothing may go."""
-        if self._tidy_for_room():
-            return True
-        assert self._persistence
-        in_vain = self._persistence.is_mostly_in_doubt  # so large blocks have next to none of it
-        victim = self.policy.victim(costly=True) if in_vain else self._costly_victim()
-        if not victim and self._tidy_a_little():
-            return True
-        if not victim and even_new:
-            victim = self.policy.oldest_costly()
-        if victim:
-            self._evict_tail(victim, 0, clock_s)
-        return victim is not None
-
-    def evict_ahead(self, coming_bytes: int, clock_s: float) -> bool:
-        """Evict for bytes that are about to be staged, until the rest would be quick to do then.
-
-        False if this turn's work ran out first. The bytes may never come, so they do not count as
-        written.
-        """
-        arena, policy, enough = self._arena, self.policy, self.work + TURN_WORK
-        coming_bytes = min(coming_bytes, int(arena.capacity_bytes * MOST_AHEAD_SHARE))
-        while (missing_bytes := coming_bytes - arena.free_bytes) > 0:
-            if not self._tidy_for_room():
-                if not (victim := policy.victim()):
-                    break
-                usual_bytes = min(victim.total_bytes, policy.held_bytes // policy.held_segments)
-                if missing_bytes <= usual_bytes * TURN_WORK // 2:
-                    break
-                self._evict_tail(victim, missing_bytes, clock_s)
-            if self.work >= enough:
-                return False
-        return True
-
-    def avoid_crumbs(self, count: int, size: int, clock_s: float) -> None:
-        """These blocks fit. If they would need crumbs, evict a little more: see arena.py."""
-        arena, enough = self._arena, self.work + TURN_WORK // 4
-        most_free_bytes = arena.free_bytes + 2 * count * footprint(size)
-        while (
-            (wanted_bytes := arena.bytes_to_avoid_crumbs(count, size))
-            and arena.free_bytes < most_free_bytes
-            and self.work < enough
-            and (victim := self.policy.victim())
-        ):
-            self._evict_tail(victim, wanted_bytes, clock_s)
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""
@@ -484,11 +406,6 @@ class Published:
 
     def take_back(self, loan: Loan) -> None:
         self.loans.take_back(loan)
-
-    def _limit_listing(self, limit_bytes: int) -> None:
-        self._listing_limit_bytes = limit_bytes
-        share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
-        self.policy.is_costly = partial(costs.is_costly, listing_share=share, saved=saved)
 
     def _chain_at(self, places: bytes) -> list[Segment]:
         """The segments of these runs, in order. Branches that a run's last walk left aside were
@@ -555,12 +472,12 @@ class Published:
         """Or expired. False if it has no such block."""
         if segment.origin.expires_s <= self.clock_s:
             self._stats.lapsed += segment.count
-            self._remove(segment, details.EXPIRED)
+            self.remove(segment, details.EXPIRED)
             return True
         if not self.is_revoked(segment.origin, segment.stamps):
             return False
         if self.revoked.erases(segment.origin):
-            self._remove(segment, details.REVOKED)
+            self.remove(segment, details.REVOKED)
             return True
         stop = segment.count
         for withdrawn, same in groupby(map(self.revoked.is_withdrawn, segment.stamps[::-1])):
@@ -569,25 +486,25 @@ class Published:
                 has_expired = self.expiries.of(segment.stamps[start]) <= self.clock_s
                 self._stats.lapsed += (stop - start) * has_expired
                 cause = details.EXPIRED if has_expired else details.REVOKED
-                self._remove(self._narrow(segment, start, stop), cause)
+                self.remove(self._narrow(segment, start, stop), cause)
             stop = start
         return True
 
     def _tidy_for(self, work: int) -> bool:
         enough = self.work + work
-        while self._tidy_a_little():
+        while self.tidy_a_little():
             if self.work >= enough:
                 return True
         return False
 
-    def _tidy_for_room(self) -> bool:
+    def tidy_for_room(self) -> bool:
         """Revoked blocks go before any other. True if one has gone, or has been found."""
         free_bytes, work = self._arena.free_bytes, self.work
-        while self._tidy_a_little() and self.work == work:
+        while self.tidy_a_little() and self.work == work:
             pass
         return bool(self._stale) or self._arena.free_bytes > free_bytes
 
-    def _tidy_a_little(self) -> bool:
+    def tidy_a_little(self) -> bool:
         """False if there was nothing to do."""
         if self._stale:
             if (segment := self._stale.pop()).published:
@@ -682,14 +599,14 @@ class Published:
             self.below.offer(segments)
         if self.on_use:
             self.on_use(segments)
-        self._trim(clock_s)
+        self.evictor.trim(clock_s)
 
     def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
         if stop < segment.count:
-            self._split(segment, stop)
-        return self._split(segment, start) if start else segment
+            self.split(segment, stop)
+        return self.split(segment, start) if start else segment
 
-    def _split(self, head: Segment, at: int) -> Segment:
+    def split(self, head: Segment, at: int) -> Segment:
         tail = head.split(at)
         head.untrack()
         tail.untrack()
@@ -744,7 +661,7 @@ class Published:
         holding.blocks += count
         holding.stored_bytes += segment.stored_bytes
 
-    def _remove(self, segment: Segment, cause: int = 0) -> None:
+    def remove(self, segment: Segment, cause: int = 0) -> None:
         if cause and not segment.superseded:
             self.departures.add(segment.packed_ids, cause)
         origin, count = segment.origin, segment.count
@@ -774,52 +691,9 @@ class Published:
             self._persistence.remove(segment.entries)
         self.loans.free(segment.starts, segment.lengths)
 
-    def _evict_tail(
-        self, victim: Segment, wanted_bytes: int, clock_s: float, is_exact: bool = False
-    ) -> None:
-        wanted_bytes = max(wanted_bytes, 0 if is_exact else self._least_eviction_bytes, 1)
-        count = -(-wanted_bytes * victim.count // victim.total_bytes)
-        if count < victim.count:
-            victim = self._split(victim, victim.count - count)
-        stats, age_s = self._stats, max(clock_s - victim.origin.written_s, 0)
-        mean_s = age_s if stats.eviction_age_s is None else stats.eviction_age_s
-        weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
-        stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
-        stats.evicted += victim.count
-        if tenant := victim.origin.tenant:
-            self.tenants.accounts[tenant].evicted += victim.count
-            stats.evicted_for_flooding += victim.count * self.tenants.is_contested(tenant)
-        if victim.branches and victim.on_disk:
-            self.absent.put(victim.last_id, victim.branches)
-        self._remove(victim, details.EVICTED)
-
     @property
-    def _counts(self) -> tuple[int, int, int]:
+    def counts(self) -> tuple[int, int, int]:
         return self.blocks, self._sums, self.policy.held_segments
-
-    def _costly_victim(self) -> Segment | None:
-        """For when the published segments take more than their share. If none is known as costly,
-        some have become so by being split or scattered, and any may go."""
-        policy = self.policy
-        return policy.victim(costly=True) or (None if policy.oldest_costly() else policy.victim())
-
-    def _trim(self, clock_s: float) -> bool:
-        """Very small blocks use up the node's own memory before they fill the arena, and a
-        tenant may use up its quota. True if it stopped short of a limit, to keep the turn short."""
-        enough, stats = self.work + TURN_WORK // 4, self._stats
-        while self.revoked.quotas and (excess := self.tenants.excess()):
-            evicted = stats.evicted
-            self._evict_tail(*excess, clock_s, is_exact=True)
-            stats.evicted_for_quota += stats.evicted - evicted
-            if self.work >= enough:
-                return True
-        while costs.listing_bytes(*self._counts) > self._listing_limit_bytes and (
-            victim := self._costly_victim()
-        ):
-            self._evict_tail(victim, 0, clock_s)
-            if self.work >= enough:
-                return True
-        return False
 
     def _record_fork(self, segment: Segment) -> None:
         if segment.is_fork:

@@ -110,14 +110,14 @@ class Room:
         segment, offload = staging.segment(writes), staging.offload
         doubt = Doubt(offload.tag, order, offload.count)
         while (entries := persistence.add(segment, doubt, self._arena)) is None:
-            if self._evict_old_orphan(0) or self._published.evict_costly(clock_s):
+            if self._evict_old_orphan(0) or self._published.evictor.evict_costly(clock_s):
                 continue
             if persistence.grow():
                 continue
             # The ledger holds under a tenth of the capacity. To wait for that would be for ever.
             if orphan := self._orphans.oldest:
                 self._abandon(orphan)
-            elif not self._published.evict_costly(clock_s, even_new=True):
+            elif not self._published.evictor.evict_costly(clock_s, even_new=True):
                 silent = next(iter(self._stagings))  # writes that await verdicts fill the ledger
                 if staging.heard_s - silent.heard_s < ORPHANED_S:
                     return False
@@ -166,12 +166,12 @@ class Room:
         while arena.free_bytes < (wanted := count * block_bytes):
             if not (
                 self._evict_old_orphan(wanted)
-                or published.evict(wanted, clock_s)
+                or published.evictor.evict(wanted, clock_s)
                 or self._clear_silent(staging, wanted, now)
             ):
                 break
         if count := min(count, arena.free_bytes // block_bytes):
-            published.avoid_crumbs(count, block_bytes, clock_s)
+            published.evictor.avoid_crumbs(count, block_bytes, clock_s)
         return count
 
     def _evict_old_orphan(self, incoming_bytes: int) -> bool:
