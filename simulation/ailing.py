@@ -33,6 +33,10 @@ def half_lost(world, node):
     world.network.lose(node.name, LASTS_S, share=0.5)
 
 
+def far_away(world, node):
+    world.network.slow(node.name, LASTS_S, 0.1)
+
+
 def short_of_a_core(world, node):
     node.process.starve(NODE_TURN_S, 1 / 10)
     world.clock.after(LASTS_S, node.process.starve, NODE_TURN_S, 1)
@@ -44,6 +48,7 @@ CASES = {
     "stutters": (stutter, 1, True),
     "lossy_rack": (half_lost, RACK, True),
     "busy": (short_of_a_core, 1, False),
+    "far": (far_away, 1, False),
     "all_slow": (slow_link, NODES, False),
 }
 
@@ -67,7 +72,7 @@ def ailing(clock, ranks):
             _judge(world, shunned, is_due=clock.now > began_s + RECOVERY_BOUND_S)
         clock.run(began_s + LASTS_S + 1)
         world.checks.throttled_until_s = clock.now
-        world.history.faults.append(Fault({node.name for node in victims}, began_s, clock.now))
+        world.history.faults += [Fault({node.name}, began_s, clock.now) for node in victims]
         return conclude(world)
 
 

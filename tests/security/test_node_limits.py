@@ -72,10 +72,10 @@ def nonsense_part(rng, size):
     return Part(ranks, offsets, size)
 
 
-def nonsense_frame(requests):
+def nonsense_frame(requests, kind=None):
     rng, request = requests.rng, requests.value()
-    if rng.random() < 0.3:  # most links are closed before they come to one by chance
-        request = requests.value(inspect.type_info(rng.choice([Get, Ask, Put])))
+    if kind or rng.random() < 0.3:  # most links are closed before they come to one by chance
+        request = requests.value(inspect.type_info(kind or rng.choice([Get, Ask, Put])))
     slices, plain_bytes = [], 0
     if isinstance(request, Put) and rng.random() < 0.95:
         size, count = rng.choice([1, 700, 40_000]), rng.randint(1, 3)
@@ -123,11 +123,12 @@ def test_requests_that_mean_nothing(cluster, seed):
     )
     for _ in range(400):
         tags[:], generations[:] = ([rng.randbytes(16) for _ in range(2)] for _ in range(2))
-        for n in range(3):
+        for n in range(4):
             with RawClient(node.address, greeting=store) as client:
                 data = bytes(rng.choice([600, 50_000]))
-                client.settle(client.put(bytes([n]) * 16, data, generation=generations[0]))
-                client.send_last(b"".join(nonsense_frame(requests) for _ in range(12)))
+                client.settle(client.put(bytes([n % 3]) * 16, data, generation=generations[0]))
+                kinds = [Get] * (n == 3) + [None] * 12
+                client.send_last(b"".join(nonsense_frame(requests, kind) for kind in kinds))
         with RawClient(node.address, greeting=store) as client:
             for tag in tags + [bytes([n]) * 16 for n in range(6)]:
                 client.settle(tag, codes.CANCELLED)

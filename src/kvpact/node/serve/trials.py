@@ -19,8 +19,17 @@ from msgspec import msgpack
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.stalls import Stalls
 from kvpact.protocol.messages import Filler, Finding, NodeStats, Trial, Tried
-from kvpact.timing import NODE_SILENCE_S, QUICK_TRIAL_S, SWEEP_S, TICK_S, TRIAL_MEMORY_S, TRIAL_S
+from kvpact.timing import (
+    NODE_SILENCE_S,
+    OVERDUE_S,
+    QUICK_TRIAL_S,
+    SWEEP_S,
+    TICK_S,
+    TRIAL_MEMORY_S,
+    TRIAL_S,
+)
 
+EMPTY_STEPS = 4  # which come first, and show how long a round trip takes
 STEPS = 6  # the last has half of a trial's bytes
 TRIES_A_STEP = 4
 FAILURES = 3  # trials in a row, before a node calls itself slow
@@ -35,9 +44,21 @@ class _Run:
     channel: Channel
     trial: Trial
     until_s: float  # it has failed by then
-    step_bytes: int
+    step: int  # the empty ones are negative
     sent_s: float = 0.0
     tries: int = 0  # of this step
+    round_trip_s: float = inf  # the shortest, of an empty step
+
+    @property
+    def step_bytes(self) -> int:
+        return self.trial.size_bytes >> (STEPS - self.step) if self.step >= 0 else 0
+
+    @property
+    def limit_s(self) -> float:
+        """Of this step. A node that is merely far away is still of use."""
+        if not self.step_bytes:
+            return OVERDUE_S
+        return self.round_trip_s + TICK_S + TRIAL_S * self.step_bytes / self.trial.size_bytes
 
 
 class Trials:
@@ -56,7 +77,7 @@ class Trials:
         finding = None if trial.quick else self._known(channel, trial, now)
         if finding is None and not self._run:
             until_s = now + (QUICK_TRIAL_S if trial.quick else NODE_SILENCE_S)
-            self._run = _Run(channel, trial, until_s, trial.size_bytes >> STEPS)
+            self._run = _Run(channel, trial, until_s, step=0 if trial.quick else -EMPTY_STEPS)
             self._stats.trials += 1
             self._step(self._run)
         else:
@@ -112,12 +133,14 @@ class Trials:
         if run is not self._run:
             return
         now, trial = self._clock(), run.trial
-        is_late = now - run.sent_s > TRIAL_S * run.step_bytes / trial.size_bytes + TICK_S
+        is_late = now - run.sent_s > run.limit_s
         if now > run.until_s or (is_late and run.tries == TRIES_A_STEP):
             return self._end(run, passed=False)
         if not is_late:
-            run.step_bytes, run.tries = 2 * run.step_bytes, 0
-            if run.step_bytes > trial.size_bytes // 2:
+            if not run.step_bytes:
+                run.round_trip_s = min(run.round_trip_s, now - run.sent_s)
+            run.step, run.tries = run.step + 1, 0
+            if run.step == STEPS:
                 return self._end(run, passed=True)
             if not trial.quick:
                 run.until_s = now + NODE_SILENCE_S
