@@ -14,6 +14,7 @@ from simulation.disks import disks
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
 from simulation.machine import SHAPES
+from simulation.racks import lost_rack, viral_prompt
 from simulation.repeats import repeated_prompts, repeats
 from simulation.replacements import replacements
 from simulation.retention import retention
@@ -157,6 +158,8 @@ SCENARIOS = {
     busy: 0.2,  # a seed of these two costs as much as 25 and 100 others
     flooded: 0,
     written_between_reads: 0,
+    lost_rack: 0,
+    viral_prompt: 0,
     repeats: 0,
     repeated_prompts: 0,
     waits: 0,

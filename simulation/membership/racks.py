@@ -33,16 +33,24 @@ def lost_rack(world):
             clock.after(seconds + rng.uniform(0, 2), world.start, node)
     back_s, writer = clock.now + seconds, world.replicas[0]
     world.wait(DETOUR_S)
+    earlier = len(world.traffic.chains)
     for _ in range(12):
         if not world.finish(writer, world.traffic.write(writer, "chain", SLOTS)):
             world.counts["chains not stored whole"] += 1
     if world.counts["chains not stored whole"] > 1:  # whose group may be one of the few split ones
         raise Violation("racks", "new chains still go to the lost rack")
-    clock.run(back_s)
+    clock.run(back_s - 1)
+    for hashes, _ in world.traffic.chains[earlier:]:
+        if world.finish(writer, _leading_hits(hashes)) < len(hashes):
+            raise Violation("hidden", "a chain that went round the rack misses after its eviction")
     require_groups_in_racks(world, 0)
-    world.wait(2)
+    clock.run(back_s + 2)
     heal(world, 30)
     require_groups_in_racks(world)
+
+
+def _leading_hits(hashes):
+    return (yield "match", hashes).leading_hits
 
 
 def in_racks(story, world):
