@@ -17,6 +17,8 @@ _GAUGES = {
     "blocks": "Blocks held.",
     "staged_writes": "Writes that await their verdict.",
     "connections": "Open connections.",
+    "tenants": "Tenants with blocks in memory.",
+    "flooding_tenants": "Tenants that flood the node while others use it.",
     "retained_bytes": "Memory that is kept for retained blocks.",
     "retainable_bytes": "The most that may be, for all tenants together.",
 }
@@ -36,6 +38,8 @@ _COUNTERS = {
     "expired": ("expired_writes", "Writes that were dropped without a verdict."),
     "wrong_tags": ("wrong_tags", "Frames of slices that had changed since they were sent."),
     "evicted": ("evicted_blocks", "Blocks dropped to make room."),
+    "evicted_for_flooding": ("evicted_for_flooding_blocks", "Those of flooding tenants."),
+    "evicted_for_quota": ("evicted_for_quota_blocks", "Those of tenants at their quotas."),
     "lapsed": ("lapsed_blocks", "Blocks dropped from memory since their `expire_s` was over."),
     "retentions": ("retentions", "Blocks retained or renewed, each time that was asked for."),
     "retentions_refused": ("refused_retentions", "Blocks that could not be retained."),
@@ -98,6 +102,7 @@ class NodeMetrics(Collector):
             ("map_version", "Of its map; 0 without etcd.", member.map_version if member else 0),
             ("handing_over", "1 while it gives blocks to their new owners.", handing_over),
             ("revocations", "Entries in force of the log of revocations.", len(revoked.entries)),
+            ("unwiped_revocations", "Those whose bytes are yet to be overwritten.", stats.unwiped),
         ):
             yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
         rack = GaugeMetricFamily("kvpact_node_rack", "1, labelled with --rack.", labels=["rack"])

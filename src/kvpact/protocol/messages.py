@@ -723,7 +723,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     wrong_tags: int = 0  # frames of offloads whose slices were not those that had been sent
     tenants: int = 0  # that have blocks in memory
     flooding_tenants: int = 0
-    evicted_for_flooding: int = 0  # blocks that went in place of other tenants'
+    evicted_for_flooding: int = 0  # blocks of those
     evicted_for_quota: int = 0
     unwiped: int = 0  # erasures and retirements whose writes may not all be overwritten yet
     trials: int = 0
