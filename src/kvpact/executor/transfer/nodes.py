@@ -25,7 +25,7 @@ from kvpact.executor.transfer.examined import ExaminedNodes
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.health.contact import Contact
-from kvpact.health.exams import Exams
+from kvpact.health.exams import SLOW, Exams
 from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.net.links import OWN_SHORTAGE, Network
@@ -311,6 +311,8 @@ class Nodes:
                 self.changed = True
                 if standing and not standing.share:  # so no operation waits for it any longer
                     batches = [b for line in node.lines for b in (*line.waiting, *line.flying)]
+                    if standing.cause == SLOW:  # slices that are moving will get there
+                        batches = [batch for batch in batches if not batch.answered]
                     self._lose([batch for batch in batches if self.withdraw(batch, TICK_S)])
 
     def heard_since(self, since_s: float) -> list[str]:
