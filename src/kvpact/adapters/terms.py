@@ -14,6 +14,7 @@ from typing import Annotated, Any
 
 import msgspec
 
+from kvpact.client.results import Completion, Reason
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol.terms import MAX_COPIES, MAX_TERM_S
 
@@ -89,3 +90,18 @@ class RareWarning:
         if (now := time.monotonic()) >= self._quiet_until:
             self._quiet_until = now + WARNING_GAP_S
             self._logger.warning(self._message, *arguments)
+
+
+class UnkeptTerms:
+    """Says why offloads fail that only the operator can help."""
+
+    def __init__(self, logger: logging.Logger) -> None:
+        self._warn = RareWarning(
+            logger,
+            "kvpact: blocks are not stored, because the store cannot keep their terms. Valkey "
+            "makes no second copy, and upgraded nodes take no terms until `kvpact upgrade`",
+        )
+
+    def note(self, offload: Completion) -> None:
+        if not all(offload.ok) and Reason.UNSUPPORTED in offload.reasons:
+            self._warn()

@@ -9,6 +9,7 @@ nothing that it remembers into a label. If one rank saw such a success as undeci
 differ in one later call, which fails.
 """
 
+import logging
 import time
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
@@ -22,7 +23,7 @@ from kvpact.adapters.prospects import TOO_SLOW, Prospects
 from kvpact.adapters.sglang.counts import count_miss
 from kvpact.adapters.sglang.waits import Waits, left_s
 from kvpact.adapters.sglang.weights import Version
-from kvpact.adapters.terms import EngineTerms
+from kvpact.adapters.terms import EngineTerms, UnkeptTerms
 from kvpact.keys.forms import is_placed
 from kvpact.sizes import MAX_KEYS
 
@@ -61,6 +62,7 @@ class StoredPages:
         self._page_tokens = page_tokens
         self._executor = executor
         self._waits = waits
+        self._unkept_terms = UnkeptTerms(logging.getLogger(__name__))
         self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by attempt, then by page
 
     def count(self, stretch: Stretch, attempt: str) -> int:
@@ -117,7 +119,8 @@ class StoredPages:
         offload = self._executor.offload(
             None, keys[hits:], slots[hits:], if_absent=True, label=label, **options
         )
-        return [True] * hits + list(self._await_write(offload, stretch).ok)
+        self._unkept_terms.note(done := self._await_write(offload, stretch))
+        return [True] * hits + list(done.ok)
 
     def _await_write(self, call: Submission, stretch: Stretch) -> Completion:
         return self._waits.for_write(call, lambda: self._current() == stretch.version)

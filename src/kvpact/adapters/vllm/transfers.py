@@ -12,6 +12,7 @@ import torch
 import zmq
 
 from kvpact import Completion, Executor, Kind, Pressure, Submission
+from kvpact.adapters.terms import UnkeptTerms
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.line import WorkerEnd
 from kvpact.adapters.vllm.messages import (
@@ -57,6 +58,7 @@ class WorkerTransfers:
         self._leaving: deque[tuple[PlannedOffload, Placement, int, Event]] = deque()
         self._declined: deque[int] = deque()
         self._retaining: set[int] = set()  # the open calls that have a `retain_s`
+        self._unkept_terms = UnkeptTerms(logger)
         self._closing = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._error: BaseException | None = None
@@ -192,6 +194,7 @@ class WorkerTransfers:
         outcome = Outcome(done.op_id, retry_after_s=done.retry_after_s)
         if done.kind is Kind.OFFLOAD:
             outcome.blocks = sum(done.ok)
+            self._unkept_terms.note(done)
         elif done.end.placed and self._executor.rank == 0:
             outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
         elif done.end.placed:
