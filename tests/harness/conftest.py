@@ -96,7 +96,10 @@ class Story:
             return
         codes = verdict if isinstance(verdict, list) else [verdict] * len(keys)
         for code in codes:
-            self.add(who, Table.VERDICTS, op, 1, code, CAUSES.index(cause) * (code < t.STORED))
+            why, retained = CAUSES.index(cause), more.get("retained", False)
+            self.add(
+                who, Table.VERDICTS, op, 1, code, *((why,) if code < t.STORED else (0, retained))
+            )
         named = writes
         if kind == t.OFFLOAD and t.HIT not in codes:
             first = self.plan.first_write(who[0], self._next_id)

@@ -88,6 +88,9 @@ def plan_from(args: argparse.Namespace) -> Plan:
         disk_write_share=args.disk_write_share or 1.0,
         disk_dir=args.disk_dir and str(Path(args.disk_dir).expanduser()),
         racks=args.racks or 0,
+        retain_s=args.retain_s,
+        retain_share=args.retain_share,
+        expire_s=args.expire_s,
     )
     validate_machines(plan)
     _validate_disks(args)

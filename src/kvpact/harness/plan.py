@@ -125,6 +125,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     disk_capacity_bytes: int = 0  # of one node
     disk_write_share: float = 1.0  # of a node's new bytes, that its disk may take
     disk_dir: str | None = None  # in which the run makes a folder for its disks
+    retain_s: float | None = None
+    retain_share: float = 1.0  # of the requests ask for that
+    expire_s: float | None = None  # of every offload
     racks: int = 0  # each has a stretch of the nodes; 0 if they name none
 
     @property

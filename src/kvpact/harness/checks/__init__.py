@@ -6,7 +6,16 @@ judge time, memory and load against the recorded faults, and `success` looks for
 `racks` judges where chains are put.
 """
 
-from kvpact.harness.checks import agreement, liveness, racks, readable, recovery, success, writes
+from kvpact.harness.checks import (
+    agreement,
+    lifetimes,
+    liveness,
+    racks,
+    readable,
+    recovery,
+    success,
+    writes,
+)
 from kvpact.harness.checks.events import renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints
@@ -32,6 +41,7 @@ def check_history(
     if len(outcomes.blocks):
         keys = renumber(outcomes.blocks["key"], outcomes.of_blocks("generation"))
         writes.check(history, outcomes, keys, findings)
+        lifetimes.check_expired(history, outcomes, findings)
         if not history.missing_ranks:
             reach = Footprints(outcomes, keys, history.owners)
             lost_prefix = readable.check(history, reach, findings)

@@ -13,6 +13,7 @@ from kvpact.harness.checks.events import NONE_US, Blocks, Timeline, renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints, Span, overlaps
 from kvpact.harness.checks.held import DISK_BACK_S, Writes, held_until_us, may_have_lost_any
+from kvpact.harness.checks.lifetimes import retained_until_us, unexpired_until_us
 from kvpact.harness.checks.losses import (
     SETTLE_S,
     losses,
@@ -87,6 +88,13 @@ class _Rules:
         writes = Writes(due_us, stored["last_report_us"] + self._skew_us, stored["replica"])
         on_disk = self._on_disk and needs != "any node"  # a copy may be too young to be there
         until_us = held_until_us(history, writes, rests_on, on_disk)
+        if history.plan.retain_s and needs != "any node":  # a copy is not retained
+            kept_us = retained_until_us(history, self._outcomes, needs == "its prefix")[stored.at]
+            for death in memory_losses(history):
+                struck = rests_on(death.index) & (due_us <= (death.until_s + SETTLE_S) * 1e6)
+                kept_us[struck] = kept_us[struck].clip(None, round(death.at_s * 1e6))
+            until_us = np.maximum(until_us * (stored.rows["verdict"] == t.STORED), kept_us)
+        until_us = np.minimum(until_us, unexpired_until_us(history, self._outcomes)[stored.at])
         for loss in (losses_of_exact_keys if exact else losses)(history):
             if needs == "any node":  # a copy may be younger than the backup
                 loss = loss._replace(saved_s=None)
@@ -164,7 +172,10 @@ class _Rules:
         stored, asked = self._verdicts == t.STORED, self._under(names, reads)
         cases = self._promised(self._under(names, stored), asked, "any node", exact)
         placed = renumber(names, self._outcomes.blocks["place"])
-        own = self._under(placed, stored), self._under(placed, reads)
+        own = (
+            self._under(placed, stored | self._outcomes.blocks["retained"]),
+            self._under(placed, reads),
+        )
         cases |= self._promised(*own, "its node", exact)
         return asked, cases
 
@@ -190,7 +201,9 @@ class _Rules:
     def check_matches(self) -> Array:
         """A match must not end before a block whose writer left its whole prefix stored."""
         positive = self._in_whole_prefix(self._verdicts >= t.STORED)
-        stored = self._blocks(positive & (self._verdicts == t.STORED))
+        stored = self._blocks(
+            positive & ((self._verdicts == t.STORED) | self._outcomes.blocks["retained"])
+        )
         reached = self._in_whole_prefix(self._verdicts == t.HIT, and_next=True)
         asked = self._blocks(reached & (self._kinds == t.MATCH) & (self._verdicts > t.UNDECIDED))
         owed = self._promised(stored, asked, "its prefix")

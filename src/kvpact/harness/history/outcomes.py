@@ -39,7 +39,7 @@ _BLOCK = np.dtype(
     [
         *(("operation", "i4"), ("verdict", "u1"), ("cause", "u1")),
         *(("key", "i8"), ("place", "i4"), ("write", "i8"), ("node", "i2")),
-        *(("home", "i8"), ("asked", "i8"), ("named", "i8")),
+        *(("home", "i8"), ("asked", "i8"), ("named", "i8"), ("retained", "?")),
     ]
 )
 
@@ -231,6 +231,7 @@ class _Join:
         rows = tables[Table.VERDICTS]
         at = self._blocks_of(rows, _starts_within_operation(rows))
         record.verdict[at] = np.repeat(rows["verdict"], rows["count"])
+        blocks["retained"][at] |= np.repeat(rows["retained"] > 0, rows["count"])
         blocks["verdict"] = np.maximum(blocks["verdict"], record.verdict)
         blocks["cause"][at] = np.maximum(
             blocks["cause"][at], np.repeat(rows["cause"], rows["count"])

@@ -59,7 +59,7 @@ COLUMNS = {
     # `home` is one more than the place that its placed keys name, and `place` a digest of it. Keys
     # are agreed, so ranks other than 0 say only SOME_PLACE.
     Table.PLACES: "op count place home",
-    Table.VERDICTS: "op count verdict cause",
+    Table.VERDICTS: "op count verdict cause retained",
     # The writes that a reload's exact keys ask for, and those that a completion's exact keys name.
     # `stamp` is that of a stretch's first block, and rises by one along it, unless it is NO_STAMP.
     Table.ASKED: "op count stamp",

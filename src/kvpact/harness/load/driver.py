@@ -15,6 +15,7 @@ from kvpact.harness.load.meter import Clock, Meter
 from kvpact.harness.load.recording import Recording, block_hash, generation_number
 from kvpact.harness.load.slices import Slices
 from kvpact.harness.plan import Plan
+from kvpact.harness.workloads.requests import is_chosen
 
 TICK_S = 0.25
 TICKS_A_SAMPLE = 4
@@ -198,6 +199,8 @@ class Driver:
         reading: dict[str, Any] = {"label": label, "tenant": request.tenant}
         if self._plan.deadline_s:
             reading["deadline_s"] = self._plan.deadline_s
+        if self._plan.retain_s and is_chosen(request.number, self._plan.retain_share):
+            operation.retain_s = self._plan.retain_s
         self._meter.start()
         if operation.kind == t.OFFLOAD:
             submission = executor.offload(
@@ -206,6 +209,8 @@ class Driver:
                 slots,
                 if_absent=True,
                 generation=computed_under,
+                retain_s=operation.retain_s,
+                expire_s=self._plan.expire_s,
                 tenant=request.tenant,
                 label=label,
             )
@@ -215,6 +220,7 @@ class Driver:
             submission = executor.lookup(op_id, keys, **reading)
         else:
             earlier = operation.after.completion if operation.after else None
+            reading["retain_s"] = operation.retain_s
             submission = executor.match(op_id, keys, after=earlier, **reading)
         self._meter.stop(t.SUBMIT)
         return submission

@@ -39,6 +39,7 @@ class Operation:
     exact_keys: Sequence[bytes] = ()  # likewise: of its leading hits
     completion: Completion | None = None  # then, for a match that gave keys
     slots: Sequence[int] = ()
+    retain_s: float | None = None
     submitted_us: int = 0
 
 

@@ -95,10 +95,13 @@ class Recording:
         op = op_number(operation.kind, operation.op_id)
         if operation.kind == t.MATCH and done.end.placed:
             self._add_places(op, done.keys)
-        outcomes = zip(done.verdicts, done.reasons, strict=True)
-        for (verdict, reason), same in itertools.groupby(outcomes):
+        retained = bytes(done.retained) if operation.retain_s else b""
+        outcomes = itertools.zip_longest(done.verdicts, done.reasons, retained)
+        for (verdict, reason, is_retained), same in itertools.groupby(outcomes):
             count, code = len(list(same)), _VERDICT_CODES[verdict]
-            self._recorder.add(Table.VERDICTS, op, count, code, _REASON_CODES[reason])
+            self._recorder.add(
+                Table.VERDICTS, op, count, code, _REASON_CODES[reason], is_retained or 0
+            )
             if operation.kind in (t.OFFLOAD, t.RELOAD):
                 self.blocks[t.VERDICTS[code]] += count
         self._add_stamps(Table.NAMED, op, done.exact_keys)
@@ -106,7 +109,7 @@ class Recording:
         self._recorder.add(
             Table.REPORTS,
             *(op, now_us - operation.submitted_us, False, generation_number(done.generation)),
-            0 if done.undecided else xxhash.xxh32_intdigest(b"".join(given)) + 1,
+            0 if done.undecided else xxhash.xxh32_intdigest(b"".join(given) + retained) + 1,
             round(done.retry_after_s * 1e6),
         )
 

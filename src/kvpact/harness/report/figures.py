@@ -68,6 +68,7 @@ class Report(msgspec.Struct, kw_only=True):
     violations: int
     checks: dict[str, Tally]
     tenants: dict[str, TenantReport] = {}
+    retained_blocks: int = 0  # each time that one was retained or renewed
     series: Series
 
     def lines(self) -> list[str]:
@@ -169,6 +170,7 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         clock_skew_ms=findings.clock_skew_us / 1000,
         violations=findings.violations,
         checks=findings.rules,
+        retained_blocks=int(blocks["retained"].sum()),
         tenants=by_tenant(history, outcomes),
         series=make_series(history, outcomes),
     )
