@@ -24,6 +24,7 @@ def lost_rack(clock, ranks):
     """The store may begin without racks, and gain them by a restart."""
     rng, setup = clock.rng, _draw_setup(clock, ranks)
     gains_racks = clock.draw("gains_racks", (False, True))
+    clock.prefer({"switching": 0})  # new weights would make every earlier chain miss
     setup.durable = gains_racks or clock.chance(0.5)
     with running(clock, setup) as world:
         faults, chains = Faults(world), Chains(clock)

@@ -200,7 +200,8 @@ class Draft:
         while len(self._since) < _ranges_for(capacities):
             self._double()
         (trial := self._trial())._step_towards(capacities, ready)
-        if trial is not self:
+        # A member that is away for a moment is no reason to deal its groups anew.
+        if trial is not self and (len(ready) == len(self.members) or trial._since != self._since):
             self._deal_by_racks(trial, ready)
 
     def _step_towards(self, capacities: Capacities, ready: Sequence[str]) -> None:
