@@ -51,6 +51,14 @@ def test_a_chain_keeps_its_tenant_and_has_its_own_homes(cluster):
         replica.run("match", chain[2:], after=end, tenant="other")
 
 
+def test_a_chains_end_that_release_0_9_pickled_has_no_tenant():
+    end = pickle.loads(
+        b"\x80\x02ckvpact.client.results\nChainEnd\n"
+        b"q\x00)\x81q\x01]q\x02(X\x02\x00\x00\x00g1q\x03NK\x00eb."
+    )
+    assert (end.generation, end.tenant, len(end.extend([b"k"]))) == ("g1", None, 1)
+
+
 def test_a_call_is_for_one_tenant(cluster):
     cluster.node()
     replica = cluster.replica(1)

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import StrEnum, auto
 from functools import lru_cache
+from itertools import zip_longest
 from operator import and_
 from typing import NoReturn, Protocol
 
@@ -137,6 +138,11 @@ class ChainEnd:
     _cursor: Cursor | None
     _visit: int = 0
     tenant: str | None = None
+
+    def __setstate__(self, state: list[object]) -> None:
+        """One that was pickled before there were tenants has a field less."""
+        for name, value in zip_longest(self.__slots__, state):
+            object.__setattr__(self, name, value)
 
     @property
     def placed(self) -> bool:
