@@ -46,7 +46,7 @@ class _Connection(Connection):
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.uses_tls:
             try:
-                self.sock = tls.secure(self.sock, self.host)
+                self.sock, self.refusal = tls.secure(self.sock, self.host), None
             except ServerError as error:
                 self.refusal = error
                 raise
