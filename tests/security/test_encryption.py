@@ -99,6 +99,7 @@ def test_ranks_with_one_shard_still_compare_their_slices(cluster):
     assert all(pool[2] == pool[0] for pool in replica.pools)
 
 
+@together_and_apart
 def test_ranks_that_would_encrypt_with_different_keys_are_turned_away(cluster):
     replica = cluster.replica(2, 4, SIZE, encryption_keys=OLD)
     replica.ranks[1].close()

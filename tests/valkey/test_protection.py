@@ -57,6 +57,15 @@ def test_with_a_secret_a_forged_slice_misses_and_is_stored_again(cluster, start)
     assert all(replica.run("offload", [b"a"], [0]).ok) and reason(replica) is None
 
 
+def test_a_forger_cannot_give_one_ranks_slice_to_another(cluster, start):
+    replica = stored(cluster, (store := start()).url, 2, secret="secret")
+    ((server, key),) = store.held()
+    body, tail, tag = server.ask("HMGET", key, "b00", "t00", "a00")
+    mended = tail[:-4] + bytes([tail[-4] ^ 1]) + tail[-3:]  # the rank is mixed into the checksum
+    server.ask("HSET", key, "b01", body, "t01", mended, "a01", tag)
+    assert reason(replica) is Reason.CHECKSUM
+
+
 @pytest.mark.parametrize("tag", [None, bytes(40), b"short"])
 def test_where_tags_are_required_a_forger_gains_nothing_by_removing_one(
     cluster, start, monkeypatch, tag
