@@ -58,7 +58,7 @@ def test_with_a_secret_a_forged_slice_misses_and_is_stored_again(cluster, start)
 
 
 def test_a_forger_cannot_give_one_ranks_slice_to_another(cluster, start):
-    replica = stored(cluster, (store := start()).url, 2, secret="secret")
+    replica = stored(cluster, (store := start()).url, 2, secret="secret", machines=1)
     ((server, key),) = store.held()
     body, tail, tag = server.ask("HMGET", key, "b00", "t00", "a00")
     mended = tail[:-4] + bytes([tail[-4] ^ 1]) + tail[-3:]  # the rank is mixed into the checksum
@@ -106,7 +106,7 @@ def test_tags_cannot_be_required_of_a_rank_that_cannot_check_them(cluster, monke
 @pytest.mark.parametrize("size", [20, 1 << 20])
 @together_and_apart
 def test_valkey_has_only_ciphertext(cluster, start, size):
-    writer = stored(cluster, (store := start()).url, 2, size, encryption_keys=OLD)
+    stored(cluster, (store := start()).url, 2, size, encryption_keys=OLD)
     ((server, key),) = store.held()
     held = b"".join(server.ask("HVALS", key))
     assert not any(slice_of("x", rank, size)[:16] in held for rank in range(2))
@@ -115,7 +115,8 @@ def test_valkey_has_only_ciphertext(cluster, start, size):
     assert reason(cluster.replica(**options, encryption_keys=[NEW, OLD])) is None
     tail = server.ask("HGET", key, "t01")
     server.ask("HSET", key, "t01", tail[:40] + bytes(8) + tail[48:])
-    assert reason(writer) is Reason.CHECKSUM
+    # Of two executors, one might find the block deleted by the other.
+    assert reason(cluster.replica(**options, machines=1, encryption_keys=OLD)) is Reason.CHECKSUM
     eventually(lambda: not store.held())
 
 
