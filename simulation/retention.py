@@ -27,6 +27,9 @@ def retention(clock, ranks):
         faults = Faults(world)
         chains = [tuple(world.fresh_keys(rng.randint(1, 8))) for _ in range(rng.randint(2, 10))]
         world.wait_healthy()
+        first = _call(world, Kind.OFFLOAD, world.fresh_keys(2), retain_s=min(TIMES_S))
+        is_retained = all(first.first.completion.retained)
+        world.checks.require(is_retained, "retained", "an empty store refuses to retain", first)
         for _ in range(rng.randint(8, 16)):
             if clock.chance(fault_share):
                 faults.strike(rng.choice(FAULTS), rng.choice(world.ranks), rng.choice(DURATIONS_S))

@@ -7,9 +7,13 @@ import pytest
 from cluster import eventually, together_and_apart
 from disk.nodes import disk_flags, quiet_folder
 from durable import restart
+from raw import GENERATION, RawClient, block_id, get_request
 from retention.prompts import Prompt, flood, replica_of, run, share
 
 from kvpact import Reason, Verdict
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Offload, Part, Put
+from kvpact.protocol.terms import Terms
 
 
 @together_and_apart
@@ -117,3 +121,30 @@ def test_a_later_offload_ends_a_copy_on_a_node_that_is_away(cluster, first_expir
     assert eventually(lambda: Reason.NODE_UNHEALTHY not in (r := reasons()) and r) == {
         Reason.ABSENT
     }
+
+
+@pytest.mark.slow
+def test_a_viral_prompt_that_is_read_from_a_spare_is_retained_at_a_home_too(cluster):
+    nodes = [cluster.node("2MiB") for _ in range(12)]
+    prompt, chats = Prompt(replica := replica_of(cluster)), iter(range(10**6))
+
+    def retains_two_copies():
+        before = [node.stats().retentions for node in nodes]
+        found = run(replica, "match", [*prompt.hashes, b"%d" % next(chats)], retain_s=300)
+        assert all(found.retained[:4])
+        gains = [node.stats().retentions - count for node, count in zip(nodes, before, strict=True)]
+        return gains.count(4) == 2
+
+    eventually(retains_two_copies, 40)
+
+
+def test_an_executor_of_release_0_9_gets_no_expiring_block_to_copy(cluster):
+    with RawClient(cluster.node().address) as old:
+        offload = Offload(bytes(16), GENERATION, 1, 1, 4, Terms(expire_s=300))
+        old.ask(Put(1, offload, Part((0,), (0,), 4), bytes(2), block_id(1)), [b"data"])
+        old.settle(offload.tag)
+        old.store(block_id(2), b"data")
+        for_copy = get_request(99, block_id(1) + block_id(2), 4)
+        for_copy.counts = False
+        assert list(old.ask(for_copy).codes) == [codes.ABSENT, codes.HIT]
+        assert old.get(block_id(1), 4) == b"data"

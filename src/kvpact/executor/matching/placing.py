@@ -31,11 +31,16 @@ class Copy(Struct, array_like=True, gc=False):
     stamp: int
 
 
+Originals = dict[int, tuple[int, int] | None]
+"""For each hit that is read from a spare: its place and stamp at a home, if it has one there."""
+
+
 class MatchResult(Struct, array_like=True, gc=False):
     """What the walker tells all ranks, through the log."""
 
     plan: Plan
     copies: list[Copy]
+    originals: Originals = {}
 
 
 decode_match_result = msgpack.Decoder(MatchResult).decode
@@ -82,6 +87,17 @@ def _sources(answers: Answers) -> list[_Source]:
         sources.append((question, at, stop))
         at = stop
     return sources
+
+
+def originals(answers: Answers) -> Originals:
+    """A spare is asked only while its prefix is viral, so it is not enough to retain that."""
+    found: Originals = {}
+    for question, start, stop in _sources(answers):
+        for at in range(start, stop) if question.spare else ():
+            home = next((each for each in answers.holders_of(at) if not each.spare), None)
+            stamp = int.from_bytes(home.stamps(at, at + 1), "little") if home else 0
+            found[at - answers.start] = (home.place, stamp) if home else None
+    return found
 
 
 def _wait_s(question: Question) -> float:

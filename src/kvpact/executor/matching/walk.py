@@ -19,7 +19,7 @@ from functools import partial
 from math import inf
 
 from kvpact.executor.matching.answers import Answers, Question, Store
-from kvpact.executor.matching.placing import MatchResult, conclude
+from kvpact.executor.matching.placing import MatchResult, conclude, originals
 from kvpact.executor.matching.prompts import Prompt, Prompts
 from kvpact.executor.matching.spares import Spares
 from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Plan, Tail, deal
@@ -114,6 +114,8 @@ class Walk:
             for place, at in answers.unmarked(marked):
                 self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
         result = conclude(answers, code if code and self._awaited() else 0)
+        if self._terms and self._terms.retain_s:
+            result.originals = originals(answers)
         self._prefetch(result.plan)
         self._done(result)
 
@@ -294,7 +296,8 @@ class Walk:
                 parts = spares.draw(self._hashes[-1], count, store.usable)
                 self._spare = [Question(0, p, 0, p, [(at, to)], spare=True) for p, at, to in parts]
                 answers.spare_end, self._heat = end, prompt.heat
-                if parts and not self._may_go_on_at_homes(end, prompt):
+                renews = self._terms and self._terms.retain_s  # which it must do at a home too
+                if parts and not (renews or self._may_go_on_at_homes(end, prompt)):
                     self._homes_from = end
                 for question in self._spare:
                     self._ask([question])

@@ -15,6 +15,7 @@ from kvpact.agreement.messages import Vote
 from kvpact.backends.positions import pick
 from kvpact.backends.progress import Progress
 from kvpact.backends.task import LOOKUP, Stretch, Task
+from kvpact.executor.matching.placing import Originals
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes, details
 from kvpact.protocol.messages import Identify
@@ -24,17 +25,19 @@ from kvpact.protocol.terms import Terms
 class Amending(Struct, gc=False):
     task: Task
     vote: Vote  # that waits for it
-    positions: Sequence[int]  # of the task's blocks, among the call's
+    positions: Sequence[int]  # of the task's blocks, among the call's. One may come twice
     count: int  # of the call's
 
     def ended_vote(self) -> Vote:
         vote, found = self.vote, self.task.codes
         retained, own = bytearray(self.count), bytearray(vote.codes)
         must_confirm = self.task.terms and self.task.terms.expire_s is not None
+        for position in self.positions:
+            retained[position] = details.RETAINED
         for position, code in zip(self.positions, found, strict=True):
-            if code == codes.RETAINED:
-                retained[position] = details.RETAINED
-            elif must_confirm and code > codes.HIT and own[position] == codes.HIT:
+            if code != codes.RETAINED:
+                retained[position] = 0
+            if must_confirm and code > codes.HIT and own[position] == codes.HIT:
                 own[position] = codes.INCOMPLETE_WRITE if code == codes.ABSENT else code
         vote.codes, vote.details = bytes(own), bytes(retained)
         return vote
@@ -55,20 +58,24 @@ def of_match(
     handle: int,
     terms: Terms,
     plan: Plan,
+    originals: Originals,
     names: Sequence[bytes],
     identity: Identify | None,
     vote: Vote,
     progress: Progress,
 ) -> Amending | None:
     """`names` ends with those of the match's blocks."""
-    if not plan.hits:
-        return None
     places = [*chain(*[repeat(place, count) for place, count in plan.pieces])]
-    hits = zip(places[: plan.hits], names[-len(places) :], strict=False)
-    ids = b"".join([place.to_bytes(4, "little") + name for place, name in hits])
-    blocks = ids, _stretches(places[: plan.hits]), array("Q", plan.stamps), b"", identity
+    names, hits = names[-len(places) :], zip(places, array("Q", plan.stamps), strict=False)
+    writes = [(at, *hit) for at, hit in enumerate(hits) if originals.get(at, hit)]
+    writes += [(at, *original) for at, original in originals.items() if original]
+    if not writes:
+        return None
+    positions, own_places, stamps = zip(*writes, strict=True)
+    ids = b"".join([place.to_bytes(4, "little") + names[at] for at, place, _ in writes])
+    blocks = ids, _stretches(own_places), array("Q", stamps), b"", identity
     lookup = Task(handle, LOOKUP, *blocks, terms=terms, progress=progress)
-    return Amending(lookup, vote, range(plan.hits), plan.hits)
+    return Amending(lookup, vote, positions, plan.hits)
 
 
 def _stretches(places: Sequence[int]) -> list[Stretch]:

@@ -398,10 +398,11 @@ class Operations:
         if result.copies and isinstance(call := operation.call, Submit):
             names = self._tasks.chain(call)[1]
             result.copies = order_copies(self._transfers.nodes, result.copies, names)
+        originals, result.originals = result.originals, {}  # no other rank needs them
         vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
         if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
-            found = result.plan, self._tasks.chain(call)[1], self._transfers.walks.identity
-            progress = self._progress_of(operation)
+            names, progress = self._tasks.chain(call)[1], self._progress_of(operation)
+            found = result.plan, originals, names, self._transfers.walks.identity
             operation.amending = of_match(operation.handle, call.terms, *found, vote, progress)
         self._amend_and_cast(operation, vote, 0)
 

@@ -25,7 +25,8 @@ def order_copies(nodes: Nodes, copies: Sequence[Copy], names: Sequence[bytes]) -
             continue
         makers = [e.client for e in (giver, taker) if isinstance(e.client, CopyMaker)]
         if not (makers and all(maker.makes_copies for maker in makers)):
-            left += same
+            # Such a copy has no expiry, so it must be of a node that has none either.
+            left += [] if makers and makers[0].makes_copies else same
             continue
         for start in range(0, len(same), MAX_BATCH_BLOCKS):
             some, place = same[start : start + MAX_BATCH_BLOCKS], source.to_bytes(4, "little")

@@ -217,7 +217,8 @@ class Shelf:
         self._amend(blocks, stamps, known.keeping)
         if known.keeping and (retain_s := known.keeping.retain_s):
             for at, held in enumerate(index.keeper.keepings(blocks, stamps)):
-                if held and outcome[at] == KEPT and held.retained_s < index.clock_s + retain_s:
+                until_s = min(index.clock_s + retain_s, held.expires_s) if held else 0
+                if held and outcome[at] == KEPT and held.retained_s < until_s:
                     outcome[at] = codes.STORE_FULL
         self._published.mark_forks(blocks[-1:] if known.ends_in_fork else [])
         if is_use:

@@ -26,9 +26,12 @@ class Keeper:
             return found
         for at, on_disk in self._published.only_on_disk(blocks, stamps):
             found[at] = on_disk.keeping
-        doubted = {write: each.keeping for each in self._in_doubt(blocks) for write in each.writes}
-        writes = zip(blocks, stamps, strict=True)
+        doubted, writes = self.doubted(blocks), zip(blocks, stamps, strict=True)
         return [held or doubted.get(write) for held, write in zip(found, writes, strict=True)]
+
+    def doubted(self, blocks: list[bytes]) -> dict[tuple[bytes, int], Keeping]:
+        """The writes of these blocks that have no verdict yet, by id and stamp."""
+        return {write: each.keeping for each in self._in_doubt(blocks) for write in each.writes}
 
     def amend(
         self, blocks: list[bytes], stamps: Numbers, keeping: Keeping, is_promised: bool = False

@@ -37,7 +37,10 @@ class Amending:
         channel, logs, keeper = self._channel, self._logs, self._index.keeper
         if self._until_s and self._index.published.pins.is_offered:
             keeper.amend(self._blocks, self._stamps, Keeping(retained_s=self._until_s))
-        outcome = bytes(map(self._code, self._found, keeper.keepings(self._blocks, self._stamps)))
+        keepings = keeper.keepings(self._blocks, self._stamps)
+        writes = zip(self._blocks, self._stamps, strict=True)
+        are_new = map(keeper.doubted(self._blocks).__contains__, writes)
+        outcome = bytes(map(self._code, self._found, keepings, are_new))
         if logs.of(channel.store_id).lacks(self._entries):
             may_wait |= 0 < channel.node.loop.now - self._asked_s < SYNC_WAIT_S
             if may_wait and logs.awaits_drives:
@@ -60,9 +63,11 @@ class Amending:
             self._logs.add(self._channel.store_id, entries)
         return entries
 
-    def _code(self, found: int, held: Keeping | None) -> int:
+    def _code(self, found: int, held: Keeping | None, is_new: bool) -> int:
+        """A new write got its time a moment ago, when it became complete."""
         if found != codes.HIT:
             return codes.ABSENT
         wanted_s = self._wanted.retained_s
         is_retained = held and wanted_s and held.retained_s >= min(wanted_s, held.expires_s)
+        is_retained = is_retained or (held and wanted_s and is_new and held.retained_s)
         return codes.RETAINED if is_retained else codes.HIT

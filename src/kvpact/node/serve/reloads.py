@@ -4,6 +4,7 @@ from array import array
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress, count
+from math import inf
 from operator import not_
 
 from kvpact.keys.identity import ID_BYTES
@@ -35,6 +36,7 @@ from kvpact.protocol.messages import (
     Reach,
     Walk,
 )
+from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import RECOVERY_S, SUSPECT_S
 
@@ -226,6 +228,17 @@ class Reloads:
         stamps = stamps_in(stretches, len(blocks)).tobytes()
         return self._with_moves(blocks, outcome), stamps, stretches
 
+    def _without_expiring(
+        self, blocks: list[bytes], wanted: "Numbers | None", order: int
+    ) -> list[bytes]:
+        """An executor of release 0.9 may be reading these to make copies, which would not expire.
+        So it gets an id that no block has in place of each that does."""
+        shown = list(blocks)
+        for at, segment, start, stop in self._index.find(blocks, order, wanted)[1]:
+            if segment.origin.expires_s < inf:
+                shown[at : at + stop - start] = [bytes(ID_BYTES)] * (stop - start)
+        return shown
+
     def _with_moves(self, blocks: list[bytes], outcome: bytes) -> bytes:
         member = self._node.member
         if member and codes.ABSENT in outcome and (elsewhere := set(member.elsewhere(blocks))):
@@ -294,6 +307,8 @@ class Reloads:
         if self._channel.link.closed:  # an echo has found it broken, and nobody would end the loan
             return False
         index, (blocks, wanted) = self._index, _asked(get, turn)
+        if self._channel.level < TERMS_LEVEL and not get.counts:
+            blocks = self._without_expiring(blocks, wanted, order)
         outcome, stamps, stretches = self._find(blocks, wanted, order)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
         answer.cause = self._cause(blocks, wanted, outcome)
