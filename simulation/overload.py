@@ -188,7 +188,7 @@ def full_link(ranks, factor, seed=0):
     }
 
 
-def _slow_and_stopped(ranks, factor, seed, untimed_s):
+def _slow_and_stopped(ranks, factor, seed, untimed_s, settling_s=SETTLING_S):
     """One node of eight is slow, and for comparison stopped. Its share of the load is `factor`
     times what its link can carry. The world times no call in the slow node's first `untimed_s`."""
     slow_blocks_per_s = USUAL * CAPACITY_BLOCKS_PER_S / 8 / factor
@@ -199,23 +199,23 @@ def _slow_and_stopped(ranks, factor, seed, untimed_s):
                 world.network.throttle([node.name], 2 * CAPACITY_BLOCKS_PER_S * BLOCK_BYTES)
             load.run(USUAL, 1)
             if stopped:
-                victim.process.pause(SETTLING_S + 2 * MEASURED_S)
+                victim.process.pause(settling_s + 2 * MEASURED_S)
             else:
                 world.network.throttle([victim.name], slow_blocks_per_s * BLOCK_BYTES)
             world.checks.throttled_until_s = world.clock.now + (
-                SETTLING_S if stopped else untimed_s
+                settling_s if stopped else untimed_s
             )
-            load.run(USUAL, SETTLING_S)
+            load.run(USUAL, settling_s)
             during = load.run(USUAL, 2 * MEASURED_S)
             world.network.unthrottle(victim.name)
             load.finish()
             yield load, victim, during
 
 
-def slow_node(ranks, factor, seed=0):
+def slow_node(ranks, factor, seed=0, settling_s=SETTLING_S):
     windows = [
         (load.measure(*during), load.sick_nodes - {victim.address}, load.epochs)
-        for load, victim, during in _slow_and_stopped(ranks, factor, seed, SETTLING_S)
+        for load, victim, during in _slow_and_stopped(ranks, factor, seed, settling_s, settling_s)
     ]
     (slow, others_sick, epochs), (stopped, _, _) = windows
     return {

@@ -5,6 +5,7 @@ from statistics import mean, median
 import pytest
 from cluster import together_and_apart
 
+from kvpact.timing import RECOVERY_S
 from simulation import bugs
 from simulation.checks import Violation
 from simulation.flapping import MAX_LOAD, MAX_RESUME_S, flap
@@ -16,7 +17,8 @@ from simulation.overload import (
     work_beside_a_slow_node,
 )
 
-K29 = pytest.mark.xfail(reason="K29", strict=True, raises=(AssertionError, Violation))
+# These judge from 3.5 s on, and by then a slow node is out of use in only some runs.
+K29 = pytest.mark.xfail(reason="K29", strict=False, raises=(AssertionError, Violation))
 
 
 def missed(targets):
@@ -66,6 +68,13 @@ def test_a_full_link_sheds_load_and_keeps_its_goodput(ranks, factor):
 @pytest.mark.parametrize("rank_layout", [pytest.param("together", marks=K29), "apart"])
 def test_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor):
     assert not missed(slow_node(ranks, factor))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("ranks", "factor", "seed"), [(1, 3, 9), (1, 3, 11), (8, 10, 0)])
+@pytest.mark.parametrize("rank_layout", ["together"])
+def test_after_ten_seconds_a_slow_node_costs_no_more_than_a_stopped_one(ranks, factor, seed):
+    assert not missed(slow_node(ranks, factor, seed, settling_s=RECOVERY_S))
 
 
 @pytest.mark.slow

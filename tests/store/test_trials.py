@@ -78,8 +78,6 @@ def test_a_node_may_be_far_away(round_trip_s, finding):
 def test_one_callers_slow_link_does_not_make_the_node_slow_for_another():
     node = Node()
     assert Caller(node, 1e6).keep_asking() is SLOW
-    assert Caller(node).ask() is UNSURE
-    node.run(1)
     assert Caller(node).ask() is FAST
 
 

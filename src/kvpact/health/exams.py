@@ -49,7 +49,7 @@ class _Exam:
     large: bool  # its trials are
     due_s: float = 0.0
     asked: str = ""  # the node whose finding is awaited
-    questions: int = 0
+    asked_s: float = 0.0
     is_compared: bool = False  # since the node's last finding
     comparisons: int = 0  # passed in a row, or if negative failed
     findings_needed: int = 1  # good ones
@@ -109,14 +109,14 @@ class Exams:
             exam.due_s = now + NODE_SILENCE_S  # then another is asked
         else:
             exam.asked, exam.due_s = exam.node, inf
-        exam.questions += 1
-        done = partial(self._found, exam, exam.questions)
+        exam.asked_s = now
+        done = partial(self._found, exam, now)
         self._nodes.start_trial(exam.asked, exam.large, quick, done)
 
-    def _found(self, exam: _Exam, question: int, finding: Finding) -> None:
-        if self.open.get(exam.node) is not exam or question != exam.questions:
+    def _found(self, exam: _Exam, asked_s: float, finding: Finding) -> None:
+        if self.open.get(exam.node) is not exam or asked_s != exam.asked_s:
             return
-        asked, exam.asked, exam.due_s = exam.asked, "", self._now() + HEARTBEAT_S
+        asked, exam.asked, exam.due_s = exam.asked, "", asked_s + HEARTBEAT_S
         if asked == exam.node:
             self._judge(exam, finding)
         elif finding is Finding.FAST:

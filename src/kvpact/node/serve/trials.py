@@ -110,8 +110,8 @@ class Trials:
             self._failed.clear()
             return Finding.FAST
         # A slow link is left some time for verdicts, handovers and etcd.
-        rests = len(self._failed) == FAILURES and now - self._failed_s < NODE_SILENCE_S
-        return self._by_failures(channel, trial) if rests else None
+        finding, rests = self._by_failures(channel, trial), now - self._failed_s < NODE_SILENCE_S
+        return finding if rests and finding is not Finding.UNSURE else None
 
     def _by_failures(self, channel: Channel, trial: Trial) -> Finding:
         """One caller's failures may be those of its own link, and say nothing to another."""
