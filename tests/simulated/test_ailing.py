@@ -1,13 +1,18 @@
 """A slow, stuttering or lossy node is taken out of use, and a busy one is not."""
 
+from math import inf
 from unittest.mock import patch
 
 import pytest
 
+from kvpact import Kind, Reason
 from kvpact.health.exams import Exams
-from simulation.ailing import CASES, ailing
+from simulation.ailing import CALL_GAP_S, CASES, SLICE_BYTES, ailing, slow_link
 from simulation.checks import Violation
+from simulation.clock import Clock
+from simulation.places import nodes_of
 from simulation.scenarios import simulate
+from simulation.world import RECOVERY_BOUND_S, Setup, running
 
 
 @pytest.mark.parametrize("ailment", CASES)
@@ -32,3 +37,20 @@ def test_the_scenario_catches_a_planted_bug(bug, ailment, promise):
         for seed in range(8):
             simulate(seed, scenario=ailing, ailment=ailment)
     assert caught.value.promise == promise
+
+
+def test_a_replica_that_has_yet_to_meet_an_unfit_node_is_kept_from_it():
+    with running(clock := Clock(0), Setup(1, 4, nodes=6, slice_sizes=(SLICE_BYTES,))) as world:
+        world.wait_healthy()
+        *busy, idle = world.replicas
+        offload = world.store_chain(idle, chain := world.fresh_keys(1))
+        [node] = [node for node in world.nodes if node.name in nodes_of(offload)]
+        world.checks.throttled_until_s = inf
+        slow_link(world, node)
+        while clock.now < RECOVERY_BOUND_S:
+            for replica in busy:
+                world.start(replica, Kind.OFFLOAD, world.fresh_keys(2))
+            clock.run(clock.now + CALL_GAP_S)
+        assert world.match(idle, chain).first.completion.reasons == (Reason.OVERLOADED,)
+        clock.run(2 * RECOVERY_BOUND_S)
+        assert world.match(idle, chain).ok

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from kvpact.node.serve.stalls import Stalls
-from kvpact.node.serve.trials import FAILURES, Trials
+from kvpact.node.serve.trials import ACCUSERS, FAILURES, Trials
 from kvpact.protocol.messages import Finding, NodeStats, Trial
 from kvpact.timing import TICK_S
 
@@ -37,8 +37,8 @@ class Caller:
         self.link = SimpleNamespace(closed=False, send=self._filler.append)
         self.echo, self.send = self._echoes.append, self.answers.append
 
-    def ask(self, large=False, quick=False):
-        self._node.trials.ask(self, Trial(1, large, quick))
+    def ask(self, large=False, quick=False, fair=False):
+        self._node.trials.ask(self, Trial(1, large, quick, fair))
         while self._echoes:
             size_bytes, self._filler[:] = sum(map(len, self._filler)), []
             self._node.run(size_bytes / self.bytes_per_s + next(self._losses_s, 0))
@@ -86,6 +86,17 @@ def test_a_fleet_costs_a_node_few_trials(bytes_per_s, finding):
     node = Node()
     findings = [Caller(node, bytes_per_s).ask() for _ in range(1000)]
     assert set(findings[FAILURES:]) == {finding} and node.stats.trials <= FAILURES
+
+
+@pytest.mark.parametrize("fair", [False, True])
+def test_a_node_is_unfit_for_all_while_several_callers_find_it_slower_than_others(fair):
+    node = Node()
+    for _ in range(ACCUSERS):
+        assert not node.trials.is_unfit
+        assert Caller(node, 3e6).keep_asking(fair=fair) is SLOW
+    assert node.trials.is_unfit == fair
+    node.run(2)
+    assert not node.trials.is_unfit
 
 
 def test_another_callers_success_does_not_pass_a_quick_trial():

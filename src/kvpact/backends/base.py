@@ -18,7 +18,7 @@ from kvpact.backends.task import Batch, Task
 from kvpact.health.pace import SlowFrames
 from kvpact.keys.chains import Groups
 from kvpact.net.links import Network
-from kvpact.protocol.messages import Finding, LogPage, Offload, Reach
+from kvpact.protocol.messages import Finding, LogPage, Offload, Reach, Trial
 from kvpact.protocol.revocations import Log
 
 
@@ -176,8 +176,8 @@ class TrialRunner(ABC):
         """Known once the node has answered."""
 
     @abstractmethod
-    def start_trial(self, large: bool, quick: bool, done: Callable[[Finding], None]) -> None:
-        """As `Trial`."""
+    def start_trial(self, trial: Trial, done: Callable[[Finding], None]) -> None:
+        """It gives the trial its id."""
 
 
 class CopyMaker(ABC):

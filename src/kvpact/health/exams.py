@@ -17,7 +17,7 @@ from random import Random
 from statistics import median_low
 from typing import Protocol
 
-from kvpact.protocol.messages import LARGE_TRIAL_BYTES, Finding
+from kvpact.protocol.messages import LARGE_TRIAL_BYTES, Finding, Trial
 from kvpact.timing import HEARTBEAT_S, LATE_S, NODE_SILENCE_S, OVERDUE_S, TRIAL_MEMORY_S
 
 SLOW = "it is far slower than other nodes"
@@ -29,10 +29,8 @@ GOOD_FINDINGS = 3  # in a row, for a node that has been found unfit
 class Examined(Protocol):
     """An executor's nodes."""
 
-    def start_trial(
-        self, address: str, large: bool, quick: bool, done: Callable[[Finding], None]
-    ) -> None:
-        """As `Trial`. `done` is not called once the node's link has closed."""
+    def start_trial(self, address: str, trial: Trial, done: Callable[[Finding], None]) -> None:
+        """`done` is not called once the node's link has closed."""
 
     def is_linked(self, address: str) -> bool: ...
 
@@ -111,7 +109,7 @@ class Exams:
             exam.asked, exam.due_s = exam.node, inf
         exam.asked_s = now
         done = partial(self._found, exam, now)
-        self._nodes.start_trial(exam.asked, exam.large, quick, done)
+        self._nodes.start_trial(exam.asked, Trial(0, exam.large, quick, exam.is_fair), done)
 
     def _found(self, exam: _Exam, asked_s: float, finding: Finding) -> None:
         if self.open.get(exam.node) is not exam or asked_s != exam.asked_s:

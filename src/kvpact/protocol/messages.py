@@ -271,6 +271,7 @@ class Trial(Tagged, tag=63):
     id: int
     large: bool
     quick: bool  # it has only QUICK_TRIAL_S, and must show it now and on this link
+    fair: bool = False  # other nodes have passed quick trials to this caller
 
     @property
     def size_bytes(self) -> int:

@@ -165,9 +165,10 @@ class NativeClient(NodeLink, CopyMaker, TrialRunner):
     def runs_trials(self) -> bool:
         return self.level > OLDEST_LEVEL
 
-    def start_trial(self, large: bool, quick: bool, done: Callable[[Finding], None]) -> None:
-        self._trials[request_id := next(self._ids)] = done
-        self.tell(Trial(request_id, large, quick))
+    def start_trial(self, trial: Trial, done: Callable[[Finding], None]) -> None:
+        trial.id = next(self._ids)
+        self._trials[trial.id] = done
+        self.tell(trial)
 
     @property
     def makes_copies(self) -> bool:

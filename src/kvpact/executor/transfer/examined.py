@@ -8,7 +8,7 @@ from kvpact.backends.base import TrialRunner
 from kvpact.executor.transfer.node_state import NodeState
 from kvpact.health.exams import SLOW
 from kvpact.health.tracker import Trouble
-from kvpact.protocol.messages import Finding
+from kvpact.protocol.messages import Finding, Trial
 
 MAX_YARDSTICKS = 32  # those last heard from, since only their work can have been late too
 
@@ -20,12 +20,10 @@ class ExaminedNodes:
     count: Callable[[], int]  # of the store's nodes
     report: Callable[[Trouble], None]
 
-    def start_trial(
-        self, address: str, large: bool, quick: bool, done: Callable[[Finding], None]
-    ) -> None:
+    def start_trial(self, address: str, trial: Trial, done: Callable[[Finding], None]) -> None:
         client = self.in_use[address].client
         assert isinstance(client, TrialRunner)
-        client.start_trial(large, quick, done)
+        client.start_trial(trial, done)
 
     def is_linked(self, address: str) -> bool:
         return self.in_use[address].linked

@@ -66,6 +66,7 @@ class Context:
         self.stopping = False  # so it takes no more writes
         self._round_s = self._spoke_s = -1.0  # see `keep_talking`
         self.is_behind = False  # with its requests, and so it turns walks away
+        self.is_unfit = False  # as in `Trials`, with the same effect
         self._unread_s = inf  # since when every turn has left some links unread
 
     @property

@@ -160,6 +160,7 @@ class Node:
             self._tick_s = now + TICK_S
             self._report_progress(now)
             self.trials.tick()
+            context.is_unfit = self.trials.is_unfit
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
             context.clients.check_some(now)

@@ -96,7 +96,7 @@ class Reloads:
         """It is answered at once. Only the walker can tell whether a PENDING block is worth waiting
         for, since another node may know that its offload is far from its verdict."""
         node, index = self._node, self._index
-        if node.is_behind:  # each walk that is turned away spares the node a reload too
+        if node.is_behind or node.is_unfit:  # this spares it the reload or offload too
             index.stats.shed_walks += 1
             nothing = bytes(len(walk.blocks) // ID_BYTES)
             refusal = Reach(walk.id, nothing, map_version=node.map_version, jammed=True)

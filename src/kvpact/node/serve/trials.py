@@ -6,6 +6,9 @@ turn, so a queue of work does not delay it. A late step is repeated, since packe
 The node runs one trial at a time, and gives what it has learned to all who ask. So a fleet costs
 its link no more than one replica does. It says SLOW only if its load cannot be the cause: a link
 that work fills proves its speed by that work, and a process that wants more CPU is BUSY.
+
+In a large store, a replica may not meet a node for a minute. So once several have found it unfit,
+the node turns all walks away, and the others need not learn that from a slow reload.
 """
 
 from collections import deque
@@ -33,6 +36,7 @@ EMPTY_STEPS = 4  # which come first, and show how long a round trip takes
 STEPS = 6  # the last has half of a trial's bytes
 TRIES_A_STEP = 4
 FAILURES = 3  # trials in a row, before a node calls itself slow
+ACCUSERS = 3  # callers that find it unfit, before it tells all others
 BUSY_CORES = 0.4  # that its threads use or wait for. One that keeps stalling is off them for longer
 FILLER_BYTES = 16 << 10
 
@@ -69,8 +73,14 @@ class Trials:
         self._passed_bytes, self._passed_s = 0, -inf
         self._failed: deque[_Run] = deque(maxlen=FAILURES)  # since the last that passed
         self._failed_s = -inf
+        self._accusers: dict[Channel, float] = {}  # when each was last told SLOW; the oldest first
         self._counted = clock(), 0, 0  # the bytes in and out at the last `sweep`
         self._rate = 0.0  # of work before that, in the busier direction
+
+    @property
+    def is_unfit(self) -> bool:
+        accused_s = self._accusers.values()
+        return len(accused_s) == ACCUSERS and self._clock() - min(accused_s) < TRIAL_MEMORY_S
 
     def ask(self, channel: Channel, trial: Trial) -> None:
         now = self._clock()
@@ -81,7 +91,7 @@ class Trials:
             self._stats.trials += 1
             self._step(self._run)
         else:
-            channel.send(Tried(trial.id, finding or self._by_failures(channel, trial)))
+            self._answer(channel, trial, finding or self._by_failures(channel, trial))
 
     def tick(self) -> None:
         if (run := self._run) and (run.channel.link.closed or self._clock() > run.until_s):
@@ -160,4 +170,12 @@ class Trials:
             self._stats.failed_trials += 1
             finding = self._unless_busy(self._by_failures(run.channel, trial))
         if not run.channel.link.closed:
-            run.channel.send(Tried(trial.id, finding))
+            self._answer(run.channel, trial, finding)
+
+    def _answer(self, channel: Channel, trial: Trial, finding: Finding) -> None:
+        if finding is Finding.FAST and not trial.quick:
+            self._accusers.clear()
+        elif finding is Finding.SLOW and trial.fair:
+            others = [each for each in self._accusers.items() if each[0] is not channel]
+            self._accusers = dict([*others, (channel, self._clock())][-ACCUSERS:])
+        channel.send(Tried(trial.id, finding))
