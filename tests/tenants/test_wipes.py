@@ -5,6 +5,8 @@ from random import Random
 
 import pytest
 from disk.devices import FakeDevice, Mounted, block
+from disk.tiers import Rig
+from indexes import retire, run_of
 from store.sides import Side
 from store.test_parts import any_write
 
@@ -12,9 +14,15 @@ from kvpact.keys.identity import tenant_id
 from kvpact.node.disk import wipe as drive_wipe
 from kvpact.node.disk.wipe import DriveWipe
 from kvpact.node.index import wipe as memory_wipe
+from kvpact.node.index.index import Index
+from kvpact.node.index.staging import Staging
 from kvpact.node.index.wipe import MemoryWipe
 from kvpact.node.memory._native import Space
+from kvpact.node.memory.segment import Origin
+from kvpact.protocol.messages import Offload
 from kvpact.protocol.revocations import ENTRY, Log, erasure, quota
+from kvpact.protocol.terms import Terms
+from kvpact.timing import COMMIT_S
 
 ACME, OLD = tenant_id("acme"), b"\xa5"
 DRIVE_BYTES = 1 << 20
@@ -122,3 +130,33 @@ def test_logs_agree_on_eras_and_quotas_in_whatever_order_they_learn(seed):
     entries += [ENTRY.pack(kind, rng.randbytes(16), rng.getrandbits(64)) for kind in range(3, 7)]
     log = Log(rng.sample(entries, len(entries)))
     assert (log.eras[ACME], log.quotas[ACME].size_bytes) == (9, 10)
+
+
+def test_what_lies_behind_a_block_in_memory_does_not_reach_a_drive():
+    rig = Rig()
+    rig.memory[:] = OLD * len(rig.memory)
+    rig.store(run_of(Random(0), 4), size=100)
+    assert rig.stats.disk_blocks == 4
+    assert OLD * 8 not in rig.devices[0].seen
+
+
+def test_a_read_that_was_lined_up_before_a_retirement_never_begins():
+    rig, chain = Rig(), run_of(Random(0), 4)
+    rig.store(chain, generation=b"r" * 16)
+    rig.settle(COMMIT_S)
+    rig.restart()
+    assert all(rig.has(chain))
+    rig.tier.reader.prefetch(chain, None)
+    retire(rig.index, b"r" * 16)
+    rig.settle()
+    assert not any(rig.memory)
+
+
+def test_a_node_takes_no_copy_of_an_erased_write():
+    index, blocks, stamps = Index(1 << 20), run_of(Random(0), 1), array("Q", [1])
+    index.revoke([erasure(ACME, 5)])
+    for era, is_taken in ((4, False), (5, True)):
+        offload = Offload(era.to_bytes(16), bytes(16), 1, 1, 1, Terms(ACME, era=era))
+        assert isinstance(index.begin(offload, 0), Staging) == is_taken
+        origin = Origin(bytes(16), bytes(16), 1, 1, 0, ACME, era)
+        assert bool(index.reserve(origin, blocks, stamps, 0)) == is_taken

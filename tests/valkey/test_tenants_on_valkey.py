@@ -4,7 +4,11 @@ import pytest
 from cluster import eventually
 
 from kvpact.backends.valkey import retire
+from kvpact.backends.valkey.library import FUNCTION
+from kvpact.backends.valkey.location import parse_location
 from kvpact.cli import main
+from kvpact.keys.identity import tenant_id
+from kvpact.protocol import codes
 
 pytestmark = pytest.mark.valkey
 
@@ -53,10 +57,24 @@ def test_an_erasure_takes_a_write_that_is_half_staged(cluster, start):
     eventually(lambda: store[0].calls("hset") >= sets + 2)
     assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
     assert not store[0].ask("KEYS", "kvpact:{*")
-    assert second.offload(1, [b"k"], [0], **options).result(20).ok == early.result(20).ok == (False,)
+    assert (
+        second.offload(1, [b"k"], [0], **options).result(20).ok == early.result(20).ok == (False,)
+    )
 
 
 @pytest.mark.parametrize("words", [["quota", "acme", "1GiB"], ["retire", "g1", "--model", "m"]])
 def test_what_valkey_cannot_do_is_refused(start, capsys, words):
     assert main([*words, "--store", start().url]) == 2
     assert "Valkey" in capsys.readouterr().err
+
+
+def test_a_copy_keeps_the_era_of_its_original(start):
+    (server,) = store = start()
+    server.connect()
+    retire.erase(parse_location(store.url), tenant := tenant_id("acme"), 5)
+    for era, code in ((4, codes.CANCELLED), (5, codes.STORED)):
+        block, ticket = b"kvpact:{%d}:" % era, b"%016x" % era
+        server.ask("HSET", block + ticket, "a slice", "")
+        details = bytes(16), 1, ticket, "", tenant.hex(), era
+        assert server.ask("FCALL", FUNCTION, 0, "put", block, ticket, *details)[0] == code
+        assert server.ask("EXISTS", block + ticket) == (code == codes.STORED)
