@@ -57,8 +57,8 @@ BUGS = {
         "len(unreached) <= len(running)", "True",
     ),
     "minority's count goes on": (
-        stories.minority, "steady map", silences.Silences, "overdue",
-        "max(since_s, self._outnumbered_s) >", "since_s > 0 < self._now - self._outnumbered_s and self._now - since_s >",  # noqa: E501
+        stories.minority, "steady map", silences.Silences, "note",
+        "_outnumbered_s = now", "_outnumbered_s = now - RECOVERY_S + 0.1",
     ),
     "half may not evict": (
         stories.power_cut, "recovery", editor, "_is_outnumbered",
@@ -66,6 +66,16 @@ BUGS = {
     ),
     "replacements wait for the dead": (
         stories.replaced, "recovery", editor, "_is_outnumbered", "return any(", "return 1 or any(",
+    ),
+    "one editor's word evicts": (
+        stories.blind_editors, "steady map", editor.MapEditor, "propose", "snapshot.running", "()",
+    ),
+    "polled node gets no time to turn to etcd": (
+        stories.blind_editors, "steady map", silences.Silences, "overdue", "UNVOUCHED_S", "0",
+    ),
+    "twin of a node with no record takes over": (
+        stories.STORIES["large_twins"], "one process", rounds.Rounds, "_register",
+        "not self._lease", "0",
     ),
     "outage of etcd counts as silence": (
         stories.straggler, "steady map", silences.Silences, "note",

@@ -520,6 +520,23 @@ def _are_all_editors_in(world, nodes):
     return set(world.direct().snapshot().editors) <= {node.name for node in nodes}
 
 
+def blind_editors(world):
+    """In a large store, only one of the nodes at etcd can reach the others. Then it is paused."""
+    world.make_large()
+    nodes, before = form(world, durable=True, replicas=1), world.map
+    snapshot = world.direct().snapshot()
+    seeing = world.rng.choice([node for node in nodes if node.name in snapshot.editors])
+    blind = [node.host for node in nodes if node.name in snapshot.records and node is not seeing]
+    world.disturb()
+    world.part(blind, [node.host for node in nodes if node.name not in snapshot.records][:3], 28)
+    world.wait(15)
+    seeing.pause(BREAK_S - 1)
+    world.wait(15)
+    heal(world)
+    if world.map != before:
+        raise Violation("steady map", "nodes that could reach etcd were evicted")
+
+
 def reboot(world):
     """All nodes lose their memory together. Only those with drives still know who they are."""
     world.has_drives = world.clock.chance(0.3)
@@ -858,7 +875,7 @@ STORIES = {
         *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, old_directory),
         *(missed_retirement, rack, comeback, nuisance, breaks, blackout, last_map, new_login),
         *(replaced, straggler, long_load, crossing, stopped_leaver, twins, late_verdict, swap),
-        *(on_disks, minority, power_cut, reboot, erasure),
+        *(on_disks, blind_editors, minority, power_cut, reboot, erasure),
     )
 }
 

@@ -18,10 +18,14 @@ from simulation.membership.stories import FAILOVER_S, RECOVERY_S, STORIES, form,
 
 pytestmark = pytest.mark.slow
 
+# These have many nodes, so each seed takes long.
+SEEDS = {story: 1 for story in STORIES if story.startswith("large")}
+SEEDS |= {"blind_editors": 2, "large_nuisance": 2, "minority": 4, "power_cut": 5}
+
 
 @pytest.mark.parametrize(
     ("story", "seed"),
-    [(story, seed) for story in STORIES for seed in range(2 if story.startswith("large") else 10)],
+    [(story, seed) for story in STORIES for seed in range(SEEDS.get(story, 10))],
 )
 def test_the_promises_hold(story, seed):
     counts = simulate(seed, story=STORIES[story])

@@ -50,9 +50,9 @@ class MapEditor:
         unreached -= snapshot.restarting | names(current.drained)
         self.out_of_reach = len(unreached) * _is_outnumbered(current, records, unreached)
         self._silences.note(silent, now, bool(self.out_of_reach))
+        self._silences.note_vouched(snapshot.running)
         overdue = self._silences.overdue(findings, names(current.drained))
         overdue = [n for n in overdue if n not in snapshot.restarting]
-        overdue = [n for n in overdue if n not in snapshot.running]  # they answer another editor
         if snapshot.is_large and not (may_step and all(name in findings for name in silent)):
             return None  # each map costs every node and rank, so it waits to hear more
         if (state := (current.id, records, overdue, may_step)) == self._at_rest:

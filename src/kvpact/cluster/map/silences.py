@@ -16,8 +16,11 @@ from math import inf
 from typing import NamedTuple
 
 from kvpact.cluster.map.registry import Record
-from kvpact.cluster.timing import ALIVE_TTL_S, CRASH_S
+from kvpact.cluster.timing import ALIVE_TTL_S, CRASH_S, ROUND_S, UNPOLLED_S, VISIT_S
 from kvpact.timing import RECOVERY_S
+
+# From the end of the record of a member's last editor, until the member has been to etcd itself.
+UNVOUCHED_S = UNPOLLED_S + VISIT_S + 2 * ROUND_S - ALIVE_TTL_S
 
 
 class Finding(NamedTuple):
@@ -36,6 +39,14 @@ class Silences:
     def __init__(self) -> None:
         self._now = self._outnumbered_s = -inf
         self._since_s: dict[str, float] = {}
+        self._vouched_s: dict[str, float] = {}
+
+    def note_vouched(self, running: Collection[str]) -> None:
+        """After `note`, with the members that some editor lists as running."""
+        vouched_s, now = self._vouched_s, self._now
+        self._vouched_s = {
+            n: now if n in running else vouched_s.get(n, -inf) for n in self._since_s
+        }
 
     def note(self, silent: Collection[str], now: float, is_outnumbered: bool) -> None:
         if is_outnumbered:
@@ -53,4 +64,5 @@ class Silences:
             if self._now - max(since_s, self._outnumbered_s) > RECOVERY_S
             or (self._now - since_s > RECOVERY_S and name in unwanted)
             or (self._now - since_s > CRASH_S and findings.get(name, Finding()).rules_out(name))
+            if self._now - self._vouched_s[name] > UNVOUCHED_S
         ]

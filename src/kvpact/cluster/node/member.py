@@ -275,8 +275,9 @@ class Member:
             self._has_tried_peers = not (tries or self._asking)
             self._check_caught_up()
             now, current = self._loop.now, self._ranges.map
-            if self._is_caught_up and now < self._news_s + CALL_TIMEOUT_S:
-                yield self._news_s + CALL_TIMEOUT_S - now
+            due_s = self._news_s + (UNPOLLED_S if is_large(current) else CALL_TIMEOUT_S)
+            if self._is_caught_up and now < due_s:
+                yield due_s - now
                 continue
             peers = {*(current.nodes if current else ()), *self._seeds} - self._asking
             peers.discard(self._record.volume.address)

@@ -10,7 +10,7 @@ from math import inf
 
 from kvpact.cluster.errands import Errand, Errands, Question
 from kvpact.cluster.map.silences import Finding
-from kvpact.cluster.timing import ALIVE_TTL_S, POLL_S, ROUND_S
+from kvpact.cluster.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, POLL_S, ROUND_S, UNPOLLED_S
 from kvpact.net.links import Network
 from kvpact.protocol.messages import AskMap
 
@@ -49,19 +49,24 @@ class Probes:
         for address in new:
             delay_s = self._rng.uniform(0, POLL_S) if len(new) > AT_ONCE else 0.0
             self._errands.start(self._ask(address, self._probes[address], delay_s))
-        since_s = self._loop.now - ALIVE_TTL_S if is_polling else inf
-        return {
-            address: found
-            for address, probe in self._probes.items()
-            if (found := probe.answer if probe.answered_s > since_s else probe.latest)
-        }
+        found = {address: self._finding(probe) for address, probe in self._probes.items()}
+        return {address: finding for address, finding in found.items() if finding}
+
+    def _finding(self, probe: _Probe) -> Finding | None:
+        if not self._is_polling:
+            return probe.latest
+        if self._loop.now < probe.answered_s + ALIVE_TTL_S:
+            return probe.answer
+        return Finding() if probe.latest and probe.latest.record else probe.latest
 
     def _ask(self, address: str, probe: _Probe, delay_s: float) -> Errand[None]:
         yield delay_s
         while self._probes.get(address) is probe:
-            asked_s = self._loop.now
-            probe.latest = self._read((yield Question(address, self._question(self._is_polling))))
+            asked_s, is_poll = self._loop.now, self._is_polling
+            # A link that has worked is kept for longer, since new ones would add to an overload.
+            has_worked = is_poll and probe.latest and probe.latest.record
+            timeout_s = UNPOLLED_S if has_worked else CALL_TIMEOUT_S
+            probe.latest = self._read((yield Question(address, self._question(is_poll), timeout_s)))
             if probe.latest.record:
                 probe.answer, probe.answered_s = probe.latest, self._loop.now
-            gap_s = POLL_S if self._is_polling else ROUND_S
-            yield max(asked_s + gap_s - self._loop.now, 0.0)
+            yield max(asked_s + (POLL_S if is_poll else ROUND_S) - self._loop.now, 0.0)

@@ -236,7 +236,8 @@ class Rounds:
         members = snapshot.map.members if snapshot.map and snapshot.is_large else ()
         listed = [m.address for m in members if m.name == name or m.address == address]
         listed *= not self._lease
-        findings = self._probe([*(rival.volume.address for rival in others), *listed])
+        asked = [*(rival.volume.address for rival in others), *listed]
+        findings = self._probe(asked) if asked else {}  # an editor whose record lapsed polls on
         self.trouble = "it is registering"
         for at in listed:
             if at not in findings:
