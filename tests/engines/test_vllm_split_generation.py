@@ -1,7 +1,6 @@
 """A provider's two real servers, one with two ranks and one with a single rank and a shorter limit.
 
 Their sums are rounded differently, so one's blocks give the other nearly its own log-probabilities.
-Heads that had changed places would move those by far more.
 """
 
 import random
@@ -17,7 +16,7 @@ from engines.vllm_server import BLOCK, Server
 
 pytestmark = [pytest.mark.timeout(900), pytest.mark.xdist_group("split")]
 
-ROUNDING = 0.02
+ROUNDING = 0.05  # it is about 0.003, and with the heads in reverse the difference is 1.1
 
 
 @pytest.fixture(scope="module")

@@ -23,35 +23,45 @@ from kvpact.timing import SWEEP_S, TICK_S
 
 SHORTEST_GAP_S, LONGEST_GAP_S = 0.002, TICK_S  # between two looks
 GAP_SHARE = 0.25  # of the time since the chain last grew
-QUESTIONS_PER_S = 4000  # for all waits together: about a tenth of a core
+QUESTIONS_PER_S = 4000  # for all waits together: up to a third of a core
+QUESTIONS_AT_ONCE = 32
 
 NewWalk = Callable[[Callable[[MatchResult], None]], Walk]
 
 
 class Waits:
-    """Gives each wait its turns, the most overdue first."""
+    """Gives the waits their turns. If the budget is short, a wait is put off by a share of the time
+    for which its chain has not grown. So chains that never come cost the others little."""
 
     def __init__(self, now: Callable[[], float]) -> None:
         self.now = now
         self.due_s = inf  # when `work` next has something to do
-        self._resting: list[tuple[float, int, Wait]] = []  # a heap
+        # Heaps of turns: until their time has come, and then by how long they may be put off.
+        self._resting: list[tuple[float, int, float, Wait]] = []
+        self._ready: list[tuple[float, int, float, Wait]] = []
         self._numbers = count()
         self._spent_until_s = -inf  # the questions so far use up the budget until then
 
-    def rest(self, wait: "Wait", until_s: float) -> None:
-        heappush(self._resting, (until_s, next(self._numbers), wait))
+    def rest(self, wait: "Wait", turn_s: float, latest_s: float) -> None:
+        heappush(self._resting, (turn_s, next(self._numbers), latest_s, wait))
         self._plan()
 
     def work(self) -> None:
-        now = self.now()
-        while self.due_s <= now:
-            turn_s, _, wait = heappop(self._resting)
-            spent_s = wait.take_turn(turn_s) / QUESTIONS_PER_S
-            self._spent_until_s = max(self._spent_until_s, now - SHORTEST_GAP_S) + spent_s
-            self._plan()
+        if (now := self.now()) < self.due_s:
+            return
+        while self._resting and self._resting[0][0] <= now:
+            turn_s, number, latest_s, wait = heappop(self._resting)
+            heappush(self._ready, (latest_s, number, turn_s, wait))
+        questions = 0
+        while self._ready and questions < QUESTIONS_AT_ONCE:
+            *_, turn_s, wait = heappop(self._ready)
+            questions += wait.take_turn(turn_s)
+        self._spent_until_s = now + questions / QUESTIONS_PER_S
+        self._plan()
 
     def _plan(self) -> None:
-        self.due_s = max(self._resting[0][0], self._spent_until_s) if self._resting else inf
+        next_s = self._resting[0][0] if self._resting else inf
+        self.due_s = self._spent_until_s if self._ready else max(next_s, self._spent_until_s)
 
 
 class Wait:
@@ -145,6 +155,9 @@ class Wait:
 
     def _rest(self) -> None:
         now = self._now()
-        gap_s = min(max(GAP_SHARE * (now - self._grew_s), SHORTEST_GAP_S), LONGEST_GAP_S)
-        self._turn_s = min(now + gap_s, self._until_s)
-        self._waits.rest(self, self._turn_s)
+        patience_s = GAP_SHARE * (now - self._grew_s)
+        gap_s = min(max(patience_s, SHORTEST_GAP_S), LONGEST_GAP_S)
+        if gap_s == LONGEST_GAP_S:  # waits that look together share their system calls
+            gap_s -= now % LONGEST_GAP_S
+        self._turn_s = min(now + max(gap_s, SHORTEST_GAP_S), self._until_s)
+        self._waits.rest(self, self._turn_s, now + patience_s)
