@@ -77,6 +77,7 @@ class Network:
         self.frozen_s = defaultdict(float)  # by host: for how long its clocks have stood still
         self.spy = None  # is shown each link and frame as it is sent
         self.tap = tap  # is told of each frame as it is sent, and as it is read
+        self.path_delays_s = {}  # by source and target, on top of the usual
         self._backs_off = backs_off
         self._cut_until_s = defaultdict(float)
         self._lossy_until_s = defaultdict(float)
@@ -134,6 +135,7 @@ class Network:
         """When what is sent now arrives, behind what arrives at `not_before_s`."""
         now, random = self.clock.now, self.clock.rng.random
         arrival_s = now + queued_s + self.delay_s * random() ** 3
+        arrival_s += self.path_delays_s.get(path, 0.0)
         if now < self._troubled_until_s:
             arrival_s += self._hold_up_s(path, not_before_s)
         return max(arrival_s, not_before_s)

@@ -11,9 +11,9 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
 from simulation.checks import Violation
-from simulation.membership import racks, simulate, stories
+from simulation.membership import copies, racks, simulate, stories
 
-STORIES = stories.STORIES | racks.STORIES
+STORIES = stories.STORIES | racks.STORIES | copies.STORIES
 
 
 def _outcome(story, seed):

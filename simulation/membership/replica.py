@@ -13,7 +13,6 @@ from kvpact.cluster.map.storemap import unpack_map
 from kvpact.cluster.timing import CALL_TIMEOUT_S
 from simulation.checks import Violation
 from simulation.machine import deal_ranks, machines_for
-from simulation.membership.node import NAME
 from simulation.network import address_of
 from simulation.rank import NAMESPACE
 from simulation.slots import Slots
@@ -120,7 +119,7 @@ class Replica:
             if not isinstance(step, tuple):
                 return clock.after(step, self._advance, None)
             (kind, *arguments), op_id = step, next(self._ids)
-            options = {"if_absent": True} if kind == "offload" else {}
+            options = {"if_absent": True, "copies": self.world.copies} if kind == "offload" else {}
             options["tenant"] = self.tenant
             made = [getattr(rank.api, kind)(op_id, *arguments, **options) for rank in self.ranks]
             self._open, self._completions = [each for each in made if each.accepted], []
@@ -138,7 +137,7 @@ class _Rank:
         self.api = _Executor(
             self._system,
             self.slots.pool,
-            store=f"etcd://etcd:2379/{NAME}",
+            store=world.store,
             ranks=addresses,
             rank=index,
             namespace=NAMESPACE,

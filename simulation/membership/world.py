@@ -61,6 +61,7 @@ class World(ExitStack):
         super().__init__()
         self.shape = shape
         self.has_drives = False  # nodes that join have little memory, a directory and a drive
+        self.store, self.copies = f"etcd://etcd:2379/{NAME}", 1  # as replicas are told
         self.racks = 0  # nodes are dealt to so many, in turn
         self._numbers = {}  # of the nodes, by name
         self.sizes = 2, 5  # the fewest and the most nodes that a story begins with, by default

@@ -81,9 +81,10 @@ def test_a_swap_whose_second_half_comes_after_the_executors_have_gone(heir):
         if heir == "a successor":
             replace_executors(world.replicas[0], 0.1)
         else:
-            for rank in world.replicas.pop().ranks:
+            for rank in world.replicas[0].ranks:
                 greenlet(rank.api.close).switch()
-            world.replica()
+            world.replica()  # while there is one to take its size from, or it might share no block
+            del world.replicas[0]
         world.wait(3)
         world.start(*victims)
         world.settle()

@@ -106,6 +106,7 @@ def _add_load(group: argparse._ArgumentGroup) -> None:
     add("--deadline", type=number(1e-3, 1e4), metavar="SECONDS", help="of each match and reload")
     add("--retain-s", type=number(1e-3, 1e7), metavar="SECONDS", help="of matches and offloads")
     add("--retain-share", type=number(0, 1), default=1.0, metavar="SHARE", help="of the requests")
+    add("--block-copies", type=count(1, 2), default=1, metavar="N", help="an offload's `copies`")
     add("--expire-s", type=number(1e-3, 1e7), metavar="SECONDS", help="of every offload")
     add("--naive-retries", action="store_true", help="offload failed plain keys again, for ever")
     add("--seed", type=count(0, 1 << 62), default=0, help="of the workload and of random faults")

@@ -28,6 +28,7 @@ DRILLS = {
     "starved-cores": Drill("overload:starved_cores", "the same for a few cores", 4, 8, 4, MIB),
     "slow-node": Drill("ailing:slow_node", "one node is slow, or stutters", 2, 8, 8, 128 * KIB),
     "lossy-rack": Drill("ailing:lossy_rack", "a rack drops packets", 2, 4, 12, 64 * KIB),
+    "two-copies": Drill("copies:two_copies", "two racks die in turn", 2, 4, 48, 8 * KIB),
     "rolling-restart": Drill("restart:rolling_restart", "each node in turn", 2, 8, 8, 32 * KIB),
 }
 

@@ -180,6 +180,8 @@ def _table(status: "StoreStatus") -> str:
     if tiered:
         lines.append(_tiers(tiered))
     lines += _retention(status.nodes)
+    if short := sum(int(node.stats["short_blocks"] or 0) for node in status.nodes if node.stats):
+        lines.append(f"{short:,} blocks are short of their second copy")
     if status.trouble:
         lines.append(f"these are the nodes last known: {status.trouble}")
     return printable(lines)

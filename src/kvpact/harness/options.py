@@ -91,6 +91,7 @@ def plan_from(args: argparse.Namespace) -> Plan:
         retain_s=args.retain_s,
         retain_share=args.retain_share,
         expire_s=args.expire_s,
+        copies=args.block_copies,
     )
     validate_machines(plan)
     _validate_disks(args)
@@ -121,6 +122,8 @@ def _validate_disks(args: argparse.Namespace) -> None:
 def _validate_racks(plan: Plan) -> None:
     if plan.racks and (plan.store or plan.valkey):
         raise HarnessError("--racks is for the kvpact nodes that the run starts")
+    if plan.copies > 1 and not plan.store and (plan.valkey or (plan.racks or plan.store_nodes) < 2):
+        raise HarnessError("--block-copies 2 needs kvpact nodes in two racks, or two without racks")
     if plan.racks > plan.store_nodes:
         raise HarnessError(f"--racks is at most the number of nodes, {plan.store_nodes}")
 

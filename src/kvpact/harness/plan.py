@@ -128,6 +128,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     retain_s: float | None = None
     retain_share: float = 1.0  # of the requests ask for that
     expire_s: float | None = None  # of every offload
+    copies: int = 1  # likewise
     racks: int = 0  # each has a stretch of the nodes; 0 if they name none
 
     @property

@@ -222,7 +222,10 @@ class _Run:
         counts = stats.staged_bytes, stats.slices_in, stats.slices_out, stats.published
         more = stats.evicted, stats.requests, stats.capacity_bytes
         sizes = stats.bytes_in, stats.bytes_out, stats.stored_bytes, stats.disk_bytes_written
-        self._node_rows.append((clock.now_us(), index, pid, *usage_of(pid), *counts, *more, *sizes))
+        copies = stats.copied_in_bytes, stats.short_blocks
+        self._node_rows.append(
+            (clock.now_us(), index, pid, *usage_of(pid), *counts, *more, *sizes, *copies)
+        )
 
     async def _show_progress(self, clock: Clock) -> None:
         ranks, gap_s = self._layout.ranks.values(), max(1, round(self._plan.seconds / 60))

@@ -8,6 +8,7 @@ judge time, memory and load against the recorded faults, and `success` looks for
 
 from kvpact.harness.checks import (
     agreement,
+    copies,
     lifetimes,
     liveness,
     racks,
@@ -46,6 +47,7 @@ def check_history(
             reach = Footprints(outcomes, keys, history.owners)
             lost_prefix = readable.check(history, reach, findings)
             success.check(history, reach, lost_prefix, findings)
+            copies.check(history, reach, findings)
             racks.check(history, reach, findings)
     liveness.check(history, findings)
     recovery.check(history, outcomes, findings)

@@ -31,6 +31,7 @@ RULES = {
     "slot_touched": (1, "a slot changed after it was handed back"),
     "unreadable": (2, "a stored block is absent, though it was neither lost nor old enough to go"),
     "unmatched": (2, "a match ended before a stored block of its chain"),
+    "one_copy": (2, "a block with two copies missed, though at most one rack had just been lost"),
     "disagreement": (3, "ranks reported different verdicts"),
     "other_keys": (
         3,

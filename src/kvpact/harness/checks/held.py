@@ -119,6 +119,7 @@ def _unevicted_on(history: History, node: int, written_us: Array) -> Array:
         if rows["bytes_in"].any():  # each compressed slice may begin a grain of its own
             as_sent = np.cumsum(gains(rows["bytes_in"])) + slices * GRAIN_BYTES
             written = np.cumsum(np.minimum(gains(written), gains(as_sent)))
+        written = written + np.cumsum(gains(rows["copied_in_bytes"]))
         # A write takes all its room with its first slice.
         taken = np.maximum.accumulate(written + rows["staged_bytes"])
         last = np.maximum(last, np.searchsorted(taken, written[before] + floor) - 1)

@@ -114,6 +114,8 @@ class _Rules:
             touched |= (self._operations["tenant"] == tenant) & meanwhile
         for replica, spans in self._trouble.replicas.items():
             touched |= (self._operations["replica"] == replica) & self._during(spans)
+        uncopied = outcomes.count(self._with_cause("no_second_copy")) > 0  # to any node
+        touched |= uncopied & self._during(self._trouble.of_any_node())
         matches = self._operations["kind"] == t.MATCH
         failed = outcomes.count(~self._with_cause("", "absent")) > 0
         for node, spans in self._trouble.nodes.items():

@@ -79,7 +79,8 @@ COLUMNS = {
     "executor_pid executor_cpu_ms executor_kib executor_fds epoch sick_nodes executor_loop_ms",
     # Bytes are counted as they are sent and stored, so after compression.
     Table.NODES: "at_us node pid cpu_ms kib fds staged_bytes slices_in slices_out published "
-    "evicted requests capacity_bytes bytes_in bytes_out stored_bytes disk_bytes_written",
+    "evicted requests capacity_bytes bytes_in bytes_out stored_bytes disk_bytes_written "
+    "copied_in_bytes short_blocks",
     # In the time `for_us` before `at_us`: the busiest of the run's groups of cores, or its relays.
     Table.CORES: "at_us machine for_us busy_permille",
 }

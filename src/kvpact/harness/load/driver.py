@@ -211,6 +211,7 @@ class Driver:
                 generation=computed_under,
                 retain_s=operation.retain_s,
                 expire_s=self._plan.expire_s,
+                copies=self._plan.copies,
                 tenant=request.tenant,
                 label=label,
             )

@@ -71,7 +71,8 @@ def count_writes(ids: bytes, stamps: bytes) -> int:
 
 
 def move_to(place: int, blocks: Piece | Known) -> None:
-    """Makes them those of another place, where they are one more copy and no part of a pair."""
+    """Makes them those of another place, where they are not retained. They still have two
+    copies if their originals do, since a match's keys may name that place."""
     words = memoryview(ids := bytearray(blocks.ids)).cast("I")[:: ID_BYTES // 4]
     if isinstance(blocks, Piece):  # the start of its id is mixed into each of a block's sums
         sums, ranks = array("Q", blocks.sums), blocks.ranks
@@ -80,6 +81,6 @@ def move_to(place: int, blocks: Piece | Known) -> None:
     else:
         blocks.ends_in_fork = False
     words[:] = array("I", [place]) * len(words)
-    terms = blocks.keeping and replace(blocks.keeping, pair=0, retain_s=0.0)
+    terms = blocks.keeping and replace(blocks.keeping, retain_s=0.0)
     blocks.ids, blocks.on_disk = bytes(ids), False
     blocks.keeping = None if terms == Amendment() else terms

@@ -15,6 +15,7 @@ from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.net.transfer import DISCARD
 from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNWANTED
 from kvpact.node.copy.pieces import has_terms, stored_sizes
+from kvpact.node.disk.layout import Entry
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import Stretch
@@ -316,11 +317,19 @@ class Shelf:
             yield [Held(s.ids, s.stamps, s.origin.pair, self._worth(s, latest)) for s in segments]
         # Memory comes first, since a block may go from there to a disk meanwhile.
         for entries in self._tier.scan() if self._tier else ():
+            entries = self._without_twins_in_memory(entries)
             alike = [(pair, list(same)) for pair, same in groupby(entries, lambda e: e.pair)]
             yield [
                 Held([e.id for e in same], [e.stamp for e in same], pair, ONLY_ON_DISK)
                 for pair, same in alike
             ]
+
+    def _without_twins_in_memory(self, entries: list[Entry]) -> list[Entry]:
+        """One that was read from a disk stays, since that may have been after memory's turn."""
+        wanted, writes = [True] * len(entries), [(entry.id, entry.stamp) for entry in entries]
+        for at, segment, start, stop in self._published.exactly(*_apart(writes)) if writes else ():
+            wanted[at : at + stop - start] = [segment.from_disk] * (stop - start)
+        return list(compress(entries, wanted))
 
     def _worth(self, segment: Segment, latest: int) -> int:
         """Blocks that were used again come before those that were not, and recent before old."""

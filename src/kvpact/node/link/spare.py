@@ -11,13 +11,14 @@ from kvpact.protocol.messages import Job
 
 # A link that is always full still gives one turn this often. That is about a fiftieth of its time.
 LONGEST_GAP_S = 0.1
+WIDENING = 3  # a frame waits for a turn at both its ends, which a tight window does not cover
 
 
 class SpareTurns(Turns):
     def __init__(self, first: Turns) -> None:
         """`first` has the replicas' turns in the same direction."""
         super().__init__(stretch=0)
-        self._first = first
+        self._first, self.path.widening = first, WIDENING
         self._granted_s = -inf
 
     def sheds(self, asked: Job) -> bool:
