@@ -148,7 +148,9 @@ def test_a_read_that_was_lined_up_before_a_retirement_never_begins():
     assert all(rig.has(chain))
     rig.tier.reader.prefetch(chain, None)
     retire(rig.index, b"r" * 16)
-    rig.settle()
+    rig.turn()
+    for job in rig.calls[::-1]:  # so the drive's wipe comes last
+        rig.make(job)
     assert not any(rig.memory)
 
 

@@ -75,6 +75,6 @@ def test_a_copy_keeps_the_era_of_its_original(start):
     for era, code in ((4, codes.CANCELLED), (5, codes.STORED)):
         block, ticket = b"kvpact:{%d}:" % era, b"%016x" % era
         server.ask("HSET", block + ticket, "a slice", "")
-        details = bytes(16), 1, ticket, "", tenant.hex(), era
+        details = bytes(16), 1, ticket, "", "", tenant.hex(), era
         assert server.ask("FCALL", FUNCTION, 0, "put", block, ticket, *details)[0] == code
         assert server.ask("EXISTS", block + ticket) == (code == codes.STORED)
