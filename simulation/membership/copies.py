@@ -1,7 +1,7 @@
 """Blocks with two copies, in etcd and on a fixed list. No miss of one is excused once the ranks
 have had time to notice a fault."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import partial
 from math import inf
 
@@ -131,7 +131,8 @@ def _read_until_repaired(store):
     world.visit(GENERATION, world.traffic.read_all)
     while not _is_repaired(store):
         if world.clock.now > until_s:
-            raise Violation("two copies", "some block does not have exactly two, in two racks")
+            found = Counter(map(tuple, _racks_by_write(store).values()))
+            raise Violation("two copies", f"blocks are short, or lie in {dict(found)}")
         world.require_all_blocks()
         world.wait(world.rng.uniform(0, 0.6))
     world.require_all_blocks()
@@ -140,8 +141,11 @@ def _read_until_repaired(store):
 
 
 def _is_repaired(store):
-    is_short = any(node.stats().short_blocks for node in store.living().values())
-    return not is_short and all(len(r) == len(set(r)) == 2 for r in _racks_by_write(store).values())
+    """With one rack left, whether every block counts as short."""
+    short = sum(node.stats().short_blocks for node in store.living().values())
+    if len(set(map(_rack, store.living()))) == 1:
+        return short >= len(_racks_by_write(store))
+    return not short and all(len(r) == len(set(r)) == 2 for r in _racks_by_write(store).values())
 
 
 def _racks_by_write(store):

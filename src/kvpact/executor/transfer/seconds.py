@@ -73,7 +73,7 @@ class Seconds:
 
     def note(self, batch: Batch, positions: Sequence[int]) -> None:
         """A node has answered for these, and is refilling or was sent an offload with a pair."""
-        if batch.task.offload is None and batch.task not in self._rounds:
+        if batch.task.offload is None and batch.task not in self._rounds and self.are_in_use:
             self._rounds[batch.task] = _Rounds(self._places(batch.task))
         if (rounds := self._rounds.get(batch.task)) and rounds.left is None:
             rounds.nodes.update(dict.fromkeys(positions, batch.node))
@@ -96,12 +96,13 @@ class Seconds:
                 if code == codes.NODE_UNHEALTHY or (code == codes.ABSENT and at in rounds.nodes)
             }
         rounds.left = {at: code for at, code in rounds.left.items() if task.codes[at] > codes.HIT}
-        groups, known = defaultdict[str, list[int]](list), dict[tuple[int, bool], list[str]]()
+        groups, known = defaultdict[str, list[int]](list), dict[int, list[str]]()
         for at, code in rounds.left.items():
-            task.codes[at], asked = code, rounds.asked.get(at, ())
-            if (key := (rounds.places[at], code == codes.ABSENT)) not in known:
-                known[key] = [] if task.stopped else self.to_read(*key)
-            if node := next((node for node in known[key] if node not in asked), None):
+            task.codes[at], asked, place = code, rounds.asked.get(at, ()), rounds.places[at]
+            if place not in known:  # a later map may have given it an owner in the second's rack
+                both = self.to_read(place, False) + self.to_read(place, True)
+                known[place] = [] if task.stopped else both
+            if node := next((node for node in known[place] if node not in asked), None):
                 rounds.asked[at] = *asked, node
                 groups[node].append(at)
         assert task.step

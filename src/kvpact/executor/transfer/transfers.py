@@ -226,7 +226,8 @@ class Transfers:
         if not batch.trip:  # there is nowhere else to ask
             block_codes = block_codes.replace(_MOVED, _UNSENT)
         put_at(task.codes, positions, block_codes)
-        if task.offload.pair if task.offload else batch.is_refilling:
+        # An heir that has yet to hear of its inheritance says MOVED.
+        if task.offload.pair if task.offload else batch.is_refilling or codes.MOVED in block_codes:
             self._seconds.note(batch, positions)
         if codes.HIT in block_codes:
             _note_hits(task, positions, block_codes, array("Q", stamps))

@@ -240,7 +240,8 @@ class Walks:
                 return self._begin(question)
         owners = reaches[-1] if reaches else None
         is_whole = reach and (reach.pending or reach.held.count(HELD) == len(reach.held))
-        if is_whole or (owners and not owners.is_refilling) or not self._seconds.are_in_use:
+        is_sure = owners and not owners.is_refilling and owners.map_version >= question.map_version
+        if is_whole or is_sure or not self._seconds.are_in_use:
             return self._answer(question, reach)
         self._drop_batches(question)
         question.seconds = self._seconds.to_read(question.place, owners is not None)

@@ -14,6 +14,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
+from math import inf
 from typing import NamedTuple
 
 from kvpact.keys.seconds import pair_of
@@ -97,8 +98,12 @@ class Pairs:
     @property
     def short_blocks(self) -> int:
         """Those that are not known to be at all their keepers. Any thread may ask."""
-        lines = list(self._lines.items())
-        return sum([line.count for route, line in lines if line.has_failed or not route.is_news])
+        total, silent = 0, set(self._silent_s)
+        for route, line in list(self._lines.items()):
+            # A scan has listed all that a silent node should have.
+            if not route.is_news or (line.has_failed and silent.isdisjoint(route.takers)):
+                total += line.count
+        return total
 
     def follow(self, layout: Layout, has_inherited: bool) -> None:
         self.layout = layout
@@ -113,12 +118,13 @@ class Pairs:
     def note(self, blocks: Sequence[bytes], stamps: Sequence[int], pair: int) -> None:
         """These writes are new here, or were used or amended."""
         for route, writes in self._sort(blocks, stamps, pair).items():
-            line = self._line(route._replace(is_news=not route.is_stray))
+            line = self._line(route._replace(is_news=bool(route.takers) and not route.is_stray))
             line.later.update(dict.fromkeys(writes))
 
     def owes(self, ask: AskOwed) -> bool:
         if ask.address in self.layout.nodes:
             self._heard(ask.address, ask.process)
+        self._silent_s.update(dict.fromkeys(self._silent_s.keys() & ask.gone, -inf))
         is_behind = self.layout.version < ask.map_version or self._scanned != self._state
         return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
 
@@ -220,7 +226,9 @@ class Pairs:
         answer = None
         if link.takes_parcels:
             answer = yield link.ask(
-                AskOwed(0, layout.own, self._copier.ends.process, layout.version)
+                AskOwed(
+                    0, layout.own, self._copier.ends.process, layout.version, sorted(self._gone)
+                )
             )
         self._asking.discard(address)
         if not isinstance(answer, Answer):
