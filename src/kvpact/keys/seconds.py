@@ -9,42 +9,57 @@ therefore finds the second without knowing what the store was like when the bloc
 
 import struct
 from bisect import bisect
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property, lru_cache
 from hashlib import shake_128
-from itertools import chain
+from heapq import merge
 from math import gcd
 
 # These decide where second copies lie. After a change to one, they would all have to move.
 RING_KEYS = 1 << 14  # places that are equal modulo this have one succession
-POINTS_A_NODE = 32  # on the ring, for one of the mean capacity
-_GOLDEN = 0x9E3779B1
+POINTS_A_NODE = 32  # on the ring
+WEIGHT_BITS = 3
+_GOLDEN, _LAP = 0x9E3779B1, 1 << 32
 
 Succession = Callable[[int], Iterable[str]]
-"""The addresses for a place. It may repeat some."""
+"""The addresses for a place."""
 
 
 class Ring:
-    """The successions of a store in etcd, by consistent hashing."""
+    """The successions of a store in etcd, by consistent hashing. Nodes are in the order of their
+    distance along the ring, divided by their capacity. So no node's rank depends on the others."""
 
     def __init__(self, members: Sequence[tuple[str, str, int]]) -> None:
         """Each has a name, an address and a capacity."""
         self._members = members
 
     @cached_property
-    def _points(self) -> list[tuple[int, str]]:
-        mean, points = sum([each[2] for each in self._members]) / len(self._members), []
+    def _points(self) -> dict[float, list[tuple[int, str]]]:
+        """By weight, which is a capacity that is rounded so that there are few."""
+        points = defaultdict[float, list[tuple[int, str]]](list)
         for name, address, capacity in self._members:
-            count = round(POINTS_A_NODE * min(capacity / mean, 8)) or 1
-            hashed = shake_128(name.encode(errors="replace")).digest(4 * count)
-            points += [(point, address) for point in struct.unpack(f"<{count}I", hashed)]
-        return sorted(points)
+            spare_bits = max(capacity.bit_length() - WEIGHT_BITS, 0)
+            hashed = shake_128(name.encode(errors="replace")).digest(4 * POINTS_A_NODE)
+            own = [(point, address) for point in struct.unpack(f"<{POINTS_A_NODE}I", hashed)]
+            points[max(capacity >> spare_bits << spare_bits, 1)] += own
+        return {weight: sorted(alike) for weight, alike in points.items()}
 
-    def __call__(self, place: int) -> Iterable[str]:
-        points = self._points
-        first = bisect(points, (place % RING_KEYS * _GOLDEN % (1 << 32), ""))
-        near = (points[at % len(points)][1] for at in range(first, first + 2 * POINTS_A_NODE))
-        return chain(near, (address for _, address, _ in self._members))
+    def __call__(self, place: int) -> Iterator[str]:
+        start, seen = place % RING_KEYS * _GOLDEN % _LAP, set[str]()
+        laps = [_lap(points, start, weight) for weight, points in self._points.items()]
+        for _, address in laps[0] if len(laps) == 1 else merge(*laps):
+            if address not in seen:
+                seen.add(address)
+                yield address
+                if len(seen) == len(self._members):
+                    return
+
+
+def _lap(points: list[tuple[int, str]], start: int, weight: float) -> Iterator[tuple[float, str]]:
+    first = bisect(points, (start, ""))
+    for at in range(first - len(points), first):
+        yield (points[at][0] - start) % _LAP / weight, points[at][1]
 
 
 ring_of = lru_cache(4)(Ring)
