@@ -109,7 +109,8 @@ def on_nodes(requests, capacity_blocks, nodes, options):
         command += ["--replicas", 2, "--ranks", 2, "--slice-bytes", BLOCK_BYTES // 2]
         command += ["--store-nodes", nodes, "--capacity", capacity_blocks * BLOCK_BYTES // nodes]
         command += ["--warmup", requests[-1].at_s * WARMUP_SHARE, *options]
-        report = json.loads(subprocess.run(list(map(str, command)), stdout=subprocess.PIPE).stdout)
+        done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
+    report = json.loads(done.stdout or sys.exit(done.stderr))
     flooder = report["tenants"].pop(FLOODER, {"hit_ratio": 0.0})
 
     def mean(name):

@@ -185,8 +185,11 @@ class Path:
         self._round_trips_s.append(took_s)
         self._round_trip_s = median_low(self._round_trips_s)
 
-    def resize(self, wait_s: float, demand: "Demand", least_bytes: float = 0) -> None:
-        """`wait_s` is how long the queue is, and `least_bytes` the smallest window."""
+    def resize(
+        self, wait_s: float, demand: "Demand", least_bytes: float = 0, is_tight: bool = False
+    ) -> None:
+        """`wait_s` is how long the queue is, and `least_bytes` the smallest window. One that
+        `is_tight` gets no slack."""
         queue_s, ceiling_bytes = LINK_QUEUE_S * self.widening, self.ceiling.size_bytes
         if self.short_of_cores:  # ranks then wait for cores too, and each turn must be worth that
             core_wait_s = self._round_trip_s - 2 * LINK_QUEUE_S
@@ -205,7 +208,9 @@ class Path:
             flight_s += ROUND_TRIP_MARGIN * self.turn_bytes * max(self._pace - 1 / rate, 0)
         if demand.overloaded:  # shedding keeps the queue short, however idle the link is
             wait_s = max(wait_s, 2 * SHORT_WAIT_S)
-        long_s = max(wait_s - LONG_QUEUE * SHORT_WAIT_S, 0) if demand.full_rate else 0
+        long_s = (
+            max(wait_s - LONG_QUEUE * SHORT_WAIT_S, 0) if demand.full_rate and not is_tight else 0
+        )
         slack_s = min(SLACK * long_s, max(MOST_SLACK * flight_s, TICK_S))
         # The last turn that is granted goes beyond the window.
         window_bytes = min(rate * (flight_s + slack_s), ceiling_bytes - self.turn_bytes)

@@ -270,7 +270,9 @@ class Turns:
         path.look(now)
         if now >= self._resize_s:
             self._resize_s, path.gives_way = now + LONGEST_QUEUE_S, now - self._gave_way_s < TICK_S
-            path.resize(self.wait_s, self._demand, self._least_window_bytes())
+            # A window with slack would make all others wait for the sake of a flood.
+            wait_s, is_tight = self.wait_for_s(b""), self._is_spared(b"")
+            path.resize(wait_s, self._demand, self._least_window_bytes(), is_tight)
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
             self._forget(turn, turn.transfer.job, now)
@@ -312,6 +314,13 @@ class Turns:
         if not turn.lapsed:
             self._arrived_from_s = max(self._arrived_from_s, turn.granted_s)
 
+    def _is_spared(self, tenant: bytes) -> bool:
+        """Whether a flood is queued, and the tenant's jobs pass all but a short part of the queue.
+        Then no overload is theirs."""
+        if not self._yielding_bytes or self.yielding.floods(tenant):
+            return False
+        return self.wait_for_s(tenant) < LONG_QUEUE * SHORT_WAIT_S
+
     def _is_apart(self, job: _Job) -> bool:
         """Whether the job waits for its replica's link, so that others need not wait for it."""
         return self._replicas.uneven and job.link.is_the_limit
@@ -345,7 +354,7 @@ class Turns:
     def _is_hopeless(self, asked: Job) -> bool:
         rate, leads = self._demand.full_rate, self._leads
         hurried = False
-        if leads and len(leads.jobs) > 1:
+        if leads and len(leads.jobs) > 1 and not leads._is_spared(asked.tenant):
             # New runs avoid a long queue, so a flood may be known only to the replicas.
             hurried = leads.overloaded or (asked.flooded and leads.wait_s > SHORT_WAIT_S)
         if not (rate or hurried):  # only a link that has been full has shown how fast it is
@@ -358,11 +367,12 @@ class Turns:
         aside = self._queue[place:] + [job for job in self._queue[:place] if self._is_apart(job)]
         ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in aside])
         wait_s = ahead_bytes / (rate or self.path.rate)
-        if self._leads and (hurried or self.overloaded) and wait_s > LONGEST_QUEUE_S:
+        overloaded = self.overloaded and not self._is_spared(asked.tenant)
+        if self._leads and (hurried or overloaded) and wait_s > LONGEST_QUEUE_S:
             most_bytes = RELOAD_WAIT * asked.size_bytes * asked.width**2
             if ahead_bytes > most_bytes:
                 return True
-        by_ticket = self.overloaded and asked.name not in self._judged
+        by_ticket = overloaded and asked.name not in self._judged
         longest_s = _fair_wait_s(asked.ticket) if by_ticket else LONGEST_WAIT_S
         longest_s = longest_s if self._demand.is_proven else inf
         return bool(rate) and wait_s > min(longest_s, asked.patience_s)
@@ -416,8 +426,11 @@ class Turns:
         return self._queued_bytes - job.queued_bytes < self.path.rate * LONG_QUEUE * SHORT_WAIT_S
 
     def _choose(self, now: float) -> tuple[_Job, Transfer] | None:
-        first, share_bytes = None, self.path.job_bytes
+        first: tuple[_Job, Transfer] | None = None
+        share_bytes = self.path.job_bytes
         for job in self._queue:
+            if job.yields and first and not first[0].yields:
+                break
             if self._held_s(job, now):
                 continue
             transfer: Transfer | None = job.waiting[0]
