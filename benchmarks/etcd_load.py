@@ -3,6 +3,7 @@
 Three real members of etcd, and the shipped nodes over TCP, each on threads of its own in one of a
 few processes. They hold no blocks. Executors ask etcd only as they start, so there are none. A
 change has ended once the shares are fair, no range has a holder, and every node has that map.
+The nodes need about a core for each 60 of them. With fewer, this measures only their waits for one.
 
 python -m benchmarks.etcd_load [--nodes 1000] [--changed 100] [SCENE...]
 """
@@ -72,7 +73,10 @@ def be_nodes(url, numbers, running, versions):
         node = Node(network, listener, *parts, [], volume, store_id(location.scope))
         member = Agent(location, node, network, address, node_id, NoDirectory(), upgrade).member
         while running[number] and not member.has_left:
-            loop.run_once(node.turn())
+            # The rest of a node's turn is about blocks, and a thousand of those take several cores.
+            sleep_s = node.turn() if member.is_handing_over else member.turn(loop.now)
+            loop.flush()
+            loop.run_once(sleep_s)
             versions[number] = 0 if member.trouble else member.map_version
         threading.Event().wait()
 

@@ -25,6 +25,7 @@ class MapEditor:
         self.out_of_reach = 0  # members that it does not evict, since they are the most
         self._silences, self._rng = Silences(), rng
         self._step_s = -inf
+        self._founders: set[str] = set()  # that it has seen while there was no map
         self._stepped_from: object = None
         self._at_rest: object = None  # the last state that called for no change
 
@@ -33,7 +34,8 @@ class MapEditor:
     ) -> Change | None:
         """For a snapshot with every record. `findings` are by the name of the member asked."""
         current = snapshot.map
-        start = current.id if current else set(snapshot.records)
+        self._founders = set() if current else self._founders | snapshot.records.keys()
+        start = current.id if current else self._founders
         if start != self._stepped_from:
             # Before the first map, each new node may be followed by others that started with it.
             self._stepped_from, self._step_s = start, now + (ROUND_S if current else CALL_TIMEOUT_S)

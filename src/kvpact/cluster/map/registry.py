@@ -70,8 +70,12 @@ class Snapshot:
         return sorted(self.records)[:EDITORS]
 
     @property
+    def is_crowded(self) -> bool:
+        return self.live_count > SMALL_STORE
+
+    @property
     def is_large(self) -> bool:
-        return self.live_count > SMALL_STORE or is_large(self.map)
+        return self.is_crowded or is_large(self.map)
 
     @cached_property
     def running(self) -> dict[str, Volume]:

@@ -18,11 +18,14 @@ LOOKS_A_SECOND = 20  # of all nodes that are away, together
 
 
 class Role(Enum):
-    """Each with the time for which etcd keeps its record."""
+    REGULAR = "reads etcd in every round"
+    VISITOR = "reads it every few seconds, until it is polled"
+    AWAY = "keeps no record, and looks now and then whether regulars are lacking"
 
-    REGULAR = ALIVE_TTL_S  # reads etcd in every round
-    VISITOR = VISITOR_TTL_S  # reads it every few seconds, until it is polled
-    AWAY = 0  # looks now and then whether regulars are lacking
+
+def record_ttl_s(role: Role, snapshot: Snapshot) -> int:
+    """A crowd makes etcd slow. If that cost the editors their records, it would never disperse."""
+    return ALIVE_TTL_S if role is Role.REGULAR and not snapshot.is_crowded else VISITOR_TTL_S
 
 
 class Attendance:

@@ -289,7 +289,7 @@ class Member:
                 peers -= self._merged_from
                 needs_most = now > self._started_s + PATIENCE_S - CALL_TIMEOUT_S
                 count = MOST_PEERS_ASKED if needs_most else count
-            for address in self._rng.sample(sorted(peers), min(len(peers), count)):
+            for address in self._rng.sample(sorted(peers), min(len(peers), count)) if count else ():
                 self._asking.add(address)
                 self._errands.start(self._consult(address))
             yield CALL_TIMEOUT_S if self._is_caught_up else ROUND_S / 4
@@ -332,7 +332,7 @@ class Member:
     # Probes and polls.
 
     def _question(self, is_poll: bool) -> AskMap:
-        speaks_for_etcd = is_poll and self._loop.now < self._etcd_s + ALIVE_TTL_S
+        speaks_for_etcd = is_poll and self._loop.now < self._etcd_s + UNPOLLED_S
         editor = self._record.volume.address if speaks_for_etcd else ""
         return AskMap(self._map_id.pack(), editor, self.log.sum)
 

@@ -32,7 +32,7 @@ from kvpact.cluster.map.registry import (
 from kvpact.cluster.map.shares import renumbered
 from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import Volume, names
-from kvpact.cluster.node.attendance import Attendance, Role
+from kvpact.cluster.node.attendance import Attendance, Role, record_ttl_s
 from kvpact.cluster.node.member import Member, View
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
@@ -87,7 +87,7 @@ class Rounds:
         self._has_begun = self._has_run_in_it = self._is_probing = self._edits = False
         self._seen, self._is_saved = b"", True  # the map
         self._asked_s = -inf
-        self._lease, self._kept_s, self._registered_as = 0, -inf, Role.AWAY
+        self._lease, self._kept_s, self._ttl_s = 0, -inf, 0
         self._listed_s = -inf  # when it last wrote who is missing
         self._alert_until_s = -inf  # after a map another is likely, so it reads etcd more often
         self._crowd_gap_s = 0.0
@@ -139,7 +139,8 @@ class Rounds:
         role = self._attendance.choose(snapshot, volume.name, _needs_record(snapshot, before))
         own = snapshot.records.get(volume.name)
         own = own if own and own.process == before.record.process else None
-        is_registered = own is not None and role is self._registered_as
+        ttl_s = record_ttl_s(role, snapshot)
+        is_registered = own is not None and role is not Role.AWAY and ttl_s == self._ttl_s
         # Busy rounds may skip it, but never by more than LONGEST_ROUND_S (see `silences`).
         if is_registered and asked_s >= self._kept_s + ROUND_S:
             self._etcd.keep_alive(self._lease)
@@ -155,7 +156,7 @@ class Rounds:
             self._probe([])
             change = change or (_withdrawal(snapshot, volume) if own else None)
         elif not (own and is_registered):
-            change = change or self._register(snapshot, view.record)
+            change = change or self._register(snapshot, view.record, ttl_s)
         else:
             self.trouble = ""
             change = change or self._rewrite(snapshot, own, view) or self._edit(volume.name)
@@ -227,7 +228,7 @@ class Rounds:
         new = renumbered(latest, view.latest.version, self._rng)
         return publish(snapshot, new, "etcd had lost the latest map")
 
-    def _register(self, snapshot: Snapshot, record: Record) -> Change | None:
+    def _register(self, snapshot: Snapshot, record: Record, ttl_s: int) -> Change | None:
         """The keys of a process that has just died are replaced, once that is certain."""
         name, address = record.volume.name, record.volume.address
         rivals = [snapshot.records.get(name), snapshot.occupants.get(address)]
@@ -260,9 +261,8 @@ class Rounds:
             AT + address: json.encode(structs.replace(record, report=Report())),
         }
         stale = {key for o in others for key in (LIVE + o.volume.name, AT + o.volume.address)}
-        role = self._attendance.role
-        self._lease, self._kept_s = self._etcd.grant(role.value), self._host.now()
-        self._registered_as = role
+        self._lease, self._kept_s = self._etcd.grant(ttl_s), self._host.now()
+        self._ttl_s = ttl_s
         delete = (RESTARTING + name, *sorted(stale - put.keys()))
         return Change(snapshot.unchanged(*put), put, delete, lease=self._lease)
 
