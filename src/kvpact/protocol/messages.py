@@ -615,7 +615,6 @@ class AskOwed(Tagged, tag=60):
     address: str  # the asker's, like the next two
     process: Id
     map_version: int
-    gone: list[str] = []  # the nodes that it has long found silent
 
 
 class Hand(Tagged, tag=42):

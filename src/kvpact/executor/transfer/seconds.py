@@ -11,13 +11,14 @@ Both take a few *rounds*, which begin when a task has nothing else left to wait 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import TypeVar
 
 from kvpact.backends.task import COPY, Batch, Task
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.executor.transfer.routes import route
 from kvpact.keys.chains import owner
 from kvpact.keys.seconds import listed, one_a_rack, rack_of
 from kvpact.protocol import codes
@@ -42,7 +43,9 @@ class _Rounds:
 
 
 class Seconds:
-    def __init__(self, nodes: Nodes) -> None:
+    def __init__(self, nodes: Nodes, now: Callable[[], float] = float) -> None:
+        """`now` is the loop's time, which only tasks need."""
+        self._now, self._map = now, (0, 0.0)  # the latest version, and when a round first saw it
         self._nodes, self._backend, self._log = nodes, nodes.backend, nodes.revocations.log
         self._rounds: dict[Task, _Rounds] = {}
 
@@ -101,12 +104,20 @@ class Seconds:
             task.codes[at], asked, place = code, rounds.asked.get(at, ()), rounds.places[at]
             if place not in known:  # a later map may have given it an owner in the second's rack
                 both = self.to_read(place, False) + self.to_read(place, True)
-                known[place] = [] if task.stopped else both
+                known[place] = [] if task.stopped else both + self._new_route(task, place)
             if node := next((node for node in known[place] if node not in asked), None):
                 rounds.asked[at] = *asked, node
                 groups[node].append(at)
         assert task.step
         return [Batch(task, node, task.step, positions) for node, positions in _cut(groups)]
+
+    def _new_route(self, task: Task, place: int) -> list[str]:
+        """If the map may have changed since the task began, the second may be the owner by now."""
+        if not (maps := self._backend.maps):
+            return []
+        if self._map[0] != maps.version:
+            self._map = maps.version, self._now()
+        return list(route(self._backend, place)) if task.progress.taken_s <= self._map[1] else []
 
     def _copy(self, task: Task, rounds: _Rounds) -> list[Batch]:
         if rounds.left is None:

@@ -79,7 +79,10 @@ class Transfers:
         by_pool = sorted(ranks * (len(pools) // len(ranks)))
         self.nodes = Nodes(opener, by_pool, network, width, scheduler, log_copy, self, on_health)
         self.walks = Walks(self.nodes)
-        self.backend, self._seconds = self.nodes.backend, Seconds(self.nodes)
+        self.backend, self._seconds = (
+            self.nodes.backend,
+            Seconds(self.nodes, lambda: self._loop.now),
+        )
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told, ranks, size)
 

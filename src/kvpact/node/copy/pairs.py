@@ -13,8 +13,8 @@ Readers meanwhile ask them too.
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
-from math import inf
 from typing import NamedTuple
 
 from kvpact.keys.seconds import pair_of
@@ -75,8 +75,9 @@ class Pairs:
         self._routed_in: object = None  # the state in which that began
         self._scanned: object = None  # the same, once it has ended
         self._restarts = 0  # and returns, of its partners
-        self._processes: dict[str, bytes] = {}  # by address, like the next
-        self._silent_s: dict[str, float] = {}  # since when
+        self._processes: dict[str, bytes] = {}  # by address, like the next two
+        self._heard_s = defaultdict[str, float](partial(float, self._loop.now))  # or its own start
+        self._silent_s: dict[str, float] = {}  # since it was last heard
         self._gone = frozenset[str]()  # those of them that are long silent
         self._asking, self._owing, self._quits = set[str](), set[str](), set[str]()
         self._awaited = set(layout.sources(()))  # that owe it blocks, or have yet to say
@@ -107,7 +108,7 @@ class Pairs:
 
     def follow(self, layout: Layout, has_inherited: bool) -> None:
         self.layout = layout
-        for known in (self._silent_s, self._processes):
+        for known in (self._silent_s, self._heard_s, self._processes):
             for address in known.keys() - layout.nodes:
                 del known[address]
         self._owing.intersection_update(layout.nodes)
@@ -124,7 +125,6 @@ class Pairs:
     def owes(self, ask: AskOwed) -> bool:
         if ask.address in self.layout.nodes:
             self._heard(ask.address, ask.process)
-        self._silent_s.update(dict.fromkeys(self._silent_s.keys() & ask.gone, -inf))
         is_behind = self.layout.version < ask.map_version or self._scanned != self._state
         return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
 
@@ -226,9 +226,7 @@ class Pairs:
         answer = None
         if link.takes_parcels:
             answer = yield link.ask(
-                AskOwed(
-                    0, layout.own, self._copier.ends.process, layout.version, sorted(self._gone)
-                )
+                AskOwed(0, layout.own, self._copier.ends.process, layout.version)
             )
         self._asking.discard(address)
         if not isinstance(answer, Answer):
@@ -248,6 +246,7 @@ class Pairs:
         return link
 
     def _heard(self, address: str, process: bytes) -> None:
+        self._heard_s[address] = self._loop.now
         was_silent = self._silent_s.pop(address, None) is not None
         if self._processes.setdefault(address, process) != process or was_silent:
             self._processes[address], self._gone = process, self._gone - {address}
@@ -258,7 +257,7 @@ class Pairs:
     def _fell_silent(self, address: str) -> None:
         self._owing.discard(address)
         if address not in self._silent_s and address in self.layout.nodes:
-            self._silent_s[address] = self._loop.now
+            self._silent_s[address] = self._heard_s[address]
             self._restarts += 1  # so that its blocks count as short
 
     def _review(self) -> None:

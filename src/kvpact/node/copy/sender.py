@@ -122,7 +122,8 @@ class Sender:
             earlier, self._progress = self._progress, self._link.progress()
             if self._leaving and self._progress - earlier > UNIT_BYTES // 64:  # more than a ping
                 self._heard_s = self._loop.now - HEARTBEAT_S
-        if quiet_s > (NODE_SILENCE_S if self.is_urgent else LONGEST_WAIT_S):
+        patience_s = LONGEST_WAIT_S if self._link else LONGEST_WAIT_S / 2
+        if quiet_s > (NODE_SILENCE_S if self.is_urgent else patience_s):
             self.close()
 
     def close(self) -> None:

@@ -296,6 +296,9 @@ class Shelf:
     def _refusal(self, piece: Piece) -> int:
         if has_terms(piece) and self._level() < TERMS_LEVEL:
             return codes.UNSUPPORTED
+        clock_s = self._index.clock_s
+        if piece.keeping and piece.keeping.on_arrival(clock_s).expires_s <= clock_s:
+            return UNWANTED
         return UNWANTED if footprint(max(stored_sizes(piece))) > self.capacity_bytes else 0
 
     def _amend(self, blocks: list[bytes], stamps: Numbers, terms: Amendment | None) -> None:
