@@ -4,13 +4,18 @@ import ctypes
 import socket
 import struct
 import time
+from contextlib import closing
 
 import pytest
 from cluster import agreed, together_and_apart
 from proxy import Proxy
 
 from kvpact import Reason
-from kvpact.net.address import tune
+from kvpact.net.address import TCP_RTO_MIN_US, listen, numeric_address, tune
+from kvpact.net.loop import Loop
+from kvpact.net.pump import Pump
+from kvpact.net.tcp import TcpNetwork
+from kvpact.protocol.messages import PURPOSE
 from kvpact.timing import NODE_SILENCE_S, PEERS_WORD_S, VERDICT_S
 
 SO_ATTACH_FILTER, RETURN = 26, 6
@@ -78,3 +83,23 @@ def test_a_lost_request_is_sent_again_at_equal_gaps():
         time.sleep(NODE_SILENCE_S)
         _, _, tries, _, doublings = near.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 5)
         assert tries and not doublings
+
+
+def test_both_ends_of_a_link_to_a_node_have_four_tries_before_it_counts_as_silent():
+    with listen("127.0.0.1:0", b"") as listener, closing(Loop()) as loop:
+        try:
+            listener.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US)
+        except OSError:
+            pytest.skip("needs Linux 6.15")
+        network, ends = TcpNetwork(loop, pump := Pump(loop, 1), b""), {}
+        network.accept(listener, PURPOSE, bytes, ends.__setitem__)
+        address = numeric_address(listener.getsockname())
+        network.dial(address, PURPOSE, b"", ends.__setitem__, pytest.fail)
+        while len(ends) < 2:
+            loop.flush()
+            loop.run_once(0.1)
+        for end in ends:
+            first_gap_s = end.sock.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US) / 1e6
+            assert (1 + 2 + 4 + 8) * first_gap_s < NODE_SILENCE_S
+            end.sock.close()
+        pump.close()

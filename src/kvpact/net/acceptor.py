@@ -11,12 +11,13 @@ from msgspec import msgpack
 
 from kvpact.linux import descriptor_limit
 from kvpact.net import proofs
-from kvpact.net.address import BACKLOG, is_local, numeric_address, split_address
+from kvpact.net.address import BACKLOG, is_local, numeric_address, resend_sooner, split_address
 from kvpact.net.connection import Connection
 from kvpact.net.endpoint import Endpoint
 from kvpact.net.links import Admit, Opened, ProtocolError, Refusal
 from kvpact.net.proofs import Challenge, Hello, Proof
 from kvpact.net.same_user import refuse_other_users
+from kvpact.protocol import messages as store_messages
 from kvpact.protocol.version import PROTOCOL_VERSION
 from kvpact.timing import OVERDUE_S, SWEEP_S
 
@@ -52,6 +53,8 @@ class Acceptor:
         self._sweep_due = False
         self._max_unproven = min(MAX_UNPROVEN, descriptor_limit() // 4)
         self._complained_s: dict[str, float] = {}
+        if purpose == store_messages.PURPOSE:
+            resend_sooner(listener)
         network.loop.watch(listener.fileno(), EPOLLIN, self._accept)
 
     def complain(self, cause: str) -> None:

@@ -9,6 +9,8 @@ from contextlib import suppress
 from typing import Any
 
 TCP_THIN_LINEAR_TIMEOUTS = 16  # equal gaps, while only a few packets are under way
+TCP_RTO_MIN_US = 45  # from Linux 6.15 on
+RESEND_US = 50_000  # longer than Linux delays an acknowledgement on a short path
 BACKLOG = 4096
 
 _NAME = re.compile(r"(\w[\w-]{0,62}\.)*\w[\w-]{0,62}\.?")
@@ -109,6 +111,13 @@ def tune(sock: socket.socket) -> None:
         with suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
             break
+
+
+def resend_sooner(sock: socket.socket) -> None:
+    """For a link to a store node, or its listener. TCP first repeats a lost packet after 0.2 s, and
+    so has only two tries before the node counts as silent. This gives it four."""
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, RESEND_US)
 
 
 def listen(address: str, secret: bytes) -> socket.socket:

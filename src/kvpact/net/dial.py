@@ -11,7 +11,7 @@ from select import EPOLLOUT
 from msgspec import msgpack
 
 from kvpact.net import proofs
-from kvpact.net.address import numeric_address, split_address, tune
+from kvpact.net.address import numeric_address, resend_sooner, split_address, tune
 from kvpact.net.connection import Connection
 from kvpact.net.endpoint import Endpoint
 from kvpact.net.links import OWN_SHORTAGE, Opened, Refusal
@@ -85,7 +85,7 @@ class Dial:
         while self._untried:
             family, target = self._untried.pop()
             try:
-                sock = _start_connecting(family, target, self._port)
+                sock = _start_connecting(family, target, self._port, self._hello.purpose)
             except OSError as error:
                 lacks_ipv6 = (family, error.errno) == (socket.AF_INET6, errno.EADDRNOTAVAIL)
                 is_own = error.errno in _SHORTAGES and not lacks_ipv6
@@ -167,10 +167,12 @@ class Dial:
 
 
 def _start_connecting(
-    family: socket.AddressFamily, target: tuple[object, ...], port: int
+    family: socket.AddressFamily, target: tuple[object, ...], port: int, purpose: str
 ) -> socket.socket:
     sock = socket.socket(family)
     tune(sock)
+    if purpose == store_messages.PURPOSE:
+        resend_sooner(sock)
     code = sock.connect_ex((target[0], port, *target[2:]))
     if code not in (0, errno.EINPROGRESS):
         sock.close()
