@@ -58,8 +58,9 @@ def _serve(executor: Executor, kind: str) -> int:
     return moved
 
 
-def _last_failure_s(executor: Executor, name: str) -> float:
-    """When the last new chain came that was not stored whole, counted from now."""
+def _store_new_chains(executor: Executor, name: str) -> tuple[float, float]:
+    """Returns when the last came that was not stored whole, and the longest that any took."""
+    slowest_s = 0.0
     began_s, numbers, failed_s, due_s = time.monotonic(), count(), 0.0, 0.0
     came_s: dict[int, float] = {}  # by the id of the chain's open call
     ids = count(time.monotonic_ns())
@@ -78,16 +79,17 @@ def _last_failure_s(executor: Executor, name: str) -> float:
             if not executor.match(op_id, _chain((name, next(numbers)))).accepted:
                 failed_s = came_s.pop(op_id)
         for done in executor.poll():
+            slowest_s = max(slowest_s, time.monotonic() - began_s - came_s[done.op_id])
             failed_s = max(failed_s, go_on(done, came_s.pop(done.op_id)))
         time.sleep(0.001)
-    return failed_s
+    return failed_s, slowest_s
 
 
-def _lose(executor: Executor, rack: list[Node], action: str) -> tuple[float, float]:
+def _lose(executor: Executor, rack: list[Node], action: str) -> tuple[float, ...]:
     for node in rack:
         getattr(node, action)()
-    failed_s = _last_failure_s(executor, action + rack[0].address)
-    return _serve(executor, "reload") / (CHAINS * BLOCKS), failed_s
+    times_s = _store_new_chains(executor, action + rack[0].address)
+    return _serve(executor, "reload") / (CHAINS * BLOCKS), *times_s
 
 
 def _losses(racks: int, etcd: bool, named: bool) -> dict:
@@ -101,9 +103,10 @@ def _losses(racks: int, etcd: bool, named: bool) -> dict:
                 node.resume()
             while action == "pause" and sum(executor.stats().nodes.values()) < NODES:
                 time.sleep(0.1)
-    kept, failed_s = zip(*results, strict=True)
-    print(json.dumps([racks, etcd, named, kept, failed_s]), file=sys.stderr, flush=True)
-    figures = {"kept": statistics.mean(kept), "kept_worst": min(kept), "whole_s": max(failed_s)}
+    kept, failed_s, slowest_s = zip(*results, strict=True)
+    print(json.dumps([racks, etcd, named, kept, failed_s, slowest_s]), file=sys.stderr, flush=True)
+    figures = {"kept": statistics.mean(kept), "kept_worst": min(kept)}
+    figures |= {"last_failure_s": max(failed_s), "slowest_s": max(slowest_s)}
     return {name: round(value, 3) for name, value in figures.items()}
 
 

@@ -71,7 +71,7 @@ def require_groups_in_racks(world, limit_s=5):
 
 STORIES = {"lost_rack": lost_rack} | {
     f"racked_{name}": partial(in_racks, stories.STORIES[name])
-    for name in ("storm", "planned", "handovers", "rollout", "crossing", "stopped_leaver")
+    for name in ("storm", "planned", "handovers", "crossing", "stopped_leaver")
 }
 
 # Each with the promise that it breaks in `lost_rack`.

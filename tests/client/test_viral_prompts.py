@@ -13,7 +13,7 @@ from cluster import eventually, together
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.spares import Spares
 from kvpact.executor.matching.walk import Walk
-from kvpact.keys.chains import PLACES, WIDTH, owner
+from kvpact.keys.chains import PLACES, WIDTH, homes, owner
 from kvpact.keys.forms import place_of
 from kvpact.timing import TICK_S
 
@@ -90,19 +90,26 @@ def test_a_silent_spare_delays_a_walk_by_a_few_ticks():
     assert results[0].plan.hits == len(chain)
 
 
-@pytest.mark.xfail(strict=True, reason="K445: no executor watches a run that it has never met")
-def test_a_chain_is_found_whose_writer_stored_a_viral_prompts_end_again_in_a_new_run():
+K445 = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="K445: it stores the end in a run that nobody watches",
+)
+
+
+@pytest.mark.parametrize("knows_only_its_start", [False, pytest.param(True, marks=K445)])
+def test_a_chain_is_found_whose_writer_stored_a_viral_prompts_end_again(knows_only_its_start):
     nodes = Nodes(48)
-    prompt = nodes.names(10)
-    heat_up(nodes, prompt, 600)
+    heat_up(nodes, prompt := nodes.names(20), 600)
     warm, nodes.prompts = nodes.prompts, [Prompts()]
-    for _ in range(3):
+    for _ in range(12):
         nodes.serve(prompt[:5] + nodes.names(1))
-    for place in {nodes.match(prompt[:5] + nodes.names(1)).places[0] for _ in range(4)}:
+    for place in homes(prompt[0], nodes.owners):
         ids = [block_id(name, place) for name in prompt[5:]]
         nodes.indexes[nodes.node(place)].published.drop(ids, array("Q", [0] * len(ids)))
+    nodes.prompts = nodes.prompts if knows_only_its_start else [Prompts()]
     if nodes.serve(chain := prompt + nodes.names(5)).hits != 5:
-        pytest.skip("the homes have not lost the prompt's end")
+        raise RuntimeError("the homes have not lost the prompt's end")
     nodes.prompts = warm
     assert nodes.match(chain).hits == len(chain)
 
