@@ -10,6 +10,6 @@ same path as the block. A signed mark that says "this store has no old blocks" c
 would be written by any rank that is shown a made-up old store. So the knowledge must come from the operator.
 
 **What closes it.** Any one of `valkeys://` (for the path, not the server), `KVPACT_VALKEY_TAGS=required`, and encryption. A release that no
-longer reads 0.9's blocks can make `required` the default.
+longer reads 0.9's blocks can make `required` the default. Until then, an executor that copies a hot block gives the copy a tag, even if the original had none.
 
 **Test.** `tests/known_bugs/test_valkey.py`, expected to fail.
