@@ -50,6 +50,14 @@ def test_a_flood_leaves_the_others_their_hits(kind):
     assert in_model(both, 1500)["hits"] >= 0.95 * alone["hits"]
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="K470: promise 2 gives a flood's new blocks 8% of a node")
+def test_a_flood_leaves_the_others_their_hits_in_a_store_that_is_far_too_small():
+    others = chats(0, 5000, requests_per_s=60, seconds=30, think_s=2)
+    both = sorted(others + flood("unread", others, 3, think_s=2))
+    assert in_model(both, 1500)["hits"] >= 0.95 * in_model(others, 1500)["hits"]
+
+
 class Node:
     def __init__(self, blocks):
         self.index, self._tags = Index(blocks * BLOCK_BYTES), count()
@@ -110,6 +118,25 @@ def test_a_floods_jobs_wait_for_the_others_and_add_nothing_to_their_wait():
     assert turns.wait_for_s(b"quiet") == pytest.approx(turns.wait_for_s(b"flooder") / 4)
     assert drain() == [b"quiet"] * 8 + [b"flooder"] * 24
     assert turns.wait_for_s(b"quiet") == 0
+
+
+def test_a_flood_of_offloads_has_only_its_own_reloads_shed():
+    outbound, numbers = Turns(8, leads=(inbound := Turns(2))), count()
+
+    def job(tenant):
+        return Job(next(numbers).to_bytes(16), 1 << 20, 60, tenant=tenant)
+
+    def add(turns, tenant):
+        assert turns.add(transfer := Transfer(1, 1 << 20, 1, None, None), job(tenant), 0)
+        return transfer
+
+    offloads = [add(inbound, b"flooder" if number % 4 else b"quiet") for number in range(64)]
+    for transfer in offloads[:32]:  # which came before the flood was known
+        inbound.remove(transfer, 0)
+    for _ in range(4):
+        add(outbound, b"quiet")
+    inbound._demand.overloaded = True
+    assert [outbound.sheds(job(tenant)) for tenant in (b"quiet", b"flooder")] == [False, True]
 
 
 def test_an_overloaded_replica_turns_a_floods_requests_away_first():

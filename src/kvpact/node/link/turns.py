@@ -411,6 +411,8 @@ class Turns:
         path, turns = self.path, len(self._flying)
         if path.should_drain(now):
             return False
+        if job.yields and turns and self._flying_bytes >= path.job_bytes:
+            return False  # so that another tenant's job finds room at once
         if self._flying_bytes < path.window_bytes or turns != 1:
             return self._flying_bytes < path.window_bytes
         if not job.cuts:  # its turn shows whether the link is slow, or only the ranks so far

@@ -1,8 +1,8 @@
 """Which jobs on a link wait for all others. Pure: no I/O and no clock.
 
 They are those of a tenant that floods the link, once it has had what it is owed (see
-`health/floods.py`). Such a job *yields*: it gets only the turns that no other job wants. So it adds
-nothing to their waits, and under overload it is the one that is shed.
+`health/floods.py`). Such a job *yields*: it gets only the turns that no other job wants, and half
+of the window. So it adds little to their waits, and under overload it is the one that is shed.
 """
 
 from kvpact.health.floods import Floods
