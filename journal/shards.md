@@ -17,7 +17,8 @@ The pieces' bounds are rounded down, so an inner size need not be a multiple of 
 weights and experts in ways that no test here can run, so those are refused.
 
 On pythia-70m in float32, a reload from the other size moved the five likeliest log-probabilities by 0.0007 and 0.0034. Computing the prompt at the other size moved them by 0.0012 and 0.0035.
-With the heads reversed on purpose it was 1.14.
+With the heads reversed on purpose it was 1.14. Small random models were within 0.000002 in both directions: Gemma 3 with sliding windows and two key-value heads on four ranks
+and one, and Llama in two pipeline stages of two ranks and of one.
 
 ## Why it is a setting
 

@@ -31,7 +31,7 @@ A plain match took 1.9 to 3.5 ms in every row. I had guessed that the budget wou
 
 There are two places to lose them. A finished request's blocks are free in vLLM, so a full prefill server reused them before they were sent. Such a request now holds its blocks until
 then. In the store, retention cannot be released, since two requests may retain one block. A time that covers the longest queue would use up the room for retention.
-So it is 15 s, and a server renews it while the request waits there. In the runs above nearly half of the blocks found no room for retention on two nodes of 512 MiB, and were read in time all the same.
+So it is 15 s, and a server renews it while the request waits there.
 
 ## What the proxies send
 

@@ -26,6 +26,7 @@ def fleet(tmp_path_factory):
         for _ in range(2):
             cluster.node("512MiB")
         settings = {"store": cluster.store, "generation": "first", "pool_size": "16MiB"}
+        settings |= {"prefill_wait_s": 100, "prefill_retain_s": 60}  # a step takes seconds on CPUs
         transfer = transfer_config(settings | {"share_across": ["tensor_parallel_size"]})
         two = Server(cluster, MODEL, transfer, folder / "two.log", "-tp", "2")
         one = Server(cluster, MODEL, transfer, folder / "one.log", "--max-model-len", "512")
@@ -72,6 +73,7 @@ def test_every_one_of_100_prefills_reaches_the_decoder_through_a_flooded_store(f
     with flooded(fleet.cluster), ThreadPoolExecutor(16) as clients:
         blocks = sum(clients.map(as_a_proxy, range(100)))
     assert counts() == [reloaded + blocks, hit + 100, missed]
+    assert counted(fleet.two, "blocks", "not_retained") == 0
 
 
 def test_a_proxy_may_call_both_servers_at_once(fleet):
