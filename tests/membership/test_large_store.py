@@ -1,19 +1,27 @@
 """A store of real nodes that is too large for all to keep a record in etcd."""
 
+import os
+import sys
+
 import pytest
 from cluster import eventually
 from membership.blocks import real, stop, store_all
 
-from kvpact.cluster.map.registry import SMALL_STORE
+from benchmarks.upgrade.rig import OLD
+from kvpact.cluster.map.registry import EDITORS, SMALL_STORE
 from kvpact.cluster.node.attendance import FEWEST_REGULARS
+
+
+def add_nodes(store, count, folder):
+    flags = "--join", store.url, "--threads", 1, "--data-dir"
+    return [store.cluster.add_node("4MiB", *flags, folder / str(n)) for n in range(count)]
 
 
 @real
 @pytest.mark.cores(3)
 def test_the_operators_commands_work_on_nodes_that_are_only_polled(store, tmp_path):
     count, admin = SMALL_STORE + 4, store.admin
-    flags = "--join", store.url, "--threads", 1, "--data-dir"
-    nodes = [store.cluster.add_node("4MiB", *flags, tmp_path / str(n)) for n in range(count)]
+    nodes = add_nodes(store, count, tmp_path)
     for node in nodes:
         node.launch()
     admin.wait_even(count, 120)
@@ -34,3 +42,37 @@ def test_the_operators_commands_work_on_nodes_that_are_only_polled(store, tmp_pa
     restarted.start(), dead.start()
     admin.wait_even(count - 1, 60)
     assert blocks.is_whole(replica) and eventually(lambda: not admin.snapshot().restarting)
+
+
+@real
+@pytest.mark.cores(3)
+@pytest.mark.skipif(not os.path.exists(OLD), reason="run scripts/install-previous first")
+def test_nodes_of_the_previous_release_can_be_its_editors_and_its_members(store, tmp_path):
+    def restart(node, python):
+        stop(node)
+        node.command[0] = str(python)
+        node.start()
+
+    def records():
+        return len(admin.snapshot().records)
+
+    count, admin = SMALL_STORE + 2, store.admin
+    founder, *others = nodes = add_nodes(store, count, tmp_path)
+    founder.command[0] = str(OLD)  # so that every node can go back
+    founder.start()
+    admin.wait_even(1, 30)
+    for node in others:
+        node.launch()
+    admin.wait_even(count, 120)
+    blocks, owners = store_all(replica := store.replica()), store.owners()
+    by_address = {node.address: node for node in nodes}
+    first = sorted(store.map.members, key=lambda member: member.name)[:EDITORS]
+    for node in (editors := [by_address[member.address] for member in first]):
+        restart(node, OLD)
+    eventually(lambda: records() == count, 60)
+    assert blocks.is_whole(replica)
+    for node in editors:
+        restart(node, sys.executable)
+    restart(founder, sys.executable)
+    eventually(lambda: records() <= 2 * FEWEST_REGULARS, 60)
+    assert store.owners() == owners and not store.map.absent and blocks.is_whole(replica)

@@ -14,7 +14,14 @@ from kvpact.protocol.revocations import retirement
 from simulation.membership import World, simulate
 from simulation.membership.bugs import BUGS, planted
 from simulation.membership.node import STORE_ID
-from simulation.membership.stories import FAILOVER_S, RECOVERY_S, STORIES, form, require_writes
+from simulation.membership.stories import (
+    FAILOVER_S,
+    RECOVERY_S,
+    STORIES,
+    form,
+    heal,
+    require_writes,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -126,3 +133,24 @@ def test_a_large_store_at_rest_leaves_etcd_alone_and_still_shares_its_log(monkey
         assert EtcdLog(world.direct()).append([in_etcd])
         world.wait(2 * (UNPOLLED_S + VISIT_S) + 2)
         assert not any(node.member.log.lacks([in_etcd, on_a_node]) for node in nodes)
+
+
+def test_chains_are_found_though_the_maps_that_they_were_placed_by_are_lost():
+    """K460: the store had only two nodes then, so some chains lie at homes that few walks ask."""
+    with World(0) as world:
+        nodes, backup = form(world, 12, durable=True, replicas=1), world.etcd.backup()
+        (replica,) = world.replicas
+        world.disturb()
+        for node in nodes[2:]:
+            node.kill()
+        require_writes(world, FAILOVER_S)
+        nodes[0].pause(8)  # so that writers turn to second homes
+        for _ in range(60):
+            world.finish(replica, world.traffic.write(replica, "chain"))
+        for node in nodes[:2]:
+            node.kill()
+        world.restore(backup, 0)
+        for node in nodes[2:]:
+            world.start(node)
+        world.until(lambda: world.map.version > 1, FAILOVER_S, "recovery", "no map is put back")
+        heal(world)

@@ -226,6 +226,9 @@ class Rounds:
         if latest is None:
             return None
         new = renumbered(latest, view.latest.version, self._rng)
+        if view.latest.follows(latest.id):
+            # Some maps are lost, in which any range may have moved. Walks must allow for that.
+            new = structs.replace(new, since=(new.version,) * len(new.since))
         return publish(snapshot, new, "etcd had lost the latest map")
 
     def _register(self, snapshot: Snapshot, record: Record, ttl_s: int) -> Change | None:
