@@ -176,7 +176,7 @@ BUGS = {
     ),
     "match asks no second": (
         partial(edit, Walks, "_ask_a_second", "if not left", "if True"),
-        "hidden", "copies_on_a_list",
+        "hidden", "copies_in_etcd",
     ),
     "owner does not say that it refills": (
         partial(edit, Pairs, "_review", "unasked | self._owing", "set()"),

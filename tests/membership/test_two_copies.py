@@ -5,8 +5,9 @@ from cluster import eventually
 from membership.blocks import new_keys, real
 
 from kvpact import Reason, Verdict
+from kvpact.cli import main
 
-COUNT = 70
+COUNT, BLOCK_BYTES = 70, 32 << 10
 
 
 class Racks:
@@ -24,8 +25,9 @@ class Racks:
             self.store.admin.wait_even(len(self.nodes), 30)
         return self
 
-    def replica(self):
-        return self.store.replica(**{"store": self.store.cluster.store} if self.is_listed else {})
+    def replica(self, **options):
+        listed = {"store": self.store.cluster.store} if self.is_listed else {}
+        return self.store.replica(**listed, **options)
 
     def kill(self, rack):
         for node in (killed := [node for node, own in self.nodes.items() if own == rack]):
@@ -129,3 +131,27 @@ def test_a_join_and_a_drain_leave_two_copies_of_each(store):
     assert sum(node.stats().blocks for node in racks.nodes) == written.copies
     racks.kill("b")
     written.require_all(replica)
+
+
+@real
+def test_a_later_retention_and_expiry_hold_for_both_copies(store):
+    racks = Racks(store, is_listed=True).start("ab")
+    written = Written(replica := racks.replica(slice_bytes=BLOCK_BYTES // 2))
+    plain, placed = written.keys[:2]
+    assert all(replica.run("match", written.hashes, retain_s=600).retained)
+    assert all(replica.run("offload", plain, range(COUNT), if_absent=True, expire_s=1).ok)
+    eventually(lambda: all(n.stats().retained_bytes >= COUNT * BLOCK_BYTES for n in racks.nodes))
+    eventually(lambda: not any(replica.run("lookup", plain).ok))
+    racks.kill("a")
+    assert all(replica.run("lookup", placed).ok) and not any(replica.run("lookup", plain).ok)
+
+
+@real
+def test_status_counts_the_blocks_that_are_short_of_a_copy(store, capsys):
+    racks = Racks(store, is_listed=True).start("ab")
+    written = Written(racks.replica())
+    eventually(lambda: racks.hold(written.copies))
+    racks.kill("a")
+    eventually(lambda: next(iter(racks.nodes)).stats().short_blocks == 2 * COUNT)
+    main(["status", "--store", store.cluster.store])
+    assert f"{2 * COUNT} blocks are short of their second copy" in capsys.readouterr().out

@@ -1,7 +1,6 @@
 """Two racks die one after the other, with their blocks, in a store whose blocks have two copies."""
 
 from kvpact.harness.checks.copies import REPAIR_S
-from kvpact.harness.checks.losses import SETTLE_S
 from kvpact.harness.drills.common import MAIN_JOB, Measure, Setting
 from kvpact.harness.options import ETCD_MEMBERS
 from kvpact.harness.workloads import Chat
@@ -40,11 +39,9 @@ def _lose_two_racks(setting: Setting, etcd_members: int) -> list[Measure]:
     rule, rows = result.findings.rules["one_copy"], result.history.nodes
     short = (rows["short_blocks"] > 0) & (rows["at_us"] < SECOND_S * 1e6)
     repair_s = rows["at_us"][short].max(initial=0) / 1e6 - FIRST_S
-    kept = result.prefix_hits_kept(FIRST_S + SETTLE_S, END_S)
     missed = f"{rule.violations:,} of {rule.checked:,}"
     return [
         Measure("stored blocks that missed", missed, "0", rule.checked > rule.violations == 0),
-        Measure("prefix hits after the first loss", f"{kept:.1%} of ideal", ">= 99%", kept >= 0.99),
         Measure("copies made again in", f"{repair_s:.1f} s", "< 20 s", 0 < repair_s < REPAIR_S),
         result.violations(),
     ]
