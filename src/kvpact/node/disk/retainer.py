@@ -32,7 +32,7 @@ class Retainer:
 
     def add(self, segment: Segment) -> None:
         if not segment.on_disk:
-            self._writer.offer_retained(segment)
+            self._offer(segment)
         self._look_later(segment, 0.0 if segment.on_disk else FIRST_GAP_S)
 
     def turn(self, now: float) -> bool:
@@ -48,6 +48,12 @@ class Retainer:
                     self._look_later(segment, min(max(GAP_GROWTH * gap_s, FIRST_GAP_S), RECOVERY_S))
         return blocks >= TURN_BLOCKS
 
+    def _offer(self, segment: Segment) -> None:
+        """Only a block that a drive can retain is worth exceeding the budget for."""
+        origin = segment.origin
+        if any(bay.index.room_for(origin.tenant, origin.size) for bay in self._bays):
+            self._writer.offer_retained(segment)
+
     def _look_later(self, segment: Segment, gap_s: float) -> None:
         writes = segment.packed_ids, segment.stamps
         heappush(self._due, (self._now + gap_s, next(self._serials), gap_s, *writes))
@@ -57,7 +63,7 @@ class Retainer:
         spots = [spot for _, spot in found]
         if len(spots) < segment.count:
             if is_overdue or segment.on_disk:
-                self._writer.offer_retained(segment)
+                self._offer(segment)
             return False
         keeping = segment.keeping
         is_kept = all(bay.amend(region, entry, keeping) for bay, region, entry in spots)
