@@ -63,7 +63,7 @@ def test_a_block_is_owed_until_it_expires_and_is_not_served_afterwards(story, re
 
 
 @pytest.mark.slow
-@pytest.mark.cores(2)
+@pytest.mark.cores(3)
 def test_the_bench_asks_for_both(capsys):
     load = "--replicas 1 --ranks 2 --store-nodes 2 --slice-bytes 4096 --capacity 8MiB --seconds 5"
     terms = "--retain-s 2 --retain-share 0.2 --expire-s 3"

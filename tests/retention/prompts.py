@@ -23,8 +23,8 @@ def run(replica, kind, *arguments, **options):
 
 
 class Prompt:
-    def __init__(self, replica, blocks=4, **terms):
-        number = next(_numbers)
+    def __init__(self, replica, blocks=4, number=None, **terms):
+        number = next(_numbers) if number is None else number
         self.replica, self.hashes = replica, [b"%d %d" % (number, at) for at in range(blocks)]
         self.tenant = terms.pop("tenant", None)
         self.keys = self.match().keys

@@ -6,6 +6,7 @@ from retention.prompts import Prompt, replica_of, run, share
 from kvpact import Verdict
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+WITH_TWO_HOMES = -1  # on two servers, half of all prompts have only one, and so get no copy
 
 
 def test_the_earlier_expiry_holds_and_nothing_is_retained(cluster, start):
@@ -25,7 +26,7 @@ def test_the_earlier_expiry_holds_and_nothing_is_retained(cluster, start):
 
 def test_a_later_offload_ends_the_copies_of_a_shared_prompt_too(cluster, start):
     replica = replica_of(cluster, store=start(2).url)
-    copies = share(prompt := Prompt(replica))
+    copies = share(prompt := Prompt(replica, number=WITH_TWO_HOMES))
     assert set(prompt.offload(expire_s=300).verdicts) == {Verdict.HIT}
     assert all(all(run(replica, "lookup", keys).ok) for keys in copies)
     assert set(prompt.offload(expire_s=1).verdicts) == {Verdict.HIT}
@@ -35,7 +36,7 @@ def test_a_later_offload_ends_the_copies_of_a_shared_prompt_too(cluster, start):
 
 def test_a_shared_prompt_that_expires_leaves_no_copy(cluster, start):
     replica = replica_of(cluster, store=(store := start(2)).url)
-    prompt, chats = Prompt(replica, expire_s=3), 0
+    prompt, chats = Prompt(replica, number=WITH_TWO_HOMES, expire_s=3), 0
     while run(replica, "match", [*prompt.hashes, b"%d" % chats]).leading_hits:
         chats += 1
         assert chats < 100
