@@ -42,6 +42,14 @@ def test_who_floods_and_what_it_is_owed(shares, flooding, owed):
     assert owed is None or floods.owed_share == pytest.approx(owed)
 
 
+def test_a_lull_does_not_end_a_flood():
+    floods = Floods(2)
+    for share, is_owed in ((0.6, True), (0.75, False), (0.6, False), (0.5, True)):
+        for _ in range(50):
+            floods.count(b"a", share), floods.count(b"b", 1 - share)
+        assert (floods.owed_share > 0) == is_owed
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("kind", FLOODS)
 def test_a_flood_leaves_the_others_their_hits(kind):
@@ -127,7 +135,8 @@ def test_a_flood_of_offloads_has_only_its_own_reloads_shed():
         return Job(next(numbers).to_bytes(16), 1 << 20, 60, tenant=tenant)
 
     def add(turns, tenant):
-        assert turns.add(transfer := Transfer(1, 1 << 20, 1, None, None), job(tenant), 0)
+        transfer = Transfer(1, 1 << 20, 1, None, None)
+        assert turns.add(transfer, job(tenant), 0)
         return transfer
 
     offloads = [add(inbound, b"flooder" if number % 4 else b"quiet") for number in range(64)]

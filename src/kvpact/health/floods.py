@@ -2,12 +2,12 @@
 and no clock.
 
 A tenant *floods* if it has over a quarter of the recent traffic, and clearly more than the next
-busiest. It may then use what the others have no need of, but is *owed* only a part:
+busiest or than all others together. It may then use what they have no need of, but is *owed* only a
+part:
 
 | The others have | It is owed                                                              |
 |-----------------|-------------------------------------------------------------------------|
-| 40% or more     | what it would get if it were no busier than the busiest of them         |
-| 30% to 40%      | less and less of that                                                   |
+| 30% or more     | what it would get if it were no busier than the busiest of them         |
 | 5% to 30%       | nothing                                                                 |
 | under 5%        | half, or a tenant that has left would keep the only remaining one out   |
 
@@ -18,11 +18,12 @@ the trials.
 from heapq import nlargest
 from operator import itemgetter
 
-# Each pair is for a tenant that does not flood yet, and for one that does.
+# The first of each pair begins a state, and the second keeps it. One node sees too few requests for
+# steady shares, and the others would lose their blocks in every lull.
 LEAST_SHARES = 0.25, 0.2
 LEAST_LEADS = 2.5, 2.0  # over the next busiest
 MOST_FLOODING = 4  # which those shares allow
-FULLY_OWED_BELOW, NOTHING_OWED_ABOVE = 0.6, 0.7  # the busiest one's share of the traffic
+SURE_SHARES = 0.7, 0.55  # with more a tenant floods whatever its lead, and is owed nothing
 QUIET_SHARE = 0.05
 DECAY = 7 / 8  # at each review
 FORGOTTEN_SHARE = 1 / 1024  # a tenant with less counts only in the total
@@ -36,6 +37,7 @@ class Floods:
         self.flooding_share = 0.0  # of the traffic, that they have together
         self.owed_share = 0.0  # to each of them
         self.is_contested = False  # some flood, and the others are not quiet
+        self._sure = b""  # the tenant that has such a share
         self._period = self._steps_left = period
         self._amounts: dict[bytes, float] = {}
         self._total = 0.0
@@ -61,20 +63,20 @@ class Floods:
     def _review(self) -> None:
         busiest = [t for t, _ in nlargest(MOST_FLOODING + 1, self._amounts.items(), itemgetter(1))]
         shares, count = [*map(self.share_of, busiest), 0.0], 0
+        self._sure = busiest[0] if shares[0] > SURE_SHARES[busiest[0] == self._sure] else b""
         for at, tenant in enumerate(busiest):
             floods = tenant in self.flooding
             if not tenant or shares[at] <= LEAST_SHARES[floods]:
                 break
-            if shares[at] > LEAST_LEADS[floods] * shares[at + 1]:
+            if self._sure or shares[at] > LEAST_LEADS[floods] * shares[at + 1]:
                 count = at + 1
-                if sum(shares[:count]) > FULLY_OWED_BELOW:
+                if sum(shares[:count]) > min(SURE_SHARES):
                     break
         self.flooding, own = set(busiest[:count]), sum(shares[:count])
         self.flooding_share = own
         self.is_contested = count > 0 and 1 - own >= QUIET_SHARE
         if self.is_contested:
             level = shares[count] / (1 - own + count * shares[count])
-            part = (NOTHING_OWED_ABOVE - shares[0]) / (NOTHING_OWED_ABOVE - FULLY_OWED_BELOW)
-            self.owed_share = level * min(max(part, 0), 1)
+            self.owed_share = 0 if self._sure else level
         else:
             self.owed_share = 0.5 / max(count, 1)

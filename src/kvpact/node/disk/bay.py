@@ -216,7 +216,9 @@ class Bay:
         )
         if self._device and self._saved < len(self._records):
             self._save_log(self._device)
-        if self.wiped < len(self._revoked.erasing) and self.takes_blocks and not self.is_writing:
+        # The log comes first, or a reboot could list blocks that have been zeroed.
+        is_due = self.wiped < len(self._revoked.erasing) and not self.lacks_records
+        if is_due and self.takes_blocks and not self.is_writing:
             if self._has_just_wiped:
                 self._has_just_wiped = False
                 return True
