@@ -16,6 +16,8 @@ it is 100 and 100. On idle servers with a large pool the old code won the race n
 Two parts took an operation's age for trouble. The leader counted waiting matches as a queue, and on a busy core began to refuse requests. The agreement took one for an
 operation that a slow link held up, and ended the epoch. Each has a test in `tests/simulated/test_waits.py` that fails without its fix.
 
+At first the last walk was an ordinary one. In 4 of 160 simulated runs it made the match up to 0.6 s late. It now gets 0.1 s, and then the better of the last two walks counts.
+
 `python -m benchmarks.waiting`, on four cores of a busy machine. Each cell has the executor's share of a core, and the median time from `stored` to the end of one more
 match that has waited for 0.2 to 0.3 s. The others wait for chains that never come.
 

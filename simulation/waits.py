@@ -9,6 +9,7 @@ from simulation.world import Setup, running
 
 WAIT_S, DEADLINE_S, LONG_WAIT_S = 1.5, 0.7, 40.0
 PROMPT_S = LONGEST_GAP_S + 0.025  # from the last block's `stored` to the waiting match's end
+LATEST_S = 0.15  # after its time, even if a verdict that it has seen coming is held up
 NODE_FAULTS = ("pause_node", "restart_node", "reboot_node", "cut_from_node")
 
 
@@ -85,10 +86,14 @@ def _judge(world, match, whole_s):
     if done.end.placed and not match.ok:
         require(ended_s >= over_s - 1e-6, f"gives up {over_s - ended_s:.3f} s early")
         world.history.counts["waits that ran out"] += 1
-    if Excuses(world.history, world.setup).touched(match):
+    if (excuses := Excuses(world.history, world.setup)).touched(match):
         return
-    require(ended_s < over_s + PROMPT_S, f"waits {ended_s - over_s:.3f} s too long")
-    if whole_s and whole_s + PROMPT_S < over_s:
+    # A fault on the writer's side may keep a verdict from its node, though it was reported.
+    writer, nodes = world.replicas[0], {node.name for node in world.nodes}
+    is_calm = not excuses.fault_among(writer, nodes, match.began_s, ended_s)
+    late_s = ended_s - over_s
+    require(late_s < (PROMPT_S if is_calm else LATEST_S), f"waits {late_s:.3f} s too long")
+    if is_calm and whole_s and whole_s + PROMPT_S < over_s:
         require(match.ok and ended_s < whole_s + PROMPT_S, f"is not over by {whole_s:.3f} s")
         world.history.counts["waits that hit"] += 1
     elif not match.ok:
@@ -102,6 +107,10 @@ def _outlast_a_fault(world, faults, chain):
     clock.run(clock.now + rng.uniform(0, 0.1))
     faults.strike(rng.choice(NODE_FAULTS), rng.choice(reader.ranks), rng.uniform(0.1, 3))
     clock.run(max(clock.now, faults.end_s) + 10)
-    offload = world.store_chain(writer, chain)
+    healed_s, offload = faults.end_s, world.store_chain(writer, chain)
+    clock.run(clock.now + PROMPT_S)
+    if faults.end_s > healed_s:  # the node was to die in the middle of a write
+        clock.run(faults.end_s + 10)
+        offload = world.store_chain(writer, chain)
     in_time = world.finish(match).ok and match.first.ended_s < offload.ended_s + PROMPT_S
     world.checks.require(in_time, "waiting", f"{match} does not outlast a fault", match)

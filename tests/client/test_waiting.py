@@ -30,6 +30,15 @@ def test_it_outlasts_a_restart_of_the_store(cluster):
     assert agreed(waiting).leading_hits == 10
 
 
+def test_a_node_that_falls_silent_does_not_prolong_it(cluster):
+    node, replica = cluster.node(), cluster.replica(1)
+    store(replica, hashes := chain("prompt", 10), stop=4)
+    waiting = replica.submit("match", hashes, wait_s=0.2)
+    replica.run("match", hashes)
+    node.pause()
+    assert agreed(waiting).leading_hits == 4  # and none, if it had waited until it gave the node up
+
+
 def test_hundreds_of_them_hold_up_no_other_call_and_all_end(open_replica):
     writer, reader = open_replica(2), open_replica(2)
     chains = [chain(f"prompt {number}", 4) for number in range(300)]

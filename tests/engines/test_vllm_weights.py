@@ -103,7 +103,7 @@ def test_calls_that_come_in_every_step_keep_no_request_out(start, overlap):
 
 @pytest.mark.parametrize("overlap", [False, True])
 def test_nor_do_they_if_the_weights_cannot_be_read(start, overlap):
-    with mock.patch("kvpact.adapters.fingerprint._is_readable", return_value=False):
+    with mock.patch("kvpact.adapters.fingerprint.is_readable", return_value=False):
         engine = start(overlap=overlap)
         engine.generate([1, 2, 3])
         request = engine.add(PROMPT)

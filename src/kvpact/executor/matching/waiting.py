@@ -2,7 +2,7 @@
 
 It walks the chain as any match does. If a block is missing, it *looks* for that one block now and
 then, wherever it may come to lie, and walks again once it is there. Its result is always that of a
-whole walk, so waiting changes only when a match answers. The nodes keep nothing for it, and so a
+walk, so waiting changes only when a match answers. The nodes keep nothing for it, and so a
 node that restarts, a map that changes and Valkey all need no rule of their own.
 
 All of an executor's waits share one budget of questions. Many waits therefore make each other
@@ -19,7 +19,7 @@ from kvpact.executor.matching.placing import MatchResult
 from kvpact.executor.matching.walk import Walk
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, Reach
-from kvpact.timing import SWEEP_S, TICK_S
+from kvpact.timing import BRIEF_WAIT_S, SWEEP_S, TICK_S
 
 SHORTEST_GAP_S, LONGEST_GAP_S = 0.002, TICK_S  # between two looks
 GAP_SHARE = 0.25  # of the time since the chain last grew
@@ -96,7 +96,9 @@ class Wait:
         return self._now()
 
     def tick(self, now: float) -> None:
-        if self._walk and self._is_walking:
+        if self._result and self._is_walking and now > self._last_walk_by_s:
+            self.stop(self._result.plan.miss)
+        elif self._walk and self._is_walking:
             self._walk.tick(now)
         elif self._walk and now >= self._until_s:  # the last walk waits for no turn
             self.start()
@@ -131,6 +133,11 @@ class Wait:
             walk.look_for_next(place, self._looks[place])
         return len(places)
 
+    @property
+    def _last_walk_by_s(self) -> float:
+        """A silent node or a late verdict may hold a walk up, but not the end of the wait."""
+        return max(self._until_s, self._walked_s) + BRIEF_WAIT_S
+
     def _looked(self, place: int, reach: Reach | None) -> None:
         if not (reach and reach.pending):  # or else another answer follows
             self._asked.discard(place)
@@ -146,9 +153,10 @@ class Wait:
                 self._grew_s = now
             self._looks = {at: partial(self._looked, at) for at in self._walk.next_places()}
             return self._rest()
+        was_cut_short = result.plan.miss == codes.DEADLINE or now > self._last_walk_by_s
+        if last and was_cut_short and last.plan.hits > result.plan.hits:
+            result = last
         if not self._walk.found_all and self._until_s == -inf:
-            if last and result.plan.miss == codes.DEADLINE and last.plan.hits > result.plan.hits:
-                result = last  # the new walk was cut short
             result.plan.miss = codes.DEADLINE
         self.abandon()
         self._done(result)
@@ -158,6 +166,6 @@ class Wait:
         patience_s = GAP_SHARE * (now - self._grew_s)
         gap_s = min(max(patience_s, SHORTEST_GAP_S), LONGEST_GAP_S)
         if gap_s == LONGEST_GAP_S:  # waits that look together share their system calls
-            gap_s -= now % LONGEST_GAP_S
-        self._turn_s = min(now + max(gap_s, SHORTEST_GAP_S), self._until_s)
+            gap_s += SHORTEST_GAP_S - (now + SHORTEST_GAP_S) % LONGEST_GAP_S
+        self._turn_s = min(now + gap_s, self._until_s)
         self._waits.rest(self, self._turn_s, now + patience_s)
