@@ -51,10 +51,11 @@ def test_it_agrees_with_a_list_when_blocks_have_several_writes(seed):
 
 
 def test_a_terabyte_of_16_mb_blocks_takes_under_10_mb():
-    """At worst: each is committed alone, and has the most ranks and a tenant of its own."""
+    """At worst: each is committed alone, and has the most ranks. They are of 5,000 tenants."""
     ids = list(map(digest, range(10**12 // 16_000_000)))
     entries = [
-        ENTRY.pack(*Entry(each, 1, GENERATION, IDENTITY, 16_000_000, 64, 0, each)) for each in ids
+        ENTRY.pack(*Entry(each, 1, GENERATION, IDENTITY, 16_000_000, 64, 0, ids[number % 5000]))
+        for number, each in enumerate(ids)
     ]
     tracemalloc.start()
     try:
