@@ -1,0 +1,66 @@
+# Keeping a flood from the other tenants
+
+The target: with no quota set, a tenant that floods at three times all the others' rate leaves them 95% of their hits, and their tail.
+`python -m benchmarks.tenants` has the traffic. Figures are the others' hits as a share of what they have alone.
+
+## Memory
+
+Equal shares cannot meet the target, since beside one other tenant the flood would get half. Evicting by worth fails too: a flood of repeats is worth more
+than chats are. So a flood keeps only the room that costs the others 1% of their hits, as the learned worths estimate it.
+
+One node's index (`--model`), 5,000 tenants, 3,000 blocks, 100 s, three seeds:
+
+| | Unread | Repeats | Hot prefix |
+|---|---|---|---|
+| Without `tenant=` | 67-73% | 24-28% | 73-74% |
+| All rules | 93.5-95.7% | 93.6-95.8% | 94.9-96.8% |
+| The flood's blocks do not go first | | 27-33% | |
+| Worths are learned from the flood too, and it moves the clock in full | | 84-86% | |
+| It moves the clock in full, and not by an eighth | | 93.1-94.3% | |
+| It moves the clock by a 64th | | 93.8-96.4% | |
+
+A 64th gains nothing, and a tenant that has left would stay eight times longer.
+
+What remains is promise 2. The flood's new blocks must stay for a tenth of a turnover, and are 84% of all writes, so they hold 8.4% of the node:
+
+| Blocks | Hit ratio alone | Alone with 8.4% less memory | Beside the three floods |
+|---|---|---|---|
+| 6,000 | 0.57 | 98.4-98.9% | 97.9-98.6% |
+| 3,000 | 0.46 | 93.9-95.9% | 93.5-96.8% |
+| 1,500 | 0.26 | 90.4-92.0% | 87.6-92.5% |
+
+To do better, a node would have to evict a flood's new blocks sooner, or refuse its offloads on an idle link. Each breaks a promise.
+
+## Telling a flood
+
+The first version owed a tenant less and less between 60% and 70% of the traffic. It did well in the model. On four real nodes beside one other tenant it left
+only 91% (unread) and 90% (repeats): each node's estimate of 75% wandered below the threshold. With a state that begins at 70% and ends at 55% it leaves
+95.5% and 96.1%.
+
+A hot prefix beside one other tenant still leaves 87.5%. Its reads fall on few nodes, so we think that the others see only two tenants of about equal size.
+
+The rule cannot tell a flood from a large customer. With no flood, all tenants together had this share of the hits that they have without `tenant=`:
+87% for two tenants (67 : 33), 96% for three, 98% for twenty and 100% for 5,000. So a quota lifts the rule for its tenant.
+
+## Drives
+
+A ring gives every block the same stay, so a tenant's share of a drive is its share of the writes. A flood's offers are declined once it has 3%. Two nodes
+with 1,000 blocks of memory and 6,000 on drives left the others 99.3%, 99.4% and 99.9%, and as many on time.
+
+## Links
+
+Two nodes on links of 300 Mbit/s, which the floods overload. The others' reloads, p50 / p99 in ms. Alone they take 24 / 66. Single runs of 12 s, on four
+cores of a busy machine:
+
+| Each with those above | Unread | Hot prefix |
+|---|---|---|
+| The flood's jobs are due last | 100 / 155, and 5% shed | 197 / 476 |
+| The window gets no slack for its queue, and it no turn while another job wants one | 42 / 85, and 3% shed | 56 / 147 |
+| Its overload sheds no other tenant's reload | 40 / 92 | 59 / 119 |
+| It gets half of the window, which costs it 4% and 14% of its bytes | 38 / 80 | 46 / 107 |
+
+We had guessed that the order of the queue would do. But an overloaded link widens its window, and every question waits behind that.
+
+At 1,200 Mbit/s with slices four times as large, 34 / 104 alone became 47 / 104 (unread), 58 / 419 (repeats) and 48 / 123 (hot prefix). The budget is about 50 ms, so
+only 34-51% as many hits were on time. Under repeats the flood's reloads waited 2 s, and by their rate they then filled the replicas' pools. Making its jobs due
+twice as late did not help (45 / 85 and 56 / 938 in two runs).
