@@ -34,9 +34,10 @@ from kvpact.net.tcp import TcpNetwork
 from kvpact.protocol.messages import Identify
 from kvpact.timing import TICK_S
 
-PROCESSES, RANKS, CHAIN_BLOCKS = 3, 8, 24
+PROCESSES, RANKS = 3, 8
+SHORT_BLOCKS, LONG_BLOCKS = 24, 512  # of a walk
 IDENTITY = Identify(b"i" * 16, b"g" * 16, "a model")
-CHAIN = random.Random(0).randbytes(16 * CHAIN_BLOCKS)
+CHAIN = random.Random(0).randbytes(16 * LONG_BLOCKS)
 DIALS_PER_S = 1500  # at the start
 AWAY_S, WATCHED_S = 1.5, 10.0
 LONGEST_TURN_S, FULL_SHARE_S, MOST_LOAD = 0.01, 5.0, 1.1
@@ -51,14 +52,14 @@ class Replica:
             who = (rank,), fleet.network, 4096, random.getrandbits(60), None
             self.ranks.append(nodes.Nodes(backend, *who, self, partial(self._report, rank)))
 
-    def walk(self):
+    def walk(self, blocks):
         rank = random.choice(self.ranks)
         if (share := rank.shares.get(self._address)) and not admits(
             share[0], random.getrandbits(30)
         ):
             return self.lost(None, 0)
-        task = Task(0, WALK, CHAIN, chain=b"next" * CHAIN_BLOCKS, identity=IDENTITY)
-        rank.submit(Batch(task, self._address, WALK, range(CHAIN_BLOCKS)))
+        task = Task(0, WALK, CHAIN[: 16 * blocks], chain=b"next" * blocks, identity=IDENTITY)
+        rank.submit(Batch(task, self._address, WALK, range(blocks)))
         self._fleet.awake[rank] = None
 
     def reached(self, batch, reach):
@@ -99,7 +100,7 @@ def _is_recovering(view):
 
 
 class Fleet:
-    """One process's replicas. It is sent a rate of walks, and answers with its counts."""
+    """One process's replicas. It is sent a rate and size of walks, and answers with its counts."""
 
     def __init__(self, pipe, address, count):
         gc.disable()  # its own pauses would pass for the node's
@@ -116,7 +117,7 @@ class Fleet:
                 self.awake |= dict.fromkeys(replica.ranks)
             while self._rate and self._due_s < loop.now:
                 self._due_s += random.expovariate(self._rate)
-                random.choice(self._replicas).walk()
+                random.choice(self._replicas).walk(self._blocks)
             if loop.now >= tick_s:
                 tick_s = loop.now + TICK_S
                 self._tick()
@@ -134,7 +135,8 @@ class Fleet:
                 del self.awake[rank]
 
     def _answer(self, _):
-        if (rate := self._pipe.recv() / PROCESSES) != self._rate:
+        rate, self._blocks = self._pipe.recv()
+        if rate != self._rate:
             self._rate, self._due_s = rate, self.loop.now
         self.counts["wary"] = sum(bool(rank.shares) for rank in self.awake)
         self._pipe.send(self.counts)
@@ -164,7 +166,7 @@ class Stage:
         self._context = multiprocessing.get_context("spawn")
         self.longest_s = self._context.Value("d", lock=False)
         self.start_node()
-        self._pipes = []
+        self._pipes, self.blocks = [], SHORT_BLOCKS
         for _ in range(PROCESSES):
             near, far = self._context.Pipe()
             self._start(Fleet, far, self.address, links // RANKS // PROCESSES)
@@ -191,7 +193,7 @@ class Stage:
 
     def _tell(self, walks_per_s):
         for pipe in self._pipes:
-            pipe.send(walks_per_s)
+            pipe.send((walks_per_s / PROCESSES, self.blocks))
         return sum((pipe.recv() for pipe in self._pipes), Counter())
 
     def _start(self, target, *arguments):
@@ -240,10 +242,11 @@ def scenes(stage, args):
         f"{links:,} idle links: the longest turn is {1000 * turn_s:.1f} ms",
         turn_s < LONGEST_TURN_S,
     )
-    for rate in args.flood:
-        counts = stage.run(rate, 5)
+    for blocks in (LONG_BLOCKS, SHORT_BLOCKS):
+        stage.blocks, flood = blocks, f"{args.flood:,} walks of {blocks} blocks a second"
+        counts = stage.run(args.flood, 5)
         told = ", ".join(f"{counts[how]:,} {how}" for how in ("answered", "overloaded", "lost"))
-        yield f"{rate:,} walks a second: {told}, {counts['sick']} times sick", not counts["sick"]
+        yield f"{flood}: {told}, {counts['sick']} times sick", not counts["sick"]
         stage.run(0, 6)
     yield from restart(stage, args.walks)
 
@@ -252,9 +255,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--links", type=int, default=14_904)
     parser.add_argument("--walks", type=int, default=1280, help="a second, around the restart")
-    parser.add_argument(
-        "--flood", type=int, nargs="*", default=[20_000, 45_000], help="walks a second"
-    )
+    parser.add_argument("--flood", type=int, default=20_000, help="walks a second")
     args = parser.parse_args()
     start_afresh()
     os.environ["KVPACT_SECRET"] = os.urandom(16).hex()

@@ -21,7 +21,7 @@ IDLE_S = 10
 LOOKUPS = 8
 
 
-def start_relay(target, count):
+def start_relay(target, count, dial_s=0):
     async def copy(reader, writer):
         with suppress(OSError):
             while data := await reader.read(1 << 16):
@@ -29,6 +29,7 @@ def start_relay(target, count):
         writer.close()
 
     async def join(reader, writer):
+        await asyncio.sleep(dial_s)
         far_reader, far_writer = await asyncio.open_connection(*target.split(":"))
         await asyncio.gather(copy(reader, far_writer), copy(far_reader, writer))
 

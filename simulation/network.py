@@ -6,11 +6,12 @@ the port.
 
 from collections import defaultdict, deque
 from functools import partial
+from math import inf
 from random import Random
 
 from msgspec import msgpack
 
-from kvpact.net.links import Refusal
+from kvpact.net.links import OWN_SHORTAGE, Refusal
 from simulation.link import Link
 from simulation.switch import Port
 
@@ -75,6 +76,7 @@ class Network:
         self.leads_to = {}  # the hosts whose address has been given to another
         self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
         self.frozen_s = defaultdict(float)  # by host: for how long its clocks have stood still
+        self.descriptors = {}  # by host, the most links that its process can dial
         self.spy = None  # is shown each link and frame as it is sent
         self.tap = tap  # is told of each frame as it is sent, and as it is read
         self.path_delays_s = {}  # by source and target, on top of the usual
@@ -247,7 +249,10 @@ class _Dial:
         self._link = None
         self._abandoned = False
         self._trips = 0
-        self._go()
+        if len(self._process.links) < self._network.descriptors.get(self._process.host, inf):
+            self._go()
+        else:
+            self._process.post(self.on_close, OWN_SHORTAGE + "too many open files")
 
     @property
     def over(self):

@@ -34,7 +34,9 @@ def test_an_idle_link_that_closes_is_dialled_only_by_its_next_work():
 
 
 def test_idle_links_make_room_when_descriptors_run_out():
-    [place] = unlinked(rank := Rank(1000), 1)
+    place, *others = unlinked(rank := Rank(1000), 20)
+    rank.start(GET, *[(other, 1) for other in others])
+    rank.run(0.2)
     linked = [node for node in rank.nodes.values() if node.links]
     task = rank.start(GET, (place, 1))
     rank.transfers.nodes.failed(f"n{place}", SHORTAGE, final=False)

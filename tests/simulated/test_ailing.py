@@ -54,3 +54,16 @@ def test_a_replica_that_has_yet_to_meet_an_unfit_node_is_kept_from_it():
         assert world.match(idle, chain).first.completion.reasons == (Reason.OVERLOADED,)
         clock.run(2 * RECOVERY_BOUND_S)
         assert world.match(idle, chain).ok
+
+
+@pytest.mark.parametrize(("descriptors", "reasons"), [(32, {None}), (0, {None, Reason.OVERLOADED})])
+def test_a_rank_that_is_short_of_descriptors_blames_no_node(descriptors, reasons):
+    with running(clock := Clock(0), Setup(ranks=1, nodes=70, capacity_blocks=50)) as world:
+        world.wait_healthy()
+        [replica], [rank], seen = world.replicas, world.ranks, set()
+        world.network.descriptors[rank.executor.host] = descriptors
+        for _ in range(60):
+            seen.update(world.store_plain(replica, world.fresh_keys(1)).first.completion.reasons)
+            clock.run(clock.now + 0.1)
+            assert set(rank.api.stats().nodes.values()) == {1}
+        assert seen == reasons

@@ -681,9 +681,10 @@ class Nodes:
         idle = [
             other for other in self.in_use.values() if other.linked and self._is_unneeded(other)
         ]
-        for other in nsmallest(SPARED_LINKS, idle, key=lambda other: other.keep_until_s):
-            self._forget(other)
-        if idle:
+        # With fewer in use, the new link would have them dialled again for their logs.
+        if idle and len(self.in_use) > SMALL_STORE_NODES + SPARED_LINKS:
+            for other in nsmallest(SPARED_LINKS, idle, key=lambda other: other.keep_until_s):
+                self._forget(other)
             return self._dial_again(node)
         node.contact.put_off(now, is_urgent=False)
         batches = self._unqueue(node) + self._close(node)
