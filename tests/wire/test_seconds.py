@@ -35,7 +35,7 @@ def test_seconds_are_shared_out_by_capacity():
 
 def test_stored_copies_stay_where_they_are():
     assert list(Ring(members([1 << 30] * 4))(77)) == ["host1:1", "host3:1", "host2:1", "host0:1"]
-    assert "".join(listed("abcdefgh", 77)) == "fchebgda"
+    assert "".join(listed("abcdefgh", 77)) == "fbchegda"
 
 
 @pytest.mark.parametrize("count", range(1, 50))
@@ -46,3 +46,11 @@ def test_a_lists_succession_has_each_node_once_and_the_owner_first(count):
 
 def test_a_rack_may_be_named_like_a_node_that_has_none():
     assert list(one_a_rack(["a:1", "b:1"], {"b:1": "a:1"})) == ["a:1", "b:1"]
+
+
+@pytest.mark.parametrize("layout", ["aabb", "abab", "aaaabbbb", "aabbcc", "abcabc", "aaabbbcccddd"])
+def test_each_listed_node_is_the_second_of_one_other(layout):
+    racks = {str(n): rack for n, rack in enumerate(layout)}
+    nodes = list(racks)
+    seconds = [next(one_a_rack(listed(nodes, int(node)), racks, [node])) for node in nodes]
+    assert sorted(seconds) == sorted(nodes)

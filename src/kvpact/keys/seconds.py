@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property, lru_cache
 from hashlib import shake_128
 from heapq import merge
+from itertools import chain
 from math import gcd
 
 # These decide where second copies lie. After a change to one, they would all have to move.
@@ -66,12 +67,14 @@ ring_of = lru_cache(4)(Ring)
 
 
 def listed(nodes: Sequence[str], place: int) -> Iterator[str]:
-    """The succession on a fixed list. It begins with the owner, and strides far, since neighbours
-    in a list often share a rack."""
+    """The succession on a fixed list. It begins with the owner and the node opposite, and strides
+    far, since neighbours often share a rack. So each node is usually the second of one other."""
     count, stride = len(nodes), len(nodes) * 3 // 8 + 1
     while gcd(stride, count) > 1:
         stride += 1
-    return (nodes[(place + step * stride) % count] for step in range(count))
+    strides = (step * stride % count for step in range(1, count))
+    offsets = chain(dict.fromkeys((0, count // 2)), (at for at in strides if at != count // 2))
+    return (nodes[(place + offset) % count] for offset in offsets)
 
 
 def rack_of(node: str, racks: Mapping[str, str]) -> object:

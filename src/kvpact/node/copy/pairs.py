@@ -25,6 +25,7 @@ from kvpact.node.copy.layouts import Layout
 from kvpact.node.copy.outcomes import GONE, KEPT, SAVING, UNWANTED
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Write
+from kvpact.protocol import codes
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer, AskOwed
 from kvpact.timing import BRIEF_WAIT_S, RECOVERY_S, SWEEP_S
 
@@ -44,11 +45,13 @@ class _Line:
     scanned: Backlog = field(default_factory=Backlog)
     later: dict[Write, None] = field(default_factory=dict)  # came since, or are to be tried again
     under_way: int = 0
+    given_up: int = 0  # since a taker is silent. Its return, or its eviction, leads to a scan
     has_failed: bool = False
+    has_second: bool = False  # that has answered
 
     @property
     def count(self) -> int:
-        return len(self.scanned) + len(self.later) + self.under_way
+        return len(self.scanned) + len(self.later) + self.under_way + self.given_up
 
     def take(self) -> list[Write]:
         if not (batch := self.scanned.take()):
@@ -90,7 +93,10 @@ class Pairs:
 
     @property
     def stray_keys(self) -> list[int]:
-        return [key for key, way in self._routes.items() if way.is_stray and way in self._lines]
+        """For the map to list. Not those for which it stands in for a silent second: they would
+        change the map at every offload, and readers find them anyway."""
+        routes = {way for way, line in self._lines.items() if way.is_stray and line.has_second}
+        return [key for key, route in self._routes.items() if route in routes]
 
     @property
     def may_have_strays(self) -> bool:
@@ -99,12 +105,8 @@ class Pairs:
     @property
     def short_blocks(self) -> int:
         """Those that are not known to be at all their keepers. Any thread may ask."""
-        total, silent = 0, set(self._silent_s)
-        for route, line in list(self._lines.items()):
-            # A scan has listed all that a silent node should have.
-            if not route.is_news or (line.has_failed and silent.isdisjoint(route.takers)):
-                total += line.count
-        return total
+        lines = list(self._lines.items())
+        return sum([line.count for route, line in lines if line.has_failed or not route.is_news])
 
     def follow(self, layout: Layout, has_inherited: bool) -> None:
         self.layout = layout
@@ -169,30 +171,40 @@ class Pairs:
         while self._scanned is None and not route.is_news:  # or the best would not go first
             yield BRIEF_WAIT_S / 4
         while self._lines.get(route) is line:
-            if not (batch := line.take()):
+            batch, left = line.take(), list[Write]()
+            if not line.count:
                 del self._lines[route]
                 return
-            left, line.has_failed = yield from self._offer(route, batch)
-            line.later.update(dict.fromkeys(left))
+            if batch:
+                left = yield from self._offer(route, line, batch)
+            if self._silent_s.keys().isdisjoint(route.takers):
+                line.later.update(dict.fromkeys(left))
+            elif not route.is_news:
+                line.given_up += len(left)
             line.under_way = 0
-            if len(left) == len(batch) and line.has_failed:
-                yield SWEEP_S / 2
+            is_stuck = len(left) == len(batch) and not (line.scanned or line.given_up)
+            if (line.scanned or len(line.later) > len(left)) and not is_stuck:
+                yield 0.0
             else:  # news gathers meanwhile, so that a busy node sends few messages
-                yield BRIEF_WAIT_S if len(line.scanned) + len(line.later) <= len(left) else 0.0
+                yield SWEEP_S / 2 if line.has_failed else BRIEF_WAIT_S
 
-    def _offer(self, route: _Route, batch: list[Write]) -> Chore[tuple[list[Write], bool]]:
-        """Returns those to be offered again, and whether any is not at a keeper."""
+    def _offer(self, route: _Route, line: _Line, batch: list[Write]) -> Chore[list[Write]]:
+        """Returns those that it is not done with."""
         layout, left, has_failed = self.layout, set[Write](), not route.takers
         terms, routed_in = self._shelf.terms(batch) if route.is_stray else {}, self._routed_in
         for taker in route.takers:
-            manner = Manner(layout.view(taker) if route.is_stray else b"", route.is_news)
-            link = yield from self._open(taker)
+            link = None if taker in self._silent_s else (yield from self._open(taker))
             if self._state != routed_in:  # the greeting may have shown that it is no keeper
-                return batch, False
-            outcome = yield from self._copier.give(link, batch, manner)
+                return batch
+            outcome = codes.whole(codes.NODE_UNHEALTHY) * len(batch)
+            if link:
+                line.has_second |= taker == route.takers[-1]
+                manner = Manner(layout.view(taker) if route.is_stray else b"", route.is_news)
+                outcome = yield from self._copier.give(link, batch, manner)
             pairs = zip(batch, outcome, strict=True)
             left.update([write for write, code in pairs if code not in (KEPT, UNWANTED, GONE)])
             has_failed |= not {KEPT, UNWANTED, GONE, SAVING}.issuperset(outcome)
+        line.has_failed = has_failed
         if not route.takers:  # they count as short until another rack comes, or they go
             left.update(map(batch.__getitem__, self._shelf.describe(batch)[0]))
         if route.is_stray:
@@ -201,7 +213,7 @@ class Pairs:
                 if not (is_current and layout.is_asked_first(layout.key(write[0], 1))):
                     left.add(write)
             self._shelf.drop([write for write in batch if write not in left], terms)
-        return [write for write in batch if write in left], has_failed
+        return [write for write in batch if write in left]
 
     # Its partners.
 
@@ -243,6 +255,8 @@ class Pairs:
         if (greeting := (yield link.opened)) and link.takes_parcels:
             self.layout.note_rack(address, greeting.rack)
             self._heard(address, greeting.process)
+        else:
+            self._fell_silent(address)
         return link
 
     def _heard(self, address: str, process: bytes) -> None:
