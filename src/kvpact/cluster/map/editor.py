@@ -14,6 +14,9 @@ from kvpact.cluster.map.silences import Finding, Silences
 from kvpact.cluster.map.storemap import StoreMap, names
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ROUND_S
 
+# A handover needs one map on both sides, so each new map holds up those that are left. In a large
+# store, holders' reports are therefore gathered for this long.
+GATHERING_S = 5.0
 MAX_NAMED = 8  # events in one line of the log
 
 Records = Mapping[str, Record]  # of the nodes that are running, by name
@@ -24,7 +27,7 @@ class MapEditor:
         self.busy = False  # the map is about to change, so the next snapshot is wanted soon
         self.out_of_reach = 0  # members that it does not evict, since they are the most
         self._silences, self._rng = Silences(), rng
-        self._step_s = -inf
+        self._step_s = self._seen_s = -inf  # the second is when it first saw the present map
         self._founders: set[str] = set()  # that it has seen while there was no map
         self._stepped_from: object = None
         self._at_rest: object = None  # the last state that called for no change
@@ -39,6 +42,7 @@ class MapEditor:
         if start != self._stepped_from:
             # Before the first map, each new node may be followed by others that started with it.
             self._stepped_from, self._step_s = start, now + (ROUND_S if current else CALL_TIMEOUT_S)
+            self._seen_s = now
         may_step, self.busy = now >= self._step_s, now < self._step_s
         if current is None:
             volumes = [record.volume for record in snapshot.records.values()]
@@ -59,11 +63,23 @@ class MapEditor:
             return None  # each map costs every node and rank, so it waits to hear more
         if (state := (current.id, records, overdue, may_step)) == self._at_rest:
             return None
-        if new := next_map(current, records, overdue, may_step, self._rng):
+        new = next_map(current, records, overdue, may_step, self._rng)
+        if snapshot.is_large:
+            self._step_s = now + ROUND_S  # such a map takes long to work out, and the loop waits
+            if new and now < self._seen_s + GATHERING_S and _has_only_some_reports(current, new):
+                return None
+        if new:
             self.busy = True
             return publish(snapshot, new, _events(current, new))
         self._at_rest = state
         return None
+
+
+def _has_only_some_reports(old: StoreMap, new: StoreMap) -> bool:
+    is_shorter = all(holding.version < new.version for holding in new.holdings)
+    rest = set(StoreMap.__struct_fields__) - {"id", "holdings"}
+    rest_is_same = all(getattr(old, field) == getattr(new, field) for field in rest)
+    return is_shorter and rest_is_same and bool(new.holders())
 
 
 def _is_outnumbered(current: StoreMap, records: Records, unreached: Collection[str]) -> bool:
