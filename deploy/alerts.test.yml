@@ -198,3 +198,15 @@ tests:
           - exp_labels: {severity: warning, instance: a, direction: in}
             exp_annotations: {summary: "Store node a sheds work: its inbound link is full."}
       - {alertname: KvpactNodeOverloaded, eval_time: 13m}
+
+  - name: second copies that are not made again, but not a repair that takes a while
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_node_short_blocks{instance="a"}', values: 9x20 0x5 9x40}
+    alert_rule_test:
+      - {alertname: KvpactShortOfCopies, eval_time: 40m}
+      - alertname: KvpactShortOfCopies
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Some blocks with copies=2 have long been in one rack only."}

@@ -117,3 +117,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The store is written over in less than 20 s."
+
+      - alert: KvpactShortOfCopies
+        expr: sum(kvpact_node_short_blocks) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some blocks with copies=2 have long been in one rack only."

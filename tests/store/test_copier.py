@@ -11,13 +11,14 @@ from msgspec import DecodeError, msgpack
 from store.sides import CAPACITY_BYTES, STORE, FarEnd
 from store.test_shelf import pair
 
+from kvpact.keys.seconds import pair_of
 from kvpact.net.links import ProtocolError
 from kvpact.node.copy.pieces import Cargo
 from kvpact.node.link.spare import LONGEST_GAP_S, SpareTurns
 from kvpact.node.link.turns import Transfer, Turns
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import AskOwed, Check, Copy, Job, Parcel, Roster
-from kvpact.protocol.revocations import erasure, withdrawal
+from kvpact.protocol.revocations import HAS_PAIRS, erasure, withdrawal
 from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import OLDEST_LEVEL
 
@@ -102,6 +103,29 @@ def test_the_room_of_a_parcel_that_is_revoked_half_way_is_not_reused_before_it_e
     giver.give(taker)
     assert taker.contents(others + blocks) == before
     assert taker.index.snapshot().used_bytes == 3 * CAPACITY_BYTES // 4
+
+
+def test_a_use_of_one_copy_counts_for_the_other_and_is_not_passed_back():
+    (second, owner), rng = pair(), Random(0)
+    used, unused = run_of(rng, 4), run_of(rng, 4)
+
+    def talk():
+        for _ in range(100):
+            owner.step(second), second.step(owner)
+
+    def uses(side):
+        return [side.index.published.segments[chain[0]].sightings for chain in (used, unused)]
+
+    for side in (second, owner):
+        revoke(side.index, HAS_PAIRS)
+    for chain in (used, unused):
+        writes = list(zip(chain, owner.store(chain, 100), strict=True))
+        owner.shelf.pair_up(writes, pair_of(STORE, is_placed=True))
+    talk()
+    before = uses(owner), uses(second)
+    walk(owner.index, used)
+    talk()
+    assert [uses(owner), uses(second)] == [[first + 1, other] for first, other in before]
 
 
 def test_spare_turns_wait_for_the_replicas_but_not_for_ever():

@@ -183,7 +183,7 @@ class Pairs:
                 line.given_up += len(left)
             line.under_way = 0
             is_stuck = len(left) == len(batch) and not (line.scanned or line.given_up)
-            if (line.scanned or len(line.later) > len(left)) and not is_stuck:
+            if (line.scanned or len(line.later) >= MAX_BATCH_BLOCKS) and not is_stuck:
                 yield 0.0
             else:  # news gathers meanwhile, so that a busy node sends few messages
                 yield SWEEP_S / 2 if line.has_failed else BRIEF_WAIT_S
@@ -192,6 +192,7 @@ class Pairs:
         """Returns those that it is not done with."""
         layout, left, has_failed = self.layout, set[Write](), not route.takers
         terms, routed_in = self._shelf.terms(batch) if route.is_stray else {}, self._routed_in
+        unread = set[Write]()  # gone, or on a drive that is sick and may return
         for taker in route.takers:
             link = None if taker in self._silent_s else (yield from self._open(taker))
             if self._state != routed_in:  # the greeting may have shown that it is no keeper
@@ -201,7 +202,8 @@ class Pairs:
                 line.has_second |= taker == route.takers[-1]
                 manner = Manner(layout.view(taker) if route.is_stray else b"", route.is_news)
                 outcome = yield from self._copier.give(link, batch, manner)
-            pairs = zip(batch, outcome, strict=True)
+            pairs = list(zip(batch, outcome, strict=True))
+            unread.update([write for write, code in pairs if code == GONE])
             left.update([write for write, code in pairs if code not in (KEPT, UNWANTED, GONE)])
             has_failed |= not {KEPT, UNWANTED, GONE, SAVING}.issuperset(outcome)
         line.has_failed = has_failed
@@ -212,7 +214,7 @@ class Pairs:
             for write in batch:
                 if not (is_current and layout.is_asked_first(layout.key(write[0], 1))):
                     left.add(write)
-            self._shelf.drop([write for write in batch if write not in left], terms)
+            self._shelf.drop([w for w in batch if w not in left and w not in unread], terms)
         return [write for write in batch if write in left]
 
     # Its partners.
