@@ -57,3 +57,9 @@ def test_a_planted_bug_is_caught(name):
     *change, promise, given = BUGS[name]
     run = partial(simulate, scenario=retention, **given)
     assert_caught(partial(patch.object, *change), promise, run, 300)
+
+
+def test_once_the_log_has_its_share_of_expiries_no_further_one_is_confirmed():
+    with patch("kvpact.node.serve.amendments.MAX_EXPIRIES", 0):
+        runs = (simulate(seed, scenario=retention, **CALM) for seed in range(100))
+        assert any(run.counts["failed: store_full"] for run in runs)
