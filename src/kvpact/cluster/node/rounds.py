@@ -2,6 +2,7 @@
 
 Each round reads the keys, hands the map and the log to the `Member`, and makes at most one change:
 it registers the node, puts back what etcd has lost, rewrites the node's report, or edits the map.
+In a large store most nodes leave most rounds out; see `attendance`.
 """
 
 import logging
@@ -127,7 +128,7 @@ class Rounds:
         return view
 
     def _round(self, before: View) -> float:
-        """Returns the gap that a small store would leave."""
+        """Returns the gap until the next."""
         volume, asked_s = before.record.volume, self._host.now()
         if not self._has_begun:
             self._host.prepare(self._etcd)
