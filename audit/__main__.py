@@ -3,10 +3,8 @@
 import argparse
 import asyncio
 import gc
-import os
 import random
 import sys
-from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
@@ -17,7 +15,8 @@ from audit.disks import Disks, DisksRig
 from audit.faults import Faults
 from audit.moves import Moves, MovingRig
 from audit.outages import Outages
-from audit.rig import SCRATCH, Rig, Setup
+from audit.rig import Rig, Setup
+from audit.running import isolate, show
 from audit.traffic import Traffic
 from audit.volumes import Volumes, VolumesRig
 
@@ -38,11 +37,6 @@ SETUPS = {
 }
 STORIES = {"moves": (MovingRig, Moves), "outages": (Rig, Outages), "volumes": (VolumesRig, Volumes)}
 STORIES |= dict.fromkeys(("disks", "paging"), (DisksRig, Disks))
-SHOWN_FLAGS = 5  # for each rule
-
-# New network, mount and process namespaces: the run touches nothing else, and leaves nothing.
-ISOLATED = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec"]
-MOUNTS = 'mount -t tmpfs none /run; mount -t tmpfs none /dev/shm; "$@"; exit'
 
 
 async def run(name, setup, seed, seconds, folder):
@@ -74,15 +68,8 @@ def main():
     gc.disable()  # a collection would be a stall of the audit's own making
     if options.recheck:
         events = json.Decoder().decode_lines(path.read_bytes())
-    elif os.getppid() != 1 or "AUDIT_ISOLATED" not in os.environ:
-        environment = os.environ | {"AUDIT_ISOLATED": "", "KVPACT_SECRET": os.urandom(16).hex()}
-        environment["OPENBLAS_NUM_THREADS"] = "1"
-        environment["XDG_CACHE_HOME"] = str(SCRATCH / "cache")
-        if options.setup == "coded":
-            environment["KVPACT_COMPRESSION"] = "on"
-        command = [*ISOLATED, MOUNTS, "sh", sys.executable, "-m", "audit", *sys.argv[1:]]
-        os.execvpe(command[0], command, environment)
     else:
+        isolate("audit", **{"KVPACT_COMPRESSION": "on"} if options.setup == "coded" else {})
         folder.mkdir(parents=True, exist_ok=True)
         shape = random.Random(options.seed)
         setup = replace(
@@ -94,15 +81,7 @@ def main():
         )
         events = asyncio.run(run(options.setup, setup, options.seed, options.seconds, folder))
         path.write_bytes(json.Encoder().encode_lines(events))
-    totals, flags = check(events)
-    (folder / "flags.jsonl").write_bytes(json.Encoder().encode_lines(flags))
-    shown = Counter()
-    for flag in flags:
-        shown[flag["rule"]] += not flag["stalled"]
-        if not flag["stalled"] and shown[flag["rule"]] <= SHOWN_FLAGS:
-            print("{promise} {rule}, operation {op}: {problem}".format(**flag))
-    print(json.encode(totals).decode())
-    return bool(totals["flags"])
+    return show(*check(events), folder)
 
 
 if __name__ == "__main__":

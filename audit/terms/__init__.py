@@ -1,0 +1,1 @@
+"""The audit of tenants, retention, expiry, racks and copies. See audit/README.md."""

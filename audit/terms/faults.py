@@ -1,0 +1,247 @@
+"""What befalls the store, one step after another or several at once, and what its operator does."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from collections import defaultdict
+from signal import SIGKILL, SIGTERM
+
+from audit.disks import SICKNESSES
+from audit.faults import cut, pause, pause_during
+from audit.record import RECOVERY_S
+from audit.rig import ETCD, SCRATCH, cap, send_signal, shell
+from audit.terms.rig import MACHINES
+from audit.terms.traffic import CAPPED, ERASED
+
+QUOTA = 12 << 20
+REPAIR_S = 60
+DRAIN_S = 180  # longer than any retention, for which a drain may wait
+
+
+class Faults:
+    """Each step takes a rack's nodes and a time."""
+
+    def __init__(self, rig, traffic, rng):
+        self.rig, self.traffic, self.rng, self.setup = rig, traffic, rng, rig.setup
+        self.ports, self.locks = itertools.count(7401), defaultdict(asyncio.Lock)
+
+    async def run(self, seconds):
+        if self.setup.previous:
+            await self.upgrade()
+        end = time.monotonic() + seconds
+        if self.setup.store != "valkey":
+            await self.rig.command("quota", CAPPED, str(QUOTA))
+        stories = [self.story(end) for _ in range(2 if self.setup.overlaps else 1)]
+        await asyncio.gather(self.erasures(end), *stories)
+        await self.settle()
+        await self.erase(ERASED[0])
+        await self.traffic.census()
+
+    async def story(self, end):
+        rig, rng, steps = self.rig, self.rng, self.setup.steps.split(",")
+        await asyncio.sleep(10)
+        for step in itertools.cycle(rng.sample(steps, len(steps))):
+            if time.monotonic() > end:
+                return
+            rack = rig.rack_of(rng.randrange(self.setup.nodes))
+            nodes = [node for node in range(self.setup.nodes) if rig.rack_of(node) == rack]
+            length = rng.choice([0.1, 1, 3, 6, 15] if self.setup.overlaps else [0.1, 7, 20, 20])
+            async with self.locks[rack]:
+                rig.spawn(self.traffic.census(length + 4))
+                await getattr(self, step)(nodes, length)
+            await (asyncio.sleep(rng.uniform(0, 6)) if self.setup.overlaps else self.settle())
+
+    async def settle(self):
+        """Waits until no block is short of a copy, and reads a sample of all that was stored."""
+        rig = self.rig
+        await asyncio.sleep(RECOVERY_S)
+        await self.traffic.census()
+        began = time.monotonic()
+        while self.setup.store != "valkey":
+            nodes = (await rig.status()).get("nodes", [])
+            living = {node["address"] for node in nodes if node["stats"]}
+            for node in nodes:
+                if not node["stats"] and node["address"] in living:  # it came back as a new node
+                    await rig.command("drain", "--gone", node["id"])
+            short = {n["address"]: n["stats"]["short_blocks"] if n["stats"] else -1 for n in nodes}
+            if not any(short.values()) or time.monotonic() > began + REPAIR_S:
+                rig.record("repair", short=short, took_s=time.monotonic() - began)
+                rig.record("tenants", **await rig.status("--tenants"))
+                return
+
+    async def erasures(self, end):
+        while time.monotonic() + 20 < end:
+            await asyncio.sleep(self.rng.uniform(5, 20))
+            await self.erase(self.rng.choice(ERASED))
+
+    async def erase(self, tenant):
+        if (await self.rig.command("erase", tenant, "--yes"))["status"] == 0:
+            async with self.locks["drives"]:
+                await self.rig.scan()
+
+    async def upgrade(self):
+        """Every node is upgraded, one goes back and forth, and the upgrade is finished."""
+        rig = self.rig
+        for node in [*range(self.setup.nodes), 0, 0]:
+            await self.traffic.census()
+            rig.old_nodes ^= {node}
+            await self.stop([node], 0)
+            if node == self.setup.nodes // 2:
+                if self.setup.store == "etcd":
+                    await self.drain([0], 0)
+                    await self.drain([node + 1], 0)
+                await asyncio.sleep(RECOVERY_S)
+                await self.traffic.census(8)
+        await asyncio.sleep(3)
+        await rig.command("upgrade")
+
+    @contextlib.contextmanager
+    def recorded(self, what, nodes=(), replica=None, loses=None):
+        """`nodes` are out of reach. It `loses` all of their blocks, their memory's, or none."""
+        racks = sorted(set(map(self.rig.rack_of, nodes)))
+        fields = {"nodes": nodes, "racks": racks, "replica": replica, "loses": loses}
+        event = self.rig.record("fault", what=what, **fields)
+        print(f"{event['t']:.1f}: {what}, nodes {nodes}, replica {replica}", flush=True)
+        try:
+            yield
+        finally:
+            event["end"] = time.monotonic()
+
+    @contextlib.asynccontextmanager
+    async def down(self, what, nodes, length, loses=None, number=SIGKILL):
+        with self.recorded(what, nodes, loses="all" if self.setup.store == "valkey" else loses):
+            for node in nodes:
+                send_signal(self.rig.nodes[node].pid, number)
+            await asyncio.gather(*(self.rig.nodes[node].wait() for node in nodes))
+            yield
+            await asyncio.sleep(length)
+            await asyncio.gather(*map(self.rig.start_node, nodes))
+
+    async def calm(self, nodes, length):
+        await asyncio.sleep(length)
+
+    async def kill(self, nodes, length):
+        async with self.down("kill", nodes, length):
+            pass
+
+    async def stop(self, nodes, length):
+        async with self.down("stop", [self.rng.choice(nodes)], length, number=SIGTERM):
+            pass
+
+    async def kill_all(self, nodes, length):
+        await self.kill(list(range(self.setup.nodes)), 0)
+
+    async def lose(self, nodes, length):
+        """Their machines come back with nothing."""
+        async with self.down("lose", nodes, length, "all"):
+            for node in nodes:
+                self.rig.empty(*self.rig.folders(node))
+
+    async def lose_two(self, nodes, length):
+        """A second rack goes once the first one's blocks have been copied again."""
+        rig, count = self.rig, self.setup.nodes
+        async with self.down("lose", nodes, 0, "all"):
+            for node in nodes:
+                rig.empty(*rig.folders(node))
+            await asyncio.sleep(20)
+            async with asyncio.timeout(REPAIR_S):
+                while any(
+                    (n["stats"] or {}).get("short_blocks") for n in (await rig.status())["nodes"]
+                ):
+                    pass
+            rig.record("made_good", nodes=nodes)
+            rig.spawn(self.traffic.census(12))
+            await self.lose([(node + len(nodes)) % count for node in nodes], 12)
+
+    async def reboot(self, nodes, length):
+        rig = self.rig
+        async with self.down("reboot", nodes, length, "memory" if self.setup.disk else "all"):
+            for node in nodes:
+                rig.empty(rig.folders(node)[0])
+                if rig.drives:
+                    async with self.locks["drives"]:
+                        await asyncio.to_thread(rig.drives[node].cut_power)
+                        await asyncio.to_thread(rig.drives[node].power_on)
+
+    async def restore(self, nodes, length):
+        """All of a node's files go back to before an erasure, and some shortened expiries."""
+        rig, node = self.rig, self.rng.choice(nodes)
+        backup, folders = SCRATCH / f"backup-{node}", [f for f in rig.folders(node) if f.exists()]
+        with self.recorded("pause", [node]), pause_during([rig.nodes[node].pid]):
+            await shell(f"mkdir {backup}; cp -a {' '.join(map(str, folders))} {backup}")
+        await asyncio.sleep(RECOVERY_S + 3)
+        await self.erase(self.rng.choice(ERASED))
+        async with self.down("restore", [node], length, "all"):
+            rig.empty(*folders)
+            await shell(f"cp -a {backup}/* {SCRATCH}; rm -r {backup}")
+        await self.traffic.census()
+
+    async def drain(self, nodes, length):
+        """A new node takes its place. That is no fault, so it excuses nothing."""
+        rig, node = self.rig, self.rng.choice(nodes)
+        with self.recorded(f"drain {node}"):
+            async with asyncio.timeout(DRAIN_S):
+                while rig.nodes[node].returncode is None:
+                    await rig.command("drain", rig.addresses[node])
+                    await asyncio.sleep(1)
+            rig.empty(*rig.folders(node))
+            await asyncio.sleep(length / 4)
+            rig.addresses[node] = f"{rig.hosts[node]}:{next(self.ports)}"
+            await rig.start_node(node)
+
+    async def pause(self, nodes, length):
+        with self.recorded("pause", nodes):
+            await pause([self.rig.nodes[node].pid for node in nodes], length)
+
+    async def cut(self, nodes, length, what="cut", also=()):
+        inside = [*(self.rig.hosts[node] for node in nodes), *also]
+        outside = [ip for ip in [*self.rig.hosts, ETCD] if ip not in inside]
+        outside += [f"10.{1 + replica}.0.0/16" for replica in range(len(MACHINES))]
+        pairs = [*itertools.product(inside, outside), *itertools.product(outside, inside)]
+        with self.recorded(what, nodes):
+            await cut([f"from {a} to {b}" for a, b in pairs], length)
+
+    async def cut_with_etcd(self, nodes, length):
+        """Only the operator still reaches both sides."""
+        cutting = asyncio.create_task(self.cut(nodes, 25, "cut with etcd", [ETCD]))
+        await asyncio.sleep(19)
+        shares = {n["address"]: n["share"] for n in (await self.rig.status()).get("nodes", [])}
+        others = [address for node, address in enumerate(self.rig.addresses) if node not in nodes]
+        self.rig.record("majority", shares={address: shares.get(address) for address in others})
+        await cutting
+
+    async def slow(self, nodes, length):
+        with self.recorded("slow", nodes[:1]):
+            await cap(self.rig.hosts[nodes[0]], 1)
+            await asyncio.sleep(length)
+            await cap(self.rig.hosts[nodes[0]], 0)
+
+    async def sicken(self, nodes, length):
+        what = self.rng.choice(["slow disk", "hang disk"])
+        async with self.locks["drives"]:
+            with self.recorded(what, nodes[:1]), self.rig.drives[nodes[0]].sick(SICKNESSES[what]):
+                await asyncio.sleep(length)
+
+    async def kill_etcd(self, nodes, length):
+        async with self.locks["etcd"]:
+            with self.recorded("kill etcd"):
+                self.rig.etcd.kill()
+                await self.rig.etcd.wait()
+                await asyncio.sleep(length)
+                await self.rig.start_etcd()
+
+    async def kill_rank(self, nodes, length):
+        rig = self.rig
+        async with self.locks["ranks"]:
+            who = self.rng.choice(sorted(rig.ranks))
+            with self.recorded("kill rank", replica=who[0]):
+                rig.ranks.pop(who).kill()
+                await asyncio.sleep(1)
+                await rig.start_rank(*who)
+
+    async def kill_executor(self, nodes, length):
+        who, stats = self.rng.choice(sorted(self.rig.stats.items()))
+        if stats["pid"]:
+            with self.recorded("kill executor", replica=who[0]):
+                send_signal(stats["pid"], SIGKILL)
