@@ -1,22 +1,25 @@
 """Retention and expiry in a node's memory, its ledger and its drives, with no network."""
 
 import random
+import tracemalloc
 from array import array
+from itertools import compress, cycle
 
 import pytest
 from disk.tiers import SIZE, Rig
-from indexes import Disk, complete, held, run_of, stamps_of, store, walk
+from indexes import Disk, complete, hand_over, held, retire, run_of, stamps_of, store, walk
 
 from kvpact.node.disk.budget import Allowance
+from kvpact.node.index import published
 from kvpact.node.index.index import Index
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory.segment import NO_IDENTITY, Origin
 from kvpact.protocol.expiries import Expiries, expiries
 from kvpact.protocol.keeping import Amendment, Keeping
-from kvpact.protocol.revocations import ENTRY, EXPIRY, Log
+from kvpact.protocol.revocations import ENTRY, EXPIRY, Log, erasure
 from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import OLDEST_LEVEL
-from kvpact.timing import COMMIT_S
+from kvpact.timing import COMMIT_S, EXPIRY_S, ORPHANED_S
 
 BLOCK_BYTES = 4096
 
@@ -115,9 +118,82 @@ def test_an_entry_withdraws_just_its_writes_and_any_bytes_are_an_entry():
         stamps, log = set(rng.sample(range(1, 200), rng.randint(1, 150))), Expiries()
         log.add(expiries(stamps, 7.5))
         assert not log.take_due(7.499) and {log.of(stamp) for stamp in stamps} == {7.5}
-        assert set(filter(Log(log.take_due(7.5)).is_withdrawn, range(300))) == stamps
+        revoked = Log()
+        for window in log.take_due(7.5):
+            revoked.lapse(*window)
+        assert set(filter(revoked.is_withdrawn, range(300))) == stamps
+        for first, more in zip(range(0, 300, 3), cycle((0, 1, 2, 70)), strict=False):
+            is_any = not stamps.isdisjoint(range(first, first + more + 1))
+            assert revoked.withdraws_any(first, first + more) == is_any
         log.add([ENTRY.pack(EXPIRY, rng.choice([rng.randbytes(16), b"\xff" * 16]), 1)])
         assert log.take_due(1)
+
+
+def test_an_entry_whose_time_has_come_takes_no_more_memory():
+    """K510. A node holds scattered stamps of an offload of plain keys."""
+    index, rng = Index(1 << 20), random.Random(0)
+    tracemalloc.start()
+    try:
+        for window in range(1, 1000):
+            index.revoke(expiries([64 * window + at for at in rng.sample(range(64), 16)], 1))
+        before = tracemalloc.get_traced_memory()[0]
+        index.clock_s = 1
+        assert tracemalloc.get_traced_memory()[0] < 1.25 * before
+    finally:
+        tracemalloc.stop()
+
+
+def test_erased_blocks_go_though_earlier_times_keep_coming(monkeypatch):
+    """K511. The wipe waits for them."""
+    monkeypatch.setattr(published, "BLOCKS_A_WORK", 1)  # as with 32 times the blocks
+    index, rng, tenant = Index(1 << 24), random.Random(0), b"t" * 12
+    for number in range(2000):
+        store(index, run_of(rng, 1), terms=None if number % 100 else Terms(tenant))
+    index.revoke([erasure(tenant, 1)])
+    for index.clock_s in range(1, 200):
+        index.revoke(expiries([64 * index.clock_s], index.clock_s + 1))
+        index.tidy()
+    assert not index.published.tenants.account(tenant).blocks
+
+
+def test_no_part_of_a_revoked_segment_escapes_by_being_split_off_during_the_sweep(monkeypatch):
+    """K514. A read splits the earlier of two writes, to serve it in place of the later."""
+    monkeypatch.setattr(published, "TURN_WORK", 0)
+    index, blocks = Index(1 << 20), run_of(random.Random(0), 3)
+    hand_over(index, blocks, [1, 2, 3]), hand_over(index, blocks, [11, 12, 13], written_s=1)
+    retire(index, b"g" * 16)
+    assert held(index, blocks[1:2]) == [False]
+    while index.tidy():
+        pass
+    assert not any(held(index, blocks))
+
+
+def test_an_earlier_time_ends_published_writes_and_those_in_doubt_before_any_sweep():
+    index, rng = Index(1 << 20), random.Random(0)
+    stamps = store(index, blocks := run_of(rng, 2))
+    stamps += stamps_of(complete(index, doubted := run_of(rng, 1))[0], 1)
+    index.revoke(expiries(stamps[1:], 5))
+    assert all(held(index, blocks + doubted, stamps))
+    index.clock_s = 5
+    assert held(index, blocks + doubted, stamps) == [True, False, False]
+
+
+@pytest.mark.parametrize("short_of", ["memory", "unstaged memory", "cells"])
+def test_a_retained_write_outlasts_a_flood_while_its_verdict_cannot_come(short_of):
+    """K512. It may have been reported `stored` and `retained`, behind a broken link."""
+    rng, capacity_bytes = random.Random(0), 100 * BLOCK_BYTES
+    index = Disk(cells=60).open(capacity_bytes) if short_of == "cells" else Index(capacity_bytes)
+    tag, _ = complete(index, blocks := run_of(rng, 50), BLOCK_BYTES, terms=Terms(retain_s=300))
+    promised = list(map(bool, retained_s(index, blocks, stamps := stamps_of(tag, 50))))
+    now = ORPHANED_S if short_of == "unstaged memory" else EXPIRY_S
+    index.expire(now)
+    for index.clock_s in (0, 400):
+        for _ in range(40):
+            size = 1 if short_of == "cells" else BLOCK_BYTES
+            other = complete(index, run_of(rng, 4), size, now + index.clock_s / 400)
+            if short_of == "memory":
+                index.settle(*other)
+        assert all(compress(held(index, blocks, stamps), promised)) == (index.clock_s < 300)
 
 
 @pytest.mark.parametrize("seed", range(5))

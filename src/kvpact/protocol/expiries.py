@@ -2,19 +2,17 @@
 
 A write's own expiry is stored with every copy of it, and never changes. A later offload may set an
 earlier time, and nothing notes where the copies lie. So that time goes into the log, which reaches
-all copies, also those on nodes that are away or in backups. When it comes, it is a withdrawal.
+all copies, also those on nodes that are away or in backups. When it comes, they are withdrawn.
 """
 
 import struct
 from collections.abc import Iterable
 from heapq import heappop, heappush
-from itertools import groupby
 from math import inf
 
-from kvpact.protocol.revocations import ENTRY, EXPIRY, MAX_ENTRIES, withdrawal
+from kvpact.protocol.revocations import ENTRY, EXPIRY, MAX_ENTRIES, WINDOW_STAMPS
 
 MAX_EXPIRIES = MAX_ENTRIES // 4  # so that offloads leave room for an operator's entries
-WINDOW_STAMPS = 64
 
 # An entry's subject. Its number is a Unix time in milliseconds.
 _WINDOW = struct.Struct("<QQ")  # a stamp that WINDOW_STAMPS divides, and a bit for each from it on
@@ -58,14 +56,9 @@ class Expiries:
         times = [time_s for time_s, bits in self._by_window.get(stamp - at, ()) if bits >> at & 1]
         return min(times, default=inf)
 
-    def take_due(self, clock_s: float) -> list[bytes]:
-        """The withdrawals that stand for those whose time has come."""
+    def take_due(self, clock_s: float) -> list[tuple[int, int]]:
+        """The windows of those whose time has come."""
         due = []
         while self.next_s <= clock_s:
-            _, first, bits = heappop(self._coming)
-            for bit, same in groupby(f"{bits:b}"[::-1]):
-                count = len(list(same))
-                if bit == "1":
-                    due.append(withdrawal(first, count))
-                first += count
+            due.append(heappop(self._coming)[1:])
         return due

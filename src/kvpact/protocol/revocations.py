@@ -33,6 +33,7 @@ PAIRS = 10  # no subject and no number
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 PAGE_ENTRIES = 2048  # in one message
 MAX_ENTRIES = 1 << 20
+WINDOW_STAMPS = 64  # that one entry of an expiry can name
 MAX_ERA = (1 << 32) - 1  # or version of a quota
 NO_QUOTA = (1 << 64) - 1
 MAX_MODEL_CHARS = 200  # with quotes, in the description of an identity
@@ -126,6 +127,7 @@ class Log:
         self._known: set[bytes] = set()
         self._sum = 0
         self._withdrawn: list[tuple[int, int]] = []  # the start and stop of stamps, sorted
+        self._lapsed: dict[int, int] = {}  # the bits of each window, as in `lapse`
         self.merge(entries)
 
     def __contains__(self, entry: bytes) -> bool:
@@ -138,7 +140,7 @@ class Log:
 
     @property
     def has_withdrawals(self) -> bool:
-        return bool(self._withdrawn)
+        return bool(self._withdrawn or self._lapsed)
 
     def lacks(self, entries: Iterable[bytes]) -> list[bytes]:
         return [entry for entry in dict.fromkeys(entries) if entry not in self._known]
@@ -171,6 +173,10 @@ class Log:
         self.entries += new
         return new
 
+    def lapse(self, first: int, bits: int) -> None:
+        """The time of an expiry has come, so the writes in its window now count as withdrawn."""
+        self._lapsed[first] = self._lapsed.get(first, 0) | bits
+
     def erases(self, write: Write) -> bool:
         """Whether it is retired or erased. Any thread may ask."""
         return (
@@ -187,6 +193,11 @@ class Log:
 
     def withdraws_any(self, first: int, last: int) -> bool:
         """Of the stamps from `first` to `last`."""
+        if self._lapsed:
+            for window in range(first - first % WINDOW_STAMPS, last + 1, WINDOW_STAMPS):
+                bits = self._lapsed.get(window, 0) & (2 << min(last - window, WINDOW_STAMPS)) - 1
+                if bits >> max(first - window, 0):
+                    return True
         at = bisect_right(self._withdrawn, (last, 1 << 65))
         while at and first - self._withdrawn[at - 1][0] < MAX_KEYS:
             at -= 1

@@ -80,8 +80,8 @@ class Index(Finder):
     def clock_s(self, clock_s: float) -> None:
         published = self.published
         published.clock_s = clock_s
-        if published.expiries.count and (due := published.expiries.take_due(clock_s)):
-            self.revoke(due)
+        if published.expiries.count and published.lapse():
+            self._abandon_revoked()
 
     @property
     def is_blank(self) -> bool:
@@ -492,8 +492,7 @@ class Index(Finder):
     def revoke(self, entries: list[bytes]) -> None:
         """Drop what these entries of a log name, and take none of it from now on."""
         self.published.revoke(entries)
-        for staging in [each for each in self._by_tag.values() if self._is_revoked(each)]:
-            self.abandon(staging)
+        self._abandon_revoked()
 
     def expire(self, now: float) -> None:
         """Drop the incomplete writes of offloads that have long been silent."""
@@ -660,6 +659,10 @@ class Index(Finder):
             if others := tuple(other for other in doubts if other is not writes):
                 self._in_doubt[block] = others
         return True
+
+    def _abandon_revoked(self) -> None:
+        for staging in [each for each in self._by_tag.values() if self._is_revoked(each)]:
+            self.abandon(staging)
 
     def _is_revoked(self, staging: Staging) -> bool:
         stamps = staging.stamps_at(list(staging.writes) or [0])

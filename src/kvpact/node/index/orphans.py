@@ -7,12 +7,13 @@ and keeps them until its verdict comes or their room is needed. Nobody waits for
 The node cannot tell a dead replica from a broken link. After a death it must take offloads again
 within 10 s, and behind a broken link the writes may have been reported `stored`. So it treats them
 as it would if they were published: it evicts no more than it needs, the oldest first, and none
-until a tenth of its capacity has been written after it.
+until a tenth of its capacity has been written after it, nor while it is retained.
 """
 
 from collections import OrderedDict
 from collections.abc import Collection, Iterator
 from itertools import starmap
+from math import inf
 
 from kvpact.node.eviction.policy import FLOOR_SHARE
 from kvpact.node.index.staging import Staging
@@ -32,7 +33,18 @@ class Orphans:
     def oldest(self) -> Staging | None:
         return next(iter(self.by_tag.values()), None)
 
+    def next_to_go(self, clock_s: float) -> tuple[Staging, Writes] | None:
+        """The last writes of the oldest, of those that are not retained."""
+        for orphan in self.by_tag.values():
+            if orphan.spared_until_s <= clock_s:
+                for writes in reversed(orphan.writes.values()):
+                    if not _is_retained(writes, clock_s):
+                        return orphan, writes
+                orphan.spared_until_s = min(each.retained_s for each in orphan.writes.values())
+        return None
+
     def add(self, staging: Staging) -> None:
+        staging.spared_until_s = -inf
         self.by_tag[staging.offload.tag] = staging
         self.positions += staging.positions
 
@@ -43,7 +55,12 @@ class Orphans:
 
 
 def evictable(
-    stagings: Collection[Staging], asking: Staging, wanted_bytes: int, arena: Arena, now: float
+    stagings: Collection[Staging],
+    asking: Staging,
+    wanted_bytes: int,
+    arena: Arena,
+    now: float,
+    clock_s: float,
 ) -> Iterator[tuple[Staging, Writes, int]]:
     """Writes, and how many of the first of them the caller is to free before it asks for more.
     `stagings` has the longest silent first."""
@@ -52,6 +69,7 @@ def evictable(
     enough_bytes = max(wanted_bytes, int(arena.capacity_bytes * LEAST_SHARE))
     staged = [(staging, writes) for staging in stagings for writes in staging.distinct_writes()]
     orphans = [(s, w) for s, w in staged if now - s.heard_s >= ORPHANED_S and not w.arriving]
+    orphans = [(s, w) for s, w in orphans if not _is_retained(w, clock_s)]
     # The offload that needs the room is written after them, as far as it can fit. Other live ones
     # do not count, since their verdicts will make room.
     room_bytes = arena.capacity_bytes - sum(starmap(_bytes, staged)) + sum(starmap(_bytes, orphans))
@@ -66,6 +84,10 @@ def evictable(
         count = min(count, -((arena.free_bytes - enough_bytes) // size))
         if count > 0:
             yield staging, writes, count
+
+
+def _is_retained(writes: Writes, clock_s: float) -> bool:
+    return writes.order > 0 and writes.retained_s > clock_s
 
 
 def _bytes(staging: Staging, writes: Writes) -> int:

@@ -36,7 +36,7 @@ from kvpact.protocol import details
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
-from kvpact.protocol.revocations import Log, Write
+from kvpact.protocol.revocations import ENTRY, EXPIRY, Log, Write
 from kvpact.sizes import MAX_KEYS
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -152,7 +152,7 @@ class Published:
         at = 0
         while found := self.segments.first(blocks, at):
             at, segment = found
-            is_suspect = self._sweep_cursor is not None or segment.origin.expires_s <= self.clock_s
+            is_suspect = self._sweep_cursor is not None or self._first_expiry_s <= self.clock_s
             if is_suspect and self._drop_revoked(segment):
                 self._promote(blocks)
             else:
@@ -390,11 +390,21 @@ class Published:
             self.remove(segment)
 
     def revoke(self, entries: list[bytes]) -> None:
-        if new := self.revoked.merge(entries):
-            self.expiries.add(new)
+        self.expiries.add(new := self.revoked.merge(entries))
+        if any(ENTRY.unpack(entry)[0] != EXPIRY for entry in new):
             self.tenants.review_quotas()
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
+
+    def lapse(self) -> bool:
+        """Withdraws the writes whose shortened time has come. False if there are none.
+
+        Clients may cause many a second, so they wait for the next sweep for expired blocks. If each
+        began a sweep anew, none would end."""
+        for window in (due := self.expiries.take_due(self.clock_s)):
+            self.revoked.lapse(*window)
+            self._first_expiry_s = -inf
+        return bool(due)
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""
@@ -614,6 +624,8 @@ class Published:
         self.policy.split(head, tail)
         if tail.pinned:
             self.pins.split_off(tail)
+        if self._stale and self._is_stale(tail):  # the sweep may have noted only the head
+            self._stale.append(tail)
         run = self._runs[head.place]
         run.insert(run.index(head) + 1, tail)
         return tail

@@ -115,8 +115,8 @@ class Room:
             if persistence.grow():
                 continue
             # The ledger holds under a tenth of the capacity. To wait for that would be for ever.
-            if orphan := self._orphans.oldest:
-                self._abandon(orphan)
+            if doomed := self._orphans.next_to_go(clock_s):
+                self._evict(*doomed, len(doomed[1].ids))
             elif not self._published.evictor.evict_costly(clock_s, even_new=True):
                 silent = next(iter(self._stagings))  # writes that await verdicts fill the ledger
                 if staging.heard_s - silent.heard_s < ORPHANED_S:
@@ -176,12 +176,13 @@ class Room:
 
     def _evict_old_orphan(self, incoming_bytes: int) -> bool:
         """One step, if a tenth of the capacity has been written after the oldest."""
-        if not (orphan := self._orphans.oldest):
+        if not (doomed := self._orphans.next_to_go(self._published.clock_s)):
             return False
+        orphan, writes = doomed
         later_bytes = self._published.policy.taken_bytes + incoming_bytes - orphan.taken_at
         if later_bytes <= self._arena.capacity_bytes * FLOOR_SHARE:
             return False
-        writes, size = next(reversed(orphan.writes.values())), footprint(orphan.origin.size)
+        size = footprint(orphan.origin.size)
         missing_bytes = incoming_bytes - self._arena.free_bytes
         count = -(-missing_bytes // size) if missing_bytes > 0 else len(writes.ids)
         self._evict(orphan, writes, min(count, len(writes.ids)))
@@ -196,7 +197,8 @@ class Room:
             if not staging.any_complete:
                 self._abandon(staging)
         silent_first = [*self._orphans.by_tag.values(), *stagings]
-        for staging, writes, count in evictable(silent_first, asking, wanted_bytes, arena, now):
+        times = now, self._published.clock_s
+        for staging, writes, count in evictable(silent_first, asking, wanted_bytes, arena, *times):
             self._evict(staging, writes, count)
         if arena.free_bytes == before:
             self._scanned_s = now

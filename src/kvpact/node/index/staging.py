@@ -55,6 +55,7 @@ class Staging(Struct, eq=False, gc=False):
     any_complete: bool = False  # so the verdict may be `stored`
     taken_at: int = 0  # the policy's `taken_bytes` when a write last became complete
     any_evicted: bool = False
+    spared_until_s: float = -inf  # of an orphan: all its writes are retained until this Unix time
     is_unheard: bool = False  # it was restored, and no rank has spoken of it since
     abstained: int = 0  # ranks that will never report its verdict, as bits
     senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use

@@ -94,6 +94,7 @@ class Node:
         self.level = Level(level)
         self.level.mark_with(index.published.pins.follow_level)
         self.logs = Logs(index, self._volume, store_id, self._announce, self.level)
+        index.clock_s = self.clock()  # so that a long log's expiries lapse before it serves
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self.context = Context(network, region, index, self.clock)
         self.trials = Trials(clock, self.stalls, index.stats)
