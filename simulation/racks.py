@@ -13,7 +13,8 @@ from simulation.bugs import _edit as edit
 from simulation.chains import Chains, Conversations
 from simulation.ending import conclude
 from simulation.faults import Faults
-from simulation.places import nodes_of
+from simulation.places import node_of, nodes_of
+from simulation.success import CLOCK_STEP_S
 from simulation.world import Setup, running
 
 DETOUR_S = 2.0  # after a rack is lost, until new chains are stored whole
@@ -77,14 +78,52 @@ def viral_prompt(clock, ranks):
                 kind = rng.choice(("pause_node", "restart_node", "cut_from_node", "reset_link"))
                 faults.strike(kind, reader.ranks[0], rng.uniform(0.1, 2))
         faults.disarm()
-        offload = world.start(writer, Kind.OFFLOAD, late_match.first.completion.keys)
-        offload.chain, offload.match = late, late_match
-        world.finish(offload)
+        _offload(world, late_match)
         world.store_chain(reader, last := prompt + chains.fresh(1, 5))
         for chain in (early, late, last) * 2:
             world.match(reader, chain)
         clock.run(max(clock.now, faults.end_s))
         return conclude(world, [early, late, last])
+
+
+def late_news(clock, ranks):
+    """A writer matched before a prompt went viral, and stores only afterwards: in the prompt's run,
+    or in one that begins inside the prompt. What the homes send to a reader of spares waits, as on
+    a full link. That is no fault, so its next match must find the chain."""
+    rng = clock.rng
+    setup = Setup(ranks=min(ranks, 2), replicas=2, nodes=12, capacity_blocks=5000)
+    with running(clock, setup) as world:
+        chains, (reader, writer) = Chains(clock), world.replicas
+        world.wait_healthy()
+        prompt = chains.fresh(4, 12)
+        if clock.draw("inner_fork", (False, True)):
+            world.store_chain(writer, prompt[:2])
+            whole = world.match(writer, prompt)
+            world.match(writer, prompt[:2] + chains.fresh(1, 1))
+        else:
+            whole = world.match(writer, prompt)
+        matches = [world.match(writer, prompt + chains.fresh(1, 3)) for _ in range(6)]
+        _offload(world, whole)
+        for _ in range(70):
+            clock.run(clock.now + 0.06)
+            world.match(reader, prompt + chains.fresh(1, 1))
+        executors = [rank.executor for rank in reader.ranks]
+        for match in matches:
+            home = node_of(match.first.completion.keys[-1], match)
+            for link in (link.other for executor in executors for link in executor.links):
+                if link.process.host == home:
+                    link.stall(rng.uniform(0.02, 0.2))
+            _offload(world, match)
+            clock.run(clock.now + CLOCK_STEP_S)
+            world.match(reader, match.chain)
+            clock.run(clock.now + 0.2)
+        return conclude(world, [match.chain for match in matches])
+
+
+def _offload(world, match):
+    offload = world.start(match.replica, Kind.OFFLOAD, match.first.completion.keys)
+    offload.chain, offload.match = match.chain, match
+    world.finish(offload)
 
 
 def _draw_setup(clock, ranks):
@@ -126,8 +165,16 @@ BUGS = {
         "saved means readable", {"scenario": viral_prompt, "strike_at": None},
     ),
     "node does not tell of additions": (
-        partial(disable, Inventories, "_listed"),
+        partial(disable, Inventories, "_announce"),
         "saved means readable", {"scenario": viral_prompt, "strike_at": None},
+    ),
+    "writer hears of its block before the watchers": (
+        partial(edit, Inventories, "note_put", "if place in places", "if False"),
+        "saved means readable", {"scenario": late_news, "inner_fork": False},
+    ),
+    "runs that begin inside a prompt are not watched": (
+        partial(edit, Walk, "_may_go_on_at_homes", "in heads:", "in heads[:1]:"),
+        "saved means readable", {"scenario": late_news, "inner_fork": True},
     ),
 }
 # fmt: on

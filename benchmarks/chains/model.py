@@ -33,7 +33,7 @@ from kvpact.keys.chains import WIDTH, Groups, owner
 from kvpact.keys.identity import digest, split_ids
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Offload, Part
+from kvpact.protocol.messages import SUCCESSOR_BYTES, Offload, Part
 from kvpact.sizes import MIN_RANGES
 
 from .traffic import SPLIT, new_parser, workload_for
@@ -59,7 +59,8 @@ class Nodes:
         self.moved, self.counts = Counter(), Counter()
         self.asked, self.first_entries = Counter(), self.owners
         self.executor = 0  # that makes the next match
-        self._prompts, self._questions, self._watches = defaultdict(Prompts), [], set()
+        self._prompts, self._questions = defaultdict(Prompts), []
+        self._watchers, self._names, self._forks = (defaultdict(set) for _ in range(3))  # by place
 
     def follow(self, store_map):
         """In place of a fixed list. Call it first."""
@@ -74,14 +75,19 @@ class Nodes:
     def node_of(self, place):
         return owner(self.owners, place)
 
-    def may_hold(self, place, name):
-        """To begin a watch counts as a question."""
-        if (watch := (self.executor, place)) not in self._watches:
-            self._watches.add(watch)
+    def forks_without(self, place, names):
+        """To begin a watch counts as a question, and so does the echo of each addition."""
+        if self.executor not in self._watchers[place]:
+            self._watchers[place].add(self.executor)
             self.asked[self.node_of(place)] += 1
-            return True
-        published = self.indexes[self.node_of(place)].published
-        return published.holds_any([place.to_bytes(4, "little") + name])
+            return None
+        return self._forks[place] if names.isdisjoint(self._names[place]) else None
+
+    def _tell(self, known, blocks):
+        for place, own in groupby(sorted(blocks), lambda b: int.from_bytes(b[:4], "little")):
+            if new := {block[4 : 4 + SUCCESSOR_BYTES] for block in own} - known[place]:
+                known[place] |= new
+                self.asked[self.node_of(place)] += len(self._watchers.get(place, ()))
 
     def usable(self, place):
         return True
@@ -91,6 +97,7 @@ class Nodes:
 
     def mark_fork(self, place, block):
         self.indexes[self.node_of(place)].published.marks.add(block)
+        self._tell(self._forks, [block])
 
     def withdraw(self, answered):
         pass
@@ -130,6 +137,7 @@ class Nodes:
                 )
                 index.staged(arrival, array("Q", [0] * len(ids)))
                 staged.append((index, offload))
+                self._tell(self._names, ids)
                 self.moved[node] += len(arrival.starts)
         for index, offload in staged:
             index.settle(offload.tag, bytes([codes.STORED]) * offload.count)

@@ -1,7 +1,7 @@
 """Where walks put blocks and read them, on many nodes' indexes and with no I/O."""
 
 from array import array
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import groupby, pairwise
 from operator import itemgetter
@@ -18,6 +18,7 @@ from kvpact.keys.identity import split_ids
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import footprint
 from kvpact.protocol import codes
+from kvpact.protocol.messages import SUCCESSOR_BYTES
 from kvpact.timing import SHORT_WAIT_S, TICK_S
 
 RUN_BLOCKS = WIDTH * LANE_BLOCKS
@@ -48,6 +49,7 @@ class Nodes:
         self.prompts = [Prompts(), Prompts()]  # of two ranks
         self.rounds = 0  # of the last match: how many of its questions had to follow one another
         self._answers, self._round = [], 0
+        self._names, self._forks = defaultdict(set), defaultdict(set)  # as watches show them
 
     def names(self, count):
         return [self.rng.randbytes(12) for _ in range(count)]
@@ -69,14 +71,15 @@ class Nodes:
     def first_entries(self):
         return first_entries(self.owners)
 
-    def may_hold(self, place, name):
-        return self.holds(name, place)
+    def forks_without(self, place, names):
+        return self._forks[place] if names.isdisjoint(self._names[place]) else None
 
     def withdraw(self, answered):
         pass
 
     def mark_fork(self, place, block):
         self.indexes[self.node(place)].published.marks.add(block)
+        note(self._forks, [block])
 
     def match(self, hashes, after=None, most_answers=1 << 30):
         """Copies are made at once. With `most_answers`, a deadline may cut it short."""
@@ -123,6 +126,7 @@ class Nodes:
             absent = [block_id(name, place) for _, name in same if not self.holds(name, place)]
             if absent and self.usable(place):
                 store(self.indexes[self.node(place)], absent)
+                note(self._names, absent)
 
     def serve(self, hashes):
         found = self.match(hashes)
@@ -146,7 +150,13 @@ class Nodes:
             held = held.partition(b"\0")[0].ljust(len(held), b"\0")
         reach = index.published.walk(blocks, held, successors, self.now, 0.0)
         reach.offload_wait_s = reach.reload_wait_s = self.waits_s[node]
+        note(self._forks, [blocks[number - 1] for number in reach.forks])
         answered(reach)
+
+
+def note(by_place, blocks):
+    for block in blocks:
+        by_place[int.from_bytes(block[:4], "little")].add(block[4 : 4 + SUCCESSOR_BYTES])
 
 
 def block_id(name, place):

@@ -90,14 +90,7 @@ def test_a_silent_spare_delays_a_walk_by_a_few_ticks():
     assert results[0].plan.hits == len(chain)
 
 
-K445 = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="K445: it stores the end in a run that nobody watches",
-)
-
-
-@pytest.mark.parametrize("knows_only_its_start", [False, pytest.param(True, marks=K445)])
+@pytest.mark.parametrize("knows_only_its_start", [False, True])
 def test_a_chain_is_found_whose_writer_stored_a_viral_prompts_end_again(knows_only_its_start):
     nodes = Nodes(48)
     heat_up(nodes, prompt := nodes.names(20), 600)

@@ -13,7 +13,7 @@ pytestmark = pytest.mark.slow
 
 
 @pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("scenario", [racks.lost_rack, racks.viral_prompt])
+@pytest.mark.parametrize("scenario", [racks.lost_rack, racks.viral_prompt, racks.late_news])
 def test_the_promises_hold_on_a_fixed_list(scenario, seed):
     assert simulate(seed, scenario=scenario).counts["matches judged"]
 

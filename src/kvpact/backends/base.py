@@ -146,8 +146,9 @@ class NodeClient(Protocol):
     def mark_fork(self, block: bytes) -> None:
         """As `Mark`. Called only if the backend `grants_turns`."""
 
-    def may_hold(self, place: int, name: bytes) -> bool:
-        """False only if the node is known to lack that block. The call may begin a `Watch`."""
+    def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
+        """The place's fork points, if the node is known to lack all these blocks there. Names are
+        as in `Inventory`. The call may begin a `Watch`."""
 
     def prefetch(self, blocks: bytes) -> None:
         """As `Prefetch`. Called only after a `Reach` with `on_disk`."""

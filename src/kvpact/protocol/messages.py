@@ -379,6 +379,8 @@ class Inventory(Tagged, tag=51):
 
     place: int
     names: Annotated[bytes, Meta(max_length=MAX_INVENTORY_BLOCKS * SUCCESSOR_BYTES)] | None
+    # Those of them that are fork points, or have a mark.
+    forks: Annotated[bytes, Meta(max_length=MAX_INVENTORY_BLOCKS * SUCCESSOR_BYTES)] = b""
 
 
 HELD, PENDING = b"\1", b"\2"

@@ -181,9 +181,10 @@ class NativeClient(NodeLink, CopyMaker, TrialRunner):
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))
 
-    def may_hold(self, place: int, name: bytes) -> bool:
-        now = self._network.loop.now
-        return self.level < TERMS_LEVEL or self._watches.may_hold(place, name, now)
+    def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
+        if self.level < TERMS_LEVEL:
+            return None
+        return self._watches.forks_without(place, names, self._network.loop.now)
 
     def prefetch(self, blocks: bytes) -> None:
         self.tell(Prefetch(blocks))

@@ -1,6 +1,5 @@
 """What one link knows of the blocks at some places. See `node/serve/inventories.py`."""
 
-from array import array
 from collections.abc import Callable
 from math import inf
 
@@ -14,25 +13,33 @@ MAX_PLACES = 1024
 class Watches:
     def __init__(self, tell: Callable[[Watch], None]) -> None:
         self._tell = tell
-        self._names: dict[int, set[int]] = {}  # by place
+        self._known: dict[int, tuple[set[bytes], set[bytes]]] = {}  # by place: names and forks
         self._ask_s: dict[int, float] = {}  # when each place may be asked for again
 
-    def may_hold(self, place: int, name: bytes, now: float) -> bool:
-        """True too while the place is not watched, which it soon will be."""
-        if (names := self._names.get(place)) is not None:
-            return int.from_bytes(name[:SUCCESSOR_BYTES], "little") in names
+    def forks_without(self, place: int, names: set[bytes], now: float) -> set[bytes] | None:
+        """None too while the place is not watched, which it soon will be."""
+        if known := self._known.get(place):
+            return known[1] if names.isdisjoint(known[0]) else None
         if now >= self._ask_s.get(place, -inf):
             self._ask_s = {other: at_s for other, at_s in self._ask_s.items() if at_s > now}
             if len(self._ask_s) < MAX_PLACES:
                 self._ask_s[place] = inf
                 self._tell(Watch(place))
-        return True
+        return None
 
     def hear(self, inventory: Inventory, now: float) -> None:
-        if self._ask_s.get(inventory.place) != inf or len(inventory.names or b"") % SUCCESSOR_BYTES:
+        if self._ask_s.get(inventory.place) != inf:
             raise ProtocolError("an answer that does not match its request")
         if inventory.names is None:
-            self._names.pop(inventory.place, None)
+            self._known.pop(inventory.place, None)
             self._ask_s[inventory.place] = now + SWEEP_S
         else:
-            self._names.setdefault(inventory.place, set()).update(array("I", inventory.names))
+            names, forks = self._known.setdefault(inventory.place, (set(), set()))
+            names.update(_split(inventory.names))
+            forks.update(_split(inventory.forks))
+
+
+def _split(packed: bytes) -> list[bytes]:
+    if len(packed) % SUCCESSOR_BYTES:
+        raise ProtocolError("an inventory with a part of a name")
+    return [packed[at : at + SUCCESSOR_BYTES] for at in range(0, len(packed), SUCCESSOR_BYTES)]

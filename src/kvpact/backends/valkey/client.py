@@ -124,8 +124,8 @@ class ValkeyClient:
     def mark_fork(self, block: bytes) -> None:
         self._links[0].add(MarkFork(block))
 
-    def may_hold(self, place: int, name: bytes) -> bool:
-        return True
+    def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
+        return None
 
     def prefetch(self, blocks: bytes) -> None:
         """Never needed: all blocks are in memory."""

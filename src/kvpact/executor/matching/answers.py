@@ -49,8 +49,9 @@ class Store(Protocol):
 
     def usable(self, place: int) -> bool: ...
 
-    def may_hold(self, place: int, name: bytes) -> bool:
-        """False only if it is known, without a question, that one would not find that block."""
+    def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
+        """The place's fork points, if it is known without a question that one would find none of
+        these blocks there. Names are as in `Walk.successors`."""
 
     def walk(
         self,

@@ -193,10 +193,6 @@ def _head_to_join(answers: Answers) -> int:
     far asks about that head, however little this one has seen."""
     hits = answers.hits
     boundary = answers.boundary_after(hits) - answers.groups.run_blocks
-    # A lost fork point goes back into its old run, which the readers of its spares watch.
-    lost = {head for head, _, end in answers.marked if boundary <= head <= hits < end}
-    if lost and (known := lost.intersection(answers.heads())):
-        return max(known)
     if hits == boundary or hits in answers.forks:
         return hits
     heads = [question.head for question in answers.holders_of(hits - 1)]

@@ -9,7 +9,8 @@ executor, and look for a run after each mark too. Each of the three brings the o
 also look for a run that begins at the first missing block.
 
 A viral prefix is read from a *spare*, a further copy. Its homes are then left in peace, provided
-that the spare has all of it, and that they are known to lack the chain's next block.
+that the spare has all of it, and that the executor's watches (see `node/serve/inventories.py`) show
+none of the chain's later blocks in any run that begins inside the prefix.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 """
@@ -304,18 +305,34 @@ class Walk:
                 return
 
     def _may_go_on_at_homes(self, end: int, prompt: Prompt) -> bool:
-        """Whether the chain's block after that prefix may be in one of the prefix's own runs."""
+        """Whether a block after that prefix may be in a run that begins inside it. This follows
+        the fork points from run to run, as questions would."""
         answers, after = self._answers, self._answers.after
         if after and (after.overhang or answers.start - after.in_run < end < answers.start):
             return True
-        boundary = answers.boundary_after(end) - answers.groups.run_blocks
-        places = set[int]()
-        for head in {boundary, *[end - back for back in prompt.heads]}:
-            if boundary <= head < end < len(self._names):
-                for lane in {0, (end - head) // PIECE_BLOCKS % self._width}:  # 0 if it is narrow
-                    homes = answers.homes_to_ask(head) + answers.deep_homes(head, lane)
-                    places.update([home[lane] for home in homes])
-        return True in [self._store.may_hold(place, self._names[end]) for place in sorted(places)]
+        stop = answers.boundary_after(end)
+        boundary, stop = stop - answers.groups.run_blocks, min(stop, len(self._names))
+        if end in (boundary, stop):
+            return False
+        names = [self._names[0][:SUCCESSOR_BYTES], *self._successors]
+        inner, later = names[boundary : end - 1], set(names[end:stop])
+        known = {*answers.heads(), *answers.marks, *[end - back for back in prompt.heads]}
+        heads, may = [head for head in sorted(known) if boundary <= head < end], False
+        for head in heads:
+            if len(heads) > self._store.node_count:  # so the questions go all over the store too
+                return True
+            for place in self._places(head, stop):
+                forks = self._store.forks_without(place, later)
+                may |= forks is None  # the other places are still to be watched
+                if forks and (own := forks.intersection(inner)):
+                    heads += sorted({boundary + inner.index(name) + 1 for name in own} - {*heads})
+        return may
+
+    def _places(self, head: int, stop: int) -> list[int]:
+        """Wherever that run may have a block before `stop`."""
+        answers, lanes = self._answers, min((stop - 1 - head) // PIECE_BLOCKS + 1, self._width)
+        homes = answers.homes_to_ask(head)
+        return [home[n] for n in range(lanes) for home in homes + answers.deep_homes(head, n)]
 
     def _review_spare(self) -> None:
         """While the homes of its prefix are not asked."""

@@ -124,16 +124,19 @@ class Walks:
             return bool(owners)
         return is_admitted([owner(owners, place)], place, True, shares)
 
-    def may_hold(self, place: int, name: bytes) -> bool:
-        asked = list(route(self._backend, place))
+    def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
+        asked, forks = list(route(self._backend, place)), set[bytes]()
         if self._seconds.are_in_use and not self._nodes.is_up(asked[-1]):
             asked += self._seconds.to_read(place, False)
         for address in filter(self._nodes.is_up, asked):
             node = self._nodes.in_use.get(address)
-            if node is None or not node.linked or node.client.may_hold(place, name):
-                return True
+            own = node.client.forks_without(place, names) if node and node.linked else None
+            if own is None:
+                self._nodes.greet([address])
+                return None
+            forks |= own
             self._nodes.keep_link(address)
-        return False
+        return forks
 
     def walk(
         self,

@@ -37,6 +37,11 @@ class Finder:
         self._by_tag = ChainMap(self._stagings, self._orphans.by_tag)
         self._claims = Claims(self.published, self._in_doubt, self._by_tag)
 
+    def staged_blocks(self) -> Iterator[list[bytes]]:
+        """Of each offload that awaits its verdict. The index may change between two steps."""
+        for staging in list(self._by_tag.values()):
+            yield [block for writes in staging.distinct_writes() for block in writes.ids]
+
     def find(
         self, blocks: list[bytes], order: int, wanted: "Numbers | None" = None
     ) -> tuple[bytes, list[Stretch]]:

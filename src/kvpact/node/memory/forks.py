@@ -9,6 +9,7 @@ the node at the run's other home keeps a *mark* of each fork point, though it la
 """
 
 from collections import OrderedDict
+from collections.abc import Iterator
 from math import exp, inf
 
 from msgspec import Struct, field
@@ -92,6 +93,9 @@ class Marks:
 
     def __init__(self) -> None:
         self._blocks = OrderedDict[bytes, None]()  # the last to be met is last
+
+    def __iter__(self) -> Iterator[bytes]:
+        return iter(self._blocks)
 
     def add(self, block: bytes) -> None:
         self._blocks[block] = None

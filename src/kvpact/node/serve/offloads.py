@@ -1,5 +1,6 @@
 """A client's offloads on a node: claims, turns, and the slices as they arrive."""
 
+from collections.abc import Sequence
 from functools import partial
 from math import inf
 
@@ -16,6 +17,7 @@ from kvpact.node.memory.segment import NO_IDENTITY
 from kvpact.node.serve.batches import unpack_batch, unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.frames import arrival_extents
+from kvpact.node.serve.inventories import Inventories, News
 from kvpact.protocol import codes
 from kvpact.protocol.messages import (
     MAX_OPEN_REQUESTS,
@@ -32,8 +34,8 @@ from kvpact.timing import HEARTBEAT_S, LONGEST_QUEUE_S, QUIET_S, TICK_S
 
 
 class Offloads:
-    def __init__(self, channel: Channel) -> None:
-        self._channel = channel
+    def __init__(self, channel: Channel, inventories: Inventories) -> None:
+        self._channel, self._inventories = channel, inventories
         self._node, self._index = channel.node, channel.node.index
         self._transfers: dict[int, Transfer] = {}  # by the id of their `Ask`
         self._rank = Rank()
@@ -136,7 +138,7 @@ class Offloads:
         node.receiving[self] = self._arriving_s = now
         self._clock_lead_s = index.clock_s - now
         self._arriving_tag, self._paces = put.offload.tag, None
-        payload.arrived = partial(self._arrived, answer, arrival, sums, slice_bytes, payload.size)
+        payload.arrived = partial(self._arrived, put, answer, arrival, sums, payload.size)
         return payload
 
     def _grant(self, request_id: int, turn: Turn) -> None:
@@ -207,10 +209,10 @@ class Offloads:
 
     def _arrived(
         self,
+        put: Put,
         answer: Answer,
         arrival: Arrival | None,
         sums: Numbers,
-        slice_bytes: int,
         sent_bytes: int,
         whole: bool,
     ) -> None:
@@ -236,14 +238,15 @@ class Offloads:
             answer.codes, answer.stamps = index.staged(arrival, sums), arrival.stamps
         index.stats.slices_in += len(sums)
         index.stats.bytes_in += sent_bytes
-        index.stats.plain_bytes_in += len(sums) * slice_bytes
-        if arrival and arrival.held_back:
+        index.stats.plain_bytes_in += len(sums) * put.part.slice_bytes
+        if arrival and ((news := self._inventories.note_put(put.blocks)) or arrival.held_back):
             now, until_s = node.loop.now, arrival.staging.patient_until_s
             if until_s == inf:  # it came with no claim
                 until_s = now + QUIET_S
             if len(sums) > 1:  # or its sender would take the wait for a turn that drags on
                 self._channel.send(Working(put=(answer.id, answer.start)))
-            return self._channel.attempt(partial(self._judge_again, answer, arrival, now, until_s))
+            again = partial(self._judge_again, answer, arrival, news, now, until_s)
+            return self._channel.attempt(again)
         self._channel.answer(answer)
         node.keep_talking()
         if crashpoints.armed:
@@ -251,16 +254,24 @@ class Offloads:
             crashpoints.reach("completed" if codes.STORED in answer.codes else "staged")
 
     def _judge_again(
-        self, answer: Answer, arrival: Arrival, since_s: float, until_s: float, may_wait: bool
+        self,
+        answer: Answer,
+        arrival: Arrival,
+        news: Sequence[News],
+        since_s: float,
+        until_s: float,
+        may_wait: bool,
     ) -> bool:
-        """For a put whose slices have all come, but whose claim was overtaken. Unlike a claim it is
-        not asked again, so once it has a place among the waiters it keeps that for all its time."""
+        """For a put whose slices have all come, but whose claim was overtaken, or whose place has
+        `news` under way. Unlike a claim it is not asked again, so once it has a place among the
+        waiters it keeps that for all its time."""
         now = self._node.loop.now
         self._index.judge_again(arrival, now, (may_wait or now > since_s) and now < until_s)
-        if arrival.held_back and now - max(since_s, self._working_s) >= HEARTBEAT_S:
+        waits = arrival.held_back or any(each.is_awaited for each in news)
+        if waits and now - max(since_s, self._working_s) >= HEARTBEAT_S:
             self._working_s = now
             self._channel.send(Working())
-        if not arrival.held_back:
+        if not waits:
             answer.codes, answer.stamps = bytes(arrival.outcome), arrival.stamps
             self._channel.answer(answer)
-        return not arrival.held_back
+        return not waits

@@ -20,6 +20,7 @@ from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Attempt
 from kvpact.node.serve.frames import slice_extents
+from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.paging import PagedGet
 from kvpact.node.serve.verdict_wait import VerdictWait
 from kvpact.protocol import codes, details
@@ -78,9 +79,9 @@ def _open_to_any(read: Walk | Lookup | Get) -> list[bytes]:
 
 
 class Reloads:
-    def __init__(self, channel: Channel) -> None:
+    def __init__(self, channel: Channel, inventories: Inventories) -> None:
         self.cost_bytes = 0  # of the node's own memory
-        self._channel = channel
+        self._channel, self._inventories = channel, inventories
         self._node, self._index = channel.node, channel.node.index
         self._transfers: dict[int, tuple[Transfer, Get]] = {}  # by the id of their `Get`
         self._unreleased: dict[int, _Unreleased] = {}  # by receipt
@@ -111,6 +112,8 @@ class Reloads:
         else:
             now = node.loop.now
             reach = index.published.walk(blocks, held, walk.successors, now, index.clock_s)
+            if reach.forks:
+                self._inventories.note_reach(reach, blocks)
         reach.causes = causes_of(index, blocks, held, bool(tags)) if 0 in held else None
         reach.id, reach.map_version = walk.id, node.map_version
         tenant = walk.terms.tenant if walk.terms else b""

@@ -80,8 +80,8 @@ class Desk(NamedTuple):
 class Session(Channel):
     def __init__(self, node: Context, desk: Desk, link: Link, store_id: bytes) -> None:
         super().__init__(node, link, store_id)
-        self.offloads = Offloads(self)
-        self.reloads = Reloads(self)
+        self.offloads = Offloads(self, desk.inventories)
+        self.reloads = Reloads(self, desk.inventories)
         self._desk = desk
         self._charged_s = -inf
         self._progress = -1
@@ -116,6 +116,7 @@ class Session(Channel):
             case Mark():
                 self._begin_use()
                 index.published.marks.add(request.block)
+                self._desk.inventories.note_mark(request.block)
             case Watch():
                 self._begin_use()
                 self._desk.inventories.watch(self, request.place)
