@@ -34,6 +34,7 @@ And it does so only once an entry of the log says that the store has such blocks
 | The simulation | On a list, each dead node in the order cost another 10 s | Silence counts from when a node was last heard |
 | Real processes | A listed node deleted its copy, since it took two nodes whose racks it had yet to learn for keepers | It deletes only if no greeting has changed the keepers |
 | The drill | Each stand-in for a dead second was listed as a holder: 45 maps and twice the CPU, with 24 nodes | It is listed only once the second answers: 10 maps |
+| The independent check (K485) | A copy that its node could not retain was confirmed like any other, so a stray with the only retained copy was deleted | Such a block stays short, and its stray stays |
 | A capped link | On a list of two racks, half the nodes got all second copies | The node opposite comes first |
 
 ## Terms that change later

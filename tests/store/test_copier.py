@@ -6,7 +6,7 @@ from math import inf
 from random import Random
 
 import pytest
-from indexes import held, revoke, run_of, store, walk
+from indexes import hand_over, held, revoke, run_of, store, walk
 from msgspec import DecodeError, msgpack
 from store.sides import CAPACITY_BYTES, STORE, FarEnd
 from store.test_shelf import pair
@@ -16,6 +16,7 @@ from kvpact.net.links import ProtocolError
 from kvpact.node.copy.pieces import Cargo
 from kvpact.node.link.spare import LONGEST_GAP_S, SpareTurns
 from kvpact.node.link.turns import Transfer, Turns
+from kvpact.protocol.expiries import expiries
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import AskOwed, Check, Copy, Job, Parcel, Roster
 from kvpact.protocol.revocations import HAS_PAIRS, erasure, withdrawal
@@ -126,6 +127,47 @@ def test_a_use_of_one_copy_counts_for_the_other_and_is_not_passed_back():
     walk(owner.index, used)
     talk()
     assert [uses(owner), uses(second)] == [[first + 1, other] for first, other in before]
+
+
+def test_a_copy_that_cannot_be_retained_leaves_its_block_short():
+    """K485."""
+    (second, owner), rng = pair(), Random(0)
+    second.index.published.pins._most_bytes = 0
+    revoke(owner.index, HAS_PAIRS)
+    stamps = store(owner.index, blocks := run_of(rng, 4), terms=Terms(retain_s=500))
+    owner.shelf.pair_up(list(zip(blocks, stamps, strict=True)), pair_of(STORE, is_placed=True))
+    owner.give(second)
+    assert all(held(second.index, blocks)) and owner.copying.short_blocks == 4
+    second.index.published.pins._most_bytes = CAPACITY_BYTES
+    owner.give(second)
+    assert not owner.copying.short_blocks
+    assert keepings(second, blocks, stamps) == keepings(owner, blocks, stamps)
+
+
+def test_a_retained_block_stays_if_its_taker_has_meanwhile_got_a_copy_that_is_not():
+    """K485."""
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    taker.index.published.pins._most_bytes = 0
+    stamps = store(giver.index, blocks, terms=Terms(retain_s=500))
+    check = taker.shelf.check
+
+    def check_and_get_them(*arguments):
+        outcome = check(*arguments)
+        hand_over(taker.index, blocks, stamps)
+        return outcome
+
+    taker.shelf.check = check_and_get_them
+    giver.give(taker)
+    assert all(held(taker.index, blocks)) and all(held(giver.index, blocks))
+
+
+def test_release_0_9_gets_no_block_whose_expiry_came_later():
+    """K487."""
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    taker.speaks = OLDEST_LEVEL
+    revoke(giver.index, *expiries(giver.store(blocks, 100), 90))
+    giver.give(taker)
+    assert all(held(giver.index, blocks)) and not any(held(taker.index, blocks))
 
 
 def test_spare_turns_wait_for_the_replicas_but_not_for_ever():

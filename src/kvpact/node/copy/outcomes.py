@@ -7,5 +7,6 @@ from kvpact.protocol import codes
 KEPT: Final = codes.HIT
 IN_DOUBT: Final = codes.STORED  # both have it, and the giver has no verdict
 SAVING: Final = codes.STAGED  # the taker has it, but has yet to get it on a disk, or its verdict
+UNRETAINED: Final = codes.REFUSED  # the taker has it, but no room to retain it as the giver does
 UNWANTED: Final = codes.RETIRED  # it is revoked or expired there, or could never fit
 GONE: Final = codes.ABSENT  # the giver no longer has it

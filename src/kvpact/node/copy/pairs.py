@@ -106,7 +106,7 @@ class Pairs:
     def short_blocks(self) -> int:
         """Those that are not known to be at all their keepers. Any thread may ask."""
         lines = list(self._lines.items())
-        return sum([line.count for route, line in lines if line.has_failed or not route.is_news])
+        return sum([line.count for route, line in lines if not route.is_news])
 
     def follow(self, layout: Layout, has_inherited: bool) -> None:
         self.layout = layout
@@ -177,8 +177,11 @@ class Pairs:
                 return
             if batch:
                 left = yield from self._offer(route, line, batch)
+            if self._lines.get(route) is not line:
+                return
             if self._silent_s.keys().isdisjoint(route.takers):
-                line.later.update(dict.fromkeys(left))
+                again = self._line(route._replace(is_news=False)) if line.has_failed else line
+                again.later.update(dict.fromkeys(left))
             elif not route.is_news:
                 line.given_up += len(left)
             line.under_way = 0
@@ -186,7 +189,7 @@ class Pairs:
             if (line.scanned or len(line.later) >= MAX_BATCH_BLOCKS) and not is_stuck:
                 yield 0.0
             else:  # news gathers meanwhile, so that a busy node sends few messages
-                yield SWEEP_S / 2 if line.has_failed else BRIEF_WAIT_S
+                yield SWEEP_S / 2 if line.has_failed and not route.is_news else BRIEF_WAIT_S
 
     def _offer(self, route: _Route, line: _Line, batch: list[Write]) -> Chore[list[Write]]:
         """Returns those that it is not done with."""

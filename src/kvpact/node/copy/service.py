@@ -10,7 +10,7 @@ from kvpact.node.copy.chores import Chore
 from kvpact.node.copy.copier import Copier, Manner
 from kvpact.node.copy.ends import Ends
 from kvpact.node.copy.layouts import Layout, Listed
-from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING
+from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNRETAINED
 from kvpact.node.copy.pairs import Pairs
 from kvpact.node.copy.pieces import count_writes
 from kvpact.node.copy.receiver import Peer
@@ -24,7 +24,7 @@ from kvpact.protocol.revocations import HAS_PAIRS, Log, store_id
 MAX_ORDERS = 8192  # for second copies, that are open on a node
 MAX_HOT_COPIES = 8  # likewise. Later matches ask again for those that are dropped
 
-_FOR_EXECUTORS = bytes.maketrans(bytes([IN_DOUBT, SAVING]), bytes([KEPT, KEPT]))
+_FOR_EXECUTORS = bytes.maketrans(bytes([IN_DOUBT, SAVING, UNRETAINED]), bytes([KEPT]) * 3)
 
 
 class Copying:

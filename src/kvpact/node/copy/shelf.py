@@ -9,11 +9,12 @@ from bisect import bisect
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate, compress, groupby
+from math import inf
 from typing import NamedTuple
 
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.net.transfer import DISCARD
-from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNWANTED
+from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNRETAINED, UNWANTED
 from kvpact.node.copy.pieces import has_terms, stored_sizes
 from kvpact.node.disk.layout import Entry
 from kvpact.node.disk.tier import Tier
@@ -215,12 +216,8 @@ class Shelf:
             if index.doubt_about(segment, start, stop):
                 is_due = index.awaited(blocks[at : at + 1], index.order)
                 outcome[at] = SAVING if is_due else codes.ABSENT
-        self._amend(blocks, stamps, known.keeping)
-        if known.keeping and (retain_s := known.keeping.retain_s):
-            for at, held in enumerate(index.keeper.keepings(blocks, stamps)):
-                until_s = min(index.clock_s + retain_s, held.expires_s) if held else 0
-                if held and outcome[at] == KEPT and held.retained_s < until_s:
-                    outcome[at] = codes.STORE_FULL
+        for at in self._amend(blocks, stamps, known.keeping):
+            outcome[at] = UNRETAINED if outcome[at] == KEPT else outcome[at]
         self._published.mark_forks(blocks[-1:] if known.ends_in_fork else [])
         if is_use:
             self._published.claimed(blocks, index.clock_s)
@@ -274,7 +271,7 @@ class Shelf:
             index.adopt(berth.staging, piece.depth)
         if refusal := self._refusal(piece):
             return codes.whole(refusal) * len(blocks)
-        self._amend(blocks, stamps, piece.keeping)
+        unretained = self._amend(blocks, stamps, piece.keeping)
         self._published.mark_forks(list(compress(blocks, piece.forks)))
         kept = IN_DOUBT if piece.unsettled else KEPT
         if self._tier and piece.on_disk and not piece.unsettled:
@@ -282,10 +279,13 @@ class Shelf:
             kept = SAVING
         lacked = index.lacks(piece, blocks, stamps, in_doubt=bool(piece.unsettled))
         found = index.look_up(blocks, index.order, stamps)[0]
-        return bytes(
+        outcome = bytearray(
             codes.STORE_FULL if is_lacked else kept if code == codes.HIT else UNWANTED
             for is_lacked, code in zip(lacked, found, strict=True)
         )
+        for at in unretained:
+            outcome[at] = UNRETAINED if outcome[at] in (KEPT, SAVING) else outcome[at]
+        return bytes(outcome)
 
     def abandon(self, berth: Berth) -> None:
         """Nothing writes to its room any more."""
@@ -301,10 +301,18 @@ class Shelf:
             return UNWANTED
         return UNWANTED if footprint(max(stored_sizes(piece))) > self.capacity_bytes else 0
 
-    def _amend(self, blocks: list[bytes], stamps: Numbers, terms: Amendment | None) -> None:
-        if terms:
-            keeping = terms.on_arrival(self._index.clock_s)
-            self._index.keeper.amend(blocks, stamps, keeping, is_promised=True)
+    def _amend(self, blocks: list[bytes], stamps: Numbers, terms: Amendment | None) -> list[int]:
+        """Returns the numbers of those that it holds, but cannot retain for so long."""
+        if not terms:
+            return []
+        keeper, wanted = self._index.keeper, terms.on_arrival(self._index.clock_s)
+        keeper.amend(blocks, stamps, wanted, is_promised=True)
+        held = keeper.keepings(blocks, stamps) if wanted.retained_s else []
+        return [
+            at
+            for at, own in enumerate(held)
+            if own and own.retained_s < min(wanted.retained_s, own.expires_s)
+        ]
 
     def _on_wire(self, keeping: Keeping) -> Amendment | None:
         return None if keeping == Keeping() else keeping.to_wire(self._clock())
@@ -342,7 +350,9 @@ class Shelf:
         return (segment.tier + 1) * RECENCIES - min(max(age, 0), RECENCIES - 1)
 
     def _piece(self, segment: Segment, start: int, stop: int) -> Piece:
-        origin, count = segment.origin, stop - start
+        origin, count, terms = segment.origin, stop - start, self._on_wire(segment.keeping)
+        if not terms and min(map(self._published.expiries.of, segment.stamps[start:stop])) < inf:
+            terms = Amendment()  # the log has its expiry, which release 0.9 would not obey
         return Piece(
             *(origin.generation, origin.identity, origin.size, origin.ranks, segment.depth),
             max(self._clock() - origin.written_s, 0.0),
@@ -356,7 +366,7 @@ class Shelf:
             on_disk=self._tier is not None and self._tier.holds_any(segment.ids[start:stop]),
             tenant=origin.tenant,
             era=origin.era,
-            keeping=self._on_wire(segment.keeping),
+            keeping=terms,
         )
 
 
