@@ -8,8 +8,9 @@ keeps KEPT of its calm prefix hits over any WINDOW_S of it, apart from the AFTER
 switch of weights. In a run with `--deadline`, one of the store must also end every match and reload
 within OVERRUN_MS of its deadline.
 
-The last line has the figures of `kvpact check --json`, less the series and the rules' tallies.
-Exits with 1 if a promise was broken or an incident did not pass.
+The last line has the figures of `kvpact check --json`, less the series, the rules' tallies and the
+tenants. Exits with 1 if a promise was broken, an incident did not pass or a history is missing. The
+first line, which comes at once, says whether one is.
 """
 
 import argparse
@@ -33,7 +34,8 @@ from kvpact.harness.history.tables import Rows, Table
 from kvpact.harness.plan import Fault
 from kvpact.harness.report.figures import summarize
 from kvpact.harness.report.prefixes import count_prefixes
-from kvpact.harness.report.waits import percentile, waits_ms
+from kvpact.harness.report.waits import on_time_by_length, percentile, timely_requests, waits_ms
+from kvpact.harness.workloads.tenants import FLOOD
 
 GAP_S = 6.0
 AFTER_S = 10.0
@@ -91,8 +93,8 @@ def overruns(history: History) -> tuple[Array, Array]:
     return np.concatenate(times_us), np.concatenate(over_ms)
 
 
-class Stretches:
-    """The figures of the work that was due in a stretch of the run."""
+class Periods:
+    """The figures of the work that was due in a period of the run, less that of a flood."""
 
     def __init__(self, history: History, outcomes: Outcomes) -> None:
         self._plan, self._operations = history.plan, outcomes.operations
@@ -100,13 +102,17 @@ class Stretches:
         self._good = outcomes.count(outcomes.blocks["verdict"] >= t.STORED)
         self._waits_ms = waits_ms(history, outcomes)
         self._overruns = overruns(history)
+        self._reloads, self._on_time = timely_requests(history, outcomes)
+        self._outcomes, tenants = outcomes, history.plan.tenants
+        flood = 1 + tenants.index(FLOOD) if FLOOD in tenants else -1
+        self._counted = self._operations["tenant"] != flood
 
     def hit_ratio(self, begin_s: float, end_s: float) -> float:
         asked = inside(self._prefixes.due_us, begin_s, end_s)
         return float(self._prefixes.hits[asked].sum() / max(1, self._prefixes.wanted[asked].sum()))
 
     def worst_hit_ratio(self, begin_s: float, end_s: float, cold_s: list[Span]) -> float:
-        """Of the windows after the warm-up that meet the stretch, and none of those spans."""
+        """Of the windows after the warm-up that meet the period, and none of those spans."""
         first_s = max(begin_s - WINDOW_S, self._plan.warmup_s)
         last_s = max(first_s, min(end_s, self._plan.seconds - WINDOW_S))
         starts_s = np.arange(first_s, last_s + WINDOW_STEP_S / 2, WINDOW_STEP_S)
@@ -120,12 +126,19 @@ class Stretches:
         return reached if self._plan.deadline_s else reached[:0]
 
     def describe(self, begin_s: float, end_s: float) -> str:
-        due = inside(self._operations["due_us"], begin_s, end_s)
+        due = inside(self._operations["due_us"], begin_s, end_s) & self._counted
         offloads, reloads = (due & (self._operations["kind"] == k) for k in (t.OFFLOAD, t.RELOAD))
         stored = self._good[offloads].sum() / max(1, self._operations["size"][offloads].sum())
         text = (
             f"stored {stored:.2%}, prefix hits {self.hit_ratio(begin_s, end_s):.1%}, "
             f"reload p99 {percentile(self._waits_ms[reloads], 99) or math.nan:.0f} ms"
+        )
+        asked = inside(self._prefixes.due_us, begin_s, end_s)
+        timely = self._prefixes.hits[asked & self._on_time].sum()
+        text += f", hit on time {timely / max(1, self._prefixes.wanted[asked].sum()):.1%}"
+        lengths = on_time_by_length(self._outcomes, asked & self._reloads, self._on_time)
+        text += "; on time by blocks: " + ", ".join(
+            f"{name} {own.on_time_ratio:.1%} of {own.reloads:,}" for name, own in lengths.items()
         )
         if len(over_ms := self.overruns_ms(begin_s, end_s)):
             text += (
@@ -140,26 +153,26 @@ def judge_incidents(history: History, outcomes: Outcomes) -> bool:
     found = sorted(incidents(history), key=lambda incident: incident.begin_s)
     if not found:
         return True
-    stretches, passed = Stretches(history, outcomes), True
+    periods, passed = Periods(history, outcomes), True
     calm_s = history.plan.warmup_s, found[0].begin_s
-    if not (calm := stretches.hit_ratio(*calm_s)):
+    if not (calm := periods.hit_ratio(*calm_s)):
         print("no prefix hit between the warm-up and the first fault, so no incident is judged")
         return False
-    print(f"calm, before any fault\n  {stretches.describe(*calm_s)}")
+    print(f"calm, before any fault\n  {periods.describe(*calm_s)}")
     cold_s = [(f.at_s, f.at_s + AFTER_S) for f in history.faults if f.action == "switch"]
     for incident in found:
         span_s = incident.begin_s, incident.end_s + AFTER_S
         cold_start = all(fault.action == "switch" for fault in incident.faults)
         left_out_s = [] if cold_start else cold_s
-        kept = stretches.worst_hit_ratio(incident.begin_s, incident.end_s, left_out_s) / calm
+        kept = periods.worst_hit_ratio(incident.begin_s, incident.end_s, left_out_s) / calm
         misses = [] if cold_start or kept >= KEPT else ["hits"]
         of_store = all(fault.spares_ranks or fault.action == "retire" for fault in incident.faults)
-        if of_store and (stretches.overruns_ms(*span_s) > OVERRUN_MS).any():
+        if of_store and (periods.overruns_ms(*span_s) > OVERRUN_MS).any():
             misses.append("deadline")
         if any(fault.options.get("confirmed") == "no" for fault in incident.faults):
             misses.append("retire was not confirmed")
         print(f"{incident}: {'MISSED ' + ', '.join(misses) if misses else 'passed'}")
-        print(f"  worst {WINDOW_S:.0f} s: {kept:.1%} of calm hits; {stretches.describe(*span_s)}")
+        print(f"  worst {WINDOW_S:.0f} s: {kept:.1%} of calm hits; {periods.describe(*span_s)}")
         passed &= not misses
     return passed
 
@@ -169,11 +182,11 @@ def print_long_waits(history: History, outcomes: Outcomes) -> None:
     operations = outcomes.operations
     begin_us, end_us = operations["first_submit_us"], operations["last_report_us"]
     long = np.flatnonzero(end_us - begin_us > COMPLETION_LIMIT_S * 1e6)
-    touched = 0
-    for operation in operations[long]:
-        nodes = outcomes.blocks["node"][operation["start"] :][: operation["size"]]
+    touched, faults = 0, known_faults(history)
+    for at, operation in zip(long, operations[long], strict=True):
+        nodes = set(outcomes.blocks["node"][outcomes.rows_of(at)].tolist())
         held = during(
-            known_faults(history),
+            faults,
             operation["first_submit_us"] / 1e6 - COMPLETION_LIMIT_S,
             operation["last_report_us"] / 1e6,
         )
@@ -234,6 +247,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_history_arguments(parser)
     history = read_history(parser.parse_args())
+    missing = history.missing_machines
+    print(f"{len(history.machines)} histories; missing: {' '.join(missing) or 'none'}", flush=True)
     findings, outcomes = check_history(history, None)
     report = summarize(history, outcomes, findings)
     print(*report.lines(), *findings.lines(), sep="\n")
@@ -242,9 +257,11 @@ def main() -> int:
     print(f"goodput a node: {goodput_per_s / history.plan.store_nodes:,.0f} blocks/s")
     print_usage(history, outcomes)
     print_long_waits(history, outcomes)
-    passed = judge_incidents(history, outcomes)
+    measured_s = history.plan.warmup_s, history.plan.seconds
+    print(f"the whole run, less any flood\n  {Periods(history, outcomes).describe(*measured_s)}")
+    passed = judge_incidents(history, outcomes) and not missing
     figures = msgspec.structs.asdict(report)
-    del figures["series"], figures["checks"]
+    del figures["series"], figures["checks"], figures["tenants"]
     print(msgspec.json.encode(figures).decode())
     return 0 if passed and not findings.violations else 1
 

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from kvpact.harness.checks import check_history
+from kvpact.harness.checks.shrink import shrink
 from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
@@ -159,8 +160,15 @@ class Story:
             return read_tables(file.read())
 
     def broken(self, clock_skew_ms=None):
-        findings, _ = check_history(self.history(), clock_skew_ms)
-        return {rule for rule, tally in findings.rules.items() if tally.violations}
+        """Every story also shows that shrinking a history hides no violation, and adds none."""
+        whole = broken_rules(history := self.history(), clock_skew_ms)
+        assert broken_rules(shrink(history), clock_skew_ms) == whole
+        return whole
+
+
+def broken_rules(history, clock_skew_ms):
+    findings, _ = check_history(history, clock_skew_ms)
+    return {rule for rule, tally in findings.rules.items() if tally.violations}
 
 
 @pytest.fixture

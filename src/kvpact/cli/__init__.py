@@ -22,6 +22,7 @@ COMMANDS = (
     "key",
     "bench",
     "check",
+    "shrink",
     "timeline",
     "drill",
 )

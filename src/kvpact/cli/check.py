@@ -64,6 +64,8 @@ def print_results(history: "History", as_json: bool, clock_skew_ms: float | None
         print(*report.lines(), "", *findings.lines(), sep="\n")
         if history.missing_ranks:
             print(f"{history.missing_ranks} ranks are missing: check all machines' files together")
+        elif missing := history.missing_machines:
+            print(f"{len(missing)} machines are missing, such as {missing[0]}: less was judged")
         if report.clock_skew_ms:
             print(f"clocks were allowed to differ by {report.clock_skew_ms:g} ms")
         print(f"{findings.violations} violations, {len(history.faults)} faults")

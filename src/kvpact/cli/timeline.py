@@ -25,10 +25,12 @@ def run(args: argparse.Namespace) -> int:
     if not importlib.util.find_spec("matplotlib"):
         raise HarnessError("drawing needs kvpact's plot extra: pip install '.[plot]' in a clone")
     from kvpact.harness.history.outcomes import concatenate, join_replicas
+    from kvpact.harness.history.stretches import with_shrunk
     from kvpact.harness.report.series import make_series
     from kvpact.harness.report.timeline import draw
 
     history = read_history(args)
     outcomes = concatenate([outcomes for outcomes, _ in join_replicas(history)])
+    outcomes = with_shrunk(history, outcomes)
     draw(history, make_series(history, outcomes, args.step), args.step, args.output)
     return 0

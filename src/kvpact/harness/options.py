@@ -16,7 +16,7 @@ from kvpact.harness.cluster.network import Link
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.plan import RECOMPUTE_BYTES_PER_S, RELAYED_ACTIONS, Fault, Plan, Spread
-from kvpact.harness.workloads import Agents, Chat, Race, Script, Steps, Trace, Workload
+from kvpact.harness.workloads import Agents, Chat, Race, Script, Steps, Tenants, Trace, Workload
 from kvpact.harness.workloads.requests import PEAK_BLOCKS_PER_S
 from kvpact.harness.workloads.trace_file import read_trace
 from kvpact.store_option.locator import FixedStore, parse_store
@@ -26,7 +26,7 @@ _CHAT = ["mix", "request_blocks", "think_s", "prompts", "prompt_share", "rewrite
 SHAPES = {
     "chat": [*_CHAT, "prompt_blocks"],
     "prompt": [*_CHAT, "prompt_blocks"],
-    "agents": ["prompt_blocks"],
+    "agents": ["prompt_blocks", "sessions", "turns"],
     "race": ["prompt_blocks"],
     "trace": ["speed", "split", "copies", "echo", "time_unit"],
 }
@@ -46,6 +46,7 @@ POOL_SLOTS = 16_384
 
 def plan_from(args: argparse.Namespace) -> Plan:
     workload, seconds = _trace(args) if args.trace else _built_in(args)
+    workload = _with_tenants(args, workload)
     spread, named = _spread(args), _named_store(args.store)
     plain_keys = args.plain_keys or args.naive_retries
     options = _words(args.store_options)
@@ -92,6 +93,7 @@ def plan_from(args: argparse.Namespace) -> Plan:
         retain_share=args.retain_share,
         expire_s=args.expire_s,
         copies=args.block_copies,
+        copies_share=args.copies_share,
     )
     validate_machines(plan)
     _validate_disks(args)
@@ -124,6 +126,8 @@ def _validate_racks(plan: Plan) -> None:
         raise HarnessError("--racks is for the kvpact nodes that the run starts")
     if plan.copies > 1 and not plan.store and (plan.valkey or (plan.racks or plan.store_nodes) < 2):
         raise HarnessError("--block-copies 2 needs kvpact nodes in two racks, or two without racks")
+    if plan.copies_share < 1 and not (plan.copies > 1 and plan.tenants):
+        raise HarnessError("--copies-share needs --block-copies 2, and tenants")
     if plan.racks > plan.store_nodes:
         raise HarnessError(f"--racks is at most the number of nodes, {plan.store_nodes}")
 
@@ -221,12 +225,22 @@ def _built_in(args: argparse.Namespace) -> tuple[Workload, float]:
     return chat, seconds
 
 
+def _with_tenants(args: argparse.Namespace, traffic: Workload) -> Workload:
+    if args.flood and not args.tenants:
+        raise HarnessError("--flood needs --tenants")
+    if not args.tenants:
+        return traffic
+    if args.naive_retries or not isinstance(traffic, Chat | Agents):
+        raise HarnessError("--tenants is for chats and agents, without --naive-retries")
+    return Tenants(traffic, args.tenants, args.flood or 0.0)
+
+
 def agents_for(replicas: int, seed: int, blocks_per_s: float, **shape: Any) -> Agents:
-    """With as many sessions as leave each about a second between its turns."""
+    """By default with as many sessions as leave each about a second between its turns."""
     sessions = max(2, round(replicas * blocks_per_s / Agents(seed, 1).prefix_blocks))
     while math.gcd(sessions, replicas) > 1:
         sessions += 1
-    return Agents(seed, blocks_per_s, sessions, **shape)
+    return Agents(seed, blocks_per_s, **{"sessions": sessions} | shape)
 
 
 def _reload_share(text: str) -> float:

@@ -8,8 +8,8 @@ import msgspec
 
 from kvpact.harness.cluster.network import Link
 from kvpact.harness.cluster.process import machine_of
-from kvpact.harness.workloads import Trace, Workload
-from kvpact.harness.workloads.requests import POSITION_BITS
+from kvpact.harness.workloads import Tenants, Trace, Workload
+from kvpact.harness.workloads.requests import POSITION_BITS, is_chosen
 from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore, parse_store
 
 RELAYED_ACTIONS = ("partition", "slow")
@@ -129,6 +129,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     retain_share: float = 1.0  # of the requests ask for that
     expire_s: float | None = None  # of every offload
     copies: int = 1  # likewise
+    copies_share: float = 1.0  # of the tenants ask for that many, and the others for one
     racks: int = 0  # each has a stretch of the nodes; 0 if they name none
 
     @property
@@ -215,8 +216,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def tenants(self) -> list[str]:
-        """Only a trace has any."""
-        return self.workload.tenants if isinstance(self.workload, Trace) else []
+        return self.workload.tenants if isinstance(self.workload, Tenants | Trace) else []
+
+    @property
+    def copies_by_tenant(self) -> list[int]:
+        """First for calls without a tenant, then for each of `tenants`."""
+        numbers = range(1 + len(self.tenants))
+        return [self.copies if is_chosen(number, self.copies_share) else 1 for number in numbers]
 
     def retired_by(self, retire: Fault) -> int:
         """The generation that the replica has at the time, or else the one that it left last."""

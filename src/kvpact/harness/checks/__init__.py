@@ -21,7 +21,8 @@ from kvpact.harness.checks.events import renumber
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.checks.footprints import Footprints
 from kvpact.harness.history.file import History
-from kvpact.harness.history.outcomes import Outcomes, concatenate, join_replicas
+from kvpact.harness.history.outcomes import Outcomes
+from kvpact.harness.history.stretches import with_shrunk
 
 DEFAULT_CLOCK_SKEW_MS = 100.0
 
@@ -32,13 +33,8 @@ def check_history(
     """`clock_skew_ms` is how far two machines' clocks may differ; one machine needs none."""
     if clock_skew_ms is None:
         clock_skew_ms = DEFAULT_CLOCK_SKEW_MS if len(history.machines) > 1 else 0.0
-    findings, replicas = Findings(clock_skew_ms), []
-    for outcomes, records in join_replicas(history):
-        agreement.check_replica(outcomes, records, findings)
-        replicas.append(outcomes)
-    outcomes = concatenate(replicas)
-    for life in history.lives:
-        agreement.check_life(life, findings)
+    findings = Findings(clock_skew_ms)
+    outcomes = with_shrunk(history, agreement.check(history, findings))
     if len(outcomes.blocks):
         keys = renumber(outcomes.blocks["key"], outcomes.of_blocks("generation"))
         writes.check(history, outcomes, keys, findings)

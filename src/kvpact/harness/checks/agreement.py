@@ -4,14 +4,29 @@ import numpy as np
 
 from kvpact.harness.checks.findings import Findings
 from kvpact.harness.history import tables as t
-from kvpact.harness.history.file import Life
-from kvpact.harness.history.outcomes import NO_WRITE, UNRECORDED, Outcomes, RankRecord
+from kvpact.harness.history.file import History, Life
+from kvpact.harness.history.outcomes import (
+    NO_WRITE,
+    UNRECORDED,
+    Outcomes,
+    RankRecord,
+    concatenate,
+    join_replicas,
+)
 from kvpact.harness.history.tables import Table
 
 
-def check_replica(outcomes: Outcomes, records: list[RankRecord], findings: Findings) -> None:
-    for record in records:
-        _check_rank(outcomes, record, findings)
+def check(history: History, findings: Findings) -> Outcomes:
+    """Returns the outcomes of the replicas that were not shrunk. The others have been judged."""
+    findings.add(history.judged)
+    replicas = []
+    for outcomes, records in join_replicas(history):
+        for record in records:
+            _check_rank(outcomes, record, findings)
+        replicas.append(outcomes)
+    for life in history.unshrunk_lives:
+        _check_life(life, findings)
+    return concatenate(replicas)
 
 
 def _check_rank(outcomes: Outcomes, record: RankRecord, findings: Findings) -> None:
@@ -55,7 +70,7 @@ def _check_rank(outcomes: Outcomes, record: RankRecord, findings: Findings) -> N
     )
 
 
-def check_life(life: Life, findings: Findings) -> None:
+def _check_life(life: Life, findings: Findings) -> None:
     who = f"rank {life.replica}.{life.rank}"
     submits, reports = life.tables[Table.SUBMITS], life.tables[Table.REPORTS]
     touches = life.tables[Table.TOUCHES]["at_us"]

@@ -188,8 +188,9 @@ def _busy_cores(history: History) -> Iterator[_Overload]:
 def _users_of(plan: Plan, machine: int) -> set[tuple[int | None, int | None]]:
     if not plan.spread:
         return {(None, None)}
+    name = plan.machines[machine]
     nodes, ranks = (
-        [n for n, at in enumerate(addresses) if at.rpartition(":")[0] == plan.machines[machine]]
+        [n for n, at in enumerate(addresses) if at.rpartition(":")[0] == name]
         for addresses in spread_addresses(plan, plan.spread)
     )
     return {(None, node) for node in nodes} | {(rank // plan.ranks, None) for rank in ranks}

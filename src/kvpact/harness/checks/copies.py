@@ -33,6 +33,7 @@ def check(history: History, reach: Footprints, findings: Findings) -> None:
         return inside
 
     is_stored = in_whole_prefix(verdicts >= t.STORED, False) & (kinds == t.OFFLOAD)
+    is_stored &= np.array(plan.copies_by_tenant)[outcomes.of_blocks("tenant")] > 1
     is_asked = (kinds != t.MATCH) | in_whole_prefix(verdicts == t.HIT, True)
     stored = Blocks(outcomes, reach.keys, is_stored)
     asked = Blocks(outcomes, reach.keys, is_asked & (kinds != t.OFFLOAD) & (verdicts > t.UNDECIDED))

@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from kvpact.harness.history.file import Judged
 from kvpact.harness.history.outcomes import Array
 
 EXAMPLES_A_RULE = 3
@@ -88,6 +89,17 @@ class Findings:
 
     def judge_one(self, rule: str, bad: bool, description: str) -> None:
         self.judge(rule, np.array([True]), np.array([bad]), lambda _: description)
+
+    def judged(self) -> list[Judged]:
+        rules = self.rules.items()
+        return [Judged(rule, x.checked, x.violations, x.examples) for rule, x in rules if x.checked]
+
+    def add(self, judged: list[Judged]) -> None:
+        for rule, checked, violations, examples in judged:
+            tally = self.rules[rule]
+            tally.checked += checked
+            tally.violations += violations
+            tally.examples = [*tally.examples, *examples][:EXAMPLES_A_RULE]
 
     def lines(self) -> list[str]:
         lines = []

@@ -1,6 +1,7 @@
 """The nodes and replicas that each operation depends on. Only their faults can excuse it."""
 
 from collections.abc import Iterable
+from functools import cached_property
 
 import numpy as np
 
@@ -21,7 +22,8 @@ class Footprints:
         self._owners = sorted(owners)
         self.outcomes, self.keys, self._requests = outcomes, keys, outcomes.requests()
         self._offloaded = outcomes.of_blocks("kind") == t.OFFLOAD
-        nodes = outcomes.blocks["node"].astype(np.int64)
+        self._nodes = outcomes.blocks["node"].copy()  # side by side, since each node scans them
+        nodes = self._nodes.astype(np.int64)
         self._pairs = np.unique(nodes << _OPERATION_BITS | outcomes.blocks["operation"])
 
     def uses(self, node: int) -> Array:
@@ -41,26 +43,40 @@ class Footprints:
 
     def on_node(self, node: int) -> Array:
         """For each block, whether its key is of that node."""
-        return np.isin(self.outcomes.blocks["node"], (node, t.NO_NODE))
+        there: Array = (self._nodes == node) | (self._nodes == t.NO_NODE)
+        return there
 
     def ever_on(self, node: int) -> Array:
         """For each block, whether its key is of that node, or a later map has made it so."""
         ever = self.on_node(node)
         if len(self._owners) > 1:
-            places, of_block = np.unique(self.outcomes.blocks["home"], return_inverse=True)
-            owned_until_s = np.full(len(places), -np.inf)
+            of_block, owners = self._homes
+            owned_until_s = np.full(len(owners[0]), -np.inf)
             ends_s = [table.begin_s for table in self._owners[1:]] + [np.inf]
-            for table, end_s in zip(self._owners, ends_s, strict=True):
-                owned_until_s[np.array(table.nodes)[places % len(table.nodes)] == node] = end_s
-            due_s = self.outcomes.of_blocks("due_us") / 1e6
-            ever |= owned_until_s[of_block] + OLD_MAP_S >= due_s
+            for nodes, end_s in zip(owners, ends_s, strict=True):
+                owned_until_s[nodes == node] = end_s
+            owned = np.flatnonzero((owned_until_s > -np.inf)[of_block])
+            due_s = self.outcomes.of_blocks("due_us", owned) / 1e6
+            ever[owned] |= owned_until_s[of_block[owned]] + OLD_MAP_S >= due_s
         return ever
+
+    @cached_property
+    def _homes(self) -> tuple[Array, list[Array]]:
+        """A number for each block's home, and in each map the owner of each of those."""
+        homes, of_block = np.unique(self.outcomes.blocks["home"], return_inverse=True)
+        tables = (np.array(table.nodes, np.int16) for table in self._owners)
+        return of_block, [nodes[homes % len(nodes)] for nodes in tables]
+
+    @cached_property
+    def _in_chain(self) -> tuple[Array, Array]:
+        """Each block's request, and its position in that one's chain."""
+        outcomes = self.outcomes
+        requests = self._requests[outcomes.blocks["operation"]]
+        return requests, outcomes.of_blocks("position") + outcomes.positions()
 
     def or_after(self, blocks: Array) -> Array:
         """For each block, whether it or an earlier one of its request's chain is in the mask."""
-        outcomes = self.outcomes
-        requests = self._requests[outcomes.blocks["operation"]]
-        positions = outcomes.of_blocks("position") + outcomes.positions()
+        requests, positions = self._in_chain
         firsts = np.full(len(self._requests), np.inf)
         np.minimum.at(firsts, requests[blocks], positions[blocks])
         after: Array = positions >= firsts[requests]

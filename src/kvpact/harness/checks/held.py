@@ -39,7 +39,7 @@ def held_until_us(
     until_us = np.full(len(writes.began_us), NEVER_US)
     for node in range(history.plan.store_nodes):
         if node not in history.plan.late_nodes() or node in history.nodes["node"]:
-            own = rests_on(node)
+            own = np.flatnonzero(rests_on(node))
             held_us = _in_memory_until_us(history, node, writes.began_us[own])
             if on_disk and history.plan.disks_take_all:
                 of_node = Writes(*(column[own] for column in writes))

@@ -101,12 +101,14 @@ class _Rules:
             lost = of_stored(lost_in(history, reach, loss, holds)) & (due_us <= loss.end_s * 1e6)
             until_us[lost] = until_us[lost].clip(None, round(loss.begin_s * 1e6))
 
-        def kept_until_us(among: Array | slice) -> Array:
-            kept = Timeline(stored.key[among], stored["first_report_us"][among], until_us[among])
-            return kept.highest_before(asked.key, begin_us)
+        reported_us = stored["first_report_us"]
+
+        def kept_until_us(among: Array | slice, of: Array | slice) -> Array:
+            kept = Timeline(stored.key[among], reported_us[among], until_us[among])
+            return kept.highest_before(asked.key[of], begin_us[of])
 
         begin_us, end_us = self._window_us(asked)
-        promised: Array = kept_until_us(slice(None)) >= end_us
+        promised: Array = kept_until_us(slice(None), slice(None)) >= end_us
         unread_disks = [
             (Move(death.index, death.at_s, death.until_s + DISK_BACK_S), death.at_s)
             for death in memory_losses(history)
@@ -114,8 +116,8 @@ class _Rules:
         ]
         for away, took_writes_s in [*absences(history), *unread_disks]:
             out_of_reach = rests_on(away.node) & (due_us <= took_writes_s * 1e6)
-            meanwhile = overlaps([(away.begin_s, away.end_s)], begin_us, end_us)
-            promised &= ~meanwhile | (kept_until_us(out_of_reach) == NONE_US)
+            meanwhile = promised & overlaps([(away.begin_s, away.end_s)], begin_us, end_us)
+            promised[meanwhile] = kept_until_us(out_of_reach, meanwhile) == NONE_US
         return promised
 
     def _unrivalled(self, asked: Blocks, among: Array) -> Array:

@@ -120,12 +120,13 @@ def _check_node_used(
     offloads &= (operations["due_us"] >= healed_s * 1e6) & (operations["due_us"] <= until_s * 1e6)
     stored = blocks["verdict"] == t.STORED
     used = outcomes.count(stored & (blocks["node"] == node)) > 0
+    offloads = np.flatnonzero(offloads)
     groups = {"any replica": offloads}
     if outcomes.count(stored & (blocks["node"] == t.NO_NODE))[offloads].any() or not stored.any():
         used |= len(rows) > 1 and rows["published"][-1] != rows["published"][0]
     else:
-        replicas = np.unique(operations["replica"][offloads]).tolist()
-        groups |= {f"replica {r}": offloads & (operations["replica"] == r) for r in replicas}
+        replicas = operations["replica"][offloads]
+        groups |= {f"replica {r}": offloads[replicas == r] for r in np.unique(replicas).tolist()}
     for name, group in groups.items():
         share = _share_of_blocks(history, operations[group], healed_s, until_s, set())
         if share / lump >= MIN_DRAWS_TO_JUDGE:

@@ -121,7 +121,7 @@ class _Rules:
         for node, spans in self._trouble.nodes.items():
             # To learn that a block is absent, a match may have to ask any node. To find a stored
             # one, it needs only those that hold its chain.
-            here = np.isin(blocks["node"], (node, t.NO_NODE))
+            here = reach.on_node(node)
             holds = here & (blocks["verdict"] == t.HIT)
             holds |= reach.offloaded_before(here & (blocks["verdict"] == t.STORED))
             asks = (outcomes.count(holds) > 0) | failed & ~lost_prefix
@@ -142,17 +142,26 @@ class _Rules:
             "taken_for_sick", ~excused, self._outcomes.count(unhealthy) > 0, self._outcomes.name
         )
         trouble, skew_us = self._trouble, self._findings.clock_skew_us
-        for life in self._history.lives:
-            for at_us, node in life.tables[Table.SICK].tolist():
-                spans = trouble.of_any_node() if node == t.NO_NODE else trouble.nodes.get(node, [])
-                spans = [*spans, *trouble.replicas.get(life.replica, ()), *trouble.drained[node]]
-                spans += [(begin_s, end_s + SETTLE_S) for begin_s, end_s in trouble.all]
-                spans.append((self._history.plan.seconds + STORE_LINGER_S, math.inf))
-                if not overlaps(spans, np.array([at_us - skew_us]), np.array([at_us + skew_us]))[0]:
-                    who = f"rank {life.replica}.{life.rank}"
-                    self._findings.judge_one(
-                        "taken_for_sick", True, f"node {node}, by {who} at {at_us / 1e6:.3f} s"
-                    )
+        lives, rows = self._history.lives, self._history.rows(Table.SICK)
+        of_life = self._history.life_of_rows(Table.SICK)
+        replicas = np.array([life.replica for life in lives])[of_life]
+        begin_us, end_us = rows["at_us"] - skew_us, rows["at_us"] + skew_us
+        spans = [(begin_s, end_s + SETTLE_S) for begin_s, end_s in trouble.all]
+        spans.append((self._history.plan.seconds + STORE_LINGER_S, math.inf))
+        justified = overlaps(spans, begin_us, end_us)
+        for node in np.unique(rows["node"]).tolist():
+            spans = trouble.of_any_node() if node == t.NO_NODE else trouble.nodes.get(node, [])
+            own = rows["node"] == node
+            justified[own] |= overlaps(spans + trouble.drained[node], begin_us[own], end_us[own])
+        for replica, spans in trouble.replicas.items():
+            own = replicas == replica
+            justified[own] |= overlaps(spans, begin_us[own], end_us[own])
+
+        def describe(row: int) -> str:
+            life, (at_us, node) = lives[of_life[row]], rows[row]
+            return f"node {node}, by rank {life.replica}.{life.rank} at {at_us / 1e6:.3f} s"
+
+        self._findings.judge("taken_for_sick", ~justified, ~justified, describe)
 
     def check_work(self, excused: Array) -> None:
         history, outcomes = self._history, self._outcomes
@@ -165,10 +174,10 @@ class _Rules:
         cases = ~excused & ~self._from_sick_disk() & ~capacity.overloaded(history, self._reach)
         if history.plan.deadline_s:
             cases &= self._operations["kind"] == t.OFFLOAD
-        first = self._operations["start"] + outcomes.leading(~failed)
 
         def describe(operation: int) -> str:
-            cause = history.causes[outcomes.blocks["cause"][first[operation]]]
+            rows = outcomes.rows_of(operation)
+            cause = history.causes[outcomes.blocks["cause"][rows][failed[rows]][0]]
             return f"{outcomes.name(operation)}: {cause}"
 
         self._findings.judge("failed", cases, outcomes.count(failed) > 0, describe)

@@ -8,6 +8,7 @@ import lzma
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -27,14 +28,26 @@ from kvpact.harness.history.tables import (
 from kvpact.harness.plan import Fault, Plan
 from kvpact.sizes import MAX_KEYS
 
-MAGIC = b"kvpact history 5\n"
+MAGIC = b"kvpact history 6\n"
 # Formats 1 (kvpact 0.1), 2 (0.2), 3 (to 0.7) and 4 (0.8) lack the last tables and columns.
-FORMATS = {b"kvpact history %d\n" % number: number for number in range(1, 6)}
+# Format 5 (0.9) cannot be shrunk.
+FORMATS = {b"kvpact history %d\n" % number: number for number in range(1, 7)}
 _RISING_COLUMNS = frozenset(
     "op first request due_us at_us driver_cpu_ms api_cpu_ms executor_cpu_ms executor_pid "  # noqa: SIM905
     "executor_loop_ms bytes_in bytes_out stored_bytes disk_bytes_written".split()
 )
 _LZMA_PRESET = 4
+
+Columns = dict[str, Rows]  # of int64, by name
+
+
+class Judged(NamedTuple):
+    """What a rule found on the machine that shrank a history."""
+
+    rule: str
+    checked: int
+    violations: int
+    examples: list[str]
 
 
 @dataclass
@@ -58,10 +71,28 @@ class History:
     crashes: list[str] = field(default_factory=list)  # deaths that no fault asked for
     cores: Rows = field(default_factory=lambda: np.empty(0, DTYPES[Table.CORES]))
     owners: list[Owners] = field(default_factory=list)
+    # The lives of these lack most operations. Those are in `joined`, once for all ranks.
+    shrunk_replicas: list[int] = field(default_factory=list)
+    joined: list[Columns] = field(default_factory=list)
+    judged: list[Judged] = field(default_factory=list)
+
+    @property
+    def unshrunk_lives(self) -> list[Life]:
+        shrunk = set(self.shrunk_replicas)
+        return [life for life in self.lives if life.replica not in shrunk]
+
+    @property
+    def missing_machines(self) -> list[str]:
+        return sorted(set(self.plan.machines) - set(self.machines)) if self.plan.spread else []
 
     def rows(self, table: Table) -> Rows:
         """One table of all ranks together."""
         return np.concatenate([np.empty(0, DTYPES[table]), *(x.tables[table] for x in self.lives)])
+
+    def life_of_rows(self, table: Table) -> Rows:
+        """For each of those rows, the index of its life."""
+        counts = np.array([len(life.tables[table]) for life in self.lives], np.int64)
+        return np.repeat(np.arange(len(counts)), counts)
 
     @property
     def missing_ranks(self) -> int:
@@ -80,6 +111,9 @@ class _File(msgspec.Struct):
     nodes: list[list[bytes]]
     cores: list[list[bytes]] = msgspec.field(default_factory=lambda: [[b""]])
     owners: list[Owners] = []
+    shrunk_replicas: list[int] = []
+    joined: list[dict[str, list[bytes]]] = []
+    judged: list[Judged] = []
 
 
 def save(history: History, path: Path) -> None:
@@ -98,6 +132,9 @@ def save(history: History, path: Path) -> None:
         _pack(Table.NODES, history.nodes),
         _pack(Table.CORES, history.cores),
         history.owners,
+        history.shrunk_replicas,
+        [{name: _to_planes(values) for name, values in part.items()} for part in history.joined],
+        history.judged,
     )
     path.write_bytes(MAGIC + lzma.compress(msgspec.msgpack.encode(content), preset=_LZMA_PRESET))
 
@@ -158,6 +195,9 @@ def _unfold(content: _File) -> History:
         content.crashes,
         _unpack(Table.CORES, content.cores),
         content.owners,
+        content.shrunk_replicas,
+        [{name: _from_planes(planes) for name, planes in part.items()} for part in content.joined],
+        content.judged,
     )
 
 
@@ -165,20 +205,28 @@ def _pack(table: Table, rows: Rows) -> list[list[bytes]]:
     columns = []
     for name in COLUMNS[table].split():
         values = np.diff(rows[name], prepend=0) if name in _RISING_COLUMNS else rows[name]
-        zigzag = ((values << 1) ^ (values >> 63)).astype("<u8")
-        width = max(1, (int(zigzag.max(initial=0)).bit_length() + 7) // 8)
-        planes = zigzag.view(np.uint8).reshape(-1, 8)
-        columns.append([planes[:, plane].tobytes() for plane in range(width)])
+        columns.append(_to_planes(values))
     return columns
+
+
+def _to_planes(values: Rows) -> list[bytes]:
+    zigzag = ((values << 1) ^ (values >> 63)).astype("<u8")
+    width = max(1, (int(zigzag.max(initial=0)).bit_length() + 7) // 8)
+    planes = zigzag.view(np.uint8).reshape(-1, 8)
+    return [planes[:, plane].tobytes() for plane in range(width)]
+
+
+def _from_planes(planes: list[bytes]) -> Rows:
+    zigzag = np.zeros(len(planes[0]), np.uint64)
+    for plane, data in enumerate(planes):
+        zigzag |= np.frombuffer(data, np.uint8).astype(np.uint64) << np.uint64(8 * plane)
+    return (zigzag >> np.uint64(1)).astype(np.int64) ^ -(zigzag & np.uint64(1)).astype(np.int64)
 
 
 def _unpack(table: Table, columns: list[list[bytes]]) -> Rows:
     rows = np.zeros(len(columns[0][0]), DTYPES[table])
     for name, planes in zip(COLUMNS[table].split(), columns, strict=False):
-        zigzag = np.zeros(len(rows), np.uint64)
-        for plane, data in enumerate(planes):
-            zigzag |= np.frombuffer(data, np.uint8).astype(np.uint64) << np.uint64(8 * plane)
-        values = (zigzag >> np.uint64(1)).astype(np.int64) ^ -(zigzag & np.uint64(1)).astype("i8")
+        values = _from_planes(planes)
         rows[name] = np.cumsum(values) if name in _RISING_COLUMNS else values
     return rows
 
@@ -199,6 +247,9 @@ def load_all(paths: Iterable[Path]) -> History:
         merged.faults += part.faults
         merged.crashes += part.crashes
         merged.owners += part.owners
+        merged.shrunk_replicas += part.shrunk_replicas
+        merged.joined += part.joined
+        merged.judged += part.judged
         nodes.append(part.nodes)
         cores.append(part.cores)
     merged.nodes, merged.cores = np.concatenate(nodes), np.concatenate(cores)

@@ -12,14 +12,14 @@ from kvpact.harness.history import tables as t
 from kvpact.harness.history.file import History, Life
 from kvpact.harness.history.places import nodes_of
 from kvpact.harness.history.tables import Rows, Table
-from kvpact.harness.workloads import Trace
+from kvpact.harness.workloads import Tenants, Trace
 
 Array = NDArray[Any]
 NEVER_US = 1 << 36  # 19 hours, which is longer than any run
 NO_WRITE = -1
 UNRECORDED = -1
 
-_OPERATION = np.dtype(
+OPERATION = np.dtype(
     [
         (name, "i8")
         for name in (
@@ -35,18 +35,24 @@ _OPERATION = np.dtype(
 # `place`: 0 for a plain key. Two placed keys are equal if their `key` and their `place` are.
 # `home`: the place that a placed key names, or -1. `node`: that place's owner then, or NO_NODE.
 # `asked`: the stamp in a reload's exact key. `named`: that in the completion's. Or NO_STAMP.
-_BLOCK = np.dtype(
+# `position`: in its operation. `count`: the blocks from there on that the row stands for.
+BLOCK = np.dtype(
     [
         *(("operation", "i4"), ("verdict", "u1"), ("cause", "u1")),
         *(("key", "i8"), ("place", "i4"), ("write", "i8"), ("node", "i2")),
         *(("home", "i8"), ("asked", "i8"), ("named", "i8"), ("retained", "?")),
+        *(("position", "i4"), ("count", "i4")),
     ]
 )
 
 
 @dataclass
 class Outcomes:
-    """A block's verdict is the highest code that any rank reported, so a positive one shows."""
+    """A block's verdict is the highest code that any rank reported, so a positive one shows.
+
+    `blocks` has a row for each block, or in a shrunk history for each stretch of them. An
+    operation's `start` is its first row, and its `size` is in blocks.
+    """
 
     operations: Rows
     blocks: Rows
@@ -57,18 +63,24 @@ class Outcomes:
         return values
 
     def positions(self) -> Array:
-        return np.arange(len(self.blocks)) - self.of_blocks("start")
+        positions: Array = self.blocks["position"]
+        return positions
+
+    def rows_of(self, operation: int) -> slice:
+        start, *end = self.operations["start"][operation : operation + 2]
+        return slice(start, end[0] if end else None)
 
     def count(self, mask: Array) -> Array:
         """For each operation, how many of its blocks are in the mask."""
-        return np.bincount(self.blocks["operation"][mask], minlength=len(self.operations))
+        operations, counts = self.blocks["operation"][mask], self.blocks["count"][mask]
+        return np.bincount(operations, counts, len(self.operations)).astype(np.int64)
 
     def leading(self, mask: Array) -> Array:
         """For each operation, how many blocks come before its first one outside the mask."""
         leading: Array = self.operations["size"].copy()
         outside = np.flatnonzero(~mask)
         operations, firsts = np.unique(self.blocks["operation"][outside], return_index=True)
-        leading[operations] = outside[firsts] - self.operations["start"][operations]
+        leading[operations] = self.blocks["position"][outside[firsts]]
         return leading
 
     def requests(self) -> Array:
@@ -95,8 +107,7 @@ class Outcomes:
 
     def block_name(self, block: int) -> str:
         row = self.blocks[block]
-        position = block - self.operations["start"][row["operation"]]
-        return f"{self.name(row['operation'])}, block {position} (key {row['key']})"
+        return f"{self.name(row['operation'])}, block {row['position']} (key {row['key']})"
 
 
 @dataclass
@@ -130,18 +141,20 @@ class _Join:
     def __init__(self, history: History, replica: int, lives: list[Life]) -> None:
         self._history, plan = history, history.plan
         self._ops = np.unique(np.concatenate([life.tables[Table.SUBMITS]["op"] for life in lives]))
-        operations = np.zeros(len(self._ops), _OPERATION)
+        operations = np.zeros(len(self._ops), OPERATION)
         operations["replica"], operations["op"] = replica, self._ops
         operations["kind"] = self._ops >> t.ID_BITS
         operations["first_submit_us"] = operations["first_report_us"] = NEVER_US
         for life in lives:
             self._add_operations(operations, life)
-        if isinstance(trace := plan.workload, Trace) and trace.tenants:
-            tenants = np.array(trace.tenant_numbers(replica, plan.replicas), np.int64)
+        if isinstance(plan.workload, Tenants | Trace) and plan.tenants:
+            numbers = plan.workload.tenant_numbers(replica, plan.replicas)
+            tenants = np.fromiter(numbers, np.int64, operations["request"].max(initial=-1) + 1)
             operations["tenant"] = tenants[operations["request"]]
         operations["start"] = np.cumsum(operations["size"]) - operations["size"]
-        blocks = np.zeros(operations["size"].sum(), _BLOCK)
+        blocks = np.zeros(operations["size"].sum(), BLOCK)
         blocks["operation"] = np.repeat(np.arange(len(operations)), operations["size"])
+        blocks["position"], blocks["count"] = count_up(operations["size"]), 1
         blocks["node"], blocks["home"] = t.NO_NODE, -1
         self.outcomes = Outcomes(operations, blocks)
         op_ids = self.outcomes.of_blocks("op") & (1 << t.ID_BITS) - 1
@@ -253,7 +266,7 @@ def _widen(operations: Rows, at: Array, column: str, times_us: Array) -> None:
 def join_replicas(history: History) -> Iterator[tuple[Outcomes, list[RankRecord]]]:
     """Each replica's outcomes in turn, with what each of its ranks in the history recorded."""
     replicas: dict[int, dict[int, list[Life]]] = defaultdict(lambda: defaultdict(list))
-    for life in history.lives:
+    for life in history.unshrunk_lives:
         replicas[life.replica][life.rank].append(life)
     for replica, ranks in sorted(replicas.items()):
         join = _Join(history, replica, [life for lives in ranks.values() for life in lives])
@@ -262,10 +275,11 @@ def join_replicas(history: History) -> Iterator[tuple[Outcomes, list[RankRecord]
 
 def concatenate(replicas: list[Outcomes]) -> Outcomes:
     whole = Outcomes(
-        np.concatenate([np.empty(0, _OPERATION), *(outcomes.operations for outcomes in replicas)]),
-        np.concatenate([np.empty(0, _BLOCK), *(outcomes.blocks for outcomes in replicas)]),
+        np.concatenate([np.empty(0, OPERATION), *(outcomes.operations for outcomes in replicas)]),
+        np.concatenate([np.empty(0, BLOCK), *(outcomes.blocks for outcomes in replicas)]),
     )
-    sizes = whole.operations["size"]
-    whole.operations["start"] = np.cumsum(sizes) - sizes
-    whole.blocks["operation"] = np.repeat(np.arange(len(sizes)), sizes)
+    each = (np.bincount(x.blocks["operation"], minlength=len(x.operations)) for x in replicas)
+    rows = np.concatenate([np.empty(0, np.int64), *each])
+    whole.operations["start"] = np.cumsum(rows) - rows
+    whole.blocks["operation"] = np.repeat(np.arange(len(rows)), rows)
     return whole

@@ -60,6 +60,7 @@ class Driver:
         self._unverified: deque[tuple[Operation, int]] = deque()  # with the first position left
         self._switch_times = plan.switch_times(replica)
         self._generation = generation_number(executor.generation or "")
+        self._copies = dict(zip([None, *plan.tenants], plan.copies_by_tenant, strict=True))
         self._stepping_until_s = 0.0
         self.blocks = self._recording.blocks
 
@@ -211,7 +212,7 @@ class Driver:
                 generation=computed_under,
                 retain_s=operation.retain_s,
                 expire_s=self._plan.expire_s,
-                copies=self._plan.copies,
+                copies=self._copies[request.tenant],
                 tenant=request.tenant,
                 label=label,
             )

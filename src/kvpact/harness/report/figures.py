@@ -13,7 +13,7 @@ from kvpact.harness.history.counters import compression_ratio
 from kvpact.harness.history.file import History
 from kvpact.harness.history.outcomes import Array, Outcomes
 from kvpact.harness.history.tables import Table
-from kvpact.harness.report.health import broken_epochs, times_sick
+from kvpact.harness.report.health import broken_epochs, false_alarms, times_sick
 from kvpact.harness.report.prefixes import count_prefixes, ideal_hits
 from kvpact.harness.report.series import Series, make_series
 from kvpact.harness.report.tenants import TenantReport, by_tenant
@@ -25,7 +25,14 @@ from kvpact.harness.report.usage import (
     extra_copy_ratio,
     link_use,
 )
-from kvpact.harness.report.waits import on_time_shares, percentile, waits_ms
+from kvpact.harness.report.waits import (
+    OfLength,
+    on_time_by_length,
+    on_time_shares,
+    percentile,
+    timely_requests,
+    waits_ms,
+)
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -43,6 +50,7 @@ class Report(msgspec.Struct, kw_only=True):
     reload_p50_ms: float
     reload_p99_ms: float
     on_time_ratio: float
+    on_time_by_length: dict[str, OfLength]
     offload_p50_ms: float
     offload_p99_ms: float
     match_p50_ms: float  # from its submit; a lookup stands in where keys are plain
@@ -60,10 +68,13 @@ class Report(msgspec.Struct, kw_only=True):
     disk_write_share: float | None
     link_use: dict[str, float]  # of the capped links, each way
     times_sick: int
+    false_alarms: int  # those of them that were of a healthy node
+    healthy_nodes_taken_for_sick: int
     broken_epochs: int
     causes: dict[str, int]  # blocks that failed, missed or were refused
     faults: int
     missing_ranks: int
+    missing_machines: list[str]
     clock_skew_ms: float
     violations: int
     checks: dict[str, Tally]
@@ -83,6 +94,10 @@ class Report(msgspec.Struct, kw_only=True):
         sizes = [f"slices shrank {self.compression_ratio:.2f} times"] * (self.compression_ratio > 1)
         if self.disk_write_share:
             sizes.append(f"disks wrote {self.disk_write_share:.1%} of what was stored")
+        lengths = ", ".join(
+            f"{own.on_time_ratio:.1%} of {own.reloads:,} with {name} blocks"
+            for name, own in self.on_time_by_length.items()
+        )
         return [
             f"blocks/s   {self.offered_per_s:,.0f} offered, {self.stored_per_s:,.0f} stored, "
             f"{self.hit_per_s:,.0f} hit ({self.gb_per_s:.2f} GB/s) over {self.seconds:.4g} s",
@@ -91,6 +106,7 @@ class Report(msgspec.Struct, kw_only=True):
             f"match      p50 {self.match_p50_ms:.1f} ms, p99 {self.match_p99_ms:.1f} ms",
             f"reload     p50 {self.reload_p50_ms:.1f} ms, p99 {self.reload_p99_ms:.1f} ms, "
             f"{self.on_time_ratio:.1%} on time",
+            *([f"on time    {lengths}"] if lengths else []),
             f"offload    p50 {self.offload_p50_ms:.1f} ms, p99 {self.offload_p99_ms:.1f} ms",
             f"submit     p99.9 {self.submit_p999_ms:.3f} ms, max {self.submit_max_ms:.3f} ms{slow}",
             f"CPU        system {self.system_cpu_s:.1f} s ({self.cpu_s_per_gb:.2f} s/GB), "
@@ -99,6 +115,7 @@ class Report(msgspec.Struct, kw_only=True):
             *([f"bytes      {'; '.join(sizes)}"] if sizes else []),
             *([f"links      {links.replace('_', ' ')}"] if links else []),
             f"health     a node taken for sick {self.times_sick} times, "
+            f"{self.false_alarms} of them among {self.healthy_nodes_taken_for_sick} healthy nodes; "
             f"{self.broken_epochs} epochs broken",
             f"negatives  {_counts(self.causes) or 'none'}",
         ]
@@ -126,11 +143,10 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
     asked = prefixes.due_us >= plan.warmup_s * 1e6
     prefix_hits, wanted = prefixes.hits[asked].sum(), prefixes.wanted[asked].sum()
     moving = (reloads | offloads)[blocks["operation"]]
-    causes = np.bincount(
-        blocks["cause"][moving | matches[blocks["operation"]] & ~_absent(history, outcomes)],
-        minlength=1,
-    )
+    counted = moving | matches[blocks["operation"]] & ~_absent(history, outcomes)
+    causes = np.bincount(blocks["cause"][counted], blocks["count"][counted], minlength=1)
     on_time = on_time_shares(history, outcomes)
+    alarms = false_alarms(history, findings.clock_skew_us)
     return Report(
         seconds=seconds,
         offered_per_s=float(sizes[reloads | offloads].sum() / seconds),
@@ -149,8 +165,11 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         disk_write_share=disk_write_share(history),
         link_use=link_use(history),
         times_sick=times_sick(history),
+        false_alarms=len(alarms),
+        healthy_nodes_taken_for_sick=len(np.unique(alarms)),
         broken_epochs=broken_epochs(history),
         on_time_ratio=on_time.requests,
+        on_time_by_length=on_time_by_length(outcomes, *timely_requests(history, outcomes)),
         hit_on_time_ratio=on_time.blocks,
         gb_per_s=gigabytes / seconds,
         reload_p50_ms=percentile(waits[reloads], 50) or 0.0,
@@ -167,10 +186,11 @@ def summarize(history: History, outcomes: Outcomes, findings: Findings) -> Repor
         causes={history.causes[c]: int(causes[c]) for c in np.argsort(-causes) if c and causes[c]},
         faults=len(history.faults),
         missing_ranks=history.missing_ranks,
+        missing_machines=history.missing_machines,
         clock_skew_ms=findings.clock_skew_us / 1000,
         violations=findings.violations,
         checks=findings.rules,
-        retained_blocks=int(blocks["retained"].sum()),
+        retained_blocks=int(outcomes.count(blocks["retained"]).sum()),
         tenants=by_tenant(history, outcomes),
         series=make_series(history, outcomes),
     )

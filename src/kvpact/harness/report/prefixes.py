@@ -50,20 +50,21 @@ def ideal_hits(history: History, outcomes: Outcomes) -> Array | None:
     chosen = np.flatnonzero(chains | ~np.isin(requests, requests[chains]))
     chosen = chosen[np.lexsort((-kinds[chosen], operations["due_us"][chosen]))]
     hits, missed = np.zeros(requests.max(initial=-1) + 1, np.int64), set[int]()
-    cache: OrderedDict[int, None] = OrderedDict()
-    columns = operations[chosen][["kind", "generation", "start", "size", "wanted_from"]].tolist()
-    for at, (kind, generation, start, size, first) in zip(chosen.tolist(), columns, strict=True):
-        keys = (outcomes.blocks["key"][start : start + size] ^ generation << 52).tolist()
+    cache, held = OrderedDict[int, int](), 0  # the blocks that each key stands for, and all
+    columns = operations[chosen][["kind", "generation", "wanted_from"]].tolist()
+    for at, (kind, generation, first) in zip(chosen.tolist(), columns, strict=True):
+        rows = outcomes.blocks[outcomes.rows_of(at)]
+        keys, counts = (rows["key"] ^ generation << 52).tolist(), rows["count"].tolist()
         if kind != t.OFFLOAD and requests[at] not in missed:
-            leading = next((n for n, key in enumerate(keys) if key not in cache), size)
-            hits[requests[at]] += min(max(leading - first, 0), wanted[at])
-            if leading < size:
+            leading = next((n for n, key in enumerate(keys) if key not in cache), len(keys))
+            hits[requests[at]] += min(max(sum(counts[:leading]) - first, 0), wanted[at])
+            if leading < len(keys):
                 missed.add(requests[at])
-        for key in keys:
+        for key, count in zip(keys, counts, strict=True):
             if key in cache:
                 cache.move_to_end(key)
             elif kind != t.RELOAD:
-                cache[key] = None
-        while len(cache) > capacity:
-            cache.popitem(last=False)
+                cache[key], held = count, held + count
+        while held > capacity:
+            held -= cache.popitem(last=False)[1]
     return hits

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from kvpact.harness.history import History
@@ -11,6 +12,7 @@ from kvpact.harness.report.prefixes import count_prefixes
 
 TURNED_AWAY = ("refused_", "overloaded", t.NO_MATCH)
 BUDGET_S = 0.05  # of a reload, beside the time that its blocks would take to recompute
+LENGTHS = {"1-8": 1, "9-64": 9, "65-512": 65, "513+": 513}  # of reloads, with their fewest blocks
 
 
 def percentile(values: Array, percent: float) -> float | None:
@@ -48,6 +50,24 @@ def on_time_shares(history: History, outcomes: Outcomes) -> OnTime:
         float(on_time.sum() / max(1, counted.sum())),
         float(prefixes.hits[on_time].sum() / max(1, prefixes.wanted[measured].sum())),
     )
+
+
+class OfLength(msgspec.Struct):
+    reloads: int
+    on_time_ratio: float
+
+
+def on_time_by_length(outcomes: Outcomes, counted: Array, on_time: Array) -> dict[str, OfLength]:
+    """Of `timely_requests`. One that never came to reload counts with the blocks that it wanted."""
+    operations = outcomes.operations
+    blocks = np.bincount(outcomes.requests(), operations["size"] * (operations["kind"] == t.RELOAD))
+    blocks = np.where(blocks, blocks, count_prefixes(outcomes).wanted)
+    classes = np.digitize(blocks, list(LENGTHS.values()))
+    return {
+        name: OfLength(int(own.sum()), float(on_time[own].mean()))
+        for nth, name in enumerate(LENGTHS, 1)
+        if (own := counted & (classes == nth)).any()
+    }
 
 
 def timely_requests(history: History, outcomes: Outcomes) -> tuple[Array, Array]:

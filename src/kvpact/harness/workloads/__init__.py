@@ -9,8 +9,9 @@ but rare requests fit.
 from kvpact.harness.workloads.chat import Chat
 from kvpact.harness.workloads.patterns import Agents, Race, Steps
 from kvpact.harness.workloads.requests import Request, Script
+from kvpact.harness.workloads.tenants import Tenants
 from kvpact.harness.workloads.trace import Trace
 
-Workload = Chat | Agents | Race | Steps | Script | Trace
+Workload = Chat | Agents | Race | Steps | Script | Tenants | Trace
 
-__all__ = ["Agents", "Chat", "Race", "Request", "Script", "Steps", "Trace", "Workload"]
+__all__ = ["Agents", "Chat", "Race", "Request", "Script", "Steps", "Tenants", "Trace", "Workload"]
