@@ -7,10 +7,12 @@ from kvpact.protocol.messages import HELD, Answer, Reach
 _NEGATIVE = bytes(
     (*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE, codes.MOVED)
 )
+# A rank whose offload has already failed is answered with the code of that verdict.
+_FAILED = _NEGATIVE + bytes((codes.UNSUPPORTED, codes.NO_SECOND_COPY))
 _ALLOWED = {
-    CLAIM: _NEGATIVE + bytes((codes.STAGED, codes.HIT)),
-    PUT: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
-    OFFER: _NEGATIVE + bytes((codes.STAGED, codes.STORED, codes.HIT)),
+    CLAIM: _FAILED + bytes((codes.STAGED, codes.HIT)),
+    PUT: _FAILED + bytes((codes.STAGED, codes.STORED, codes.HIT)),
+    OFFER: _FAILED + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     GET: _NEGATIVE + bytes((codes.HIT,)),
     COPY: _NEGATIVE + bytes((codes.HIT, codes.UNSUPPORTED)),
     LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
