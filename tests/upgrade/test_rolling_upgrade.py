@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+from itertools import count
 
 import pytest
 from cluster import Cluster, eventually
@@ -118,6 +119,28 @@ def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in
     node.start()
     eventually(lambda: set(offload({"tenant": "acme"}).verdicts) == {Verdict.HIT}, 30)
     assert not node.stats().published
+
+
+@in_both
+def test_racks_count_only_once_the_upgrade_is_finished(fleet, in_etcd):
+    fleet.found(4, in_etcd)
+    for number, node in enumerate(fleet.nodes):
+        node.command += ["--rack", f"rack {number % 2}"]
+        fleet.restart(node, NEW)
+    (chats := fleet.chats(NEW, "new")).serve(100)
+    assert_shares_the_chats(fleet, OLD, "new")
+    chats.close()
+    replica, names = fleet.replica(1, 64), count()
+
+    def racks_of_a_new_run():
+        before = [node.stats().slices_in for node in fleet.nodes]
+        keys = replica.run("match", [b"%d" % next(names) for _ in range(64)]).keys
+        assert all(replica.run("offload", keys, range(64)).ok)
+        return {n % 2 for n, node in enumerate(fleet.nodes) if node.stats().slices_in > before[n]}
+
+    assert any(len(racks_of_a_new_run()) == 2 for _ in range(20))
+    assert fleet.command("upgrade").returncode == 0
+    eventually(lambda: all(len(racks_of_a_new_run()) == 1 for _ in range(20)), 30)
 
 
 def test_status_counts_the_links_of_older_replicas(fleet):

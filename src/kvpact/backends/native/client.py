@@ -53,6 +53,7 @@ class NativeClient(NodeLink, CopyMaker, TrialRunner):
         self.untold_list: Sequence[str] = ()  # of a fixed list, until the node has been sent it
         self._context, self._occupants, self._ticking = context, occupants, ticking
         self._checks_address = checks_address
+        self._rack = ""
         self._address_check: AddressCheck | None = None
         self._stripes = Stripes(self, introduction, context, process=b"")
         self._progress = 0
@@ -231,10 +232,17 @@ class NativeClient(NodeLink, CopyMaker, TrialRunner):
             moved = partial(self._listener.moved, self.node)
             self._address_check = AddressCheck(self._network, self.node, process, moved)
             self._ticking[self] = -inf
-        self._occupants.note_rack(self.node, greeting.rack)
+        self._rack = greeting.rack
+        self._note_level()
         if self._occupants.is_surprise(self.node, greeting.volume):
             self._listener.replaced(self.node)
         self._listener.answered(self.node)
+
+    def _note_level(self) -> None:
+        """A rack counts only once an upgrade is finished, since 0.9 does not find runs in racks."""
+        self._occupants.note_rack(
+            self.node, self._rack if self.level_in_force >= TERMS_LEVEL else ""
+        )
 
     def _failed(self, refusal: Refusal) -> None:
         self._listener.failed(self.node, refusal.reason, refusal.final)

@@ -110,6 +110,9 @@ class NodeLink(ABC):
     def _greeted(self, greeting: NodeGreeting) -> None:
         """The link has opened."""
 
+    def _note_level(self) -> None:  # noqa: B027 - nothing to a stripe
+        """`level_in_force` has risen."""
+
     @abstractmethod
     def _failed(self, refusal: Refusal) -> None:
         """It could not be opened, or has broken."""
@@ -330,7 +333,9 @@ class NodeLink(ABC):
         if page.id == ANNOUNCEMENT_ID:
             self._unprompted = True
             entries = split_entries(page.entries)
-            self.level_in_force = max(self.level_in_force, min(level_after(entries), self.level))
+            if (level := min(level_after(entries), self.level)) > self.level_in_force:
+                self.level_in_force = level
+                self._note_level()
             self._listener.revoked(self.node, entries)
         elif done := self._log_readers.pop(page.id, None):
             done(page)

@@ -46,7 +46,7 @@ from kvpact.protocol.messages import (
     MapNews,
 )
 from kvpact.protocol.revocations import Log, split_entries
-from kvpact.protocol.version import LEVEL
+from kvpact.protocol.version import LEVEL, TERMS_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
 PEERS_ASKED = 4  # for their maps and logs, about once a second while etcd is away
@@ -185,6 +185,9 @@ class Member:
         record = structs.replace(
             self._record, report=report, has_read_log=self._has_etcds_log, level=LEVEL
         )
+        # A rack counts only once an upgrade is finished. A store with no map yet needs none.
+        if self._ranges.map and self._logs.level.in_force < TERMS_LEVEL:
+            record = structs.replace(record, rack="")
         self._packed_record = json.encode(record)
         log, current = self.log, self._ranges.map
         is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S

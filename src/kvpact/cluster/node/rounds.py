@@ -278,6 +278,7 @@ class Rounds:
             for each in view.map.holdings
         )
         is_wrong = own.report.clean_at > (view.map.version if view.map else 0)
+        is_wrong |= own.rack != view.record.rack
         if not (is_listed or is_wrong or report.strays != own.report.strays):
             return None
         put = {LIVE + name: json.encode(view.record)}

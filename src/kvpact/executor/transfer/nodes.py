@@ -31,6 +31,7 @@ from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.net.links import OWN_SHORTAGE, Network
 from kvpact.protocol import codes
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, STARTING, Reach
+from kvpact.protocol.revocations import level_after
 from kvpact.timing import (
     HEARTBEAT_S,
     IDLE_LINK_S,
@@ -103,7 +104,8 @@ class Nodes:
         self.in_use: dict[str, NodeState] = {}
         self.shares: dict[str, tuple[int, int]] = {}  # of reads and of offloads, where not full
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
-        self.on_link: Callable[[str], None] = lambda _: None  # before it carries any work
+        # Before it carries any work, and again when its node's upgrade is finished.
+        self.on_link: Callable[[str], None] = lambda _: None
         self.slow_frames = SlowFrames()  # of the whole replica
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
         self.clock = network.clock  # which goes on while this process is paused
@@ -390,6 +392,8 @@ class Nodes:
 
     def revoked(self, address: str, entries: Sequence[bytes]) -> None:
         self.revocations.learn(entries, address)
+        if level_after(entries) and self.in_use[address].linked:
+            self.on_link(address)
 
     def answered(self, address: str) -> None:
         node, now = self.in_use[address], self._loop.now
