@@ -15,11 +15,13 @@ from audit.terms.rules import check
 from audit.terms.traffic import Traffic
 
 ANYWHERE = "kill,pause,cut,kill_rank,kill_executor"
-ON_NODES = f"{ANYWHERE},stop,lose,reboot,restore,slow"
-STEPS = {"valkey": ANYWHERE, "list": ON_NODES, "etcd": f"{ON_NODES},drain,drain,kill_etcd"}
+ON_NODES = f"{ANYWHERE},stop,lose,reboot,restore,slow,lossy,cut_from_nodes,cut_from_ranks"
+IN_ETCD = f"{ON_NODES},drain,drain,readdress,kill_etcd,empty_etcd,cut_with_etcd"
+STEPS = {"valkey": ANYWHERE, "list": ON_NODES, "etcd": IN_ETCD}
 FULL = Setup(capacity=32 << 20, evicts=True, flood_per_s=10)
 SIZES = {
     "roomy": Setup(),
+    "capped": Setup(slice_bytes=8192, capacity=768 << 20, node_mbit=100, requests_per_s=6),
     "full": FULL,
     "disks": replace(FULL, capacity=16 << 20, disk=96 << 20),
     "sick-disks": replace(FULL, capacity=16 << 20, disk=96 << 20, staged=True),
@@ -61,7 +63,7 @@ def main():
         isolate("audit.terms")
         folder.mkdir(parents=True, exist_ok=True)
         chosen = {name: vars(options)[name] for name in ("store", "nodes", "overlaps", "previous")}
-        chosen["racks"] = 0 if options.previous else options.racks
+        chosen["racks"] = 0 if options.previous or options.store == "valkey" else options.racks
         setup = replace(SIZES[options.size], steps=options.steps or STEPS[options.store], **chosen)
         events = asyncio.run(run(setup, options.seed, options.seconds, folder))
         path.write_bytes(json.Encoder().encode_lines(events))

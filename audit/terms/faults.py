@@ -15,6 +15,7 @@ from audit.terms.rig import MACHINES
 from audit.terms.traffic import CAPPED, ERASED
 
 QUOTA = 12 << 20
+REPLICAS = [f"10.{1 + replica}.0.0/16" for replica in range(len(MACHINES))]
 REPAIR_S = 60
 DRAIN_S = 180  # longer than any retention, for which a drain may wait
 
@@ -46,7 +47,7 @@ class Faults:
                 return
             rack = rig.rack_of(rng.randrange(self.setup.nodes))
             nodes = [node for node in range(self.setup.nodes) if rig.rack_of(node) == rack]
-            length = rng.choice([0.1, 1, 3, 6, 15] if self.setup.overlaps else [0.1, 7, 20, 20])
+            length = rng.choice([0.1, 1, 3, 6, 15] if self.setup.overlaps else [0.1, 7, 20, 20, 20])
             async with self.locks[rack]:
                 rig.spawn(self.traffic.census(length + 4))
                 await getattr(self, step)(nodes, length)
@@ -129,6 +130,11 @@ class Faults:
         async with self.down("stop", [self.rng.choice(nodes)], length, number=SIGTERM):
             pass
 
+    async def readdress(self, nodes, length):
+        async with self.down("readdress", nodes, length):
+            for node in nodes:
+                self.rig.addresses[node] = f"{self.rig.hosts[node]}:{next(self.ports)}"
+
     async def kill_all(self, nodes, length):
         await self.kill(list(range(self.setup.nodes)), 0)
 
@@ -194,13 +200,27 @@ class Faults:
         with self.recorded("pause", nodes):
             await pause([self.rig.nodes[node].pid for node in nodes], length)
 
-    async def cut(self, nodes, length, what="cut", also=()):
+    async def cut(self, nodes, length, what="cut", also=(), only_from=None):
         inside = [*(self.rig.hosts[node] for node in nodes), *also]
-        outside = [ip for ip in [*self.rig.hosts, ETCD] if ip not in inside]
-        outside += [f"10.{1 + replica}.0.0/16" for replica in range(len(MACHINES))]
+        outside = [ip for ip in only_from or [*self.rig.hosts, ETCD, *REPLICAS] if ip not in inside]
         pairs = [*itertools.product(inside, outside), *itertools.product(outside, inside)]
         with self.recorded(what, nodes):
             await cut([f"from {a} to {b}" for a, b in pairs], length)
+
+    async def cut_from_nodes(self, nodes, length):
+        await self.cut(nodes, length, "cut from nodes", only_from=self.rig.hosts)
+
+    async def cut_from_ranks(self, nodes, length):
+        await self.cut(nodes, length, "cut from ranks", only_from=REPLICAS)
+
+    async def lossy(self, nodes, length):
+        table, ips = f"lossy{nodes[0]}", ",".join(self.rig.hosts[node] for node in nodes)
+        rules = [f"ip {end} {{ {ips} }} numgen random mod 2 0 drop;" for end in ("saddr", "daddr")]
+        chain = f"chain c {{ type filter hook forward priority 0; {' '.join(rules)} }};"
+        with self.recorded("lossy", nodes):
+            await shell(f"nft 'table ip {table} {{ {chain} }}'")
+            await asyncio.sleep(length)
+            await shell(f"nft delete table ip {table}")
 
     async def cut_with_etcd(self, nodes, length):
         """Only the operator still reaches both sides."""
@@ -215,7 +235,7 @@ class Faults:
         with self.recorded("slow", nodes[:1]):
             await cap(self.rig.hosts[nodes[0]], 1)
             await asyncio.sleep(length)
-            await cap(self.rig.hosts[nodes[0]], 0)
+            await cap(self.rig.hosts[nodes[0]], self.setup.node_mbit)
 
     async def sicken(self, nodes, length):
         what = self.rng.choice(["slow disk", "hang disk"])
@@ -223,11 +243,15 @@ class Faults:
             with self.recorded(what, nodes[:1]), self.rig.drives[nodes[0]].sick(SICKNESSES[what]):
                 await asyncio.sleep(length)
 
-    async def kill_etcd(self, nodes, length):
+    async def empty_etcd(self, nodes, length):
+        await self.kill_etcd(nodes, length, SCRATCH / "etcd")
+
+    async def kill_etcd(self, nodes, length, *lost):
         async with self.locks["etcd"]:
             with self.recorded("kill etcd"):
                 self.rig.etcd.kill()
                 await self.rig.etcd.wait()
+                self.rig.empty(*lost)
                 await asyncio.sleep(length)
                 await self.rig.start_etcd()
 

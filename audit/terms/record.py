@@ -6,9 +6,13 @@ from collections import defaultdict
 from audit.record import ON_DISK_S, RECOVERY_S, Operation
 from audit.terms.rig import OLD_REPLICA
 
-AILING = ("slow", "slow disk", "hang disk")  # these take longer to notice than silence
+AILING = ("slow", "lossy", "slow disk", "hang disk")  # these take longer to notice than silence
 NOTICE_S = 2  # docs/racks.md: calls may miss for this long after a rack falls silent
 SPREAD_S = 1  # docs/retention.md: a kill can undo a renewal that is younger
+
+
+def noticed(fault):
+    return fault["t"] + (RECOVERY_S if fault["what"] in AILING else NOTICE_S)
 
 
 class Record:
@@ -128,11 +132,9 @@ class Record:
         is_old = self.setup["previous"] and read["replica"] == OLD_REPLICA
         if is_old and "expire_s" in write["terms"]:  # docs/retention.md
             return None
-        losses = [
-            f
-            for f in past
-            if f["loses"] == "all" or (f["loses"] and f["t"] < since.ended + ON_DISK_S)
-        ]
+        # A quota can fill a tenant's share of the drives, and then only memory keeps the promise.
+        on_disk = math.inf if tenant in self.capped else since.ended + ON_DISK_S
+        losses = [f for f in past if f["loses"] == "all" or (f["loses"] and f["t"] < on_disk)]
         if not away and not losses:
             return why
         pairings = [op for op, _ in seen if op["terms"].get("copies") == 2]
@@ -145,10 +147,8 @@ class Record:
             times = (event["t"] for event in self.events["made_good"])
             return any(fault["t"] < t < min(fault["end"], read.began) for t in times)
 
-        for fault in away:
-            notice_s = RECOVERY_S if fault["what"] in AILING else NOTICE_S
-            if read.began < fault["t"] + notice_s:
-                return False
+        if any(read.began < noticed(fault) for fault in away):
+            return False
         for fault in [*away, *losses]:
             beside = self.faults_between(fault["t"], min(fault["end"] + RECOVERY_S, read.ended))
             if len({rack for f in beside if not is_made_good(f) for rack in f["racks"]}) > 1:

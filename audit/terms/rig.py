@@ -13,7 +13,7 @@ import psutil
 from msgspec import json
 
 from audit import rig
-from audit.rig import ETCD, KVPACT, SCRATCH, SETTLE_S, VALKEY, add_host, shell
+from audit.rig import ETCD, KVPACT, SCRATCH, SETTLE_S, VALKEY, add_host, cap, shell
 from audit.terms.rank import writes_in_file
 from kvpact.harness.cluster.drive import Drive
 
@@ -70,6 +70,8 @@ class Rig(rig.Rig):
         if self.setup.store == "etcd":
             await self.start_etcd()
         await self.start_nodes()
+        for ip in self.hosts:
+            await cap(ip, self.setup.node_mbit)
         if self.setup.store == "valkey":
             servers = " ".join(self.addresses)
             await shell(f"{VALKEY}/valkey-cli --cluster create {servers} --cluster-yes")

@@ -6,9 +6,10 @@ from collections import Counter
 from audit.rank import DAMAGED
 from audit.record import RECOVERY_S, VERDICT_S
 from audit.rig import node_ip
-from audit.terms.record import Record
+from audit.terms.record import Record, noticed
 
 UNTRIMMED_BYTES = 2 << 20  # drives are brought back to a quota once a second
+EARLY_S = 0.025  # the grain of a wait
 WAKE_S = 1.5  # for a waiting match to notice its chain
 
 
@@ -121,7 +122,7 @@ def waited_wrongly(record):
             continue
         writes = [record.writers.get((block, name)) for _, block, name in record.found(op)]
         if "m" in op.verdicts:
-            is_right = wait_s <= op.ended - op.began < wait_s + VERDICT_S
+            is_right = wait_s - EARLY_S <= op.ended - op.began < wait_s + VERDICT_S
         else:
             is_right = op.ended < max([op.began, *(w.ended for w in writes if w)]) + WAKE_S
         yield op, not is_right and f"it ended after {op.ended - op.began:.2f} s"
@@ -148,6 +149,17 @@ def work_failed(record):
             has_failed = op.reasons - fair or not op.verdicts
             has_failed = has_failed or ("f" in op.verdicts and op.reasons <= {"absent"})
             yield op, has_failed and "it failed, with no fault"
+
+
+def not_stored_elsewhere(record):
+    """While one rack of three or more is away, the keys of a match lead to the others."""
+    for op in record.ops.values():
+        if op["kind"] != "offload" or op["plain"] or any(op["asked"]) or not op.verdicts:
+            continue
+        faults = record.faults_between(op.began, op.ended)
+        is_known = all(op.began > noticed(fault) + 1 for fault in faults)  # to its match too
+        if record.setup["racks"] > 2 and [len(f["racks"]) for f in faults] == [1] and is_known:
+            yield op, "f" in op.verdicts and op.reasons != {"store_full"} and "it failed"
 
 
 def taken_for_sick(record):
@@ -187,6 +199,8 @@ def command_failed(record):
             faults = record.faults_between(each["t"], each["end"])
             if "another node has its address" in each.get("output", ""):
                 continue  # nobody has given up on that node yet
+            if word == "erase" and any(fault["what"].startswith("drain") for fault in faults):
+                continue  # a drained node may exit before it has confirmed
             if not any(fault["nodes"] or "etcd" in fault["what"] for fault in faults):
                 yield None, each["status"] != 0 and str(each)
 
@@ -198,7 +212,7 @@ def raised(record):
 
 SAFETY = [wrong_bytes, invented, disagreed, served_erased, left_bytes, served_expired, over_quota]
 LOSSES = [lost_block, lost_prefix, not_repaired, evicted_majority]
-TIMED = [waited_wrongly, work_failed, taken_for_sick]
+TIMED = [waited_wrongly, work_failed, not_stored_elsewhere, taken_for_sick]
 RULES = [*SAFETY, *LOSSES, *TIMED, command_failed, raised]
 
 

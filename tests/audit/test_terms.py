@@ -14,7 +14,7 @@ class Story:
 
     def __init__(self, evicts=False, **terms):
         self.events = []
-        self.add("setup", 0, evicts=evicts, previous="", replicas=3)
+        self.add("setup", 0, evicts=evicts, previous="", racks=3)
         self.write = self.call(WRITE, 10, "offload", "s", **terms)
         self.read = self.call(READ, 100, "reload", "h")
         self.add("closing", 1000)
@@ -25,7 +25,7 @@ class Story:
 
     def call(self, op, t, kind, verdict, took_s=0.01, tenant="acme", **terms):
         """Returns its two ranks' reports."""
-        keys = {"blocks": [BLOCK], "asked": [NAME if kind == "reload" else None]}
+        keys = {"blocks": [BLOCK], "asked": [NAME if kind == "reload" else None], "plain": False}
         self.add("call", t, op=op, kind=kind, replica=0, tenant=tenant, terms=terms, **keys)
         got = {"verdicts": verdict, "retained": ["retain_s" in terms], "writes": [[WRITE]]}
         got["names"] = [NAME if verdict in "sh" and kind != "peek" else None]
@@ -69,6 +69,7 @@ DOCTORED = [
     ("waited_wrongly", lambda s: s.call(3, 1, "match", "m", took_s=3, wait_s=4)),
     ("waited_wrongly", lambda s: s.call(3, 9, "match", "h", took_s=4, wait_s=4)),
     ("work_failed", lambda s: s.call(3, 50, "offload", "f", copies=2)),
+    ("not_stored_elsewhere", lambda s: (s.fault(40, 60), s.call(3, 50, "offload", "f"))),
     ("taken_for_sick", lambda s: s.add("stats", 50, replica=0, sick=["10.0.10.2:7400"])),
     ("command_failed", lambda s: s.erase(50, status=1)),
     ("raised", lambda s: s.add("raised", 50, error="a node ended")),
