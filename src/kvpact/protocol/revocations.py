@@ -124,6 +124,7 @@ class Log:
         self.quotas: dict[bytes, Quota] = {}  # by tenant
         # The entries whose writes are to be overwritten, each with how many came before it.
         self.erasing: dict[bytes, int] = {}
+        self.has_pairs = False  # whether HAS_PAIRS is among the entries
         self._known: set[bytes] = set()
         self._sum = 0
         self._withdrawn: list[tuple[int, int]] = []  # the start and stop of stamps, sorted
@@ -170,6 +171,7 @@ class Log:
         if len(self._withdrawn) > withdrawals:
             self._withdrawn.sort()
         self._known.update(new)
+        self.has_pairs = HAS_PAIRS in self._known
         self.entries += new
         return new
 

@@ -44,12 +44,13 @@ class Chores:
     """They run only in `turn`, so none runs in the middle of a request."""
 
     def __init__(self) -> None:
+        self.due_s = inf  # when `turn` next has something to do
         self._ready: deque[_Step] = deque()
         self._asleep: list[tuple[float, int, _Step]] = []  # a heap
         self._serials = count()
 
     def start(self, chore: Chore[Any]) -> Pending:
-        self._ready.append((chore, outcome := Pending(), None))
+        self._wake((chore, outcome := Pending(), None))
         return outcome
 
     def turn(self, now: float) -> None:
@@ -57,12 +58,11 @@ class Chores:
             self._ready.append(heappop(self._asleep)[2])
         while self._ready:
             self._advance(*self._ready.popleft(), now)
+        self.due_s = self._asleep[0][0] if self._asleep else inf
 
-    def sleep_s(self, now: float) -> float:
-        """Until the next has something to do."""
-        if self._ready:
-            return 0.0
-        return max(self._asleep[0][0] - now, 0.0) if self._asleep else inf
+    def _wake(self, step: _Step) -> None:
+        self._ready.append(step)
+        self.due_s = -inf
 
     def _advance(self, chore: Chore[Any], outcome: Pending, sent: object, now: float) -> None:
         try:
@@ -70,7 +70,7 @@ class Chores:
         except StopIteration as stop:
             return outcome.end(stop.value)
         if isinstance(step, Pending):
-            step.then(lambda: self._ready.append((chore, outcome, step.result)))
+            step.then(lambda: self._wake((chore, outcome, step.result)))
         else:
             heappush(self._asleep, (now + step, next(self._serials), (chore, outcome, None)))
 

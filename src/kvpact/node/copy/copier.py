@@ -57,11 +57,12 @@ class Copier:
                     del self._senders[key]
                 else:
                     sender.tick()
-        self.chores.turn(now)
+        if now >= self.chores.due_s:
+            self.chores.turn(now)
 
     def advance(self, now: float) -> float:
         """Grants the turns that the replicas have left. Returns how long the node may sleep."""
-        sleep_s = self.chores.sleep_s(now)
+        sleep_s = self.chores.due_s - now if self.chores.due_s > now else 0.0
         if not self.receiver.is_idle:
             self.receiver.turn()
             sleep_s = min(sleep_s, self.ends.inbound.spare.advance(now), TICK_S)

@@ -75,7 +75,7 @@ class Tenants:
     def __init__(self, capacity_bytes: int, log: Log) -> None:
         self.accounts: dict[bytes, Account] = {}
         self.floods = Floods(capacity_bytes / REVIEWS_A_CAPACITY)
-        self._quotas = log.quotas
+        self.quotas = log.quotas
         self._share = 1.0  # of each quota, that is this node's
         self._idle: OrderedDict[bytes, None] = OrderedDict()
         self._suspects: dict[bytes, None] = {}  # that may be over their quotas
@@ -110,7 +110,7 @@ class Tenants:
             self._note_idle(tenant)
         elif sign > 0:
             self._idle.pop(tenant, None)
-            if tenant in self._quotas:
+            if tenant in self.quotas:
                 self._suspects[tenant] = None
 
     def count_use(self, segment: Segment, is_hit: bool) -> None:
@@ -152,13 +152,9 @@ class Tenants:
 
     # Quotas
 
-    @property
-    def any_quota(self) -> bool:
-        return bool(self._quotas)
-
     def quota_bytes(self, tenant: bytes) -> int | None:
         """This node's part."""
-        quota = self._quotas.get(tenant)
+        quota = self.quotas.get(tenant)
         if quota is None or quota.size_bytes == NO_QUOTA:
             return None
         return int(quota.size_bytes * self._share)
@@ -176,7 +172,7 @@ class Tenants:
             self.review_quotas()
 
     def review_quotas(self) -> None:
-        self._suspects = dict.fromkeys(filter(self.accounts.__contains__, self._quotas))
+        self._suspects = dict.fromkeys(filter(self.accounts.__contains__, self.quotas))
 
     def excess(self) -> tuple[Segment, int] | None:
         """The next segment that a tenant must give up for its quota, and the bytes still to go."""

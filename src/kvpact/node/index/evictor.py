@@ -33,7 +33,7 @@ class Held(Protocol):
     work: int
 
     @property
-    def counts(self) -> tuple[int, int, int]: ...
+    def listing_bytes(self) -> int: ...
     def tidy_for_room(self) -> bool: ...
     def tidy_a_little(self) -> bool: ...
     def split(self, head: Segment, at: int) -> Segment: ...
@@ -132,14 +132,16 @@ class Evictor:
     def trim(self, clock_s: float) -> bool:
         """Very small blocks use up the node's own memory before they fill the arena, and a
         tenant may use up its quota. True if it stopped short of a limit, to keep the turn short."""
+        if not self._tenants.quotas and self._held.listing_bytes <= self._listing_limit_bytes:
+            return False
         enough, stats = self._held.work + TURN_WORK // 4, self._stats
-        while self._tenants.any_quota and (excess := self._tenants.excess()):
+        while self._tenants.quotas and (excess := self._tenants.excess()):
             evicted = stats.evicted
             self._evict_tail(*excess, clock_s, is_exact=True)
             stats.evicted_for_quota += stats.evicted - evicted
             if self._held.work >= enough:
                 return True
-        while costs.listing_bytes(*self._held.counts) > self._listing_limit_bytes and (
+        while self._held.listing_bytes > self._listing_limit_bytes and (
             victim := self._costly_victim()
         ):
             self._evict_tail(victim, 0, clock_s)

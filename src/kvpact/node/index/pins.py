@@ -83,6 +83,8 @@ class Pins:
 
     def lapse(self, clock_s: float) -> bool:
         """Unpins some of those whose time has ended. False if there were none."""
+        if not (self._times or self.reserved.held_bytes):
+            return False
         self.reserved.lapse(clock_s)
         count = 0
         while self._times and self._times[0] <= clock_s and count < TURN_SEGMENTS:

@@ -128,12 +128,14 @@ class Published:
 
     def tidy(self, clock_s: float) -> bool:
         """One turn's part of the long jobs. True if more may be left."""
-        work = TURN_WORK if self._unread else SWEEP_WORK
         if self._first_expiry_s <= clock_s and self._sweep_cursor is None:
             rest_s = EXPIRY_SWEEP_S + EXPIRY_SWEEP_S_A_SEGMENT * self.policy.held_segments
             if clock_s - self._swept_s >= rest_s:
                 self._sweep_cursor, self._first_expiry_s, self._swept_s = 0, inf, clock_s
-        return self.pins.lapse(clock_s) | self.evictor.trim(clock_s) | self._tidy_for(work)
+        is_more = self.pins.lapse(clock_s) | self.evictor.trim(clock_s)
+        if self._unread or self._stale or self._sweep_cursor is not None:
+            is_more |= self._tidy_for(TURN_WORK if self._unread else SWEEP_WORK)
+        return is_more
 
     def holds_any(self, blocks: list[bytes]) -> bool:
         """Those on disks count, and revoked ones may."""
@@ -341,6 +343,19 @@ class Published:
         self, blocks: list[bytes], held: bytes, successors: bytes, now: float, clock_s: float
     ) -> Reach:
         """A walk has found those of its blocks for which `held` has HELD."""
+        if last := held.rfind(HELD) + 1:
+            reach = self._walk_held(blocks, held, successors, now, clock_s)
+        else:  # as for most of a walk's questions
+            reach = self._walks.reach(held, successors, [], now)
+        reach.marks = self.marks.among(blocks)
+        if held_bytes := self.policy.held_bytes:
+            reach.capacity_blocks = self._arena.capacity_bytes * len(self.segments) // held_bytes
+        reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
+        return reach
+
+    def _walk_held(
+        self, blocks: list[bytes], held: bytes, successors: bytes, now: float, clock_s: float
+    ) -> Reach:
         used, forks, last = [], [], held.rfind(HELD) + 1
         # Without the gaps between them, a lane's pieces stay one segment.
         numbers = list(compress(range(1, last + 1), held.replace(PENDING, b"\0")))
@@ -370,14 +385,11 @@ class Published:
                     insort(forks, (number, branches), key=itemgetter(0))
         reach = self._walks.reach(held, successors, forks, now)
         reach.on_disk = reach.restored = bool(on_disk)
-        reach.stamps, reach.marks = stamps.tobytes(), self.marks.among(blocks)
+        reach.stamps = stamps.tobytes()
         if used:
             reach.restored |= any(map(self.policy.is_restored, used))
             reach.hot = self._walks.is_hot(used[0].tier, now)
             self._use(used, clock_s)
-        if held_bytes := self.policy.held_bytes:
-            reach.capacity_blocks = self._arena.capacity_bytes * len(self.segments) // held_bytes
-        reach.remembered = last < len(blocks) and self.policy.remembers(blocks[last])
         return reach
 
     def drop(self, blocks: list[bytes], stamps: Numbers) -> None:
@@ -704,8 +716,9 @@ class Published:
         self.loans.free(segment.starts, segment.lengths)
 
     @property
-    def counts(self) -> tuple[int, int, int]:
-        return self.blocks, self._sums, self.policy.held_segments
+    def listing_bytes(self) -> int:
+        blocks = self._listed_blocks + self._unread_blocks
+        return costs.listing_bytes(blocks, self._sums, self.policy.held_segments)
 
     def _record_fork(self, segment: Segment) -> None:
         if segment.is_fork:

@@ -266,7 +266,7 @@ class Demand:
         self._periods: deque[_Period] = deque(maxlen=OVERLOAD_PERIODS)
         self._offered_bytes = self._largest_bytes = self._moved_bytes = 0
         self._period_from_s = self._busy_from_s = 0.0
-        self._had_room = False  # when it was last looked at
+        self.had_room = False  # at the last look. The next then begins afresh, however late it is
 
     @property
     def is_proven(self) -> bool:
@@ -286,9 +286,9 @@ class Demand:
         was_flooded = self._flooded
         if self.is_proven:
             self.overloaded |= queued_bytes > JAM * LONGEST_WAIT_S * self.full_rate > 0
-        if (not full or self._had_room) and not self.overloaded:
+        if (not full or self.had_room) and not self.overloaded:
             # A period counts only if somebody waited all through it, or shedding saw to that.
-            self._had_room, self.full_rate = not full, 0.0
+            self.had_room, self.full_rate = not full, 0.0
             self._periods.clear()
         elif (took_s := now - self._period_from_s) >= LINK_MEMORY_S:
             sizes = self._offered_bytes, self._largest_bytes, self._moved_bytes

@@ -149,6 +149,8 @@ class Turns:
 
     def wait_for_s(self, tenant: bytes) -> float:
         """As `wait_s`, without the jobs that would yield to one of that tenant."""
+        if not self._queued_bytes:
+            return 0.0
         if not self._yielding_bytes or self.yielding.floods(tenant):
             return self.wait_s
         return self.wait_s * (1 - self._yielding_bytes / self._queued_bytes)
@@ -261,12 +263,13 @@ class Turns:
 
     def advance(self, now: float) -> float:
         """Grant what fits. Call it after each batch of input, and again within the time given."""
-        path, flying = self.path, self._flying
         if self._crowded_s is not None and now - self._crowded_s > LINK_MEMORY_S:
             self._crowded_s = None
         if not (self.jobs or self._demand.full_rate):
-            self._demand.look(False, 0, path.busy_s, now)
+            if not self._demand.had_room:
+                self._demand.look(False, 0, self.path.busy_s, now)
             return inf
+        path, flying = self.path, self._flying
         path.look(now)
         if now >= self._resize_s:
             self._resize_s, path.gives_way = now + LONGEST_QUEUE_S, now - self._gave_way_s < TICK_S

@@ -104,12 +104,12 @@ class Marks:
 
     def peek(self, blocks: list[bytes]) -> list[int]:
         """As `Reach.marks`."""
-        marked = filter(self._blocks.__contains__, blocks) if self._blocks else ()
-        return sorted([blocks.index(block) + 1 for block in marked])
+        marked = list(filter(self._blocks.__contains__, blocks))
+        return sorted([blocks.index(block) + 1 for block in marked]) if marked else []
 
     def among(self, blocks: list[bytes]) -> list[int]:
         """The same, and they count as met."""
-        numbers = self.peek(blocks)
+        numbers = self.peek(blocks) if self._blocks else []
         for number in numbers:
             self._blocks.move_to_end(blocks[number - 1])
         return numbers
@@ -149,8 +149,11 @@ class Walks:
         self, held: bytes, successors: bytes, forks: list[tuple[int, Branches]], now: float
     ) -> Reach:
         """Count a walk that passed these fork points, each with its number among the blocks."""
+        recent_walks = self._recent.add(1, now)
+        if not forks:
+            return Reach(0, held)
         reach = Reach(0, held, [count for count, _ in forks])
-        viral_walks = max(self._recent.add(1, now) * VIRAL_SHARE, VIRAL_WALKS)
+        viral_walks = max(recent_walks * VIRAL_SHARE, VIRAL_WALKS)
         longest_shared = None
         for count, branches in forks:
             walks = branches.passed(successor(successors, count), now)

@@ -76,14 +76,14 @@ class Context:
     def offload_wait_s(self, tenant: bytes) -> float:
         """Small puts need no turn, so `inbound` does not see them. But on a link that has slowed
         down they may be the only queue, so the time that they are taking counts too."""
-        now = self.loop.now
-        return max(self.inbound.wait_for_s(tenant), now - min(self.slow_puts.values(), default=now))
+        wait_s, slow_puts = self.inbound.wait_for_s(tenant), self.slow_puts
+        return max(wait_s, self.loop.now - min(slow_puts.values())) if slow_puts else wait_s
 
     def has_read(self, everything: bool) -> None:
         """Call it after each batch of input. Requests on links that a turn has not got to wait in
         the kernel, unseen, and their callers would soon take the node for silent."""
         self._unread_s = inf if everything else min(self._unread_s, self.loop.now)
-        self.is_behind = self.loop.now - self._unread_s > OVERDUE_S
+        self.is_behind = not everything and self.loop.now - self._unread_s > OVERDUE_S
 
     def keep_talking(self) -> None:
         """Call it between requests. The loop reads all links before it answers on any, which takes

@@ -166,16 +166,18 @@ class Node:
                 self._sweep(now)
             context.clients.check_some(now)
         has_room = not inbound.jobs or self.index.prepare(self._coming_bytes())
-        sleep_s = min(sleep_s, inbound.advance(now) if has_room else 0, outbound.advance(now))
-        sleep_s = min(sleep_s, self.copying.copier.advance(now))
+        in_s, out_s = inbound.advance(now) if has_room else 0, outbound.advance(now)
+        copier_s = self.copying.copier.advance(now)
         if self._inventories.turn():
             sleep_s = 0
         self.loop.flush()
-        sleep_s = min(sleep_s, self.erasures.turn(now))
-        if self._turn_disks(now) | self.index.tidy():
+        wipe_s = self.erasures.turn(now)
+        if context.tier and self._turn_disks(context.tier, now):
+            sleep_s = 0
+        if self.index.tidy():
             return 0
         busy = context.waiters or context.receiving or inbound.jobs or outbound.jobs
-        return min(sleep_s, TICK_S if busy else HEARTBEAT_S)
+        return min(sleep_s, in_s, out_s, copier_s, wipe_s, TICK_S if busy else HEARTBEAT_S)
 
     def used_cores(self, running: float, waiting: float) -> None:
         """How many of its threads have lately had a core, and waited for one, on average."""
@@ -220,10 +222,8 @@ class Node:
     def _wake(self) -> None:
         self.context.settled = True
 
-    def _turn_disks(self, now: float) -> bool:
+    def _turn_disks(self, tier: Tier, now: float) -> bool:
         """True if the next turn should follow at once."""
-        if not (tier := self.context.tier):
-            return False
         self.logs.turn()
         return tier.turn(now, self.stopping) or self.context.settled
 

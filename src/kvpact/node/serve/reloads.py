@@ -120,9 +120,10 @@ class Reloads:
         reach.offload_wait_s = node.offload_wait_s(tenant)
         reach.reload_wait_s = node.outbound.wait_for_s(tenant)
         reach.is_refilling = node.copying.is_refilling
-        reach.arriving = sorted(tags & node.inbound.jobs.keys())
-        reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
-        reach.jammed = node.outbound.is_jammed and HELD in held and not reach.pending
+        if tags:
+            reach.arriving = sorted(tags & node.inbound.jobs.keys())
+            reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
+        reach.jammed = HELD in held and node.outbound.is_jammed and not reach.pending
         self._channel.send(reach)
         if reach.pending:
             self._await_verdicts(walk, order, partial(self._walk_again, walk, reach, order))

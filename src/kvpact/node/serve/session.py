@@ -95,7 +95,12 @@ class Session(Channel):
         if now - self._charged_s > SWEEP_S:  # often enough to tell the idlest client
             self._charged_s = now
             node.clients.note_use(self)
-        match request:
+        match request:  # the most frequent first
+            case Walk():
+                self._begin_use()
+                if request.terms:
+                    index.published.tenants.note_name(request.terms)
+                self.reloads.walk(request)
             case Put():
                 self._begin_use()
                 return self.offloads.put(request, sums, slice_bytes)
@@ -109,10 +114,6 @@ class Session(Channel):
                 self.offloads.claim(request)
             case Ask():
                 self.offloads.ask(request)
-            case Walk():
-                self._begin_use()
-                index.published.tenants.note_name(request.terms)
-                self.reloads.walk(request)
             case Mark():
                 self._begin_use()
                 index.published.marks.add(request.block)
@@ -202,7 +203,7 @@ class Session(Channel):
             if not self.store_id:
                 raise ProtocolError("a request for blocks of no store")
         if self.use:
-            self.use.used_s = self.node.index.clock_s
+            self.use.used_s = self.node.index.published.clock_s
 
     def _about_copies(self, request: Check | Parcel | Copy | Roster | AskOwed) -> None:
         if not self.store_id:
