@@ -452,7 +452,7 @@ class OpenCalls:
             channel.result_bell.ring()
         if self._waiting_bells:
             self._wake_waiters()
-        if announces:
+        if announces and self._ready_bell:
             self._announce()
         return count == MAX_POLL_CALLS
 
@@ -514,7 +514,7 @@ class OpenCalls:
             if room < 0:
                 break
             completions.append(self._take(submission))
-        if completions:
+        if completions and self._ready_bell:
             self._announce()
         return completions
 
@@ -536,7 +536,7 @@ class OpenCalls:
             self.mend()
             raise
         done = Completion(submission)
-        if cause := done.miss_cause:
+        if kind != records.OFFLOAD and (cause := done.miss_cause):
             words[MISSES + kind * CODES + _CAUSE_INDEX[cause]] += 1
         return done
 

@@ -121,6 +121,7 @@ _BY_CODE = {
     codes.NODE_UNHEALTHY: MissCause.LOST,
     codes.CHECKSUM: MissCause.LOST,
 }
+_HIT = codes.whole(codes.HIT)
 _OK = [code in (codes.STORED, codes.HIT) for code in _CODES]
 
 
@@ -276,17 +277,18 @@ class Completion:
 
     @property
     def leading_hits(self) -> int:
-        return len(self._codes) - len(self._codes.lstrip(codes.whole(codes.HIT)))
+        return len(self._codes) - len(self._codes.lstrip(_HIT))
 
     @property
     def miss_cause(self) -> MissCause | None:
         """Of the first block that missed. None for an offload, and if all blocks hit."""
-        if self.kind is Kind.OFFLOAD or (at := self.leading_hits) == len(self._codes):
+        if not (rest := self._codes.lstrip(_HIT)) or self.kind is Kind.OFFLOAD:
             return None
-        if self._codes[at] != codes.ABSENT:
-            return _BY_CODE.get(self._codes[at], MissCause.NOT_READ)
-        plan, said = self.submission._plan, self.submission._details
-        return _BY_DETAIL.get(plan.cause if plan else sum(said[at : at + 1]), MissCause.UNKNOWN)
+        if rest[0] != codes.ABSENT:
+            return _BY_CODE.get(rest[0], MissCause.NOT_READ)
+        plan = self.submission._plan
+        detail = plan.cause if plan else sum(self.submission._details[self.leading_hits :][:1])
+        return _BY_DETAIL.get(detail) or MissCause.UNKNOWN
 
     @property
     def undecided(self) -> bool:

@@ -2,7 +2,8 @@
 
 import os
 import select
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Protocol
 
 from kvpact.ipc._ring import clear_bell, ring_bell
@@ -20,12 +21,9 @@ class Bell(Protocol):
 class EventBell:
     def __init__(self, fd: int | None = None) -> None:
         self._fd = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC) if fd is None else fd
-
-    def ring(self) -> None:
-        ring_bell(self._fd)
-
-    def clear(self) -> None:
-        clear_bell(self._fd)
+        # As methods, they would add three calls in Python for each rank to each operation.
+        self.ring: Callable[[], None] = partial(ring_bell, self._fd)
+        self.clear: Callable[[], None] = partial(clear_bell, self._fd)
 
     def close(self) -> None:
         os.close(self._fd)
