@@ -72,6 +72,11 @@ class Gathering:
         """No call up to this id can still become an operation."""
         return min(self._last_ids[kind])
 
+    @property
+    def is_even(self) -> bool:
+        """True only if no rank is behind, and none has yet to come to a name that has failed."""
+        return not (self._uneven or self.failed_names) and min(self._made) >= self._begun
+
     def is_behind(self, index: int) -> bool:
         """Whether some call waits for that rank, or another rank has passed its last id."""
         if self._made[index] < self._begun:

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from functools import reduce
 from itertools import chain, compress, takewhile
 from math import inf
-from operator import attrgetter, xor
+from operator import attrgetter, itemgetter, xor
 
 from msgspec import msgpack
 
@@ -27,6 +27,7 @@ MAX_REQUESTS_A_TURN = 256  # of one rank
 
 _decode = msgpack.Decoder(Request).decode
 _decode_call = msgpack.Decoder(Submit | Refused).decode
+_record = itemgetter(0)  # of a head
 _OWN = ("slots", "draw", "deadline_ns")  # in which the ranks' calls may differ
 _own = attrgetter(*_OWN)
 _common = attrgetter(*(name for name in Submit.__struct_fields__ if name not in _OWN))
@@ -76,7 +77,9 @@ class Intake:
             has_all = len(found) == len(heads)
             if has_all and running and self._take_together(found, now):
                 continue
-            if not self._take_singly(heads, not running or (leave_none and not has_all), now):
+            take_all = not running or (leave_none and not has_all)
+            all_wait = not take_all and gathering.is_even and all(map(is_call, map(_record, found)))
+            if all_wait or not self._take_singly(heads, take_all, now):
                 if not has_all:
                     break
                 self._take_one(self._links[0], found[0], now)  # so the others are awaited

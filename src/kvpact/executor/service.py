@@ -270,7 +270,7 @@ class Service:
 
     def _idle(self) -> bool:
         settled = self._intake.idle and self.member.idle and not self.operations.repeats.open
-        return self._transfers.idle and settled and not self._peers.missing
+        return settled and self._transfers.idle and not self._peers.missing
 
     def _tick(self) -> None:
         now, member = self._loop.now, self.member

@@ -31,15 +31,16 @@ class PastHomes:
         for node, version in zip(owners, since, strict=True):
             oldest[node] = min(oldest[node], version)
         self._owning_from = sorted(oldest.values())
+        self._depth_now, self._first_depth = self._depth(self._owning_from[-1]), self._depth(1)
 
     def homes(self, head: bytes) -> tuple[list[int], list[int]]:
         """The homes for new blocks, and the other places that every walk asks."""
-        return self._homes(head, self._depth(self._owning_from[-1]))
+        return self._homes(head, self._depth_now)
 
     def deep_homes(self, head: bytes) -> list[int]:
         """The rest of those that may have been a home: deeper than writers now go, and moved since.
         A walk asks them only for its first missing block, or all walks would stay costly."""
-        if self._depth(1) == self._depth(self._owning_from[-1]):
+        if self._first_depth == self._depth_now:
             return []
         current, former = self.homes(head)
         return [p for p in self._homes(head, MAX_DEPTH)[1] if p not in current + former]
@@ -53,13 +54,15 @@ class PastHomes:
         those count that never moved."""
         owners, since, places = self.owners, self._since, list(candidates(head))
         asked = homes(head, owners)
-        deepest = self._depth(self._owning_from[-1])
-        current = [place for place in asked if places.index(place) <= deepest]
-        for depth, place in enumerate(places[: MAX_DEPTH + 1]):
-            lanes = self._groups.lanes(place)
-            version = 1 if depth <= any_age_to else min([owner(since, lane) for lane in lanes])
-            if place in asked or depth > self._depth(version):
+        current = [place for place in asked if places.index(place) <= self._depth_now]
+        for depth, place in enumerate(places[: self._first_depth + 1]):  # none was ever deeper
+            if place in asked:
                 continue
+            version = 1
+            if depth > any_age_to:
+                version = min([owner(since, lane) for lane in self._groups.lanes(place)])
+                if depth > self._depth(version):
+                    continue
             passed = {owner(owners, p) for p in places[:depth] if owner(since, p) <= version}
             own = owner(owners, place) if owner(since, place) <= version else None
             if len(passed) <= 1 and own not in passed:

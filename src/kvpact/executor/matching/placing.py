@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from math import inf
 
 from msgspec import Struct, msgpack
@@ -56,7 +57,8 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     miss = cut_short or (unreached if silent else codes.ABSENT)
     stamps = b"".join([question.stamps(start, stop) for question, start, stop in sources])
     plan = Plan(hits - answers.start, pieces + new_pieces, tail, miss, stamps)
-    plan.cause = cause_of_miss(answers)
+    if hits < len(answers.hashes):
+        plan.cause = cause_of_miss(answers)
     if plan.pieces:
         tail.last_place = plan.pieces[-1][0]
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
@@ -72,12 +74,8 @@ def _sources(answers: Answers) -> list[_Source]:
     at, hits, sources = answers.start, answers.hits, list[_Source]()
     if at == hits:
         return sources
-    salt = next(candidates(answers.hashes[-1]))
-
-    def preference(question: Question) -> tuple[float, bool, int]:
-        return _wait_s(question) // ALIKE_WAITS_S, not question.spare, question.home * salt % 65521
-
-    holders = sorted(answers.holders, key=preference)
+    if len(holders := answers.holders) > 1:
+        holders = sorted(holders, key=partial(_preference, next(candidates(answers.hashes[-1]))))
     while at < hits:
         for question in holders:
             if question.holdings[at] == HELD[0]:
@@ -87,6 +85,10 @@ def _sources(answers: Answers) -> list[_Source]:
         sources.append((question, at, stop))
         at = stop
     return sources
+
+
+def _preference(salt: int, question: Question) -> tuple[float, bool, int]:
+    return _wait_s(question) // ALIKE_WAITS_S, not question.spare, question.home * salt % 65521
 
 
 def originals(answers: Answers) -> Originals:

@@ -18,6 +18,7 @@ A walk moves no slice and reserves nothing, so a wrong or stale answer costs a m
 from collections.abc import Callable
 from functools import partial
 from math import inf
+from operator import itemgetter
 
 from kvpact.executor.matching.answers import Answers, Question, Store
 from kvpact.executor.matching.placing import MatchResult, conclude, originals
@@ -34,6 +35,7 @@ from kvpact.timing import TICK_S
 NARROW_CUTS = (64, 128, 192)
 
 _NO_SUCCESSOR = bytes(SUCCESSOR_BYTES)
+_as_successor = itemgetter(slice(SUCCESSOR_BYTES))
 
 
 class Walk:
@@ -55,7 +57,7 @@ class Walk:
         self._prompts = prompts
         self._hashes = hashes
         self._names = names
-        self._successors = [name[:SUCCESSOR_BYTES] for name in names[1:]] + [_NO_SUCCESSOR]
+        self._successors = [*map(_as_successor, names[1:]), _NO_SUCCESSOR]
         self._done = done
         self._terms = terms
         self._answers = Answers(store, hashes, after)
@@ -220,11 +222,12 @@ class Walk:
         for head in heads:
             lanes = (reached - head) // PIECE_BLOCKS + 1 if head < prompt_end else width
             self._ask_homes(head, min(lanes, width))
-        if self._store.past_homes and not self._deep_asked and reached == prompt_end:
+        past = self._store.past_homes
+        if past and not self._deep_asked and reached == prompt_end:
             self._ask_deep_lane(prompt_end, 0)  # a new chain then needs no second round
         if not self._awaited():
             self._guess_heads()
-            if self._store.past_homes and answers.hits < len(self._hashes):
+            if past and answers.hits < len(self._hashes):
                 for missing in sorted({answers.unbroken, answers.hits}):
                     self._ask_deep_homes(missing)
             if self._store.stops_at_gaps:

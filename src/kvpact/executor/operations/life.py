@@ -349,7 +349,8 @@ class Operations:
         """When `work` next has something to do."""
         if self._summing or self._backlog.waiting:
             return 0.0
-        return min(self._deadlines[0][0] if self._deadlines else inf, self._waits.due_s)
+        due_s = self._waits.due_s
+        return min(self._deadlines[0][0], due_s) if self._deadlines else due_s
 
     def work(self) -> None:
         """Meet the deadlines that have come, begin some operations, and take a few checksums."""
@@ -358,7 +359,8 @@ class Operations:
             self._member.hasten(handle)
         for handle in self._backlog.take_some():
             self._begin(handle)
-        self._waits.work()
+        if self._waits.due_s <= self._loop.now:
+            self._waits.work()
         if self._summing:
             handle, steps = next(iter(self._summing.items()))
             operation = self.open[handle]

@@ -6,7 +6,8 @@ from array import array
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from hashlib import blake2b
-from itertools import accumulate, groupby, pairwise
+from io import BytesIO
+from itertools import groupby
 
 from kvpact.backends._blocks import block_ids
 from kvpact.backends.progress import Progress
@@ -164,7 +165,7 @@ def name_chain(
 ) -> tuple[list[bytes], list[bytes]]:
     """A chain's hashes and its blocks' names, for a walk. The hashes choose homes, so each follows
     the tenant's id."""
-    hashes = [keys[start:end] for start, end in pairwise(accumulate(lengths, initial=0))]
+    hashes = list(map(BytesIO(keys).read, lengths))
     if tenant:
         hashes = list(map(tenant.__add__, hashes))
     ids = block_ids(tenant_scope(scope, tenant), lengths, keys, PIECE.pack(0, len(lengths)))

@@ -50,7 +50,8 @@ class ListedRacks:
     @property
     def history(self) -> tuple[Groups, ...]:
         """Each way in which the nodes have formed groups. The present one is last."""
-        self._read_log()
+        if self._read < len(self._log.entries):
+            self._read_log()
         return self._history
 
     def linked(self, node: str) -> None:
@@ -72,8 +73,6 @@ class ListedRacks:
         self._write([ENTRY.pack(RACK, subject, version % (1 << 64)) for subject in subjects])
 
     def _read_log(self) -> None:
-        if self._read == len(self._log.entries):
-            return
         new, self._read = self._log.entries[self._read :], len(self._log.entries)
         found = [(v, *_SUBJECT.unpack(s)) for kind, s, v in map(ENTRY.unpack, new) if kind == RACK]
         if found := [change for change in found if change[1] < len(self._nodes)]:

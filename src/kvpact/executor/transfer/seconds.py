@@ -51,7 +51,7 @@ class Seconds:
 
     @property
     def are_in_use(self) -> bool:
-        return HAS_PAIRS in self._log
+        return self._log.has_pairs
 
     def to_read(self, place: int, has_owner_answered: bool) -> list[str]:
         """An owner that is away may have taken its rack with it. One that answers may have
