@@ -1,5 +1,6 @@
 """Retention and expiry in a node's memory, its ledger and its drives, with no network."""
 
+import gc
 import random
 import tracemalloc
 from array import array
@@ -132,6 +133,7 @@ def test_an_entry_withdraws_just_its_writes_and_any_bytes_are_an_entry():
 def test_an_entry_whose_time_has_come_takes_no_more_memory():
     """K510. A node holds scattered stamps of an offload of plain keys."""
     index, rng = Index(1 << 20), random.Random(0)
+    gc.collect()  # which empties the free lists, whose tuples would not be traced
     tracemalloc.start()
     try:
         for window in range(1, 1000):

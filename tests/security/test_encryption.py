@@ -162,3 +162,14 @@ def test_the_command_makes_keys_that_can_follow_each_other(capsys):
     assert parse_keyring(new_key()).name != name
     assert parse_keyring(new_key("--name", name) + first).first_id != parse_keyring(first).first_id
     assert main(["key", "--name", "a b"]) == 2
+
+
+def test_a_node_cannot_give_one_rank_the_slice_of_another(cluster, tmp_path):
+    cluster.node("1MiB", "--data-dir", tmp_path / "node")
+    replica = stored(cluster, OLD, 2)
+    with (tmp_path / "node/kvpact.blocks").open("r+b") as file:
+        file.seek(start := file.read().index(parse_keyring(OLD).first_id))
+        first, second = file.read(SIZE + 64), file.read(SIZE + 64)
+        file.seek(start)
+        file.write(second + first)
+    assert reason(replica) is Reason.CHECKSUM

@@ -4,7 +4,9 @@ import socket
 from array import array
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from itertools import product
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from carrying import SLOTS, End, random_pool
@@ -157,3 +159,12 @@ def test_a_change_of_any_bit_behind_a_frames_head_is_found(seed):
         else:
             assert receiver.messages == [not is_changed, b"after"]
             assert receiver.link.received == len(data)
+
+
+def test_a_tags_key_depends_on_the_secret_the_link_and_the_direction():
+    hellos = [Hello(0, "", new_nonce()) for _ in range(2)]
+    challenges, keys = [Challenge(new_nonce()) for _ in range(2)], set()
+    for handshake in product((b"one", b"another"), hellos, challenges):
+        authenticate(link := SimpleNamespace(), "caller", *handshake)
+        keys |= {link.sent_tag_key, link.received_tag_key}
+    assert len(keys) == 16

@@ -1,7 +1,10 @@
 """Tenants and erasures on real Valkey servers."""
 
+from itertools import count
+
 import pytest
 from cluster import eventually
+from retention.prompts import Prompt, replica_of, run
 
 from kvpact.backends.valkey import retire
 from kvpact.backends.valkey.library import FUNCTION
@@ -78,3 +81,18 @@ def test_a_copy_keeps_the_era_of_its_original(start):
         details = bytes(16), 1, ticket, "", "", tenant.hex(), era
         assert server.ask("FCALL", FUNCTION, 0, "put", block, ticket, *details)[0] == code
         assert server.ask("EXISTS", block + ticket) == (code == codes.STORED)
+
+
+@pytest.mark.slow
+def test_an_erasure_takes_the_copies_of_a_shared_prompt(cluster, start):
+    replica = replica_of(cluster, store=(store := start(2)).url)
+    prompts, chats = [Prompt(replica, tenant="acme") for _ in range(16)], count()
+
+    def has_a_copy():
+        for prompt in prompts:  # half of all have only one home
+            run(replica, "match", [*prompt.hashes, b"%d" % next(chats)], tenant="acme")
+        return len(store.held()) > 4 * len(prompts)
+
+    eventually(has_a_copy, 40)
+    assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
+    eventually(lambda: not store.held())
