@@ -96,6 +96,7 @@ def main():
     add("--ranks", type=int, help="ranks a replica; drawn from the seed by default")
     add("--shape", choices=SHAPES, help="how ranks lie on machines; by default each in turn")
     add("--scenario", choices=BY_NAME, help="drawn from the seed by default")
+    add("--basic", action="store_true", help="draw no scenario of tenants, racks and the like")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="processes to run")
     add("--json", action="store_true", help="print the summary as JSON, and failures to stderr")
     add("--explain", action="store_true", help="print what led to the failure of --seed")
@@ -103,6 +104,8 @@ def main():
     args = parser.parse_args()
     given = {"ranks": args.ranks, "shape": args.shape, "scenario": BY_NAME.get(args.scenario)}
     given = {name: value for name, value in given.items() if value}
+    if args.basic:
+        given["features"] = False
     if args.trace:
         simulate(args.seed, trace=print, **given)
         return 0

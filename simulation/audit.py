@@ -7,8 +7,9 @@ from kvpact import Kind, Reason, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
-from simulation.history import Write, block_of
+from simulation.history import Write, block_of, scope_of
 
+ROOMY_BLOCKS = 4000  # no run retains a third as many
 IN_STEP_S = 0.5  # ranks this close together cannot be late for each other
 
 
@@ -17,6 +18,7 @@ class Audit:
         self._history = history
         self._deliveries = history.deliveries
         self._excuses = Excuses(history, setup)
+        self._is_roomy = setup.capacity_blocks >= ROOMY_BLOCKS
         self._writes = defaultdict(list)  # by plain key or by hash, in the order meant
         for operation in history.operations:
             if operation.kind is Kind.OFFLOAD and operation.calls:
@@ -26,7 +28,7 @@ class Audit:
     def run(self):
         self._check_hits_were_stored()
         stored = Counter(
-            (_generation(write.operation), block_of(write.key))
+            (_scope(write.operation), block_of(write.key))
             for writes in self._writes.values()
             for write in writes
             if write.stored
@@ -36,6 +38,8 @@ class Audit:
             if operation.first and operation.unanimous and _one_generation(operation):
                 with showing(operation):
                     self._check_answers(operation)
+                    self._excuses.terms.check(operation)
+                    self._check_retains(operation)
 
     def _check_hits_were_stored(self):
         for (reload, _), write in self._history.hits.items():
@@ -46,7 +50,7 @@ class Audit:
                 raise Violation(
                     "one write", f"{reload} got {write}, which is {write.verdict}", reload
                 )
-            if _generation(offload) != _generation(reload):
+            if _scope(offload) != _scope(reload):
                 detail = f"{reload} got {write} of another generation"
                 raise Violation("no old weights", detail, reload)
 
@@ -69,12 +73,29 @@ class Audit:
             elif verdict is Verdict.STORED and self._undisturbed(operation):
                 self._check_may_be_gone(operation, key, "absent for an offload")
 
+    def _check_retains(self, operation):
+        """With room to spare and no fault, a block is retained if that was asked for."""
+        if not (self._is_roomy and operation.terms.get("retain_s")):
+            return
+        history, done = self._history, operation.first.completion
+        is_limited = operation.deadline_s is not None or operation.tenant in history.quotas
+        if is_limited or history.sick_drives_s or not self._undisturbed(operation):
+            return
+        for key, is_retained in zip(done.exact_keys, done.retained, strict=True):
+            if write := key and history.named.get(stamp_of(key)):
+                history.counts["retentions judged"] += 1
+                if not (
+                    is_retained or self._excuses.terms.may_have_ended(write, operation.ended_s)
+                ):
+                    raise Violation("retained", f"{operation} does not retain {write}")
+
     def _check_present(self, operation, key):
         """The hit's exact key names a stored write, or one that no rank lived to report."""
         weights, named = operation.first.weights, self._history.named.get(stamp_of(key))
         if not any(
             (write == named or (not named and write.verdict is None))
             and write.operation.unanimous
+            and write.operation.tenant == operation.tenant
             and write.operation.calls[0].weights == weights
             and write.operation.began_s < operation.first.ended_s
             for write in self._writes[hash_of(key)]
@@ -95,7 +116,7 @@ class Audit:
 
     def _check_may_be_gone(self, reader, key, reason):
         excuses, ended_s = self._excuses, reader.first.ended_s
-        for write in self._stored(_generation(reader), key):
+        for write in self._stored(_scope(reader), key):
             if write.operation.first.ended_s < reader.began_s and not any(
                 excuses.lost(whole, reader)
                 or (reason is not Reason.ABSENT and excuses.hidden(whole, reader))
@@ -118,7 +139,7 @@ class Audit:
             for offload, _ in self._writes[match.chain[missed]]
             for length, known_s in [_stored_prefix(offload)]
             if length > missed and known_s < match.began_s
-            if _generation(offload) == done.generation
+            if _scope(offload) == _scope(match)
         ]
         if makers:
             offload = max(makers, key=_began_s)
@@ -132,11 +153,11 @@ class Audit:
         """Whether a stored write of this block, or an executor's copy of one, may be out of reach.
         A walk finds a block only by way of those before it, so their loss counts too. The
         prefix was found or stored after `from_s`, so nothing that was gone before is part of it."""
-        excuses, generation = self._excuses, _generation(match)
+        excuses, generation = self._excuses, match.first.completion.generation
         stored = [
             whole
             for write in self._writes[block]
-            if write.verdict is None or write.stored
+            if write.operation.tenant == match.tenant and (write.verdict is None or write.stored)
             if any(call.generation == generation for call in write.operation.calls.values())
             for whole in self._deliveries.of(write)
         ]
@@ -155,7 +176,7 @@ class Audit:
             for write in self._writes[hash_of(key)]
             if write.stored
             and block_of(write.key) == block_of(key)
-            and _generation(write.operation) == generation
+            and _scope(write.operation) == generation
         ]
 
     def _undisturbed(self, reader):
@@ -185,8 +206,8 @@ def _began_s(operation):
     return _began_s(operation.basis) if operation.basis else operation.began_s
 
 
-def _generation(operation):
-    return operation.first.completion.generation
+def _scope(operation):
+    return scope_of(operation.first.completion.generation, operation.tenant)
 
 
 def _one_generation(operation):

@@ -46,14 +46,14 @@ class Conversations(Traffic):
         self._split_share = self._clock.draw("split_share", (0, 0.2, 0.8))
 
     def call(self):
-        chain = self._chains.draw()
+        chain, tenant = self._chains.draw(), self._world.draw_tenant()
         for source in (self, *(rival for rival in self.rivals if self._clock.chance(0.3))):
             own = chain + self._chains.fresh(0, 2) * (source is not self)
             answer = self._chains.fresh(1, 12) if self._clock.chance(0.3) else ()
             self._chains.asked.append(own + answer)
-            source.serve(own, answer, self._split_share)
+            source.serve(own, answer, self._split_share, tenant)
 
-    def serve(self, chain, answer=(), split_share=0):
+    def serve(self, chain, answer=(), split_share=0, tenant=None):
         """The chain may come in parts. A later one is matched after those before it, or placed
         without a match, as the answer always is."""
         rng, label = self._rng, next(self._labels)
@@ -62,7 +62,7 @@ class Conversations(Traffic):
         parts = {end: self._clock.chance(0.7) for end in ends}
         if answer:
             parts[len(chain + answer)] = False
-        match = self.new(Kind.MATCH, self.next_id(), chain[:first], label=label)
+        match = self.new(Kind.MATCH, self.next_id(), chain[:first], label, tenant)
         match.chain = match.keys
         request = _Request(self, chain + answer, parts, rng.choice((0, 0, 0.02, 0.1)), label)
         self.spread(match, request.matched, slips=("skip", "cancel", "late"))
@@ -100,7 +100,7 @@ class _Request:
 
     def _follow(self, call, kind, keys, length=0, basis=None, pause_s=0, after=None):
         if (kind, keys) not in self._operations:
-            operation = self._source.new(kind, None, keys, self._label)
+            operation = self._source.new(kind, None, keys, self._label, call.operation.tenant)
             operation.chain, operation.basis = self._chain[:length], basis
             operation.match = call.operation
             self._operations[kind, keys] = operation

@@ -6,7 +6,7 @@ from math import inf
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
-from simulation.history import Write, block_of
+from simulation.history import Write, block_of, scope_of
 
 COMPLETION_BOUND_S = 2.0
 PEER_TIMEOUT_S = 1.0
@@ -90,6 +90,8 @@ class Checks:
         if verdicts != first.verdicts:
             names = f"{first.rank.name} and {call.rank.name}"
             self.fail("one outcome", f"{names} report {first.completion} and {done}: {operation}")
+        if operation.terms and done.retained != first.completion.retained:
+            self.fail("one outcome", f"ranks differ in what {operation} has retained")
         reasons = done.reasons
         for (verdict, reason), blocks in Counter(zip(verdicts, reasons, strict=True)).items():
             counts[f"{verdict}: {reason}" if reason else str(verdict)] += blocks
@@ -108,7 +110,7 @@ class Checks:
             self.fail("one outcome", f"ranks are given different exact keys by {operation}")
         if call is not operation.first:
             return
-        is_match = operation.kind is Kind.MATCH
+        is_match, scope = operation.kind is Kind.MATCH, scope_of(done.generation, operation.tenant)
         keys = done.keys if is_match else operation.keys
         for key, exact, ok in zip(keys, exact_keys, call.ok, strict=True):
             if ok != (exact is not None) or (is_match and bool(stamp_of(key)) != ok):
@@ -119,7 +121,7 @@ class Checks:
                 self.fail("one write", f"{operation} gives an exact key that names no write of it")
             if operation.kind is not Kind.OFFLOAD and stamp_of(key) not in (0, stamp_of(exact)):
                 self.fail("one write", f"{operation} hits another write than its exact key's")
-            if exact not in (known := self._history.exact_keys[done.generation, block_of(exact)]):
+            if exact not in (known := self._history.exact_keys[scope, block_of(exact)]):
                 known.append(exact)
             self._check_not_revoked(operation, stamp_of(exact))
         for position, verdict in enumerate(call.verdicts):
@@ -185,6 +187,8 @@ class Checks:
         if first != write:
             self.fail("one write", f"{operation} mixes {first} and {write}")
         self._name(call.completion.exact_keys[position], write)
+        if write.operation.tenant != operation.tenant:
+            self.fail("tenants", f"{operation} got {write} of another tenant")
         if any(source.weights != call.weights for source in write.operation.calls.values()):
             self.fail("no old weights", f"{call} got {write} of other weights")
 

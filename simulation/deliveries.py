@@ -11,10 +11,11 @@ from msgspec import msgpack
 from kvpact.keys.forms import hash_of
 from kvpact.keys.identity import ID_BYTES
 from kvpact.protocol import codes
-from kvpact.protocol.messages import PURPOSE, Answer, Claim, Hold, Put, Settle, Shed
+from kvpact.protocol.messages import PURPOSE, Answer, Claim, Hold, Load, Parcel, Put, Settle, Shed
+from kvpact.protocol.stamps import first_stamp
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))
-SHED_TAG = Shed.__struct_config__.tag
+SHED_TAG, PARCEL_TAG, LOAD_TAG = (kind.__struct_config__.tag for kind in (Shed, Parcel, Load))
 KEEPING_TAGS = {kind.__struct_config__.tag for kind in (Put, Claim, Hold)}
 PLACE_BYTES = 4  # the rest of a block's id is the same at every place
 
@@ -70,6 +71,9 @@ class Deliveries:
         self._unanswered = {}  # puts, by the node's link and their id
         self._wholes = defaultdict(list)  # by id less its place, in the order they became whole
         self._by_write = defaultdict(list)  # by operation and position
+        self.forgetful_hosts = set()  # that have lost blocks to a fault
+        self.put_back_s = defaultdict(list)  # by host
+        self._parcels = {}  # from other nodes, by link and id: their blocks, and from when to when
         self._detours = []  # the host whose address led to a stand-in, that one, and the span
         self._names = defaultdict(dict)  # ids less their place, by plain key or hash
 
@@ -104,6 +108,12 @@ class Deliveries:
             delivery.began_s = min(delivery.began_s, self._clock.now)
             for position in _positions(put):
                 delivery.shards[position].update(put.part.ranks)
+        elif frame.tag == PARCEL_TAG:
+            parcel = msgpack.decode(frame.message, type=Parcel)
+            blocks = sum(len(piece.ids) for piece in parcel.pieces) // ID_BYTES
+            self._parcels[link, parcel.id] = [blocks, self._clock.now, self._clock.now]
+        elif frame.tag == LOAD_TAG:
+            self._parcels[link, msgpack.decode(frame.message, type=Load).id][2] = self._clock.now
         elif frame.tag == SETTLE_TAG:
             tag = msgpack.decode(frame.message, type=Settle).tag
             if tag in self._shipments:
@@ -117,6 +127,8 @@ class Deliveries:
 
     def node_dies(self, node):
         """It may have made a write complete, and not lived to say so."""
+        if not self._durable:
+            self.forgetful_hosts.add(node.host)
         for (link, _, _), put in self._unanswered.items():
             if link.process is node and not link.closed:
                 shards = self._delivery(node, put.offload.tag).shards
@@ -125,7 +137,8 @@ class Deliveries:
 
     def node_put_back(self, host, to_s):
         """It has forgotten all that it was sent since then."""
-        now = self._clock.now
+        self.forgetful_hosts.add(host)
+        self.put_back_s[host].append(now := self._clock.now)
         for whole in (whole for same in self._wholes.values() for whole in same):
             if whole.delivery.node.host == host and whole.since_s >= to_s:
                 whole.lost_s = min(whole.lost_s, now)
@@ -166,6 +179,14 @@ class Deliveries:
             if delivery.began_s < to_s and doubt_ended_s(delivery, self._durable) > from_s
         )
 
+    def copied_blocks(self, host, from_s, to_s):
+        """How many other nodes were sending it in this time."""
+        return sum(
+            blocks
+            for (link, _), (blocks, began_s, ended_s) in self._parcels.items()
+            if link.process.host == host and began_s < to_s and ended_s >= from_s
+        )
+
     def at_any_place(self, whole):
         return self._wholes[whole.block[PLACE_BYTES:]]
 
@@ -180,6 +201,10 @@ class Deliveries:
     def verdict_is_lost(self, host, tag):
         """Whether the node never had it, and every executor that knew it was killed. Or it was
         confirmed by a stand-in, or by a node that was then put back."""
+        if tag not in self._shipments:  # it is a second copy, whose tag has only the same start
+            [tag] = [own for own in self._shipments if first_stamp(own) == first_stamp(tag)]
+            if self.put_back_s[host] or self.was_out_of_reach(host, 0, inf):
+                return True
         if any(delivery.verdict_lost_s < inf for delivery in self._runs[host, tag]):
             return True
         untold = all(delivery.verdict_s == inf for delivery in self._runs[host, tag])

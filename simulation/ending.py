@@ -1,6 +1,7 @@
 """How a run ends: all heals, and then comes the proof that nothing is lost or left over."""
 
 from collections import defaultdict
+from itertools import product
 
 from kvpact import Kind
 from kvpact.keys.forms import inexact, is_placed, stamp_of
@@ -51,12 +52,14 @@ def _read_back(world):
             if (write := Write(operation, position)).stored:
                 done = operation.first.completion
                 for key in (done.exact_keys[position], write.key):
-                    stored[done.generation, is_placed(key), bool(stamp_of(key))][key] = None
-    for (generation, *_), keys in stored.items():
+                    form = is_placed(key), bool(stamp_of(key))
+                    stored[done.generation, operation.tenant, form][key] = None
+    for (generation, tenant, _), keys in stored.items():
         if readers := [r for r in world.replicas if r.ranks[0].api.generation == generation]:
             reader, keys = world.clock.rng.choice(readers), list(keys)
             for start in range(0, len(keys), step):
-                reloads.append(world.start(reader, Kind.RELOAD, keys[start : start + step]))
+                some = keys[start : start + step]
+                reloads.append(world.start(reader, Kind.RELOAD, some, tenant=tenant))
                 world.finish(reloads[-1])
     return [reload for reload in reloads if reload.first and not reload.ok]
 
@@ -65,16 +68,16 @@ def _store_again(world, reloads):
     """Some lost blocks get a new write, which the exact key of the lost one must not give."""
     for reload in reloads[:MOST_STORED_AGAIN]:
         lost = [key for key, ok in zip(reload.keys, reload.first.ok, strict=True) if not ok][:3]
-        world.finish(world.start(reload.replica, Kind.OFFLOAD, dict.fromkeys(map(inexact, lost))))
-        world.finish(world.start(reload.replica, Kind.RELOAD, lost))
+        for kind, keys in ((Kind.OFFLOAD, dict.fromkeys(map(inexact, lost))), (Kind.RELOAD, lost)):
+            world.finish(world.start(reload.replica, kind, keys, tenant=reload.tenant))
 
 
 def _match_again(world, chains):
-    for chain in dict.fromkeys(chains):
+    for chain, tenant in product(dict.fromkeys(chains), world.setup.tenants):
         reader = world.clock.rng.choice(world.replicas)
-        done = world.match(reader, chain).first.completion
+        done = world.match(reader, chain, tenant).first.completion
         if done.leading_hits and world.clock.chance(0.3):
-            reload = world.start(reader, Kind.RELOAD, done.keys[: done.leading_hits])
+            reload = world.start(reader, Kind.RELOAD, done.keys[: done.leading_hits], tenant=tenant)
             world.finish(reload)
 
 
@@ -125,7 +128,8 @@ def _check_nodes_at_rest(world):
         lost = (
             w for w in node.staged() if w.order and deliveries.verdict_is_lost(node.name, w.tag)
         )
-        clean = stats.staged_writes == sum(len(w.ids) for w in lost) and not stats.connections
+        clean = stats.staged_writes == sum(len(w.ids) for w in lost)
+        clean &= stats.connections == node.links_from(world.nodes)
         clean &= bool(stats.staged_bytes) == bool(stats.staged_writes)
         blocks = stats.blocks + stats.staged_writes
         clean &= blocks * least_bytes <= stats.used_bytes <= blocks * setup.block_bytes

@@ -2,11 +2,12 @@
 
 from math import inf
 
-from kvpact import Verdict
+from kvpact import Kind, Verdict
 from kvpact.keys.forms import hash_of
 from simulation.deliveries import doubt_ended_s
 from simulation.history import Write
 from simulation.places import nodes_of
+from simulation.terms import Terms
 
 VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
 FLOOR_SHARE = 0.1  # of a node's capacity, that is written after a block before it may be evicted
@@ -18,6 +19,7 @@ class Excuses:
         self._history = history
         self._deliveries = history.deliveries
         self._setup = setup
+        self.terms = Terms(history)
 
     def touched(self, operation):
         """Whether a fault fell on its own ranks or nodes, or on a link between them."""
@@ -41,8 +43,9 @@ class Excuses:
         return whole.since_s < until_s and (
             self._damaged(whole, until_s)
             or self._revoked(whole, reader)
-            or self._left_memory(whole, until_s)
-            or self._evicted(whole, until_s)
+            or any(self.terms.may_have_ended(write, until_s) for write in _writes(whole))
+            or (self._left_memory(whole, until_s) and not self._has_second(whole, reader))
+            or (self._evicted(whole, until_s) and not self._is_retained(whole, reader))
             or (host in self._history.evicting_hosts and self._orphaned(whole, until_s))
             or self._deliveries.was_out_of_reach(host, reader.began_s, until_s)
         )
@@ -129,8 +132,52 @@ class Excuses:
         """Counts all that its node was sent, or told to publish, from its first slice on."""
         host, from_s = whole.delivery.node.host, whole.delivery.began_s
         blocks = self._deliveries.unsettled_blocks(host, from_s, until_s)
+        blocks += self._deliveries.copied_blocks(host, from_s, until_s)
         floor = FLOOR_SHARE * self._setup.capacity_blocks
-        return host in self._history.evicting_hosts and blocks - 1 >= floor
+        return host in self._history.evicting_hosts and (
+            blocks - 1 >= floor
+            or any(self.may_be_at_quota(write.operation, until_s) for write in _writes(whole))
+        )
+
+    def may_be_at_quota(self, operation, at_s):
+        """Its tenant's own blocks then give way, however new."""
+        since_s, blocks = self._history.quotas.get(operation.tenant, (inf, 0))
+        return since_s < at_s and blocks < sum(
+            len(other.keys)
+            for other in self._history.operations
+            if other.kind is Kind.OFFLOAD
+            and other.tenant == operation.tenant
+            and other.began_s < at_s
+        )
+
+    def _is_retained(self, whole, reader):
+        """Then no eviction excuses its miss. A drive may have taken the promise over, and a node's
+        death may undo a renewal there. So may a backup."""
+        host, until_s = whole.delivery.node.host, reader.first.ended_s
+        troubles_s = self._history.sick_drives_s.get(host, inf), whole.delivery.node.died_s
+        if self._setup.drives and min(troubles_s) < until_s:
+            return False
+        times_s = (self.terms.retained_since_s(write, reader) for write in _writes(whole))
+        return any(
+            not any(since_s < at_s < until_s for at_s in self._deliveries.put_back_s[host])
+            for since_s in times_s
+            if since_s is not None
+        )
+
+    def _has_second(self, whole, reader):
+        """Whether another rack must still have it: all has healed, and none has lost a block."""
+        if reader.began_s < self._history.calm_from_s:
+            return False
+        if not any(self.terms.has_two_copies(write, reader) for write in _writes(whole)):
+            return False
+        racks = {node.name: node.rack or node.name for node in reader.replica.world.nodes}
+        own = racks.get(whole.delivery.node.host)  # a stand-in has none
+        forgetful = {racks.get(host, host) for host in self._deliveries.forgetful_hosts}
+        return forgetful == {own} and not self._history.evicting_hosts
+
+
+def _writes(whole):
+    return [Write(operation, whole.position) for operation in whole.delivery.shipment.operations]
 
 
 def _in_progress(whole, at_s):

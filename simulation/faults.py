@@ -199,11 +199,42 @@ class Faults:
                 self._network.cut(node.name, rank.name, seconds)
             self._mark([node], seconds)
 
+    def lose_rack(self, rank, seconds):
+        first, how = (
+            self._rng.choice(self._world.nodes),
+            self._rng.choice(("death", "pause", "cut")),
+        )
+        lost = [n for n in self._world.nodes if (n.rack or n) == (first.rack or first)]
+        self.lose_nodes([node for node in lost if node.process.alive], how, self._long(seconds))
+
+    def cut_between_nodes(self, rank, seconds):
+        one, other = self._rng.sample(self._world.nodes, 2)
+        self._network.cut(one.name, other.name, seconds := self._long(seconds))
+        self._mark([one, other], seconds)
+
+    def stutter_node(self, rank, seconds):
+        node, period_s = self._rng.choice(self._world.nodes), self._rng.choice((0.33, 0.75))
+        for turn in range(turns := int(self._long(seconds) / period_s) + 1):
+            self._clock.after(turn * period_s, node.process.pause, 0.92 * period_s)
+        self._ail(node, turns * period_s)
+
+    def lose_packets_of_node(self, rank, seconds):
+        node, seconds = self._rng.choice(self._world.nodes), self._long(seconds)
+        self._network.lose(node.name, seconds, share=0.5)
+        self._ail(node, seconds + 1.4)
+
+    def _ail(self, node, seconds):
+        """Bytes may keep moving, but slowly."""
+        checks = self._world.checks
+        checks.throttled_until_s = max(checks.throttled_until_s, self._clock.now + seconds)
+        self._mark([node], seconds)
+
     def freeze_node(self, rank, seconds):
         """Its machine is suspended, and its clocks go on from where they stopped."""
         node, seconds = self._rng.choice(self._world.nodes), self._long(seconds)
         if node.process.paused_until_s <= self._clock.now:
             self._network.frozen_s[node.name] += seconds
+            self._world.history.clock_lag_s = max(self._network.frozen_s.values())
         node.process.pause(seconds)
         self._mark([node], seconds)
 
@@ -264,7 +295,8 @@ class Faults:
 
     def _some_drive(self, seconds):
         """A list of one, if the nodes have drives."""
-        drives = self._rng.choice(self._world.nodes).drives
+        drives = (node := self._rng.choice(self._world.nodes)).drives
+        self._world.history.sick_drives_s.setdefault(node.name, self._clock.now)
         self.end_s = max(self.end_s, self._clock.now + seconds * bool(drives))
         return drives and [self._rng.choice(drives)]
 
@@ -346,9 +378,7 @@ class Faults:
         node, blocks_per_s = self._rng.choice(self._world.nodes), self._rng.choice((2, 10, 100))
         self._network.throttle([node.name], blocks_per_s * self._world.setup.block_bytes)
         self._clock.after(seconds, self._network.unthrottle, node.name)
-        checks = self._world.checks
-        checks.throttled_until_s = max(checks.throttled_until_s, self._clock.now + seconds)
-        self._mark([node], seconds)
+        self._ail(node, seconds)
 
     def corrupt_slice(self, rank, seconds):
         self._corruptions += 1
@@ -546,6 +576,13 @@ KINDS = [
     "cut_at_verdict",
     "crash_at_verdict",
     "crash_after_report",
+]
+STORE_KINDS = [
+    "lose_rack",
+    "lose_rack",
+    "cut_between_nodes",
+    "stutter_node",
+    "lose_packets_of_node",
 ]
 HARMLESS_TO_DISKS = ("slow_drive", "hang_drive", "fill_drive", "fail_drive_writes")
 DISK_KINDS = [*HARMLESS_TO_DISKS, "fail_drive_reads", "damage_drive", *["cut_power"] * 3]

@@ -25,6 +25,11 @@ def block_of(key):
     return hash_of(key), is_placed(key), place_of(key)
 
 
+def scope_of(generation, tenant):
+    """Equal for calls that share blocks."""
+    return (generation, tenant) if tenant else generation
+
+
 def _short(key):
     place = b"@%08x" % place_of(key) if is_placed(key) else b""
     return hash_of(key) + place + (b"#%x" % stamp_of(key) if stamp_of(key) else b"")
@@ -42,6 +47,7 @@ class Operation:
     label: int | str | None = None
     deadline_s: float | None = None
     wait_s: float = 0.0
+    tenant: str | None = None
     terms: dict = field(default_factory=dict)  # further options of its calls
     # For a match, or an offload of its keys: the whole chain up to the last key, and the operation
     # that covers the blocks before the first.
@@ -82,6 +88,7 @@ class Operation:
             keys += f" and {len(self.keys) - KEYS_SHOWN} more"
         name = f"{self.kind} {self.op_id}"
         name += f" within {self.deadline_s} s" * (self.deadline_s is not None)
+        name += f" for {self.tenant}" * bool(self.tenant) + f" {self.terms}" * bool(self.terms)
         return f"operation {self.number} ({self.replica.name}: {name} of {keys})"
 
     @property
@@ -166,16 +173,20 @@ class History:
         self.exact_keys = defaultdict(list)  # as handed out, by generation and `block_of`
         # By offload or generation: when its revocation began, and when every node had it.
         self.revoked = {}
+        self.erasures = defaultdict(list)  # likewise, by tenant
+        self.quotas = {}  # by tenant: since when, and the blocks that it may have on a node
+        self.clock_lag_s = 0.0  # the most, of any node
+        self.sick_drives_s = {}  # by node: when one of its drives first had a fault
         self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []
         self.overloads = []  # from when to when more was offered than the links carry
         self.calm_from_s = inf  # when all had healed, and was seen to work again
         self.evicting_hosts = set()  # nodes that have evicted a block
 
-    def new(self, replica, kind, op_id, keys):
+    def new(self, replica, kind, op_id, keys, tenant=None):
         number = len(self.operations)
         label = number if op_id is None else None
-        operation = Operation(number, replica, kind, op_id, tuple(keys), label)
+        operation = Operation(number, replica, kind, op_id, tuple(keys), label, tenant=tenant)
         self.operations.append(operation)
         return self.operations[-1]
 

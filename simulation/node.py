@@ -96,6 +96,11 @@ class NodeHost:
     def stats(self):
         return self._node.stats()
 
+    def links_from(self, nodes):
+        """How many of its clients are these."""
+        processes = {node.process for node in nodes}
+        return sum(client.link.other.process in processes for client in self._node.context.clients)
+
     def staged(self):
         """The writes that await a verdict, in groups that have one offload's tag."""
         stagings = self._node.index._by_tag.values()

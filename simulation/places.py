@@ -7,7 +7,7 @@ from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.transfer.listed_racks import in_racks
 from kvpact.keys.chains import WIDTH, Groups, owner
 from kvpact.keys.forms import hash_of, inexact, is_placed
-from kvpact.keys.identity import generation_id
+from kvpact.keys.identity import generation_id, tenant_id, tenant_scope
 from kvpact.keys.keyring import parse_keyring
 from kvpact.sizes import MAX_KEY_BYTES
 from simulation.rank import ENCRYPTION_KEY, NAMESPACE
@@ -15,11 +15,14 @@ from simulation.rank import ENCRYPTION_KEY, NAMESPACE
 
 def nodes_of(operation):
     """The names of the nodes. Some rank has reported the operation."""
+    if operation.terms.get("copies") == 2:  # any may stand in for a second that is away
+        return {node.name for node in _nodes(operation)}
     if operation.kind is not Kind.MATCH:
         return {node_of(key, operation) for key in operation.keys}
     # A run may begin at any block of the chain up to the first miss.
     chain, nodes = operation.chain or operation.keys, _nodes(operation)
     heads = chain[: len(chain) - len(operation.keys) + operation.first.completion.leading_hits + 1]
+    heads = [tenant_id(operation.tenant) + head for head in heads]
     plain = Groups(len(nodes), min(WIDTH, len(nodes)))
     both = {plain, in_racks(plain, [node.rack for node in nodes])}
     places = (p for g in both for head in heads for home in g.homes(head) for p in g.lanes(home))
@@ -39,6 +42,7 @@ def node_of(key, operation):
         scope = layout.shape.scope(
             _namespace(setup), generation, ",".join(n.address for n in nodes)
         )
+        scope = tenant_scope(scope, tenant_id(operation.tenant))
         place = block_ids(scope, bytes([len(key)]), key, b"")[:8]
     return owner(nodes, int.from_bytes(place, "little")).name
 

@@ -252,6 +252,7 @@ class Rank:
                 self.slots.write(slot, Write(operation, position).slot(self.shards, size))
             options = {"if_absent": True, "generation": "other" if refuse else None}
         options |= {"label": operation.label, "deadline_s": operation.deadline_s, **operation.terms}
+        options["tenant"] = operation.tenant
         return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)
 
     def _at_once(self, name, method, *args, **options):

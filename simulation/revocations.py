@@ -97,16 +97,17 @@ def withdraw(world, offloads):
 def retire(world, generation):
     """As `kvpact retire` does. The nodes then tell the ranks."""
     clock, began_s = world.clock, world.clock.now
-    operator = _Operator(world, retirement(generation_id(generation)))
+    operator = Operator(world, retirement(generation_id(generation)))
     world.wait(lambda: not operator.waiting, began_s + RECOVERY_BOUND_S, "revoked", "unconfirmed")
     world.history.revoked[generation] = (began_s, clock.now)
 
 
-class _Operator(Process):
-    def __init__(self, world, entry):
+class Operator(Process):
+    def __init__(self, world, entry, then=lambda: None):
+        """`then` is called once every node has confirmed the entry."""
         super().__init__(world.clock, "operator")
         self.waiting = len(world.nodes)  # for so many confirmations
-        self._entry = entry
+        self._entry, self._then = entry, then
         network, addresses = Endpoint(world.network, self), sorted(n.address for n in world.nodes)
         for address in addresses:
             network.dial(
@@ -120,6 +121,7 @@ class _Operator(Process):
         self.waiting -= not msgpack.decode(message, type=Answer).codes
         if not self.waiting:
             self.clock.after(0, self.kill)
+            self.clock.after(0, self._then)
 
     def on_close(self, cause):
         pass

@@ -7,6 +7,7 @@ Promise 2 says when those may come: see `audit.py`.
 
 from kvpact import Kind, Pressure, Reason
 from kvpact.keys.forms import hash_of
+from kvpact.node.index.pins import MOST_SHARE
 from simulation.checks import PEER_TIMEOUT_S, Violation
 from simulation.excuses import FLOOR_SHARE, Excuses
 from simulation.history import Write
@@ -21,6 +22,7 @@ CLOCK_STEP_S = 1e-6
 BLOCKS_A_DRIVE = 2  # that it may be reading and writing, however little memory its node has
 
 _ANSWERS = {None, Reason.ABSENT, Reason.RIVAL_WRITE, Reason.CHECKSUM}
+_OF_AN_ENDED_WRITE = {Reason.INCOMPLETE_WRITE, Reason.NO_SECOND_COPY}
 _PRESSURES = {"overloaded", "refused: overloaded", "refused: queue_full"}
 
 
@@ -29,6 +31,7 @@ class Success:
         self._history = history
         self._setup = setup
         self._excuses = Excuses(history, setup)
+        self._most_retained = MOST_SHARE * setup.capacity_blocks
 
     def check(self, operations):
         for operation in operations:
@@ -102,7 +105,20 @@ class Success:
             return reason in _ANSWERS
         if reason is Reason.RIVAL_WRITE:
             return self._rival_is_stuck(Write(operation, position), operation, set())
-        return reason is Reason.STORE_FULL and self._overfills(operation)
+        if reason in _OF_AN_ENDED_WRITE and self._may_have_ended(Write(operation, position)):
+            return True
+        return reason in (Reason.STORE_FULL, Reason.NO_SECOND_COPY) and (
+            self._excuses.may_be_at_quota(operation, operation.ended_s)
+            or self._overfills(operation)
+        )
+
+    def _may_have_ended(self, write):
+        """It, or the earlier write that it is to amend, may meanwhile expire, be erased, or give
+        way to a quota."""
+        offload, terms = write.operation, self._excuses.terms
+        if offload.terms and self._excuses.may_be_at_quota(offload, offload.ended_s):
+            return True
+        return terms.may_have_ended(write, offload.ended_s) or terms.expires_during(write)
 
     def _foreseen(self, operation):
         """A node may know beforehand that the time will not do, but only where links have a limit.
@@ -154,7 +170,7 @@ class Success:
 
     def _overfills(self, offload):
         """Whether one of its nodes was asked to hold more than it can. It may not evict the writes
-        that lack a verdict, the blocks that are being read, or the newest."""
+        that lack a verdict, the blocks that are being read or are retained, or the newest."""
         history, began_s, ended_s = self._history, offload.began_s, offload.first.ended_s
         deliveries = history.deliveries
         room = (1 - FLOOR_SHARE) * self._setup.capacity_blocks
@@ -166,10 +182,12 @@ class Success:
             and other.began_s < ended_s
             and other.ended_s > began_s
         )
+        room -= min(self._excuses.terms.retained_blocks(began_s, ended_s), self._most_retained)
         for host in nodes_of(offload):
             # The newest tenth may begin anywhere in an offload, whose blocks are all equally new.
             sizes = (len(d.shards) for d in deliveries.on_host(host) if d.began_s < ended_s)
             unsettled = deliveries.unsettled_blocks(host, began_s, ended_s)
+            unsettled += deliveries.copied_blocks(host, began_s, ended_s)
             if busy + unsettled + max(sizes, default=0) > room:
                 return True
         return False

@@ -4,7 +4,7 @@ from itertools import count
 from math import inf
 
 from kvpact import Kind
-from simulation.history import block_of
+from simulation.history import block_of, scope_of
 
 KINDS = (*[Kind.OFFLOAD] * 3, *[Kind.RELOAD] * 3, Kind.LOOKUP)
 SLIPS = ("skip", "refuse", "other keys", "cancel", "cancel", "late")
@@ -86,22 +86,22 @@ class Traffic:
 
     def call(self):
         kind = self._rng.choice(KINDS)
-        keys = self._some_keys(kind)
+        keys, tenant = self._some_keys(kind), self._world.draw_tenant()
         if kind is Kind.OFFLOAD:
             for source in (self, *(rival for rival in self.rivals if self._clock.chance(0.3))):
-                source.spread(source.new(kind, source.next_id(), keys))
+                source.spread(source.new(kind, source.next_id(), keys, tenant=tenant))
         else:
-            self._read(kind, keys)
+            self._read(kind, keys, tenant)
 
-    def _read(self, kind, keys):
+    def _read(self, kind, keys, tenant):
         """Mostly by exact keys, which any replica of the generation was given at any time."""
         generation, known = self._replica.ranks[0].generation, self._world.history.exact_keys
-        chosen = keys
+        chosen, scope = keys, scope_of(generation, tenant)
         if self.reads_exactly():
             chosen = tuple(
-                self._rng.choice(known.get((generation, block_of(key))) or [key]) for key in keys
+                self._rng.choice(known.get((scope, block_of(key))) or [key]) for key in keys
             )
-        operation = self.new(kind, self.next_id(), chosen)
+        operation = self.new(kind, self.next_id(), chosen, tenant=tenant)
         operation.generation = generation if chosen != keys else None
         self.spread(operation)
 
@@ -128,7 +128,7 @@ class Traffic:
         keys = self._some_keys(meant.kind)
         if keys != meant.keys:
             if (meant, keys) not in self._strays:
-                stray = self.new(meant.kind, meant.op_id, keys, meant.label)
+                stray = self.new(meant.kind, meant.op_id, keys, meant.label, meant.tenant)
                 self._strays[meant, keys], stray.passed = stray, self._replica.size
                 if meant.op_id is not None:
                     stray.same_id = meant.same_id = meant.same_id or [meant]
@@ -137,8 +137,9 @@ class Traffic:
             stray.passed -= 1
             rank.soon(when_s, self._make, rank, stray, "")
 
-    def new(self, kind, op_id, keys, label=None):
-        operation = self._world.history.new(self._replica, kind, op_id, keys)
+    def new(self, kind, op_id, keys, label=None, tenant=None):
+        operation = self._world.history.new(self._replica, kind, op_id, keys, tenant)
+        self._world.add_terms(operation)
         if op_id is None and label is not None:
             operation.label = label
         if self._clock.chance(self._deadlines):

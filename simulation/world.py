@@ -70,6 +70,7 @@ class Setup:
     replica_bytes_per_s: float | None = None  # of the link that a replica's ranks share
     buffer_s: float = 0.02  # of the switch, in time on such a link
     encrypted: bool = False
+    tenants: tuple[str | None, ...] = (None,)  # all use the same keys
     hasty: bool = False  # see HASTY
 
     def __post_init__(self):
@@ -132,6 +133,7 @@ class World:
         for replica in self.replicas if setup.replica_bytes_per_s else ():
             hosts = [rank.name for rank in replica.ranks]
             self.network.cap(hosts, setup.replica_bytes_per_s, setup.buffer_s)
+        self.add_terms = lambda operation: None  # to each of the traffic's
         self._fresh = count()
         self._judged_s = -1.0
         clock.note("world", setup, *(f"{r.name}@{r.host}" for r in self.ranks if r.name != r.host))
@@ -160,6 +162,10 @@ class World:
     def fresh_keys(self, number):
         return [b"fresh-%d" % next(self._fresh) for _ in range(number)]
 
+    def draw_tenant(self):
+        first, *others = tenants = self.setup.tenants
+        return self.clock.rng.choice(tenants) if others else first
+
     def keys_on(self, node, number):
         """Fresh keys that belong on this node, found by asking for them."""
         keys = []
@@ -169,10 +175,10 @@ class World:
             keys += key * (node.stats().misses > before)
         return keys
 
-    def start(self, replica, kind, keys, refuser=None, with_id=True, deadline_s=None):
+    def start(self, replica, kind, keys, refuser=None, with_id=True, deadline_s=None, tenant=None):
         """Have every rank make a call at once."""
         op_id = next(replica.ids) if with_id else None
-        operation = self.history.new(replica, kind, op_id, keys)
+        operation = self.history.new(replica, kind, op_id, keys, tenant)
         operation.deadline_s = deadline_s
         for rank in replica.ranks:
             rank.submit(operation, refuse=rank is refuser)
@@ -196,8 +202,8 @@ class World:
     def store_plain(self, replica, keys):
         return self.finish(self.start(replica, Kind.OFFLOAD, keys))
 
-    def match(self, replica, chain):
-        match = self.start(replica, Kind.MATCH, chain)
+    def match(self, replica, chain, tenant=None):
+        match = self.start(replica, Kind.MATCH, chain, tenant=tenant)
         match.chain = match.keys
         return self.finish(match)
 

@@ -14,7 +14,7 @@ from kvpact.cluster.timing import CALL_TIMEOUT_S
 from simulation.checks import Violation
 from simulation.machine import deal_ranks, machines_for
 from simulation.network import address_of
-from simulation.rank import NAMESPACE
+from simulation.rank import ENCRYPTION_KEY, NAMESPACE
 from simulation.slots import Slots
 from simulation.system import System
 
@@ -63,6 +63,7 @@ class Replica:
     def __init__(self, world, name, size, generation):
         self.world, self.generation = world, generation
         self.tenant = None  # of all its calls
+        self.terms, self.wait_s = {}, None  # of its offloads, and of its matches
         self.knowers = defaultdict(dict)  # for `System`
         names = [f"{name}-{index}" for index in range(size)]
         addresses = list(map(address_of, names))
@@ -120,6 +121,7 @@ class Replica:
                 return clock.after(step, self._advance, None)
             (kind, *arguments), op_id = step, next(self._ids)
             options = {"if_absent": True, "copies": self.world.copies} if kind == "offload" else {}
+            options |= {"offload": self.terms, "match": {"wait_s": self.wait_s}}.get(kind, {})
             options["tenant"] = self.tenant
             made = [getattr(rank.api, kind)(op_id, *arguments, **options) for rank in self.ranks]
             self._open, self._completions = [each for each in made if each.accepted], []
@@ -143,6 +145,7 @@ class _Rank:
             namespace=NAMESPACE,
             generation=replica.generation,
             secret=b"simulated",
+            encryption_keys=ENCRYPTION_KEY if world.is_encrypted else None,
         )
 
     def slice_of(self, label):

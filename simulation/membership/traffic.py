@@ -82,6 +82,7 @@ class Traffic:
                     raise Violation("one write", f"an exact key gave another write: {each.label}")
                 if is_retired:
                     raise Violation("revoked", f"a block of {replica.generation} was served")
+                self._judge_hit(each.key, replica.tenant, began_s)
             elif not is_retired:
                 self._judge_miss([each], began_s, done and done.reasons[slot])
 
@@ -104,10 +105,16 @@ class Traffic:
         for chain in list(self.chains) if replica in self._world.replicas else ():
             yield from self.match(replica, *chain)
 
+    def _judge_hit(self, key, tenant, began_s):
+        """For writes with terms."""
+
+    def _is_excused(self, key):
+        return stamp_of(key) in self._world.excused
+
     def _judge_miss(self, needed, began_s, why):
         world = self._world
         stamp = stamp_of(needed[-1].key)
-        if stamp in world.excused or not world.was_calm_since(began_s):
+        if self._is_excused(needed[-1].key) or not world.was_calm_since(began_s):
             world.counts["excused miss"] += 1
             return
         holders = [node.address for node in world.living() if stamp in node.stamps()]

@@ -2,7 +2,7 @@
 
 import gc
 import logging
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import ExitStack
 from functools import partial
 from itertools import count
@@ -62,6 +62,7 @@ class World(ExitStack):
         self.shape = shape
         self.has_drives = False  # nodes that join have little memory, a directory and a drive
         self.store, self.copies = f"etcd://etcd:2379/{NAME}", 1  # as replicas are told
+        self.capacity_bytes, self.is_encrypted = CAPACITY_BYTES, False
         self.racks = 0  # nodes are dealt to so many, in turn
         self._numbers = {}  # of the nodes, by name
         self.sizes = 2, 5  # the fewest and the most nodes that a story begins with, by default
@@ -74,6 +75,7 @@ class World(ExitStack):
         self.rejects_until_s = 0.0  # a firewall refuses nodes' connections to living nodes too
         self.races_until_s = 0.0  # changes are held up on their way to etcd
         self.excused = set()  # the stamps of writes that a fault has destroyed
+        self.losses_s = defaultdict(list)  # when it did so, by stamp
         self.retired_s = {}  # when each generation's retirement was confirmed
         self.calm_from_s = inf
         self._hosts, self._last_map = count(), None
@@ -116,7 +118,7 @@ class World(ExitStack):
         return f"rack{number % self.racks}" if self.racks else ""
 
     def join(self, durable=True, host=None, weight=1):
-        size = weight * (CAPACITY_OVER_A_DRIVE_BYTES if self.has_drives else CAPACITY_BYTES)
+        size = weight * (CAPACITY_OVER_A_DRIVE_BYTES if self.has_drives else self.capacity_bytes)
         drives = [Drive(self.clock, "drive")] if self.has_drives else []
         directory = (durable or drives) and Directory(self.rng, size, drives)
         return self._run(host or self.new_host(), directory, size)
@@ -133,6 +135,8 @@ class World(ExitStack):
 
     def excuse(self, stamps):
         self.excused |= stamps
+        for stamp in stamps:
+            self.losses_s[stamp].append(self.clock.now)
 
     def _run(self, host, directory, capacity_bytes):
         self.nodes.append(node := Node(self, host, directory or None, capacity_bytes))

@@ -39,7 +39,7 @@ def test_the_promises_hold_in_every_scenario(scenario):
 @pytest.mark.slow
 @pytest.mark.parametrize("first", range(1000, 1250, 50))
 def test_the_promises_hold_for_more_seeds(first):
-    counts = counts_of(range(first, first + 50))
+    counts = counts_of(range(first, first + 50), features=False)
     assert counts["hit"] and counts["matches judged"]
 
 
@@ -56,11 +56,11 @@ def test_blocks_are_stored_twice_and_exact_keys_miss_when_a_node_forgets(fault):
 def test_a_run_replays_from_its_seed():
     first, again, other = [], [], []
     for seed, trace in ((5, first), (5, again), (6, other)):
-        simulate(seed, trace.append, ranks=3)
+        simulate(seed, trace.append, ranks=3, features=False)
     assert first == again != other
 
 
-@pytest.mark.parametrize("scenario", ["race", "conversations"])
+@pytest.mark.parametrize("scenario", ["race", "conversations", "mixed"])
 def test_a_run_is_the_same_in_every_process(scenario):
     def trace(hash_seed):
         command = [sys.executable, "-m", "simulation", "--scenario", scenario, "--trace"]

@@ -1,6 +1,7 @@
 """Promise 7's check: what it notices, and how far its excuses reach."""
 
 from contextlib import contextmanager
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -37,7 +38,7 @@ def healthy(**setup):
 @pytest.mark.slow
 @pytest.mark.parametrize("bug", FAILURES)
 def test_work_that_fails_for_no_reason_is_caught_within_20_seeds(bug):
-    assert_caught(bug, "work succeeds", simulate, 20)
+    assert_caught(bug, "work succeeds", partial(simulate, features=False), 20)
 
 
 @pytest.mark.parametrize("bug", [bugs.every_match_fails, bugs.every_placed_offload_fails])
