@@ -1,9 +1,13 @@
 """Retained blocks outlast floods and faults, and expired ones are never served."""
 
 from math import inf
+from unittest.mock import patch
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
+from kvpact.node.serve import logs
+from kvpact.protocol import expiries
+from kvpact.protocol.revocations import Log
 from simulation.ending import AFTERSHOCK_S
 from simulation.faults import DURATIONS_S, Faults
 from simulation.world import Setup, running
@@ -17,6 +21,9 @@ FAULTS = (
 )
 
 
+# So that entries leave the log while there are still faults and reads.
+@patch.multiple(expiries, ROUND_S=1, SKEW_S=0.02)
+@patch.multiple(logs, SKEW_S=0)
 def retention(clock, ranks):
     rng = clock.rng
     setup = Setup(min(ranks, 3), replicas=2, nodes=clock.draw("nodes", (1, 2)), durable=True)
@@ -48,6 +55,9 @@ def retention(clock, ranks):
         for stats in [node.stats() for node in world.nodes]:
             left = stats.retained_bytes + stats.disk_retained_bytes
             world.checks.require(not left, "bounded state", f"{left} bytes are retained for ever")
+        for saved in [Log(e) for node in world.nodes for e in node.back_up()[1].logs.values()]:
+            world.checks.require(not saved.passing, "bounded state", "expiries stay in a log")
+            world.history.counts["logs with a horizon"] += saved.horizon_s > 0
         return world.history
 
 
@@ -67,6 +77,9 @@ def _ask_for_terms(world, chain):
         terms = {"retain_s": rng.choice((None, *TIMES_S, max(TIMES_S)))}
         terms["expire_s"] = rng.choice(TIMES_S) if world.clock.chance(0.4) else None
         _call(world, Kind.OFFLOAD, match.first.completion.keys, match.replica, **terms)
+        if terms["expire_s"] and world.clock.chance(0.5):
+            earlier_s = terms["expire_s"] * rng.choice((0.02, 0.3, 0.999))
+            _call(world, Kind.OFFLOAD, match.first.completion.keys, expire_s=earlier_s)
 
 
 def _flood(world, offloads):
@@ -92,7 +105,10 @@ def _judge(world):
         retain_s, expire_s = map(operation.terms.get, ("retain_s", "expire_s"))
         if expire_s:  # even one that fails may shorten the time of a block
             for key in map(hash_of, operation.keys):
-                may_go_s[key] = [*may_go_s.get(key, ()), operation.began_s + expire_s - 0.01]
+                may_go_s[key] = [
+                    *may_go_s.get(key, ()),
+                    operation.began_s + 0.995 * expire_s - 0.01,
+                ]
         if not operation.first:
             continue
         done = operation.first.completion

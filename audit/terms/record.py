@@ -94,7 +94,9 @@ class Record:
     def may_have_ended(self, tenant, block, write, t):
         """By an expiry or an erasure. Even a call that failed may have had its effect."""
         for op in self.offloads[tenant, block]:
-            if op.ended >= write.began and op.began + op["terms"].get("expire_s", math.inf) < t:
+            expire_s = op["terms"].get("expire_s", math.inf)
+            least_s = max(0.995 * expire_s, expire_s - 10)  # docs/retention.md
+            if op.ended >= write.began and op.began + least_s < t:
                 return True
         for erasure in self.erasures[tenant]:
             faults = self.faults_between(erasure["t"], erasure["end"]) if erasure["status"] else []

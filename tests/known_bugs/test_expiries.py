@@ -5,9 +5,9 @@ from retention.prompts import Prompt, replica_of
 
 
 @pytest.mark.xfail(reason="K513", strict=True, raises=pytest.fail.Exception)
-def test_expiries_that_are_over_leave_room_in_the_log(cluster, tmp_path):
+def test_entries_for_blocks_that_had_no_expiry_leave_the_log(cluster, tmp_path):
     (tmp_path / "sitecustomize.py").write_text(
-        "from kvpact.protocol import expiries\nexpiries.MAX_EXPIRIES = 1\n"
+        "from kvpact.protocol import expiries\nexpiries.MOST_LASTING = expiries.ASSURED = 1\n"
     )
     cluster.node(env={"PYTHONPATH": str(tmp_path)})
     first, second = (Prompt(replica, 1) for replica in [replica_of(cluster, machines=1)] * 2)

@@ -32,7 +32,7 @@ def test_an_earlier_time_also_holds_for_a_rivals_write_that_awaits_its_verdict()
     index, blocks = Index(1 << 20), run_of(random.Random(0), 1)
     in_doubt = stamps_of(complete(index, blocks)[0], 1)
     hand_over(index, blocks, [7])
-    assert index.keeper.outlasting(blocks, 5) == [7, *in_doubt]
+    assert [write.stamp for write in index.keeper.outlasting(blocks, 5)] == [7, *in_doubt]
 
 
 def test_a_hit_is_not_retained_just_because_the_write_that_lost_to_it_was():

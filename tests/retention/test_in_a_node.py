@@ -15,9 +15,10 @@ from kvpact.node.index import published
 from kvpact.node.index.index import Index
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory.segment import NO_IDENTITY, Origin
-from kvpact.protocol.expiries import Expiries, expiries
+from kvpact.protocol.expiries import Expiries, Outlasting, expiries
+from kvpact.protocol.horizons import EXPIRY
 from kvpact.protocol.keeping import Amendment, Keeping
-from kvpact.protocol.revocations import ENTRY, EXPIRY, Log, erasure
+from kvpact.protocol.revocations import ENTRY, Log, erasure
 from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import COMMIT_S, EXPIRY_S, ORPHANED_S
@@ -104,30 +105,22 @@ def test_expired_blocks_free_their_room_though_nobody_asks_for_them():
         assert index.snapshot().blocks == left
 
 
-def test_requests_with_one_expire_s_add_a_single_entry_for_a_shared_prompt():
-    index, blocks = Index(1 << 20), run_of(random.Random(0), 40)
-    store(index, blocks)
-    for index.clock_s in range(50):
-        at_s = index.clock_s + 60
-        index.revoke(expiries(index.keeper.outlasting(blocks, at_s), at_s))
-    assert index.published.expiries.count == 1
-
-
 def test_an_entry_withdraws_just_its_writes_and_any_bytes_are_an_entry():
     rng = random.Random(0)
     for _ in range(200):
-        stamps, log = set(rng.sample(range(1, 200), rng.randint(1, 150))), Expiries()
-        log.add(expiries(stamps, 7.5))
-        assert not log.take_due(7.499) and {log.of(stamp) for stamp in stamps} == {7.5}
-        revoked = Log()
-        for window in log.take_due(7.5):
-            revoked.lapse(*window)
+        stamps, log = (
+            set(rng.sample(range(1, 200), rng.randint(1, 150))),
+            Expiries(revoked := Log()),
+        )
+        log.add(expiries(map(Outlasting, stamps), 7.5))
+        assert not log.lapse(7.499) and {log.of(stamp) for stamp in stamps} == {7.5}
+        assert log.lapse(7.5)
         assert set(filter(revoked.is_withdrawn, range(300))) == stamps
         for first, more in zip(range(0, 300, 3), cycle((0, 1, 2, 70)), strict=False):
             is_any = not stamps.isdisjoint(range(first, first + more + 1))
             assert revoked.withdraws_any(first, first + more) == is_any
         log.add([ENTRY.pack(EXPIRY, rng.choice([rng.randbytes(16), b"\xff" * 16]), 1)])
-        assert log.take_due(1)
+        assert log.lapse(1)
 
 
 def test_an_entry_whose_time_has_come_takes_no_more_memory():
@@ -137,7 +130,9 @@ def test_an_entry_whose_time_has_come_takes_no_more_memory():
     tracemalloc.start()
     try:
         for window in range(1, 1000):
-            index.revoke(expiries([64 * window + at for at in rng.sample(range(64), 16)], 1))
+            index.revoke(
+                expiries([Outlasting(64 * window + at) for at in rng.sample(range(64), 16)], 1)
+            )
         before = tracemalloc.get_traced_memory()[0]
         index.clock_s = 1
         assert tracemalloc.get_traced_memory()[0] < 1.25 * before
@@ -153,7 +148,7 @@ def test_erased_blocks_go_though_earlier_times_keep_coming(monkeypatch):
         store(index, run_of(rng, 1), terms=None if number % 100 else Terms(tenant))
     index.revoke([erasure(tenant, 1)])
     for index.clock_s in range(1, 200):
-        index.revoke(expiries([64 * index.clock_s], index.clock_s + 1))
+        index.revoke(expiries([Outlasting(64 * index.clock_s)], index.clock_s + 1))
         index.tidy()
     assert not index.published.tenants.account(tenant).blocks
 
@@ -174,7 +169,7 @@ def test_an_earlier_time_ends_published_writes_and_those_in_doubt_before_any_swe
     index, rng = Index(1 << 20), random.Random(0)
     stamps = store(index, blocks := run_of(rng, 2))
     stamps += stamps_of(complete(index, doubted := run_of(rng, 1))[0], 1)
-    index.revoke(expiries(stamps[1:], 5))
+    index.revoke(expiries(map(Outlasting, stamps[1:]), 5))
     assert all(held(index, blocks + doubted, stamps))
     index.clock_s = 5
     assert held(index, blocks + doubted, stamps) == [True, False, False]
@@ -261,3 +256,20 @@ def test_what_was_promised_outlasts_the_ring_with_blocks_of_any_size(seed):
             assert all(rig.has(list(owed), owed.values()))
             count += len(owed)
     assert count > 1000 and all(rig.reload(list(owed), list(owed.values())))
+
+
+def test_a_renewal_on_a_drive_counts_as_unsaved_until_that_drive_has_committed_it():
+    """K540."""
+    rig = Rig()
+    writes = rig.store(run_of(random.Random(0), 3))
+    rest(rig), rig.restart()
+    blocks, stamps, rig.hung = list(writes), array("Q", writes.values()), {0}
+    rig.index.keeper.amend(blocks[1:], stamps[1:], Keeping(retained_s=900))
+    assert rig.index.keeper.unsaved(blocks, stamps) == [1, 2]
+    rig.settle()
+    assert rig.index.keeper.unsaved(blocks, stamps) == [1, 2]
+    rig.hung = set()
+    rig.settle()  # no time passes, so the commit was hurried
+    assert not rig.index.keeper.unsaved(blocks, stamps)
+    rig.restart()
+    assert retained_s(rig.index, blocks, stamps) == [0, 900, 900]

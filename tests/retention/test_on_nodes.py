@@ -11,6 +11,7 @@ from raw import GENERATION, RawClient, block_id, get_request
 from retention.prompts import Prompt, flood, replica_of, run, share
 
 from kvpact import Reason, Verdict
+from kvpact.node.volume.saved_logs import LogFile
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Offload, Part, Put
 from kvpact.protocol.terms import Terms
@@ -148,3 +149,43 @@ def test_an_executor_of_release_0_9_gets_no_expiring_block_to_copy(cluster):
         for_copy.counts = False
         assert list(old.ask(for_copy).codes) == [codes.ABSENT, codes.HIT]
         assert old.get(block_id(1), 4) == b"data"
+
+
+def test_offloads_with_one_deadline_or_one_expire_s_add_nothing_to_the_log(cluster):
+    """K486. Each takes another while to reach the node."""
+    cluster.node("2MiB", "--data-dir", folder := quiet_folder(cluster))
+    prompt, log = Prompt(replica_of(cluster), 1, expire_s=86_400), folder / "kvpact.log"
+    before = len(LogFile(log).records)
+    for expire_s, entries in ((86_400, 0), (3600, 1)):
+        for turn in range(20):
+            assert set(prompt.offload(expire_s=expire_s - turn / 4).verdicts) == {Verdict.HIT}
+        assert len(LogFile(log).records) == before + entries
+
+
+def test_a_tenant_that_has_its_share_of_the_log_stops_no_other(cluster, tmp_path):
+    """K486."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "from kvpact.protocol import expiries\nexpiries.MOST_PASSING = 20\n"
+    )
+    cluster.node(env={"PYTHONPATH": str(tmp_path)})
+    replica = replica_of(cluster, machines=1)
+    *taken, refused, other = [Prompt(replica, 1, tenant=t, expire_s=300) for t in "a" * 11 + "b"]
+    assert all(all(prompt.offload(expire_s=200).ok) for prompt in taken)
+    assert set(refused.offload(expire_s=0).reasons) == {Reason.STORE_FULL} and refused.hits()
+    assert all(taken[0].offload(expire_s=200).ok) and all(refused.offload(expire_s=300).ok)
+    assert all(other.offload(expire_s=0).ok) and not other.hits()
+
+
+@pytest.mark.slow
+def test_a_kill_undoes_no_reported_renewal_of_a_block_that_is_only_on_disk(cluster):
+    """K540."""
+    node = cluster.node("2MiB", *disk_flags(quiet_folder(cluster), capacity="8MiB"))
+    eventually(lambda: node.stats().drives_well)
+    prompt = Prompt(replica_of(cluster))
+    eventually(lambda: node.stats().disk_blocks == 4)
+    node.end_expected = True
+    node.process.terminate(), node.process.wait(), node.start()
+    eventually(lambda: all(prompt.match(retain_s=30_000).retained))
+    restart(node)
+    eventually(lambda: node.stats().drives_well)
+    assert node.stats().disk_retained_bytes >= 4 * (16 << 10)

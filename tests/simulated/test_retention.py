@@ -10,8 +10,10 @@ from planted import assert_caught
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Entry
 from kvpact.node.index.pins import Pins
+from kvpact.node.serve import amendments
+from kvpact.node.serve.logs import Logs
 from kvpact.node.volume.ledger import Ledger
-from kvpact.protocol.expiries import Expiries
+from kvpact.protocol.expiries import Expiries, expiries
 from simulation.retention import retention
 from simulation.scenarios import simulate
 
@@ -33,7 +35,15 @@ BUGS = {
         "retained",
         CALM | {"fault_share": 1},
     ),
-    "an earlier time is ignored": (Expiries, "take_due", lambda *_: [], "expired", CALM),
+    "an earlier time is ignored": (Expiries, "lapse", lambda *_: False, "expired", CALM),
+    "an entry leaves the log when its own time has come": (
+        amendments,
+        "expiries",
+        lambda writes, at_s, _: expiries([w._replace(expires_s=at_s) for w in writes], at_s),
+        "expired",
+        CALM,
+    ),
+    "no entry leaves the log": (Logs, "sweep", lambda *_: None, "bounded state", CALM),
     "a drive forgets the expiry": (
         Entry,
         "expires_s",
@@ -50,6 +60,7 @@ def test_the_promises_hold(first):
     runs = [simulate(seed, scenario=retention) for seed in range(first, first + 5)]
     counts = sum((run.counts for run in runs), Counter())
     assert counts["reads of retained blocks"] and counts["reads of expired blocks"]
+    assert counts["logs with a horizon"]
 
 
 @pytest.mark.parametrize("name", BUGS)
@@ -60,6 +71,6 @@ def test_a_planted_bug_is_caught(name):
 
 
 def test_once_the_log_has_its_share_of_expiries_no_further_one_is_confirmed():
-    with patch("kvpact.node.serve.amendments.MAX_EXPIRIES", 0):
+    with patch.multiple("kvpact.protocol.expiries", MOST_PASSING=0, MOST_LASTING=0):
         runs = (simulate(seed, scenario=retention, **CALM) for seed in range(100))
         assert any(run.counts["failed: store_full"] for run in runs)

@@ -16,7 +16,7 @@ from kvpact.net.links import ProtocolError
 from kvpact.node.copy.pieces import Cargo
 from kvpact.node.link.spare import LONGEST_GAP_S, SpareTurns
 from kvpact.node.link.turns import Transfer, Turns
-from kvpact.protocol.expiries import expiries
+from kvpact.protocol.expiries import Outlasting, expiries, with_lead
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import AskOwed, Check, Copy, Job, Parcel, Roster
 from kvpact.protocol.revocations import HAS_PAIRS, erasure, withdrawal
@@ -51,7 +51,7 @@ def test_a_copy_has_its_writes_terms_and_is_erased_and_expires_with_it():
     taker.date = giver.date = 10
     giver.give(taker)
     assert all(held(taker.index, erased))
-    assert keepings(taker, expiring, stamps) == [Keeping(90, 50)] * 2
+    assert keepings(taker, expiring, stamps) == [Keeping(with_lead(90), 50)] * 2
     revoke(taker.index, erasure(TENANT, 1))
     taker.index.clock_s = 91
     assert not any(held(taker.index, erased + expiring))
@@ -165,7 +165,7 @@ def test_release_0_9_gets_no_block_whose_expiry_came_later():
     """K487."""
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
     taker.speaks = OLDEST_LEVEL
-    revoke(giver.index, *expiries(giver.store(blocks, 100), 90))
+    revoke(giver.index, *expiries(map(Outlasting, giver.store(blocks, 100)), 90))
     giver.give(taker)
     assert all(held(giver.index, blocks)) and not any(held(taker.index, blocks))
 

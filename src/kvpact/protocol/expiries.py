@@ -3,62 +3,155 @@
 A write's own expiry is stored with every copy of it, and never changes. A later offload may set an
 earlier time, and nothing notes where the copies lie. So that time goes into the log, which reaches
 all copies, also those on nodes that are away or in backups. When it comes, they are withdrawn.
+
+The entry is needed until the writes' own expiry, and then leaves the log as `horizons.py` says.
+Every node and executor holds the whole log, so a tenant may have only so many entries at a time.
 """
 
 import struct
+from collections import Counter
 from collections.abc import Iterable
-from heapq import heappop, heappush
-from math import inf
+from heapq import heapify, heappop, heappush
+from math import ceil, inf
+from typing import NamedTuple
 
-from kvpact.protocol.revocations import ENTRY, EXPIRY, MAX_ENTRIES, WINDOW_STAMPS
+from kvpact.protocol.horizons import EXPIRY, FOR_EVER
+from kvpact.protocol.revocations import WINDOW_STAMPS, Log
 
-MAX_EXPIRIES = MAX_ENTRIES // 4  # so that offloads leave room for an operator's entries
+# A time is set this much earlier than was asked. Calls that count down to one deadline then need no
+# entry, though each takes another while to reach the node.
+LEAD_SHARE, MOST_LEAD_S = 0.005, 10.0
+SKEW_S = 60  # by which the nodes' clocks may differ
+ROUND_S = 300  # entries leave the log this often, many at a time
+MOST_PASSING, MOST_LASTING = 1 << 15, 1 << 14  # entries of each sort, that all tenants share
+ASSURED = 8  # of each sort for a tenant, whatever the others have
+ASSURED_TIMES = 3  # until the log has so many times what they share
 
-# An entry's subject. Its number is a Unix time in milliseconds.
-_WINDOW = struct.Struct("<QQ")  # a stamp that WINDOW_STAMPS divides, and a bit for each from it on
+# The kind, until when it is needed, the start of the tenant's id, a stamp that WINDOW_STAMPS
+# divides, a bit for each stamp from that on, their Unix time in milliseconds, and more of that id.
+_ENTRY = struct.Struct("<BI3sQQ6s2s")
 
 
-def expiries(stamps: Iterable[int], expires_s: float) -> list[bytes]:
-    """The entries by which these writes expire at that Unix time."""
-    windows: dict[int, int] = {}
-    for stamp in stamps:
-        first = stamp - stamp % WINDOW_STAMPS
-        windows[first] = windows.get(first, 0) | 1 << stamp - first
-    at_ms = max(int(expires_s * 1000), 0)
-    return [ENTRY.pack(EXPIRY, _WINDOW.pack(*window), at_ms) for window in windows.items()]
+class Outlasting(NamedTuple):
+    """A write that is to end before its own expiry."""
+
+    stamp: int
+    tenant: bytes = b""
+    expires_s: float = inf
+
+
+class _Expiry(NamedTuple):
+    time_s: float
+    first: int
+    bits: int
+    entry: bytes
+
+
+_Account = tuple[bytes, bool]
+"""The start of a tenant's id, and whether the entries are passing."""
+
+
+def with_lead(expire_s: float) -> float:
+    return expire_s - min(LEAD_SHARE * expire_s, MOST_LEAD_S)
+
+
+def expiries(writes: Iterable[Outlasting], time_s: float, horizon_s: int = 0) -> list[bytes]:
+    """The entries by which these writes expire at that Unix time, in a log with that horizon."""
+    windows: dict[tuple[int, bytes, int], int] = {}
+    for stamp, tenant, expires_s in writes:
+        rounds = ceil(min(max(expires_s + SKEW_S, horizon_s), FOR_EVER) / ROUND_S)
+        key = min(rounds * ROUND_S, FOR_EVER) % FOR_EVER, tenant, stamp - stamp % WINDOW_STAMPS
+        windows[key] = windows.get(key, 0) | 1 << stamp % WINDOW_STAMPS
+    time_ms = max(int(time_s * 1000), 0).to_bytes(6, "little")
+    return [
+        _ENTRY.pack(EXPIRY, until_s, tenant, first, bits, time_ms, tenant[3:])
+        for (until_s, tenant, first), bits in windows.items()
+    ]
+
+
+def _read(entry: bytes) -> tuple[int, _Account, _Expiry]:
+    _, until_s, tenant, first, bits, time_ms, more = _ENTRY.unpack(entry)
+    time_s = int.from_bytes(time_ms, "little") / 1000
+    expiry = _Expiry(time_s, first - first % WINDOW_STAMPS, bits, entry)
+    return until_s or FOR_EVER, (tenant + more, until_s > 0), expiry
 
 
 class Expiries:
     """Those of one log."""
 
-    def __init__(self) -> None:
+    def __init__(self, log: Log) -> None:
         self.count = 0
-        self._by_window: dict[int, list[tuple[float, int]]] = {}
-        self._coming: list[tuple[float, int, int]] = []  # a heap
+        self._log = log
+        self._by_account, self._by_sort = Counter[_Account](), Counter[bool]()
+        self._by_until: dict[int, list[bytes]] = {}
+        # In the order of their times, and only those that are the earliest for some write.
+        self._by_window: dict[int, list[_Expiry]] = {}
+        self._coming: list[_Expiry] = []  # a heap
 
     def add(self, entries: Iterable[bytes]) -> None:
-        """New ones, of any kinds."""
-        for kind, subject, at_ms in map(ENTRY.unpack, entries):
-            if kind == EXPIRY:
-                first, bits = _WINDOW.unpack(subject)
-                first -= first % WINDOW_STAMPS
-                self._by_window.setdefault(first, []).append((at_ms / 1000, bits))
-                heappush(self._coming, (at_ms / 1000, first, bits))
-                self.count += 1
+        """Those that the log has just gained, of any kinds."""
+        for entry in entries:
+            if entry[0] == EXPIRY:
+                until_s, account, expiry = _read(entry)
+                self._count(account, 1)
+                self._by_until.setdefault(until_s, []).append(entry)
+                self._list(expiry.first, [*self._by_window.get(expiry.first, ()), expiry])
+                heappush(self._coming, expiry)
 
-    @property
-    def next_s(self) -> float:
-        return self._coming[0][0] if self._coming else inf
+    def follow_horizon(self) -> None:
+        """Forgets those that the log has lost. The horizon revokes all their writes."""
+        over = [until_s for until_s in self._by_until if until_s < self._log.horizon_s]
+        gone = {entry for until_s in over for entry in self._by_until.pop(until_s)}
+        for _, account, (_, first, bits, _) in map(_read, gone):
+            self._count(account, -1)
+            self._list(first, [e for e in self._by_window.get(first, ()) if e.entry not in gone])
+            if left := self._log.lapsed.pop(first, 0) & ~bits:
+                self._log.lapsed[first] = left
+        self._coming = [expiry for expiry in self._coming if expiry.entry not in gone]
+        heapify(self._coming)
+
+    def lapse(self, clock_s: float) -> bool:
+        """Withdraws the writes whose time has come. False if there are none."""
+        lapsed, count = self._log.lapsed, len(self._coming)
+        while self._coming and self._coming[0].time_s <= clock_s:
+            _, first, bits, _ = heappop(self._coming)
+            lapsed[first] = lapsed.get(first, 0) | bits
+        return len(self._coming) < count
 
     def of(self, stamp: int) -> float:
         """The earliest time that any gives the write."""
-        at = stamp % WINDOW_STAMPS
-        times = [time_s for time_s, bits in self._by_window.get(stamp - at, ()) if bits >> at & 1]
-        return min(times, default=inf)
+        return earliest.time_s if (earliest := self._earliest(stamp)) else inf
 
-    def take_due(self, clock_s: float) -> list[tuple[int, int]]:
-        """The windows of those whose time has come."""
-        due = []
-        while self.next_s <= clock_s:
-            due.append(heappop(self._coming)[1:])
-        return due
+    def entry_for(self, stamp: int, time_s: float) -> bytes | None:
+        """One that ends the write by then."""
+        earliest = self._earliest(stamp)
+        return earliest.entry if earliest and earliest.time_s <= time_s else None
+
+    def has_room_for(self, entries: Iterable[bytes]) -> bool:
+        """A tenant may have as many of a sort as it leaves for the others."""
+        for account, more in Counter(_read(entry)[1] for entry in entries).items():
+            most = MOST_PASSING if account[1] else MOST_LASTING
+            own, total = self._by_account[account] + more, self._by_sort[account[1]] + more
+            is_assured = own - more < ASSURED and total <= ASSURED_TIMES * most
+            if own > most - total and not is_assured:
+                return False
+        return True
+
+    def _earliest(self, stamp: int) -> _Expiry | None:
+        at = stamp % WINDOW_STAMPS
+        return next((e for e in self._by_window.get(stamp - at, ()) if e.bits >> at & 1), None)
+
+    def _list(self, first: int, candidates: list[_Expiry]) -> None:
+        self._by_window.pop(first, None)
+        covered = 0
+        for expiry in sorted(candidates):
+            if expiry.bits & ~covered:
+                covered |= expiry.bits
+                self._by_window.setdefault(first, []).append(expiry)
+
+    def _count(self, account: _Account, more: int) -> None:
+        self.count += more
+        self._by_sort[account[1]] += more
+        self._by_account[account] += more
+        if not self._by_account[account]:
+            del self._by_account[account]

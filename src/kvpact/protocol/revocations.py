@@ -1,8 +1,9 @@
 """What a store must never serve again. Pure: no I/O and no clock.
 
 Blocks never change, so a block is wrong only if it was revoked. A store's revocations form one
-*log*, which only grows. Copies of it merge by union, in any order and any number of times, so
-whoever has one may pass it to whoever lacks it, and no copy is ever too old to be believed.
+*log*, which never takes one back. Copies of it merge by union, in any order and any number of
+times, so whoever has one may pass it to whoever lacks it, and no copy is ever too old to be
+believed. An entry leaves it only for one that implies it; see `horizons.py`.
 
 Each write of a tenant belongs to one *era* of that tenant, for good and in every copy. An erasure
 begins a new era, and revokes the writes of all earlier ones.
@@ -14,6 +15,7 @@ from collections.abc import Iterable
 from typing import NamedTuple, Protocol
 
 from kvpact.keys.identity import ID_BYTES, TENANT_BYTES, digest
+from kvpact.protocol.horizons import FOR_EVER, HORIZON, horizon_of, needed_until
 from kvpact.sizes import MAX_KEYS
 
 # A kind, its subject and a number. Kinds that this release does not know are kept and passed on.
@@ -28,7 +30,7 @@ MODEL_RETIREMENT = 5  # the subject is a digest of a generation's id and a model
 IDENTITY_RETIREMENT = 6  # the subject is an identity
 UPGRADE = 7  # no subject; the number is the level that is in force from now on
 RACK = 8  # the subject is a node's position in a fixed list, and its rack; the number is a version
-EXPIRY = 9  # see `expiries.py`
+# 9 and 11 are in `horizons.py`.
 PAIRS = 10  # no subject and no number
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 PAGE_ENTRIES = 2048  # in one message
@@ -117,7 +119,12 @@ class Log:
     """One copy of a store's log."""
 
     def __init__(self, entries: Iterable[bytes] = ()) -> None:
-        self.entries: list[bytes] = []  # in the order in which this copy learned them
+        self.entries: list[bytes] = []  # as this copy learned them. A horizon begins a new list
+        self.lasting = 0  # how many of them are not passing
+        self.passing: set[int] = set()  # until when the others are needed, but for the horizon
+        self.horizon_s = 0
+        # By window, a bit for each write that counts as withdrawn; `expiries.py` keeps them.
+        self.lapsed: dict[int, int] = {}
         self.retired: set[bytes] = set()  # generations
         self.retired_identities: set[bytes] = set()
         self.eras: dict[bytes, int] = {}  # by tenant. That of any other is 0
@@ -128,7 +135,6 @@ class Log:
         self._known: set[bytes] = set()
         self._sum = 0
         self._withdrawn: list[tuple[int, int]] = []  # the start and stop of stamps, sorted
-        self._lapsed: dict[int, int] = {}  # the bits of each window, as in `lapse`
         self.merge(entries)
 
     def __contains__(self, entry: bytes) -> bool:
@@ -141,15 +147,23 @@ class Log:
 
     @property
     def has_withdrawals(self) -> bool:
-        return bool(self._withdrawn or self._lapsed)
+        return bool(self._withdrawn or self.lapsed)
 
     def lacks(self, entries: Iterable[bytes]) -> list[bytes]:
-        return [entry for entry in dict.fromkeys(entries) if entry not in self._known]
+        """But for those that its horizon implies."""
+        return self._needed([entry for entry in dict.fromkeys(entries) if entry not in self._known])
 
     def merge(self, entries: Iterable[bytes]) -> list[bytes]:
         """Returns those that were new."""
         new, withdrawals = self.lacks(entries), len(self._withdrawn)
+        if (horizon_s := horizon_of(new)) > self.horizon_s:
+            self._move_horizon(horizon_s)
+            new = self._needed(new)
         for entry in new:
+            if (until_s := needed_until(entry)) == FOR_EVER:
+                self.lasting += 1
+            elif entry[0] != HORIZON:
+                self.passing.add(until_s)
             kind, subject, number = ENTRY.unpack(entry)
             self._sum ^= int.from_bytes(digest(entry))
             if kind in (RETIREMENT, IDENTITY_RETIREMENT, ERASURE):
@@ -175,9 +189,18 @@ class Log:
         self.entries += new
         return new
 
-    def lapse(self, first: int, bits: int) -> None:
-        """The time of an expiry has come, so the writes in its window now count as withdrawn."""
-        self._lapsed[first] = self._lapsed.get(first, 0) | bits
+    def _needed(self, entries: list[bytes]) -> list[bytes]:
+        if not (horizon_s := self.horizon_s):
+            return entries
+        return [entry for entry in entries if needed_until(entry) >= horizon_s]
+
+    def _move_horizon(self, horizon_s: int) -> None:
+        self.horizon_s = horizon_s
+        self.entries = self._needed(self.entries)
+        self.passing = {until_s for until_s in self.passing if until_s >= horizon_s}
+        for entry in self._known.difference(self.entries):
+            self._known.remove(entry)
+            self._sum ^= int.from_bytes(digest(entry))
 
     def erases(self, write: Write) -> bool:
         """Whether it is retired or erased. Any thread may ask."""
@@ -195,9 +218,9 @@ class Log:
 
     def withdraws_any(self, first: int, last: int) -> bool:
         """Of the stamps from `first` to `last`."""
-        if self._lapsed:
+        if self.lapsed:
             for window in range(first - first % WINDOW_STAMPS, last + 1, WINDOW_STAMPS):
-                bits = self._lapsed.get(window, 0) & (2 << min(last - window, WINDOW_STAMPS)) - 1
+                bits = self.lapsed.get(window, 0) & (2 << min(last - window, WINDOW_STAMPS)) - 1
                 if bits >> max(first - window, 0):
                     return True
         at = bisect_right(self._withdrawn, (last, 1 << 65))

@@ -23,7 +23,7 @@ from kvpact.backends.valkey.slices import Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import expiries
+from kvpact.protocol.expiries import Outlasting, expiries
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.stamps import first_stamp, stamps_from
@@ -255,7 +255,7 @@ class LookupJob(_Read):
         at_s = min([self.stamps[i] for i in due]) / 1000
         for i in due:
             self.stamps[i] = self._task.wanted[self.batch.positions[i]]
-        return expiries([self.stamps[i] for i in due], at_s)
+        return expiries([Outlasting(self.stamps[i]) for i in due], at_s)
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)

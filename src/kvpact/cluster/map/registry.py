@@ -16,6 +16,7 @@ MAP = "volumes"
 MAP_ID = "volumes-id"  # so that the map, which is large, is read only when it has changed
 LOG_HEAD = "log"  # see `etcd_log`
 LOG_PAGES = "log/"
+PASSING_PAGES = "passing/"
 # These vanish by themselves: the first two about two seconds after their node falls silent.
 LIVE = "live/"  # a node's record, by its name
 AT = "at/"  # the same, by its address, and without its report

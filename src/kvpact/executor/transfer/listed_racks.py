@@ -42,7 +42,7 @@ class ListedRacks:
         self._nodes, self._log, self._write, self._greet = nodes, log, write, greet
         self._positions = {node: position for position, node in enumerate(nodes)}
         self._history: tuple[Groups, ...] = (plain,)
-        self._read = 0  # entries of the log
+        self._read = self._horizon_s = 0  # entries of the log, and its horizon at that time
         self._changes: list[tuple[int, int, bytes]] = []  # each a version, a position and a rack
         self._latest = [_NO_RACK] * len(nodes)
         self._has_greeted_all = False
@@ -50,7 +50,7 @@ class ListedRacks:
     @property
     def history(self) -> tuple[Groups, ...]:
         """Each way in which the nodes have formed groups. The present one is last."""
-        if self._read < len(self._log.entries):
+        if self._read < len(self._log.entries) or self._horizon_s < self._log.horizon_s:
             self._read_log()
         return self._history
 
@@ -73,6 +73,8 @@ class ListedRacks:
         self._write([ENTRY.pack(RACK, subject, version % (1 << 64)) for subject in subjects])
 
     def _read_log(self) -> None:
+        if self._horizon_s < self._log.horizon_s:
+            self._read, self._horizon_s, self._changes = 0, self._log.horizon_s, []
         new, self._read = self._log.entries[self._read :], len(self._log.entries)
         found = [(v, *_SUBJECT.unpack(s)) for kind, s, v in map(ENTRY.unpack, new) if kind == RACK]
         if found := [change for change in found if change[1] < len(self._nodes)]:

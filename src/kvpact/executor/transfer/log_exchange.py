@@ -143,10 +143,12 @@ class LogExchange:
         """Read the node's entries from `first` on. If those are all, bring it what it lacks."""
         client, theirs = self._clients[node], list[bytes]()
         known_sum, known, serial = self.log.sum, len(self.log.entries), next(self._serials)
+        horizon_s = self.log.horizon_s
 
         def got(page: LogPage) -> None:
             if page.sum == known_sum:
-                return done(self.log.entries[known:], known)
+                has_shifted = self.log.horizon_s != horizon_s
+                return done(self.log.entries[0 if has_shifted else known :], known)
             if page.total < first:  # it has lost its log, and kept its link
                 return self._fetch(node, 0)
             theirs.extend(split_entries(page.entries))

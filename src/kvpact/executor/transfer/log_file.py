@@ -16,6 +16,7 @@ from typing import Annotated
 from msgspec import Meta, MsgspecError, json
 
 from kvpact.notes import cache_path, write_note
+from kvpact.protocol.horizons import needed
 from kvpact.protocol.revocations import ENTRY
 from kvpact.store_option.locator import FixedStore, ValkeyStore, parse_store
 
@@ -57,7 +58,7 @@ class LogFile:
                 fcntl.flock(lock, fcntl.LOCK_EX)
                 known = dict.fromkeys(self.load())
                 if not known.keys() >= set(entries):
-                    write_note(self.path, list(known | dict.fromkeys(entries)))
+                    write_note(self.path, needed(known | dict.fromkeys(entries)))
         except OSError as error:
             log.warning("cannot keep a copy of the revocations on this machine: %s", error)
 

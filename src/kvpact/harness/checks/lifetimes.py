@@ -6,6 +6,7 @@ from kvpact.harness.checks.findings import Findings
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
+from kvpact.protocol.expiries import with_lead
 
 ROUNDING_US = 10_000  # by which a drive may bring an expiry forward
 
@@ -21,7 +22,7 @@ def unexpired_until_us(history: History, outcomes: Outcomes) -> Array:
     """For each block, until when no write has expired that its request made or found."""
     if not (expire_s := history.plan.expire_s):
         return np.broadcast_to(NEVER_US, len(outcomes.blocks))
-    until_us = _of_write(outcomes, "due_us", 0) + round(expire_s * 1e6) - ROUNDING_US
+    until_us = _of_write(outcomes, "due_us", 0) + round(with_lead(expire_s) * 1e6) - ROUNDING_US
     return _least_in_request(outcomes, until_us, outcomes.blocks["verdict"] >= t.STORED)
 
 

@@ -80,14 +80,13 @@ class Bay:
         port: Port,
         label: Label,
         revoked: Log,
-        records: list[Record],
         learn: Callable[[list[Record]], None],
         stats: NodeStats,
         clock: Callable[[], float],
         retained_share: float,
     ) -> None:
-        """`label` is for a new drive. `records` is the node's whole log, and only grows. `learn`
-        puts a drive's records in force. `clock` gives the Unix time."""
+        """`label` is for a new drive. `learn` puts a drive's records in force. `clock` gives the
+        Unix time."""
         self.label, self.index = label, DriveIndex(revoked, clock)
         self._clock, self._retained_share = clock, retained_share
         self.drive: Drive | None = None  # once it is open
@@ -95,11 +94,12 @@ class Bay:
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
         self.used_bytes = 0
+        self.unsaved: dict[Record, None] = {}  # of the node's log
         self.wiped = 0  # of the log's `erasing` entries
         self._revoked = revoked
         self._wipe: tuple[DriveWipe, int] | None = None  # with the entries that it covers
         self._has_just_wiped = False  # so it is the turn of a write
-        self._port, self._records, self._learn, self._stats = port, records, learn, stats
+        self._port, self._learn, self._stats = port, learn, stats
         self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
         self._logging = _Lane("writes of its log", VERDICT_S)
         self._opening = _Lane("attempts to open it", RECOVERY_S)
@@ -109,7 +109,6 @@ class Bay:
         self._regions: set[Region] = set()
         self._newest = Region(0, 0, 0)
         self._overwritten = 0  # the highest number of a region that has gone
-        self._saved = 0  # of the records
         self._now = self._read_well_s = 0.0
         self._took_blocks_s = inf  # until its first turn
         self._said = ""
@@ -152,7 +151,7 @@ class Bay:
     def lacks_records(self) -> bool:
         """Whether it could bring a revoked block back after a reboot. A drive that cannot be
         opened is no part of the node, like one that has been unplugged."""
-        return self._saved < len(self._records) and (self.is_indexed or self.is_starting)
+        return bool(self.unsaved) and (self.is_indexed or self.is_starting)
 
     @property
     def wipe_progress(self) -> int:
@@ -214,7 +213,7 @@ class Bay:
             if self.takes_blocks and not self._writes.trouble(now)
             else min(self._took_blocks_s, now)
         )
-        if self._device and self._saved < len(self._records):
+        if self._device and self.unsaved:
             self._save_log(self._device)
         # The log comes first, or a reboot could list blocks that have been zeroed.
         is_due = self.wiped < len(self._revoked.erasing) and not self.lacks_records
@@ -321,12 +320,13 @@ class Bay:
         self._run(self._writes, wipe.step, stepped)
 
     def _save_log(self, device: Device) -> None:
-        def saved(count: int, error: Exception | None) -> None:
-            self._saved = self._saved if error else count
+        def saved(records: list[Record], error: Exception | None) -> None:
+            for record in () if error else records:
+                self.unsaved.pop(record, None)
 
         if not self._logging.calls and self._logging.is_well(self._now):
-            call = partial(device.add_to_log, self._records[self._saved :])
-            self._run(self._logging, call, partial(saved, len(self._records)))
+            records = list(self.unsaved)
+            self._run(self._logging, partial(device.add_to_log, records), partial(saved, records))
 
 
 class Spot(NamedTuple):
@@ -339,6 +339,10 @@ class Spot(NamedTuple):
     @property
     def stamp(self) -> int:
         return self.entry.stamp
+
+    @property
+    def tenant(self) -> bytes:
+        return self.entry.tenant
 
     @property
     def is_fork(self) -> bool:

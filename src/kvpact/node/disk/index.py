@@ -195,9 +195,9 @@ class DriveIndex:
 
     def _is_revoked(self, entry: Entry) -> bool:
         """Or expired."""
-        if entry.expiry_second != NEVER and entry.expires_s <= self._clock():
-            return True
         log = self._revoked
+        if entry.expiry_second != NEVER and entry.expires_s <= max(self._clock(), log.horizon_s):
+            return True
         if log.erasing and log.erases(entry):
             return True
         return log.has_withdrawals and log.is_withdrawn(entry.stamp)

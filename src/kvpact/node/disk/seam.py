@@ -5,9 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Protocol
 
 from kvpact.node.disk.budget import Allowance
-
-Record = tuple[bytes, bytes]
-"""A store's id, and an entry of its log of revocations."""
+from kvpact.protocol.horizons import Record as Record
 
 
 class Device(Protocol):

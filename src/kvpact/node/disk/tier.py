@@ -6,7 +6,7 @@ search the second. Whatever else befalls a drive, it can only hold too little.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from math import inf
 from operator import attrgetter
@@ -25,6 +25,7 @@ from kvpact.node.index.published import Holding
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import details
+from kvpact.protocol.horizons import add_records
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import SAVING
 from kvpact.timing import SWEEP_S
@@ -42,14 +43,14 @@ class Tier:
     ) -> None:
         """`learn` puts a drive's log in force, and `wake` has waiting requests tried again."""
         self._index, self._stats = index, index.stats
-        self._records: list[Record] = []
-        self._known: set[Record] = set()
+        self._wake = wake
+        self._awaited: dict[Bay, Spot] = {}  # the last block whose terms a request waits for
         retained_share = index.published.pins.reserved.limit_bytes / index.arena.capacity_bytes
         self._bays = bays = [
             Bay(
                 port,
                 new_label(disks.node_id, rng.getrandbits(64), disks.capacity_bytes),
-                *(index.published.revoked, self._records, learn, index.stats),
+                *(index.published.revoked, learn, index.stats),
                 lambda: index.clock_s,
                 retained_share * DRIVES_PART,
             )
@@ -94,6 +95,9 @@ class Tier:
         is_busy = self.shares.turn(now)
         for bay in self._bays:
             is_busy |= bay.turn(now)
+        if self._awaited and any(b.has_saved(r, e) for b, r, e in self._awaited.values()):
+            self._awaited.clear()
+            self._wake()
         self.reader.turn(now)
         is_busy |= self._retainer.turn(now)
         if now - self._swept_s >= SWEEP_S:
@@ -129,12 +133,10 @@ class Tier:
             on_disks[key] = max(holding, on_disks[key], key=attrgetter("blocks"))
         return dict(on_disks)
 
-    def save(self, records: Iterable[Record]) -> None:
+    def save(self, records: list[Record]) -> None:
         """Begins to add them to every drive's log."""
-        for record in records:
-            if record not in self._known:
-                self._known.add(record)
-                self._records.append(record)
+        for bay in self._bays:
+            add_records(bay.unsaved, records)
 
     def has_saved(self, on_sick_drives: bool) -> bool:
         """Whether all records have reached the drives."""
@@ -187,6 +189,16 @@ class Tier:
         return sum([bay.amend(region, entry, keeping) for bay, region, entry in spots]) == len(
             among
         )
+
+    def save_terms(self, blocks: list[bytes], stamps: Numbers, among: set[int]) -> list[int]:
+        unsaved = []
+        for at, spot in self.find(blocks, stamps, range(min(among), max(among) + 1)):
+            bay, region, entry = spot
+            if at in among and entry.retained_s and not bay.has_saved(region, entry):
+                unsaved.append(at)
+                self._awaited[bay] = spot
+                self.writer.commit_soon(bay)
+        return unsaved
 
     def stream(self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool) -> Stream:
         return Stream(self.reader, blocks, stamps, is_use)

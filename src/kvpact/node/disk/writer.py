@@ -146,6 +146,10 @@ class Writer:
             for _, held, start, stop in self._published.exactly(shared_ids(packed_ids), stamps):
                 self.offer_handed(b"".join(held.ids[start:stop]), held.stamps[start:stop])
 
+    def commit_soon(self, bay: Bay) -> None:
+        if line := self._lines.get(bay):
+            line.commit_s = 0
+
     def keep(self, blocks: list[bytes]) -> None:
         """As `Below.keep`."""
         self._mark_absent(blocks, None, RETURNED_MERIT)

@@ -15,6 +15,9 @@ class OnDisk(Protocol):
     def stamp(self) -> int: ...
 
     @property
+    def tenant(self) -> bytes: ...
+
+    @property
     def is_fork(self) -> bool: ...
 
     @property
@@ -52,6 +55,10 @@ class Below(Protocol):
 
     def amend(self, blocks: list[bytes], stamps: Numbers, among: range, keeping: Keeping) -> bool:
         """As `Keeper.amend`. True if all are on drives, and now have those terms."""
+
+    def save_terms(self, blocks: list[bytes], stamps: Numbers, among: set[int]) -> list[int]:
+        """Returns the retained ones whose terms their drives have yet to commit, and hurries that.
+        The tier then wakes the node."""
 
     def stream(self, blocks: list[bytes], stamps: "Numbers | None", is_use: bool) -> Stream:
         """A handover is no use of its blocks."""

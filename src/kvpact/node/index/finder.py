@@ -162,7 +162,7 @@ class Finder:
     ) -> Segment | None:
         """An unlisted segment with that write. `segments` has those that were made so far."""
         for writes in self._in_doubt[block]:
-            if self._by_tag[writes.tag].origin.expires_s <= self.published.clock_s:
+            if self.published.ends_s(self._by_tag[writes.tag].origin) <= self.published.clock_s:
                 continue
             if writes not in segments:
                 segments[writes] = self._by_tag[writes.tag].segment(writes)

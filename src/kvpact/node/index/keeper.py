@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from kvpact.node.index.published import Published
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
+from kvpact.protocol.expiries import Outlasting
 from kvpact.protocol.keeping import Keeping
 
 
@@ -59,12 +60,24 @@ class Keeper:
                 own_stamps = array("Q", [stamps[at] for at in changed])
                 self.on_amend([blocks[at] for at in changed], own_stamps)
 
-    def outlasting(self, blocks: list[bytes], expires_s: float) -> list[int]:
-        """The stamps of all writes of these blocks that would be served after that time."""
+    def unsaved(self, blocks: list[bytes], stamps: Numbers) -> list[int]:
+        """The numbers of the writes whose retention is a drive's alone, and that a kill would
+        still undo. That drive hurries to save it."""
+        published, below = self._published, self._published.below
+        if not (below and below.holds_any(blocks)):
+            return []
+        left = set(range(len(blocks)))
+        for at, segment, start, stop in published.exactly(blocks, stamps):
+            if segment.entries or (segment.pinned and not segment.from_disk):
+                left.difference_update(range(at, at + stop - start))
+        return below.save_terms(blocks, stamps, left) if left else []
+
+    def outlasting(self, blocks: list[bytes], expires_s: float) -> list[Outlasting]:
+        """All writes of these blocks whose own expiry is later than that."""
         published, wanted = self._published, set(blocks)
         segments = [*published.all_with(blocks), *self._in_doubt(blocks)]
-        stamps = [
-            stamp
+        writes = [
+            Outlasting(stamp, segment.origin.tenant, segment.origin.expires_s)
             for segment in segments
             if segment.origin.expires_s > expires_s
             for block, stamp in segment.writes
@@ -72,5 +85,5 @@ class Keeper:
         ]
         for on_disk in published.below.all_writes(blocks) if published.below else ():
             if on_disk.keeping.expires_s > expires_s:
-                stamps.append(on_disk.stamp)
-        return [stamp for stamp in stamps if published.expiries.of(stamp) > expires_s]
+                writes.append(Outlasting(on_disk.stamp, on_disk.tenant, on_disk.keeping.expires_s))
+        return writes

@@ -31,12 +31,13 @@ from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.departures import Departures
 from kvpact.node.memory.forks import AbsentBranches, Branches, Marks, Walks, successor
 from kvpact.node.memory.loans import Loans
-from kvpact.node.memory.segment import Persistence, Saved, Segment
+from kvpact.node.memory.segment import Origin, Persistence, Saved, Segment
 from kvpact.protocol import details
-from kvpact.protocol.expiries import Expiries
+from kvpact.protocol.expiries import SKEW_S, Expiries
+from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
-from kvpact.protocol.revocations import ENTRY, EXPIRY, Log, Write
+from kvpact.protocol.revocations import Log, Write
 from kvpact.sizes import MAX_KEYS
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -81,7 +82,8 @@ class Published:
         capacity_bytes = arena.capacity_bytes
         self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
         self.revoked = Log()  # all that is in force on the node
-        self.expiries = Expiries()  # of those
+        self.expiries = Expiries(self.revoked)
+        self._suspect_s = inf  # the log's horizon revokes the writes that began up to then
         self.clock_s = 0.0  # as in `Index`
         self.departures = Departures(capacity_bytes)
         self.loans = Loans(arena)
@@ -403,7 +405,10 @@ class Published:
 
     def revoke(self, entries: list[bytes]) -> None:
         self.expiries.add(new := self.revoked.merge(entries))
-        if any(ENTRY.unpack(entry)[0] != EXPIRY for entry in new):
+        if horizon_s := horizon_of(new):
+            self.expiries.follow_horizon()
+            self._suspect_s = self.clock_s + SKEW_S
+        if horizon_s > self.clock_s or any(entry[0] not in (EXPIRY, HORIZON) for entry in new):
             self.tenants.review_quotas()
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)
@@ -413,10 +418,16 @@ class Published:
 
         Clients may cause many a second, so they wait for the next sweep for expired blocks. If each
         began a sweep anew, none would end."""
-        for window in (due := self.expiries.take_due(self.clock_s)):
-            self.revoked.lapse(*window)
+        if any_due := self.expiries.lapse(self.clock_s):
             self._first_expiry_s = -inf
-        return bool(due)
+        return any_due
+
+    def ends_s(self, origin: Origin) -> float:
+        """A write's own expiry, unless the horizon has overtaken that. Only a wrong clock makes it
+        do so. No entry that it has replaced can be about a later write, so those are spared."""
+        if origin.expires_s <= self.revoked.horizon_s and origin.written_s <= self._suspect_s:
+            return -inf
+        return origin.expires_s
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""
@@ -492,7 +503,7 @@ class Published:
 
     def _drop_revoked(self, segment: Segment) -> bool:
         """Or expired. False if it has no such block."""
-        if segment.origin.expires_s <= self.clock_s:
+        if self.ends_s(segment.origin) <= self.clock_s:
             self._stats.lapsed += segment.count
             self.remove(segment, details.EXPIRED)
             return True
@@ -549,7 +560,7 @@ class Published:
 
     def _is_stale(self, segment: Segment) -> bool:
         """For a sweep, which also finds out when the next is due."""
-        if (expires_s := segment.origin.expires_s) <= self.clock_s:
+        if (expires_s := self.ends_s(segment.origin)) <= self.clock_s:
             return True
         self._first_expiry_s = min(self._first_expiry_s, expires_s)
         return self.is_revoked(segment.origin, segment.stamps)
@@ -678,8 +689,8 @@ class Published:
             self.on_listed(segment)
         if origin.tenant:
             self.tenants.count_held(segment, 1)
-        if origin.expires_s < self._first_expiry_s:
-            self._first_expiry_s = origin.expires_s
+        if origin.expires_s < inf:
+            self._first_expiry_s = min(self._first_expiry_s, self.ends_s(origin))
         self._sums += len(segment.sums) + len(segment.sizes)
         holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
         holding.blocks += count

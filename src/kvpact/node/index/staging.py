@@ -12,6 +12,7 @@ from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
+from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.messages import Offload, Part
 from kvpact.protocol.revocations import Log
 from kvpact.protocol.stamps import stamps_from
@@ -26,7 +27,7 @@ def origin_of(offload: Offload, identity: bytes, clock_s: float, log: Log) -> Or
     plain = offload.generation, identity, offload.block_bytes, offload.ranks, clock_s
     if not (terms := offload.terms):
         return Origin(*plain)
-    expires_s = inf if terms.expire_s is None else clock_s + terms.expire_s
+    expires_s = inf if terms.expire_s is None else clock_s + with_lead(terms.expire_s)
     era = log.eras.get(terms.tenant, 0) if terms.era is None else terms.era
     return Origin(*plain, terms.tenant, era, offload.pair, expires_s)
 

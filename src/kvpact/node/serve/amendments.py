@@ -1,21 +1,18 @@
 """A `Lookup` that also amends the writes that it names."""
 
-import logging
-
 from kvpact.net.links import ProtocolError
 from kvpact.node.index.pins import retained_until
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.logs import Logs
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import MAX_EXPIRIES, expiries
+from kvpact.protocol.expiries import expiries, with_lead
 from kvpact.protocol.keeping import Amendment, Keeping
 from kvpact.protocol.messages import Answer, Lookup
+from kvpact.protocol.terms import MAX_TERM_S
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
-SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry of the log
-
-log = logging.getLogger(__name__)
+SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry or a renewal
 
 
 class Amending:
@@ -31,7 +28,7 @@ class Amending:
         self._wanted = amendment.on_arrival(clock_s)
         self._until_s = amendment.retain_s and retained_until(clock_s, amendment.retain_s)
         self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
-        self._entries = [] if amendment.expire_s is None else self._shorten()
+        self._entries = [] if amendment.expire_s is None else self._shorten(amendment.expire_s)
 
     def __call__(self, may_wait: bool) -> bool:
         channel, logs, keeper = self._channel, self._logs, self._index.keeper
@@ -41,8 +38,15 @@ class Amending:
         writes = zip(self._blocks, self._stamps, strict=True)
         are_new = map(keeper.doubted(self._blocks).__contains__, writes)
         outcome = bytes(map(self._code, self._found, keepings, are_new))
+        may_wait |= 0 < channel.node.loop.now - self._asked_s < SYNC_WAIT_S
+        if self._until_s and (unsaved := set(keeper.unsaved(self._blocks, self._stamps))):
+            if may_wait:
+                return False
+            outcome = bytes(
+                codes.HIT if at in unsaved and code == codes.RETAINED else code
+                for at, code in enumerate(outcome)
+            )
         if logs.of(channel.store_id).lacks(self._entries):
-            may_wait |= 0 < channel.node.loop.now - self._asked_s < SYNC_WAIT_S
             if may_wait and logs.awaits_drives:
                 return False
             code = codes.NODE_UNHEALTHY if logs.are_in_force(self._entries) else codes.STORE_FULL
@@ -53,14 +57,19 @@ class Amending:
         channel.answer(Answer(self._id, outcome, self._stamps.tobytes()))
         return True
 
-    def _shorten(self) -> list[bytes]:
-        """Returns the entries that must be saved before the answer."""
+    def _shorten(self, expire_s: float) -> list[bytes]:
+        """Returns the entries that must be saved before the answer. Another call's count too."""
         index, expires_s = self._index, self._wanted.expires_s
-        entries = expiries(index.keeper.outlasting(self._blocks, expires_s), expires_s)
-        if entries and index.published.expiries.count + len(entries) > MAX_EXPIRIES:
-            log.error("refusing an earlier expiry: the log has its %d", MAX_EXPIRIES)
-        elif entries and self._channel.store_id:
+        in_force, horizon_s = index.published.expiries, index.published.revoked.horizon_s
+        writes = index.keeper.outlasting(self._blocks, expires_s)
+        covers = {write: in_force.entry_for(write.stamp, expires_s) for write in writes}
+        uncovered = [write for write, entry in covers.items() if not entry]
+        new = expiries(uncovered, index.clock_s + with_lead(min(expire_s, MAX_TERM_S)), horizon_s)
+        entries = [*dict.fromkeys(filter(None, covers.values())), *new]
+        if entries and self._channel.store_id and in_force.has_room_for(new):
             self._logs.add(self._channel.store_id, entries)
+        elif entries:
+            self._logs.refusals += 1
         return entries
 
     def _code(self, found: int, held: Keeping | None, is_new: bool) -> int:

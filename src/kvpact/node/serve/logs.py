@@ -21,10 +21,28 @@ from kvpact.node.index.index import Index
 from kvpact.node.serve.level import Level
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
-from kvpact.protocol.messages import LogPage
+from kvpact.protocol.expiries import SKEW_S
+from kvpact.protocol.horizons import horizon, horizon_of, needed
+from kvpact.protocol.messages import AskLog, LogPage
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
 
 log = logging.getLogger(__name__)
+
+
+class LogReader:
+    """One link's way through a log. Its later pages come from the same list as its first, or a
+    horizon would shift entries into the part that it skips."""
+
+    def __init__(self) -> None:
+        self._begun: list[bytes] = []
+
+    def page(self, own: Log, ask: AskLog) -> LogPage:
+        entries, self._begun = (self._begun if ask.skip else None) or own.entries, []
+        if own.sum == ask.known_sum:
+            return LogPage(ask.id, own.sum, len(own.entries), b"")
+        if (stop := ask.skip + PAGE_ENTRIES) < len(entries):
+            self._begun = entries
+        return LogPage(ask.id, own.sum, len(entries), b"".join(entries[ask.skip : stop]))
 
 
 class Logs:
@@ -42,6 +60,7 @@ class Logs:
         self._own_store, self.level = own_store, level
         # The entries that follow from new ones, by what only this node may know.
         self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
+        self.refusals = 0  # of earlier expiries, since the last sweep
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._by_store = {
@@ -71,7 +90,7 @@ class Logs:
     def keep_on(self, tier: Tier) -> None:
         self._tier = tier
         tier.save(
-            (store, entry) for store, each in self._by_store.items() for entry in each.entries
+            [(store, entry) for store, each in self._by_store.items() for entry in each.entries]
         )
 
     def learn(self, records: Iterable[Record]) -> None:
@@ -88,6 +107,18 @@ class Logs:
             while self._unsaved:
                 store_id, entries = self._unsaved.popitem()
                 self._count_as_saved(store_id, list(entries))
+
+    def sweep(self) -> None:
+        """Puts a horizon in the place of the entries that no node's clock still needs."""
+        for store_id, own in list(self._by_store.items()):
+            if over := [
+                until_s for until_s in own.passing if until_s + SKEW_S < self._index.clock_s
+            ]:
+                self.add(store_id, [horizon(max(over) + 1)])
+        if self.refusals:
+            why = "their tenants have no room in the log; see docs/retention.md"
+            log.warning("refused %d requests for an earlier expiry: %s", self.refusals, why)
+            self.refusals = 0
 
     def of(self, store_id: bytes) -> Log:
         """What is saved. Change it only through `add`."""
@@ -115,8 +146,11 @@ class Logs:
         if self._of_address:
             self._of_address.append_log(store_id, new)
         if self._tier:
-            self._tier.save((store_id, entry) for entry in new)
-            self._unsaved.setdefault(store_id, {}).update(dict.fromkeys(new))
+            unsaved = self._unsaved.setdefault(store_id, {})
+            self._tier.save([(store_id, entry) for entry in new if entry not in unsaved])
+            unsaved.update(dict.fromkeys(new))
+            if horizon_of(new):
+                self._unsaved[store_id] = dict.fromkeys(needed(unsaved))
             return False
         self._count_as_saved(store_id, new)
         return True

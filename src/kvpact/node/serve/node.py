@@ -93,6 +93,7 @@ class Node:
         self.rack = ""  # set it before the first link opens
         self.level = Level(level)
         self.level.mark_with(index.published.pins.follow_level)
+        index.clock_s = self.clock()
         self.logs = Logs(index, self._volume, store_id, self._announce, self.level)
         index.clock_s = self.clock()  # so that a long log's expiries lapse before it serves
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
@@ -288,6 +289,7 @@ class Node:
     def _sweep(self, now: float) -> None:
         self._swept_s = now
         self.trials.sweep()
+        self.logs.sweep()
         self.index.expire(now)
         if member := self.context.member:
             self.index.published.tenants.follow_share(member.share, member.is_handing_over)

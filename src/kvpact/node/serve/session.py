@@ -18,7 +18,7 @@ from kvpact.node.serve.context import Context
 from kvpact.node.serve.erasures import Erasures
 from kvpact.node.serve.identities import Uses
 from kvpact.node.serve.inventories import Inventories
-from kvpact.node.serve.logs import Logs
+from kvpact.node.serve.logs import LogReader, Logs
 from kvpact.node.serve.offloads import Offloads
 from kvpact.node.serve.reloads import Reloads
 from kvpact.node.serve.tenants import report_tenants
@@ -43,7 +43,6 @@ from kvpact.protocol.messages import (
     Hold,
     Identify,
     Load,
-    LogPage,
     Lookup,
     Mark,
     NodeStats,
@@ -82,7 +81,7 @@ class Session(Channel):
         super().__init__(node, link, store_id)
         self.offloads = Offloads(self, desk.inventories)
         self.reloads = Reloads(self, desk.inventories)
-        self._desk = desk
+        self._desk, self._log_reader = desk, LogReader()
         self._charged_s = -inf
         self._progress = -1
         self._progress_s = 0.0
@@ -215,9 +214,7 @@ class Session(Channel):
             raise ProtocolError("a request for the log of no store")
         logs = self._desk.logs
         if isinstance(request, AskLog):
-            log = logs.of(self.store_id)
-            page = b"" if log.sum == request.known_sum else log.page(request.skip)
-            return self.send(LogPage(request.id, log.sum, len(log.entries), page))
+            return self.send(self._log_reader.page(logs.of(self.store_id), request))
         try:
             entries = split_entries(request.entries)
         except ValueError as error:

@@ -2,6 +2,7 @@
 
 A file is records of 64 bytes: a store's id, an entry of its log, and a digest of the two. Zeros
 follow. They keep room for the next records, so that a full disk does not stop a retirement.
+A file is written anew once horizons have replaced half of its records.
 """
 
 import logging
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from kvpact.keys.identity import ID_BYTES, digest
 from kvpact.notes import cache_path
+from kvpact.protocol.horizons import add_records, horizon_of
 from kvpact.protocol.revocations import ENTRY
 
 RECORD_BYTES = 2 * ID_BYTES + ENTRY.size
@@ -25,6 +27,7 @@ class LogFile:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.records: dict[tuple[bytes, bytes], None] = {}  # stores and entries, in order
+        self._is_named = True  # a power cut cannot bring back the file that it has replaced
         data = b""
         with suppress(FileNotFoundError, NotADirectoryError):
             data = path.read_bytes()
@@ -38,22 +41,34 @@ class LogFile:
                 self.records[store, entry] = None
             else:
                 self.is_whole = False
+        add_records(self.records, list(self.records))
 
     def add(self, records: Iterable[tuple[bytes, bytes]]) -> None:
         """Synced. Raises OSError."""
         new = dict.fromkeys(record for record in records if record not in self.records)
         if new:
+            self._sync_name()
             self._end = _write(self.path, self._end, new)
-            self.records |= new
+            add_records(self.records, new)
+        is_sparse = self._end >= 2 * RECORD_BYTES * len(self.records)
+        if is_sparse and horizon_of(entry for _, entry in new):
+            with suppress(OSError):  # the file is right as it is, only longer
+                self.rewrite()
 
     def rewrite(self) -> None:
         """Makes it whole, of the records that could be read."""
         draft = self.path.with_name(f"{self.path.name}.new")
         draft.unlink(missing_ok=True)
-        self._end = _write(draft, 0, self.records)
+        end = _write(draft, 0, self.records)
         draft.rename(self.path)
-        sync_folder(self.path.parent)
+        self._end, self._is_named = end, False
+        self._sync_name()
         self.is_whole = True
+
+    def _sync_name(self) -> None:
+        if not self._is_named:
+            sync_folder(self.path.parent)
+            self._is_named = True
 
 
 class SavedLogs:
@@ -65,7 +80,7 @@ class SavedLogs:
         self._spare: LogFile | None = None
         self._records = dict(main.records) if main else {}
         self._add_to_spare(self._records)
-        self._records |= self._spare.records if self._spare else {}
+        add_records(self._records, [*self._records, *(self._spare.records if self._spare else ())])
         if main:
             main.add(self._records)
 
@@ -92,7 +107,7 @@ class SavedLogs:
         records = dict.fromkeys((store_id, entry) for entry in entries)
         if self._main:
             self._main.add(records)
-        self._records |= records
+        add_records(self._records, records)
         self._add_to_spare(self._records if self._spare is None else records)
 
     def _add_to_spare(self, records: dict[tuple[bytes, bytes], None]) -> None:

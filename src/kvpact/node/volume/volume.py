@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import Protocol
 
 from kvpact.node.index.staging import Abstentions
+from kvpact.protocol.horizons import horizon_of, needed
 
 
 class Volume(Protocol):
@@ -44,6 +45,8 @@ class NoVolume:
 
     def append_log(self, store_id: bytes, entries: list[bytes]) -> None:
         self.logs.setdefault(store_id, []).extend(entries)
+        if horizon_of(entries):
+            self.logs[store_id] = needed(self.logs[store_id])
 
     def save_abstentions(self, abstentions: Abstentions) -> None:
         self.abstentions = abstentions
