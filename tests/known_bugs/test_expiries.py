@@ -1,7 +1,11 @@
 """Open bugs of `expire_s`."""
 
 import pytest
-from retention.prompts import Prompt, replica_of
+from cluster import eventually
+from disk.nodes import quiet_folder
+from retention.prompts import Prompt, replica_of, run
+
+from kvpact import Reason
 
 
 @pytest.mark.xfail(reason="K513", strict=True, raises=pytest.fail.Exception)
@@ -16,3 +20,22 @@ def test_entries_for_blocks_that_had_no_expiry_leave_the_log(cluster, tmp_path):
     assert second.hits() == (not is_confirmed)
     if not is_confirmed:
         pytest.fail("the log is full")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K541", strict=True, raises=pytest.fail.Exception)
+def test_an_expiry_also_ends_another_write_of_the_block_on_a_node_that_is_away(cluster):
+    nodes = [cluster.node("2MiB", "--data-dir", quiet_folder(cluster)) for _ in range(2)]
+    prompt = Prompt(replica_of(cluster, machines=1))
+    (home,) = [node for node in nodes if node.stats().blocks]
+    home.kill()
+    eventually(lambda: all(prompt.offload(prompt.match().keys, expire_s=0.5).ok))
+    prompt.wait_out(0.5)
+    home.start()
+
+    def reasons():
+        found = set(run(prompt.replica, "lookup", prompt.keys).reasons)
+        return found <= {None, Reason.ABSENT} and found
+
+    if None in eventually(reasons):
+        pytest.fail("the earlier write is served")
