@@ -73,7 +73,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     add_run_arguments(parser)
     parser.add_argument("folder", type=Path, help="a new one")
-    parser.add_argument("--store-hosts", type=int, default=6, help="a multiple of the racks")
+    parser.add_argument("--store-hosts", type=int, default=12, help="a multiple of the racks")
     parser.add_argument("--rank-hosts", type=int, default=3)
     parser.add_argument("--lead-s", type=float, default=25, help="for all processes to start")
     args, more = parser.parse_known_args()

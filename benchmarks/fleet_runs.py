@@ -48,7 +48,7 @@ SIZES = {
     "brief": Size(240, 8, 48, 3, 256),
     "target": Size(960, 8, 192, 12, 1024),
     "thousand": Size(960, 2, 1000, 25, 2048, capped=False),
-    "small": Size(30, 2, 6, 3, 1024),
+    "small": Size(12, 8, 12, 6, 1024),
 }
 LOADS = {"chats": Load(365, 0.7, 200), "agents": Load(521, 0.1, 400)}
 EVENTS = ("bare", "calm", "from-disk", "flood", "lost-rack", "lossy-rack", "power-cut", "switch")

@@ -107,7 +107,7 @@ def test_a_violation_that_no_machine_can_see_alone_is_found(story, tmp_path, pla
 @pytest.mark.parametrize("machines", ["ab", "abc"], ids=["within a machine", "across two"])
 def test_ranks_that_disagree_are_found(story, tmp_path, machines):
     story.change_plan(spread=Spread(list(machines), ["s"], 7400, 0))
-    story.offload(1, KEYS, on={2: {"verdict": t.FAILED}})
+    story.offload(1, KEYS, replica=1, on={0: {"verdict": t.FAILED}})
     history = collect(story, tmp_path)
     assert broken(history) == {"disagreement"}
     assert check_history(shrink(history))[0].violations == len(KEYS)
