@@ -157,6 +157,9 @@ class Node:
             context.abstained = False
             self._volume.save_abstentions(self.index.abstentions())
         sleep_s = context.member.turn(now) if context.member else HEARTBEAT_S
+        if context.member and (obstacle := context.member.obstacle):  # it may just have heard so
+            for client in list(context.clients.ranks_of(self._store_id)):
+                client.link.close(obstacle)
         self.copying.turn(now)
         if tick:
             self._tick_s = now + TICK_S
