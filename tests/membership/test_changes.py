@@ -111,26 +111,36 @@ def test_a_link_broken_for_under_ten_seconds_loses_no_block(store, cluster, how,
 
 
 @real
-def test_a_cut_of_etcds_rack_with_a_minority_of_the_nodes_loses_no_block(store, cluster):
-    """The others have no directory, so what they dropped would be gone."""
-    store.node()
+@pytest.mark.parametrize("inside", [1, 2], ids=["minority", "half"])
+def test_a_cut_of_etcds_rack_with_some_of_the_nodes_loses_no_block(store, cluster, inside):
+    """The others have no directory, so what they dropped would be gone. Half of the nodes evict
+    them, and a minority does not."""
+    for _ in range(inside):
+        store.node()
     proxies = [to_etcd := cluster.enter_context(Proxy(store.members[0].address))]
     for _ in range(2):
         proxies.append(front := cluster.enter_context(Proxy("")))
         url = f"etcd://{to_etcd.address}/{store.name}"
         front.target = store.node("--advertise", front.address, url=url).address
-    store.admin.wait_even(3, 30)
+    store.admin.wait_even(inside + 2, 30)
     old, owners = store_all(replica := store.replica()), store.owners()
-    chain = Chain(replica)
+    chain, new, before = Chain(replica), old, store.map
     for proxy in proxies:
         proxy.hold(UP, DOWN)
-    eventually(lambda: len(store.map.members) == 1, 16)
-    new = store_all(replica, keys=old.keys)
+    if inside == 1:
+        time.sleep(16)
+        assert store.map == before
+    else:
+        eventually(lambda: len(store.map.members) == inside, 16)
+        new = store_all(replica, keys=old.keys)
+        assert len(new.writes) > COUNT / 3
     for proxy in proxies:
         proxy.release()
-    store.admin.wait_even(3, RECOVERY_S)
+    store.admin.wait_even(inside + 2, RECOVERY_S)
+    if inside == 1:  # no map shows when the links are back
+        eventually(lambda: old.hits(replica) == COUNT, RECOVERY_S)
     assert old.is_whole(replica) and new.is_whole(replica) and chain.is_found(replica)
-    assert len(new.writes) > COUNT / 2 and store.owners() == owners
+    assert store.owners() == owners
 
 
 @real
