@@ -9,9 +9,6 @@ from typing import Final
 
 STAGED: Final = 1  # the node holds this rank's slice, but not yet the whole write
 STORED: Final = 2
-RETAINED: Final = (
-    STORED  # in the answer to an amendment: a HIT that is retained for as long as asked
-)
 HIT: Final = 3
 ABSENT: Final = 4
 RIVAL_WRITE: Final = 5

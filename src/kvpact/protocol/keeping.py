@@ -9,6 +9,11 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
+from kvpact.protocol import codes
+
+RETAINED_HIT = codes.STORED
+"""In the answer to an amendment: the code of a hit that is retained for as long as was asked."""
+
 _Seconds = Annotated[float, Meta(ge=0, le=1e12)]
 
 

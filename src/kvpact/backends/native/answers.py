@@ -2,6 +2,7 @@
 
 from kvpact.backends.task import CLAIM, COPY, GET, LOOKUP, OFFER, PUT, WALK, Batch
 from kvpact.protocol import codes
+from kvpact.protocol.keeping import RETAINED_HIT
 from kvpact.protocol.messages import HELD, Answer, Reach
 
 _NEGATIVE = bytes(
@@ -22,7 +23,7 @@ _ALLOWED = {
 def answer_fits(batch: Batch, answer: Answer) -> bool:
     blocks, allowed = len(answer.codes), _ALLOWED[batch.step]
     if batch.step is LOOKUP and batch.task.terms and batch.task.terms.retain_s:
-        allowed += codes.whole(codes.RETAINED)
+        allowed += codes.whole(RETAINED_HIT)
     return (
         answer.start >= 0
         and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)

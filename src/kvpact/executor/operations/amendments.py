@@ -18,6 +18,7 @@ from kvpact.backends.task import LOOKUP, Stretch, Task
 from kvpact.executor.matching.placing import Originals
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes, details
+from kvpact.protocol.keeping import RETAINED_HIT
 from kvpact.protocol.messages import Identify
 from kvpact.protocol.terms import Terms
 
@@ -35,7 +36,7 @@ class Amending(Struct, gc=False):
         for position in self.positions:
             retained[position] = details.RETAINED
         for position, code in zip(self.positions, found, strict=True):
-            if code != codes.RETAINED:
+            if code != RETAINED_HIT:
                 retained[position] = 0
             if must_confirm and code > codes.HIT and own[position] == codes.HIT:
                 own[position] = codes.INCOMPLETE_WRITE if code == codes.ABSENT else code

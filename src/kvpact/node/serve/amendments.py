@@ -7,7 +7,7 @@ from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.logs import Logs
 from kvpact.protocol import codes
 from kvpact.protocol.expiries import expiries, with_lead
-from kvpact.protocol.keeping import Amendment, Keeping
+from kvpact.protocol.keeping import RETAINED_HIT, Amendment, Keeping
 from kvpact.protocol.messages import Answer, Lookup
 from kvpact.protocol.terms import MAX_TERM_S
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
@@ -43,7 +43,7 @@ class Amending:
             if may_wait:
                 return False
             outcome = bytes(
-                codes.HIT if at in unsaved and code == codes.RETAINED else code
+                codes.HIT if at in unsaved and code == RETAINED_HIT else code
                 for at, code in enumerate(outcome)
             )
         if logs.of(channel.store_id).lacks(self._entries):
@@ -52,7 +52,7 @@ class Amending:
             code = codes.NODE_UNHEALTHY if logs.are_in_force(self._entries) else codes.STORE_FULL
             outcome = codes.whole(code) * len(outcome)
         if self._until_s:
-            self._index.stats.retentions += outcome.count(codes.RETAINED)
+            self._index.stats.retentions += outcome.count(RETAINED_HIT)
             self._index.stats.retentions_refused += outcome.count(codes.HIT)
         channel.answer(Answer(self._id, outcome, self._stamps.tobytes()))
         return True
@@ -79,4 +79,4 @@ class Amending:
         wanted_s = self._wanted.retained_s
         is_retained = held and wanted_s and held.retained_s >= min(wanted_s, held.expires_s)
         is_retained = is_retained or (held and wanted_s and is_new and held.retained_s)
-        return codes.RETAINED if is_retained else codes.HIT
+        return RETAINED_HIT if is_retained else codes.HIT
