@@ -7,10 +7,12 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
+from kvpact.harness.cluster.network import Link
 from kvpact.harness.errors import HarnessError
 from kvpact.harness.faults.actions import ACTIONS
 from kvpact.harness.faults.schedule import read_schedule
 from kvpact.harness.plan import Fault
+from kvpact.harness.workloads.tenants import Tenants
 from kvpact.harness.workloads.trace_file import read_trace
 
 TRACE = """\
@@ -153,6 +155,7 @@ def test_a_drawn_schedule_repeats_from_its_seed_and_holds_every_kind(plan):
     kept = ["--data-dir", "kept"]
     plan = msgspec.structs.replace(plan, seconds=1800, etcd_members=3, store_options=kept)
     plan = msgspec.structs.replace(plan, disk_capacity_bytes=1 << 30, replica_machines=2)
+    plan = msgspec.structs.replace(plan, node_link=Link(1e8), workload=Tenants(plan.workload, 5, 0))
     faults = read_schedule("random:7", plan)
     assert faults == read_schedule("random", plan, seed=7) != read_schedule("random:8", plan)
     assert len(faults) > 500

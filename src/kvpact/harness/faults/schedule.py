@@ -201,16 +201,30 @@ def draw_schedule(plan: Plan, seed: int) -> list[Fault]:
         if at_s % (STORM_S + CALM_S) > STORM_S:
             at_s += STORM_S + CALM_S - at_s % (STORM_S + CALM_S)
     groups = {
-        membership: plan.etcd_members,
-        volumes: plan.has_data_dirs,
-        drives: plan.disk_capacity_bytes,
+        membership.draw_storm: plan.etcd_members,
+        volumes.draw_storm: plan.has_data_dirs,
+        drives.draw_storm: plan.disk_capacity_bytes,
+        _draw_lossy_node: plan.node_link and plan.makes_links,
+        _draw_erasure: plan.tenants,
     }
-    for group, wanted in groups.items():
+    for draw_storm, wanted in groups.items():
         last_s = plan.seconds - calm_s
         for begin_s in range(1, math.ceil(last_s), int(STORM_S + CALM_S)):
             if wanted and not plan.spread:
-                faults += group.draw_storm(draw, plan, begin_s, min(begin_s + STORM_S, last_s))
+                faults += draw_storm(draw, plan, begin_s, min(begin_s + STORM_S, last_s))
     return sorted(faults, key=lambda fault: fault.at_s)
+
+
+def _draw_lossy_node(draw: random.Random, plan: Plan, begin_s: float, end_s: float) -> list[Fault]:
+    at_s, node = round(draw.uniform(begin_s, end_s), 2), draw.randrange(plan.store_nodes)
+    options = {"loss": draw.choice(["0.1", "0.5"])}
+    return [Fault(at_s, "degrade", "node", node, 0, round(end_s - at_s + 0.05, 2), options)]
+
+
+def _draw_erasure(draw: random.Random, plan: Plan, begin_s: float, end_s: float) -> list[Fault]:
+    at_s, replica = round(draw.uniform(begin_s, end_s), 2), draw.randrange(plan.replicas)
+    options = {"tenant": str(draw.randrange(len(plan.tenants)))}
+    return [Fault(at_s, "erase", "replica", replica, 0, 0.0, options)]
 
 
 def _draw_fault(draw: random.Random, plan: Plan, at_s: float) -> list[Fault]:
