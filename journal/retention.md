@@ -29,7 +29,7 @@ It must reach hot copies, whose places nobody notes, second copies, drives, node
 | **Always an entry in the log** | Right by construction. But the log only grows, so there is a limit of 262,144 entries, and then such offloads fail |
 
 Only the last was built. One entry has a bit for each of 64 stamps, since a node holds scattered stamps of an offload of plain keys.
-The limit is the weak point: a client that keeps shortening stored blocks uses it up for good ([K513](bugs/K513-expiries-fill-the-log.md)).
+The limit was the weak point, since ordinary traffic used it up for good. [Entries now leave the log](horizons.md).
 
 At first an entry whose time had come became one withdrawal for each row of its stamps, and every entry began a sweep of all blocks anew.
 With 50,000 segments a sweep takes 0.11 s, so ten entries a second kept any from ending, and with it an erasure (K511).
@@ -68,6 +68,7 @@ In 122 random runs on drives of only 29 cells, one drive had retained blocks in 
 - A new write's time was compared with the later time of the lookup. So it was now and then reported as not retained, more often on a busy machine.
   The simulation checked only that no promise was false. It now also checks that an empty store makes one.
 - A write whose verdict could not reach its node was evicted like any other in doubt, though it had been reported as retained (K512).
+- A renewal of a block that was only on disk was reported a second before the drive had it (K540). The answer now waits for a commit, which it hurries.
 - An executor's copy of a hot block has no expiry. Nodes now make the copies, and give no expiring block to a 0.9 executor that may be copying.
 
 ## Cost while unused

@@ -1,15 +1,16 @@
-# K513: After 262,144 shortened expiries, a store shortens no more
+# K513: An expiry for a block that had none stays in the log for good
 
-**Open.** No wrong answer comes of it.
+**Open.** No wrong answer comes of it. The rest of it was fixed with K486: [entries for blocks that had an expiry leave the log](../horizons.md).
 
-**How it shows.** An offload with `expire_s` finds a block that would last longer, and fails as `store_full`. That stays so for all tenants, for good.
-New blocks still get their expiry.
+**How it shows.** A tenant stores blocks without `expire_s`, and later offloads find them and give one. After 8,192 entries, or fewer if other tenants do the same,
+such offloads of that tenant fail as `store_full`, for good. A shared prompt that is stored without an expiry and then given 5 minutes, over and over, gets there in four weeks at most.
+New blocks still get their expiry, and blocks that have one can still be shortened.
 
-**Cause.** Each shortening is an entry in the log of revocations, which drops none ([why](../retention.md#an-earlier-time-for-a-stored-block)).
-Traffic with one `expire_s` for each tenant adds an entry only for blocks from before that setting. Times that differ for shared blocks add more.
-A full log also costs every executor about 0.6 s when it first reads it, and each machine's copy is written anew for every entry, which then takes 0.13 s.
+On Valkey the same entries count against one limit of 262,144, with no share for a tenant.
 
-**What would close it.** An entry for a write that has an expiry of its own could be dropped at that time. But logs are compared by a sum of all their entries,
-and release 0.9 would bring each one back.
+**Cause.** A copy of such a write may come back at any time, from a node that was away or from a backup, and only the entry ends it.
+
+**What would close it.** A longest life for every write, or a longest absence after which a node drops its blocks. Each changes a promise.
+Until then a tenant avoids it by giving all its offloads an `expire_s`.
 
 **Test.** `tests/known_bugs/test_expiries.py`, expected to fail.

@@ -60,13 +60,26 @@ def test_no_write_outlasts_its_earliest_time_or_ends_before_it_and_nothing_is_le
             some, at_s = rng.sample(list(ends_s), 3), index.clock_s + rng.uniform(1, 3000)
             logs.add(STORE, expiries(index.keeper.outlasting([b for b, _ in some], at_s), at_s))
             ends_s |= {write: min(ends_s[write], at_s) for write in some}
-        logs.sweep()
+        logs.sweep(lambda _: [0])
         for block, stamp in rng.sample(list(ends_s), 3):
             assert held(index, [block], [stamp]) == [index.clock_s < ends_s[block, stamp]]
     in_force = index.published.revoked
     assert len(volume.logs[STORE]) == len(in_force.entries) == 1
     assert not in_force.lapsed and not index.published.expiries.count
     assert {index.published.expiries.of(stamp) for _, stamp in ends_s} == {float("inf")}
+
+
+@pytest.mark.parametrize(
+    ("leads_s", "is_made"), [([], False), ([0, -9000], False), ([0, 0, -9000], True), ([9], True)]
+)
+def test_a_node_makes_a_horizon_only_if_most_executors_agree_with_its_clock(leads_s, is_made):
+    """K516."""
+    logs = Logs(index := Index(1 << 20), NoVolume(STORE), b"", lambda *_: None, Level(LEVEL))
+    logs.add(STORE, passing([1]))
+    logs.sweep(lambda _: [9000])
+    index.clock_s = 9000
+    logs.sweep(lambda _: leads_s)
+    assert bool(logs.of(STORE).horizon_s) == is_made
 
 
 def test_a_horizon_from_a_wrong_clock_ends_what_its_entries_may_have_ended():

@@ -114,6 +114,7 @@ class ExecutorGreeting(Plain):
     store_id: Id
     origin: int = 0  # of its map, if it has one
     level: int = OLDEST_LEVEL  # the highest that it speaks
+    date_s: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None  # its machine's Unix time
 
     def encode(self) -> bytes:
         return FROM_EXECUTOR + msgpack.encode(self)

@@ -15,7 +15,7 @@ from collections.abc import Iterable
 from typing import NamedTuple, Protocol
 
 from kvpact.keys.identity import ID_BYTES, TENANT_BYTES, digest
-from kvpact.protocol.horizons import FOR_EVER, HORIZON, horizon_of, needed_until
+from kvpact.protocol.horizons import FOR_EVER, horizon, horizon_of, needed_until
 from kvpact.sizes import MAX_KEYS
 
 # A kind, its subject and a number. Kinds that this release does not know are kept and passed on.
@@ -121,7 +121,8 @@ class Log:
     def __init__(self, entries: Iterable[bytes] = ()) -> None:
         self.entries: list[bytes] = []  # as this copy learned them. A horizon begins a new list
         self.lasting = 0  # how many of them are not passing
-        self.passing: set[int] = set()  # until when the others are needed, but for the horizon
+        # The sums of the others but for the horizon, by until when they are needed.
+        self.passing: dict[int, int] = {}
         self.horizon_s = 0
         # By window, a bit for each write that counts as withdrawn; `expiries.py` keeps them.
         self.lapsed: dict[int, int] = {}
@@ -160,12 +161,12 @@ class Log:
             self._move_horizon(horizon_s)
             new = self._needed(new)
         for entry in new:
+            kind, subject, number = ENTRY.unpack(entry)
+            self._sum ^= (own_sum := int.from_bytes(digest(entry)))
             if (until_s := needed_until(entry)) == FOR_EVER:
                 self.lasting += 1
-            elif entry[0] != HORIZON:
-                self.passing.add(until_s)
-            kind, subject, number = ENTRY.unpack(entry)
-            self._sum ^= int.from_bytes(digest(entry))
+            elif entry != horizon(until_s):
+                self.passing[until_s] = self.passing.get(until_s, 0) ^ own_sum
             if kind in (RETIREMENT, IDENTITY_RETIREMENT, ERASURE):
                 self.erasing[entry] = len(self.erasing)
             if kind == RETIREMENT:
@@ -195,12 +196,13 @@ class Log:
         return [entry for entry in entries if needed_until(entry) >= horizon_s]
 
     def _move_horizon(self, horizon_s: int) -> None:
+        if self.horizon_s:
+            self._sum ^= int.from_bytes(digest(horizon(self.horizon_s)))
         self.horizon_s = horizon_s
+        for until_s in [until_s for until_s in self.passing if until_s < horizon_s]:
+            self._sum ^= self.passing.pop(until_s)
         self.entries = self._needed(self.entries)
-        self.passing = {until_s for until_s in self.passing if until_s >= horizon_s}
-        for entry in self._known.difference(self.entries):
-            self._known.remove(entry)
-            self._sum ^= int.from_bytes(digest(entry))
+        self._known = set(self.entries)
 
     def erases(self, write: Write) -> bool:
         """Whether it is retired or erased. Any thread may ask."""

@@ -26,6 +26,7 @@ class Client(ABC):
         self.link = link
         self.store_id = store_id  # empty if it has named none
         self.level = OLDEST_LEVEL  # the highest that it is known to speak
+        self.lead_s: float | None = None  # of its clock over the node's, at least
         self.use: Use | None = None  # once it has named an identity
         self.asked_s: float | None = None  # when it last sent a request
         self.waiting = 0  # its requests that wait for a verdict
@@ -59,6 +60,9 @@ class Clients:
 
     def ranks_of(self, store_id: bytes) -> list[Client]:
         return [client for client in self._callers if client.store_id == store_id]
+
+    def leads_s(self, store_id: bytes) -> list[float]:
+        return [each.lead_s for each in self.ranks_of(store_id) if each.lead_s is not None]
 
     def make_room(self, now: float) -> bool:
         """For a newcomer. Only a client that does not use its link gives way to one."""

@@ -14,6 +14,8 @@ So listed nodes also leave what they confirm with the address, for whichever ser
 
 import logging
 from collections.abc import Callable, Iterable
+from math import inf
+from statistics import median_low
 
 from kvpact.node.disk.seam import Record
 from kvpact.node.disk.tier import Tier
@@ -108,13 +110,17 @@ class Logs:
                 store_id, entries = self._unsaved.popitem()
                 self._count_as_saved(store_id, list(entries))
 
-    def sweep(self) -> None:
-        """Puts a horizon in the place of the entries that no node's clock still needs."""
+    def sweep(self, leads_s: Callable[[bytes], list[float]]) -> None:
+        """Puts a horizon in the place of the entries that no clock still needs.
+
+        One that came too soon would cost the whole store blocks. So most of a store's executors
+        must agree with this node's clock. `leads_s` gives how far theirs are ahead of it."""
+        past_s = self._index.clock_s - SKEW_S
         for store_id, own in list(self._by_store.items()):
-            if over := [
-                until_s for until_s in own.passing if until_s + SKEW_S < self._index.clock_s
-            ]:
-                self.add(store_id, [horizon(max(over) + 1)])
+            if min(own.passing, default=inf) < past_s and (leads := leads_s(store_id)):
+                agreed_s = past_s + min(median_low(leads), 0)
+                if over := [until_s for until_s in own.passing if until_s < agreed_s]:
+                    self.add(store_id, [horizon(max(over) + 1)])
         if self.refusals:
             why = "their tenants have no room in the log; see docs/retention.md"
             log.warning("refused %d requests for an earlier expiry: %s", self.refusals, why)
