@@ -143,6 +143,28 @@ def test_racks_count_only_once_the_upgrade_is_finished(fleet, in_etcd):
     eventually(lambda: all(len(racks_of_a_new_run()) == 1 for _ in range(20)), 30)
 
 
+@pytest.mark.parametrize("founder", [OLD, NEW], ids=["upgraded", "new"])
+def test_drives_alone_keep_a_listed_nodes_level(fleet, tmp_path, founder):
+    """K515. Each start has a new cache folder, as after a reboot of a machine without a home."""
+    node = fleet.add_node("16MiB", "--disk", tmp_path / "disk", "--disk-capacity", "16MiB")
+    node.command[0], numbers = founder, count(1)
+    fleet.start()
+    eventually(lambda: node.stats().drives_well, 30)
+
+    def retains_under(python):
+        node.env["XDG_CACHE_HOME"] = str(tmp_path / str(number := next(numbers)))
+        fleet.restart(node, python)
+        eventually(lambda: node.stats().drives_well, 30)
+        done = fleet.replica(1).run("offload", [b"%d" % number], [0], retain_s=600)
+        eventually(lambda: node.stats().disk_blocks == number, 30)
+        return done.retained[0]
+
+    if founder == OLD:
+        assert not any(map(retains_under, (NEW, OLD, NEW)))
+        eventually(lambda: fleet.command("upgrade").returncode == 0, 30)
+    assert retains_under(NEW)
+
+
 def test_status_counts_the_links_of_older_replicas(fleet):
     node = fleet.node()
     fleet.replica(2)

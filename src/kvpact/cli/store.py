@@ -133,6 +133,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.net.loop import MAX_EVENTS, Loop, spare_the_collector
     from kvpact.net.pump import Pump
     from kvpact.net.tcp import TcpNetwork
+    from kvpact.node.disk.layout import PLAIN_VERSION, VERSION
     from kvpact.node.disk.mounts import Mounts
     from kvpact.node.disk.seam import Disks
     from kvpact.node.disk.worker import run_once
@@ -189,7 +190,8 @@ def run(arguments: argparse.Namespace) -> None:
     disks_id = only_id(mounts.ids)
     volume: Volume
     upgrade(data_dir, name, old_store)
-    level = OLDEST_LEVEL if location else LEVEL  # a member learns its store's before it serves
+    # A member learns its store's level before it serves. Old drives have any upgrade in their logs.
+    level = OLDEST_LEVEL if location or mounts.versions == {PLAIN_VERSION} else LEVEL
     if data_dir:
         with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(
@@ -212,7 +214,8 @@ def run(arguments: argparse.Namespace) -> None:
     index.published.pins.reserved.limit_bytes = arguments.retained_share * capacity_bytes
     addresses = [arguments.advertise] if arguments.advertise else []
     own_store = store_id(location.scope) if location else b""
-    disks = disk_options and Disks(volume.id, *disk_options, mounts.ports, mounts.records)
+    version = PLAIN_VERSION if level == OLDEST_LEVEL else VERSION
+    disks = disk_options and Disks(volume.id, *disk_options, mounts.ports, mounts.records, version)
     node = Node(
         network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
     )

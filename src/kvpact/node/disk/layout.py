@@ -16,8 +16,8 @@ with one of the slices.
 An entry of size 0 is a *note*: it amends the retention and the pair of an earlier entry of the same
 write, which the ring therefore overwrites first. A block's check takes those two fields for 0.
 
-A label has version 1 until the drive is to get an entry with terms, and 2 from then on. Nothing
-else differs. A release that would ignore those terms thus refuses the drive.
+A label has version 1 if it was made while its node could still go back to release 0.9, until the
+drive is to get an entry with terms. Otherwise it has 2, which 0.9 refuses. Nothing else differs.
 """
 
 import struct

@@ -10,6 +10,7 @@ from pathlib import Path
 from kvpact.node.disk.bay import MOST_CALLS
 from kvpact.node.disk.drive import read_label
 from kvpact.node.disk.file import DriveFile
+from kvpact.node.disk.layout import Label
 from kvpact.node.disk.seam import Port, Record
 from kvpact.node.disk.worker import Workers
 
@@ -17,7 +18,7 @@ SURVEY_S = 2.0  # the node then starts without the drives that have not answered
 # These are the operator's mistakes. Any other error is the drive's, and costs only its blocks.
 _MISTAKES = errno.EACCES, errno.EPERM, errno.EEXIST, errno.ENOTDIR, errno.ELOOP, errno.EISDIR
 
-_Finding = tuple[bytes, list[Record]]
+_Finding = tuple[Label | None, list[Record]]
 
 log = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ class Mounts:
             for path in folders
         ]
         self.ids: dict[str, bytes] = {}  # by folder, for those that have one
+        self.versions: set[int] = set()  # of their labels
         self.records: list[Record] = []
         findings = {port: Future[_Finding]() for port in self.ports}
         for port, finding in findings.items():
@@ -44,15 +46,16 @@ class Mounts:
         wait(findings.values(), SURVEY_S)
         for port, finding in findings.items():
             try:
-                node_id, records = finding.result(0)
+                label, records = finding.result(0)
             except OSError as error:  # TimeoutError is one too
                 if error.errno in (*_MISTAKES, errno.ENOENT):
                     raise ValueError(f"cannot use --disk {port.name}: {error.strerror}") from None
                 log.warning("starting without %s: %s", port.name, error.strerror or "no answer")
                 continue
             self.records += records
-            if node_id:
-                self.ids[port.name] = node_id
+            if label:
+                self.ids[port.name] = label.node_id
+                self.versions.add(label.version)
 
 
 def _survey(port: Port, capacity_bytes: int, finding: Future[_Finding]) -> None:
@@ -63,6 +66,6 @@ def _survey(port: Port, capacity_bytes: int, finding: Future[_Finding]) -> None:
                 f"{device.name} was made with another capacity; give --disk-capacity "
                 f"{label.capacity_bytes}, or remove that file to start the drive empty"
             )
-        finding.set_result((label.node_id if label else b"", device.read_log()[0]))
+        finding.set_result((label, device.read_log()[0]))
     except (OSError, ValueError) as error:
         finding.set_exception(error)

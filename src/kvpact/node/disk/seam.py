@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Protocol
 
 from kvpact.node.disk.budget import Allowance
+from kvpact.node.disk.layout import PLAIN_VERSION
 from kvpact.protocol.horizons import Record as Record
 
 
@@ -49,3 +50,4 @@ class Disks(NamedTuple):
     allowance: Allowance
     ports: Sequence[Port]
     records: Sequence[Record] = ()  # that have been read from them already
+    version: int = PLAIN_VERSION  # of a new drive's label

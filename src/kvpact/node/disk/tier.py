@@ -49,7 +49,9 @@ class Tier:
         self._bays = bays = [
             Bay(
                 port,
-                new_label(disks.node_id, rng.getrandbits(64), disks.capacity_bytes),
+                new_label(disks.node_id, rng.getrandbits(64), disks.capacity_bytes)._replace(
+                    version=disks.version
+                ),
                 *(index.published.revoked, learn, index.stats),
                 lambda: index.clock_s,
                 retained_share * DRIVES_PART,
