@@ -18,6 +18,7 @@ ANYWHERE = "kill,pause,cut,kill_rank,kill_executor"
 ON_NODES = f"{ANYWHERE},stop,lose,reboot,restore,slow,lossy,cut_from_nodes,cut_from_ranks"
 IN_ETCD = f"{ON_NODES},drain,drain,readdress,kill_etcd,empty_etcd,cut_with_etcd"
 STEPS = {"valkey": ANYWHERE, "list": ON_NODES, "etcd": IN_ETCD}
+SEALED = {"KVPACT_COMPRESSION": "on", "KVPACT_ENCRYPTION_KEYS": "audit:" + bytes(range(32)).hex()}
 FULL = Setup(capacity=32 << 20, evicts=True, flood_per_s=10)
 SIZES = {
     "roomy": Setup(),
@@ -53,6 +54,7 @@ def main():
     parser.add_argument("--racks", type=int, default=3, help="0: the nodes name none")
     parser.add_argument("--steps", help="methods of `Faults`, with commas between them")
     parser.add_argument("--overlaps", action="store_true", help="two faults at a time, and no rest")
+    parser.add_argument("--sealed", action="store_true", help="compress and encrypt the slices")
     parser.add_argument("--previous", default="", help="upgrade from the release of this Python")
     parser.add_argument("--out", type=Path, default=Path("build/audit"))
     parser.add_argument("--recheck", action="store_true", help="only check the earlier record")
@@ -60,9 +62,12 @@ def main():
     folder = options.out / f"{options.store}-{options.size}-{options.seed}"
     path = folder / "record.jsonl"
     if not options.recheck:
-        isolate("audit.terms")
+        isolate("audit.terms", **SEALED if options.sealed else {"KVPACT_COMPRESSION": "off"})
         folder.mkdir(parents=True, exist_ok=True)
-        chosen = {name: vars(options)[name] for name in ("store", "nodes", "overlaps", "previous")}
+        chosen = {
+            name: vars(options)[name]
+            for name in ("store", "nodes", "overlaps", "previous", "sealed")
+        }
         chosen["racks"] = 0 if options.previous or options.store == "valkey" else options.racks
         setup = replace(SIZES[options.size], steps=options.steps or STEPS[options.store], **chosen)
         events = asyncio.run(run(setup, options.seed, options.seconds, folder))

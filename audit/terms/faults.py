@@ -14,7 +14,7 @@ from audit.rig import ETCD, SCRATCH, cap, send_signal, shell
 from audit.terms.rig import MACHINES
 from audit.terms.traffic import CAPPED, ERASED
 
-QUOTA = 12 << 20
+QUOTA = 6 << 20
 REPLICAS = [f"10.{1 + replica}.0.0/16" for replica in range(len(MACHINES))]
 REPAIR_S = 60
 DRAIN_S = 180  # longer than any retention, for which a drain may wait

@@ -35,6 +35,7 @@ class Setup(rig.Setup):
     previous: str = ""  # the Python of the release that the nodes and a replica begin with
     steps: str = ""
     overlaps: bool = False
+    sealed: bool = False
     staged: bool = False  # its drives can be sick, and lose what was not synced
 
 

@@ -74,6 +74,13 @@ def left_bytes(record):
             )
 
 
+def legible(record):
+    """Files show slices unless they are encrypted. A search that finds none would prove nothing."""
+    if record.events["scan"]:
+        is_legible = any(scan["writes"] for scan in record.events["scan"])
+        yield None, is_legible == record.setup["sealed"] and f"slices are legible: {is_legible}"
+
+
 def served_expired(record):
     for op in record.ops.values():
         names = {at: name for at, _, name in record.found(op)}
@@ -213,7 +220,7 @@ def raised(record):
 SAFETY = [wrong_bytes, invented, disagreed, served_erased, left_bytes, served_expired, over_quota]
 LOSSES = [lost_block, lost_prefix, not_repaired, evicted_majority]
 TIMED = [waited_wrongly, work_failed, not_stored_elsewhere, taken_for_sick]
-RULES = [*SAFETY, *LOSSES, *TIMED, command_failed, raised]
+RULES = [*SAFETY, *LOSSES, *TIMED, legible, command_failed, raised]
 
 
 def check(events):

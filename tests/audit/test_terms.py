@@ -14,7 +14,7 @@ class Story:
 
     def __init__(self, evicts=False, **terms):
         self.events = []
-        self.add("setup", 0, evicts=evicts, previous="", racks=3)
+        self.add("setup", 0, evicts=evicts, previous="", racks=3, sealed=False)
         self.write = self.call(WRITE, 10, "offload", "s", **terms)
         self.read = self.call(READ, 100, "reload", "h")
         self.add("closing", 1000)
@@ -59,6 +59,7 @@ DOCTORED = [
     ("disagreed", lambda s: s.write[1].update(retained=[True])),
     ("served_erased", lambda s: s.erase(50)),
     ("left_bytes", leave_bytes),
+    ("legible", lambda s: s.add("scan", 50, began=49, file="kvpact.disk", writes=[])),
     ("served_expired", lambda s: s.call(3, 50, "offload", "h", expire_s=49)),
     ("over_quota", lambda s: s.add("tenants", 50, tenants=[OVER])),
     ("lost_block", lambda s: s.call(3, 50, "reload", "m")),
