@@ -39,7 +39,28 @@ reads a spare and then misses cannot tell such a chain from a new chat, and near
 
 One walk in four times the number of spares still goes to the homes, or they would evict the prompt, and a new executor would find nothing.
 
-If the homes lose the prompt's end, it is stored again in the run that has its mark, and not in a new one that nobody watches. K445 is what remains of that.
+## Two ways in which that lost a chain
+
+Both broke promise 2 with no fault. The simulation's `late_news` showed each in 3 seeds of 3.
+
+1. **The addition was still on its way.** The writer heard `stored`, and another replica's match began, while the node's message waited on a full link.
+2. **The chain was in a run that nobody watched (K445).** A writer whose hits end at a fork point *inside* the prompt starts a run there. It may have matched early, or after an eviction.
+   A first patch put a lost end back into the run that had its mark. That failed for a writer that never asked the mark's lane, and is gone.
+
+| Option | Why not |
+|---|---|
+| Each match pings the homes | That is one question a match again |
+| Send the addition when the put arrives, and not when it is published | It only makes the race shorter |
+| Watch every block of the prompt as a possible head | Up to 1,024 heads, each with eight places and a scan of its node |
+| Make no fork point inside a watched prompt | All chains that part there would crowd into its one run |
+| Have writers ask every lane for marks | A writer that matched before the prompt was stored finds none |
+| **Lists have fork points too, and no writer gets ahead of the watchers** | Chosen |
+
+A walk now follows the lists' fork points from run to run, as it would follow answers. It skips the homes only if no such run has any later block of its chain.
+A node sends an echo after each addition. Until all are back, it answers no put at that place, and reports a new fork point as a mark: readers follow a mark, and writers start no run there. So no read waits.
+
+It costs a writer into such a run one more round trip, or 0.7 s once if a watcher has stopped. And each addition brings its node one echo from every watcher.
+The model counts those as questions, but its first chats do not go on. One that does costs that for each of its offloads, until its run ends. That is not measured.
 
 ## Figures
 
@@ -51,6 +72,8 @@ The busiest node over the mean, from `python -m benchmarks.chains.model viral`, 
 | 400 nodes in 10 racks | 200 + 100 | 1.07 | 1.12 |
 | 1,000 nodes in 25 racks | 16 + 20 | 1.15 | 1.27 |
 | 1,000 nodes, grown from 40 | 4 + 20 | 1.26 | 1.27 |
+
+The first and the third row were run again with fork points and echoes, and did not change.
 
 On 48 real nodes, `python -m benchmarks.targets viral` gave 1.06 for questions.
 

@@ -35,7 +35,8 @@ def mixed(clock, ranks):
         shares |= {name: clock.draw(name, (0, 0.2)) for name in ("expiring", "waiting")}
         world.add_terms = partial(_add_terms, clock, **shares)
         until_s, chains, keys = rng.uniform(1, 3), Chains(clock), SharedKeys(clock, 3)
-        source, shared = clock.draw("traffic", ((Traffic, keys), (Conversations, chains)))
+        source = clock.draw("traffic", (Traffic, Conversations))
+        shared = keys if source is Traffic else chains
         traffic = [source(replica, shared, until_s) for replica in world.replicas]
         if clock.draw("flood", (False, True)):
             _flood(world, traffic[-1], until_s)

@@ -9,6 +9,7 @@ from math import inf
 from kvpact import Kind, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
 from kvpact.node.index.pins import ROUNDING
+from kvpact.protocol.expiries import with_lead
 from simulation.checks import Violation
 from simulation.history import block_of
 
@@ -40,7 +41,7 @@ class Terms:
         """By an expiry or an erasure. Even an offload that fails may shorten a block's time."""
         offload = write.operation
         return self._meets_erasure(offload, until_s) or any(
-            other.began_s + other.terms["expire_s"] - self._lag_s < until_s
+            other.began_s + with_lead(other.terms["expire_s"]) - self._lag_s < until_s
             for other in self._expiring[offload.tenant, hash_of(write.key)]
             if other.ended_s >= offload.began_s or not other.ok
         )
@@ -49,7 +50,7 @@ class Terms:
         """Whether some write of its block may, while its offload is under way."""
         offload = write.operation
         return any(
-            other.began_s + expire_s - self._lag_s < offload.ended_s
+            other.began_s + with_lead(expire_s) - self._lag_s < offload.ended_s
             and other.ended_s + expire_s + self._lag_s > offload.began_s
             for other in self._expiring[offload.tenant, hash_of(write.key)]
             for expire_s in [other.terms["expire_s"]]

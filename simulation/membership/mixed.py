@@ -9,6 +9,7 @@ from kvpact import Verdict
 from kvpact.cluster.timing import RESTART_S
 from kvpact.keys.forms import hash_of, stamp_of
 from kvpact.keys.identity import tenant_id
+from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.revocations import erasure, quota
 from simulation.checks import Violation
 from simulation.membership import stories
@@ -60,7 +61,7 @@ class TrafficWithTerms(Traffic):
         could_go_s, expire_s = self._may_go_s[tenant, hashes[0]], terms.get("expire_s", inf)
         for slot, (label, name) in enumerate(zip(labels, hashes, strict=True)):
             replica.fill(slot, label)
-            self._may_go_s[tenant, name] = min(could_go_s, began_s + expire_s)
+            self._may_go_s[tenant, name] = min(could_go_s, began_s + with_lead(expire_s))
         done = yield "offload", keys, range(blocks)
         written = []
         for slot, key in enumerate(done.exact_keys if done else ()):

@@ -107,6 +107,15 @@ def test_a_chain_is_found_whose_writer_stored_a_viral_prompts_end_again(knows_on
     assert nodes.match(chain).hits == len(chain)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K488: it lands only at the spare")
+def test_a_prompt_is_found_that_was_stored_again_under_the_keys_of_a_lost_spare():
+    nodes = Nodes(48)
+    heat_up(nodes, prompt := nodes.names(10))
+    places = nodes.match(prompt + nodes.names(1)).places
+    (emptied := Nodes(48)).save(prompt, places)
+    assert emptied.match(prompt).hits == len(prompt)
+
+
 @pytest.mark.slow
 @together
 def test_real_nodes_tell_of_a_chain_that_joins_a_viral_prompts_run_late(cluster):

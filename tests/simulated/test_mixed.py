@@ -1,0 +1,77 @@
+"""All features together under faults, in both simulations, and that the audit knows each."""
+
+from collections import Counter
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+from planted import assert_caught
+
+from kvpact.executor.operations import tasks
+from kvpact.executor.transfer.seconds import Seconds
+from kvpact.node.eviction.policy import Policy
+from kvpact.node.serve.amendments import Amending
+from kvpact.protocol.expiries import Expiries
+from kvpact.protocol.revocations import Log
+from simulation import membership
+from simulation.bugs import _disable as disable
+from simulation.bugs import _edit as edit
+from simulation.membership.mixed import STORIES
+from simulation.mixed import mixed
+from simulation.scenarios import FEATURES, SCENARIOS, scenario_of, simulate
+from simulation.workload import Traffic
+
+pytestmark = pytest.mark.slow
+
+PLAIN = {"scenario": mixed, "ranks": 1, "sizes": (), "replicas": 2, "nodes": 2, "traffic": Traffic}
+PLAIN |= {"capacity": 4000, "slice_sizes": (24,), "tenants": 1}
+PLAIN |= dict.fromkeys(("retaining", "pairing", "expiring", "flood", "quota", "erasures"), 0)
+PLAIN |= dict.fromkeys(("drives", "fault_clusters", "switching", "mischief"), 0)
+ERASES_NOTHING = partial(edit, Log, "erases", "write.era <", "0 >")
+# Each with the promise that it breaks, and what a run needs to show that.
+# fmt: off
+BUGS = {
+    "tenants share ids": (
+        partial(patch.object, tasks, "tenant_scope", lambda scope, _: scope),
+        "tenants", {"tenants": 2},
+    ),
+    "an erasure does nothing": (ERASES_NOTHING, "erased", {"erasures": 1}),
+    "a new expiry is ignored": (partial(disable, Expiries, "lapse"), "expired", {"expiring": 0.3}),
+    "a flood evicts retained blocks": (
+        partial(disable, Policy, "pin"),
+        "saved means readable", {"retaining": 0.3, "flood": True, "capacity": 30},
+    ),
+    "a new write must last until a later rounding of its time": (
+        partial(edit, Amending, "_code", "and is_new", "and False"), "retained", {"retaining": 1},
+    ),
+    "a second copy is neither made nor read": (
+        partial(disable, Seconds, "begin_offload"),
+        "saved means readable",
+        {"pairing": 1, "faults": ["restart_node"], "fault_clusters": 1, "durable": False},
+    ),
+}
+# fmt: on
+
+
+def test_the_promises_hold_on_a_fixed_list():
+    counts = sum((simulate(seed, scenario=mixed).counts for seed in range(12)), Counter())
+    judged = "reads of expired blocks", "reads of erased blocks", "retentions judged", "faults"
+    assert all(map(counts.get, judged))
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("story", STORIES)
+def test_the_promises_hold_in_a_map(story, seed):
+    assert membership.simulate(seed, story=STORIES[story])["hit"]
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_a_planted_bug_is_caught(name):
+    bug, promise, given = BUGS[name]
+    assert_caught(bug, promise, partial(simulate, **PLAIN | given), 40)
+
+
+def test_default_seeds_run_the_features_and_leave_the_other_seeds_as_they_are():
+    pairs = [(scenario_of(seed), scenario_of(seed, features=False)) for seed in range(1000)]
+    assert {drawn for drawn, basic in pairs if drawn is not basic} == FEATURES.keys()
+    assert {basic for _, basic in pairs} <= SCENARIOS.keys()
