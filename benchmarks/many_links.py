@@ -213,18 +213,19 @@ def restart(stage, walks_per_s):
     stage.node.join()
     stage.run(walks_per_s, AWAY_S)
     stage.start_node()
-    began_s, whole_s, total, loads = time.monotonic(), 0.0, Counter(), [(0.0, 0, 0)]
+    began_s, whole_s, total, loads = time.monotonic(), 0.0, Counter(), [(0.0, 0)]
+    walks = [(0.0, 0)]
     while (age_s := time.monotonic() - began_s) < WATCHED_S:
         if age_s > loads[-1][0] + 1:
+            walks.append((age_s, total["answered"] + total["overloaded"]))
             stats = stage.stats()
-            walks, messages = total["answered"] + total["overloaded"], stats.requests
-            loads.append((time.monotonic() - began_s, walks, messages + stats.connections))
+            loads.append((time.monotonic() - began_s, stats.requests + stats.connections))
         counts = stage.go_on(walks_per_s, 0.1)
         total += counts
         whole_s = time.monotonic() - began_s + 0.1 if counts["wary"] else whole_s
     work, peak = (
-        max((b[n] - a[n]) / (b[0] - a[0]) for a, b in pairwise(loads)) / calm
-        for n, calm in ((1, walks_per_s), (2, usual))
+        max((b[1] - a[1]) / (b[0] - a[0]) for a, b in pairwise(samples)) / calm
+        for samples, calm in ((walks, walks_per_s), (loads, usual))
     )
     yield f"restart: its full share after {whole_s:.1f} s", whole_s < FULL_SHARE_S
     yield f"restart: {total['relapses']} relapses", not total["relapses"]

@@ -53,7 +53,9 @@ def main():
     with local_store() as store:
         nodes = ",".join(start_relay(store.nodes[0].address, NODES, DIAL_S))
         identity = {"namespace": Namespace("many-nodes", "uint8"), "generation": "g"}
-        with Executor(HostPool(WIDTH, 4096), store=nodes, rank=0, **identity) as executor:
+        with Executor(
+            HostPool(WIDTH, 4096), store=nodes, ranks=[store.address()], rank=0, **identity
+        ) as executor:
             executor.wait_ready(30)
             for line, met in scenes(executor):
                 print(f"{'met   ' if met else 'MISSED'} {line}", flush=True)

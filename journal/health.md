@@ -1,6 +1,6 @@
 # Health: one view a replica, one prober, and a ramp
 
-**Partly replaced.** The view, the prober and the ramp stand. All of "Busy is not dead" and "Bringing a slow node back" gave way to turns that nodes grant (`links.md`) and to one deadline (`deadline.md`).
+**Partly replaced.** The view, the prober and the ramp stand. All of "Busy is not dead" and "Bringing a slow node back" gave way to turns that nodes grant (`links.md`) and to one deadline (`deadline.md`). Slow nodes are now found by trials (`slow-nodes.md`).
 
 ## The problem
 

@@ -56,3 +56,8 @@ With an executor for each rank, all twelve keep their goodput, but seeds 2 and 4
 **Still open.** `slow_node(8, 10)` fails with one executor. Whenever the queue has drained, the node serves a reload, which takes 1.7 s and so sets the p99.
 To pass, a node would have to refuse work that it has room for, because it was once faster. And lapsed turns give no sample of the rate,
 so the old rate is believed for seconds, and one replica alone cannot show that the link is the node's.
+
+## In release 0.10
+
+A slow node is now [examined and taken out of use](../slow-nodes.md), after 2 to 6 s. From 10 s on it costs no more than a stopped one, and a test says so.
+The tests above judge from 3.5 s on. They now pass for some draws and fail for others, and stay marked.

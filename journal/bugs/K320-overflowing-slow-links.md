@@ -9,3 +9,7 @@
 **Cause.** The link's queue overflows, and a connection then stays silent for longer than a cut one may be waited for.
 
 **Test.** `tests/known_bugs/test_under_load.py`, expected to fail.
+
+## In release 0.10
+
+Still open. With an executor for each rank, one of two runs lost 8 of 17 blocks (0.9: 12). With one executor for all, neither release lost any.

@@ -35,3 +35,8 @@ one must have failed by then.
 **Test.** `tests/faults/test_lost_packets.py`. `tests/known_bugs/test_under_load.py` has the run with 10% loss, which is expected to fail.
 
 **Cost.** While frames are slower than 3.2 MB/s, a cut between one rank and one node fails its operations after 1.5 s, not 0.8 s.
+
+## In release 0.10
+
+Links to nodes repeat a lost packet after 50 ms, from Linux 6.15 on. Three runs with 10% loss then had no failure at all ([figures](../slow-nodes.md)).
+Older kernels are as before, and so is a connection that is silent for 2 s.

@@ -22,6 +22,7 @@ from kvpact.timing import HEARTBEAT_S, LATE_S, NODE_SILENCE_S, OVERDUE_S, TRIAL_
 
 SLOW = "it is far slower than other nodes"
 STANDS_OUT = 4  # times as late as the median node's work
+LATE_BATCHES = 3  # fewer are waited for, since a node that is out of use costs all its blocks
 COMPARISONS = 3  # that other nodes must pass in a row. After as many failures the exam ends
 GOOD_FINDINGS = 3  # in a row, for a node that has been found unfit
 
@@ -50,6 +51,7 @@ class _Exam:
     asked_s: float = 0.0
     is_compared: bool = False  # since the node's last finding
     comparisons: int = 0  # passed in a row, or if negative failed
+    late_batches: int = 1
     findings_needed: int = 1  # good ones
 
     @property
@@ -64,8 +66,10 @@ class Exams:
         self._late: dict[str, tuple[float, float]] = {}  # how late each node's work was, and when
         self._spared_s: dict[str, float] = {}  # until when late work opens no exam
 
-    def late(self, node: str, took_s: float, size_bytes: int) -> None:
-        """Work of this size has taken over LATE_S so far."""
+    def late(self, node: str, took_s: float, size_bytes: int, is_new: bool) -> None:
+        """A batch of this size has taken over LATE_S so far. `is_new`: it had not yet been late."""
+        if exam := self.open.get(node):
+            exam.late_batches += is_new
         now = self._now()
         if took_s >= self._lateness_s(node, now):
             self._late[node] = took_s, now
@@ -128,7 +132,8 @@ class Exams:
         exam.is_compared = False
         if finding is Finding.SLOW and exam.is_fair:
             exam.findings_needed, exam.due_s = GOOD_FINDINGS, self._now() + OVERDUE_S
-            self._nodes.found_unfit(exam.node)
+            if exam.late_batches >= LATE_BATCHES:
+                self._nodes.found_unfit(exam.node)
         elif finding in (Finding.FAST, Finding.BUSY):
             exam.findings_needed -= 1
             if not exam.findings_needed:

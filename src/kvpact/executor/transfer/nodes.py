@@ -451,7 +451,7 @@ class Nodes:
         self, batch: Batch, block_codes: bytes, stamps: Sequence[int], start: int = 0
     ) -> None:
         batch.answered += len(block_codes)
-        if node := self._heard(batch, ended=batch.answered == len(batch.positions)):
+        if node := self._heard(batch, batch.answered == len(batch.positions), block_codes):
             if block_codes:
                 self._owner.finished(batch, block_codes, stamps, start)
             self._feed(node)
@@ -466,12 +466,12 @@ class Nodes:
             self._owner.reached(batch, reach)
             self._feed(node)
 
-    def _heard(self, batch: Batch, ended: bool) -> NodeState | None:
+    def _heard(self, batch: Batch, ended: bool, block_codes: bytes = b"") -> NodeState | None:
         """None if the batch has been withdrawn."""
         node = self.in_use[batch.node]
         line = node.line_for[batch.step]
         if (now := self._loop.now) - batch.queued_s > LATE_S:
-            self._note_late(batch, has_slices=line is not node.questions)
+            self._note_late(batch, block_codes, has_slices=line is not node.questions)
         node.heard_s = line.moved_s = batch.moved_s = now
         line.progress = line.pace = None
         if batch not in line.flying:
@@ -481,13 +481,15 @@ class Nodes:
             node.unwanted.pop(batch, None)
         return node
 
-    def _note_late(self, batch: Batch, has_slices: bool) -> None:
-        """One executor of a replica is enough. A claim waits for rivals, and so does any question
-        that has had a first answer."""
-        is_own = has_slices or (batch.step is not CLAIM and batch.moved_s == batch.queued_s)
+    def _note_late(self, batch: Batch, block_codes: bytes, has_slices: bool) -> None:
+        """One executor of a replica is enough. A claim that is not won may have waited for rivals,
+        and so may any question that has had a first answer."""
+        met_rival = batch.step is CLAIM and block_codes.count(codes.STAGED) < len(batch.positions)
+        is_own = has_slices or (not met_rival and batch.moved_s == batch.queued_s)
         if is_own and 0 in self._ranks:
             size_bytes = has_slices * len(batch.positions) * self._block_bytes
-            self._exams.late(batch.node, self._loop.now - batch.queued_s, size_bytes)
+            is_new = batch.moved_s - batch.queued_s <= LATE_S
+            self._exams.late(batch.node, self._loop.now - batch.queued_s, size_bytes, is_new)
 
     # Sending.
 
