@@ -19,6 +19,12 @@ def pick(values: Sequence[T], positions: Sequence[int]) -> Sequence[T]:
     return picked
 
 
+def pick_from_each(rows: Sequence[Sequence[T]], positions: Sequence[int]) -> list[Sequence[T]]:
+    if type(positions) is range:
+        return list(map(itemgetter(slice(positions.start, positions.stop)), rows))
+    return [pick(row, positions) for row in rows]
+
+
 def put_at(
     target: "bytearray | array[int]", positions: Sequence[int], values: "bytes | array[int]"
 ) -> None:

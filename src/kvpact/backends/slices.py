@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from msgspec import Struct
 
-from kvpact.backends.positions import pick
+from kvpact.backends.positions import pick_from_each
 from kvpact.backends.protection import UNPROTECTED, Protection
 from kvpact.memory import Region
 from kvpact.net.transfer import Binding, Payload, Regions, pack_spans
@@ -97,7 +97,7 @@ class Slices(Struct, frozen=True, gc=False):
     def payload(self, positions: Sequence[int], sums: "array[int]") -> Payload:
         pools, slots = self.pools, self.slots
         if len(positions) < len(slots[0]):
-            slots = [pick(each, positions) for each in slots]
+            slots = pick_from_each(slots, positions)
         extents = tuple(zip(pools.packed_spans, slots, strict=True))
         return Payload(pools.regions, extents, pools.part.slice_bytes, sums, True)
 

@@ -528,15 +528,15 @@ class OpenCalls:
             elif kind == records.MATCH:
                 self.open_matches -= 1
             words[QUEUED + kind] -= len(verdict)
-            while verdict:  # one pass in C for each different code
-                rest = verdict.translate(None, verdict[:1])
-                words[OUTCOMES + kind * CODES + verdict[0]] += len(verdict) - len(rest)
-                verdict = rest
+            rest = verdict
+            while rest:  # in C, for each different code
+                words[OUTCOMES + kind * CODES + rest[0]] += (count := rest.count(rest[0]))
+                rest = rest.translate(None, rest[:1]) if count < len(rest) else b""
         except BaseException:
             self.mend()
             raise
         done = Completion(submission)
-        if kind != records.OFFLOAD and (cause := done.miss_cause):
+        if kind != records.OFFLOAD and verdict.strip(_HIT) and (cause := done.miss_cause):
             words[MISSES + kind * CODES + _CAUSE_INDEX[cause]] += 1
         return done
 

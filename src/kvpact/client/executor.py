@@ -84,6 +84,7 @@ _REPLACING = (
     "always means the same block. If a key's block can change, also give each version a key of its "
     "own, with derive_key(key, version)"
 )
+_CLOSED = "the executor is closed, or belongs to this process's parent"
 _open_executors: "weakref.WeakSet[Executor]" = weakref.WeakSet()
 
 
@@ -441,7 +442,8 @@ class Executor:
         name = self._name(kind, label, checked, terms) if op_id is None else b""
         calls, words, generations = self._calls, self._calls.words, self._generations
         with calls.lock:
-            self._require_open()
+            if calls.halted or calls.closing:
+                raise RuntimeError(_CLOSED)
             try:
                 if op_id is not None:
                     op_id = checked_id(op_id, self._last_ids[kind])
@@ -534,7 +536,7 @@ class Executor:
 
     def _require_open(self) -> None:
         if self._calls.halted or self._calls.closing:
-            raise RuntimeError("the executor is closed, or belongs to this process's parent")
+            raise RuntimeError(_CLOSED)
 
     def _pressure(self) -> Pressure | None:
         if pressure := _STATE_PRESSURE[self._calls.state()]:

@@ -30,7 +30,6 @@ from kvpact.protocol.messages import (
     Settle,
     Trial,
 )
-from kvpact.protocol.revocations import HAS_PAIRS
 from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.timing import OVERDUE_S
 
@@ -116,7 +115,7 @@ class NativeClient(NodeLink, CopyMaker, TrialRunner):
         return self.takes_unasked(batch)
 
     def send(self, batch: Batch) -> None:
-        if self.untold_list and HAS_PAIRS in self._context.log:
+        if self.untold_list and self._context.log.has_pairs:
             self._tell_list()
         step, offload = batch.step, batch.task.offload
         if offload and offload.terms and offload.terms.least_level > self.level_in_force:

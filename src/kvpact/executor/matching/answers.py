@@ -175,9 +175,9 @@ class Answers:
         present = map(itemgetter(question.lane), self.homes(question.head))
         return not question.spare and question.place not in present
 
-    def heads(self) -> list[int]:
+    def heads(self) -> set[int]:
         """Where runs are known to be able to begin."""
-        return sorted({*self._given_heads, *self.forks})
+        return self._given_heads | self.forks
 
     def boundary_after(self, position: int) -> int:
         run_blocks = self.groups.run_blocks

@@ -16,5 +16,7 @@ def cause_of_miss(answers: Answers) -> int:
                     cause = max([cause, *causes[skipped + at - start :][:1]])
                 skipped += stop - start
     # The chain was stored beyond this block, though its node has never heard of it.
-    is_gap = cause == details.NEVER_STORED and any(HELD in q.holdings[at:] for q in answers.holders)
-    return details.LOST if is_gap else cause
+    for question in answers.holders if cause == details.NEVER_STORED else ():
+        if HELD in question.holdings[at:]:
+            return details.LOST
+    return cause

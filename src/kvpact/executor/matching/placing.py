@@ -248,9 +248,10 @@ def _is_small(answers: Answers) -> bool:
     if (past := answers.store.past_homes) and past.has_racks:
         return False
     width, nodes = answers.groups.width, answers.store.node_count
+    if nodes < 2 * width:
+        return width < nodes
     capacities = [q.reach.capacity_blocks for q in answers.questions if q.reach]
-    small_nodes = 0 < max(capacities, default=0) < SMALL_NODE_LANES * LANE_BLOCKS
-    return width < nodes and (nodes < 2 * width or small_nodes)
+    return 0 < max(capacities, default=0) < SMALL_NODE_LANES * LANE_BLOCKS
 
 
 def _spread(
@@ -307,7 +308,8 @@ def _home_cost(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]
     blocks, unusable, wait_s = 0, 0, 0.0
     for lane in lanes:
         blocks, unusable = blocks + lane.blocks, unusable + (not lane.usable) + lane.is_sick
-        wait_s = max(wait_s, lane.wait_s)
+        if lane.wait_s > wait_s:
+            wait_s = lane.wait_s
     if second:
         wait_s = wait_s * SECOND_HOME_HANDICAP + LINK_QUEUE_S
     return -blocks, unusable, not lanes[0].remembered, wait_s

@@ -119,7 +119,7 @@ class Walks:
 
     def usable(self, place: int) -> bool:
         """Whether an offload to the place would be sent now."""
-        owners, shares = self.owners, self._nodes.shares
+        owners, shares = self._backend.owners, self._nodes.shares
         if not (owners and shares):
             return bool(owners)
         return is_admitted([owner(owners, place)], place, True, shares)

@@ -19,7 +19,7 @@ from kvpact.node.copy.shelf import Write
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Answer, AskOwed, Check, Copy, Parcel, Roster
-from kvpact.protocol.revocations import HAS_PAIRS, Log, store_id
+from kvpact.protocol.revocations import Log, store_id
 
 MAX_ORDERS = 8192  # for second copies, that are open on a node
 MAX_HOT_COPIES = 8  # likewise. Later matches ask again for those that are dropped
@@ -41,14 +41,14 @@ class Copying:
     @property
     def is_refilling(self) -> bool:
         """As in `pairs.py`."""
-        return HAS_PAIRS in self._log and any(each.is_refilling for each in self._all_pairs())
+        return self._log.has_pairs and any(each.is_refilling for each in self._all_pairs())
 
     @property
     def short_blocks(self) -> int:
         return sum([each.short_blocks for each in list(self._pairs.values())])
 
     def pairs_of(self, store: bytes) -> Pairs | None:
-        if store not in self._pairs and store in self._layouts and HAS_PAIRS in self._log:
+        if store not in self._pairs and store in self._layouts and self._log.has_pairs:
             self.copier.shelf.watch(self._used, self._changed)
             reach = partial(self._reach, store, is_urgent=False)
             self._pairs[store] = Pairs(self.copier, store, self._layouts[store], reach)
@@ -64,7 +64,7 @@ class Copying:
             pairs.follow(layout, has_inherited)
 
     def turn(self, now: float) -> None:
-        if len(self._pairs) < len(self._layouts) and HAS_PAIRS in self._log:
+        if self._log.has_pairs and len(self._pairs) < len(self._layouts):
             self._all_pairs()
         self.copier.turn(now)
 

@@ -27,6 +27,7 @@ it here is awaited. Only then is it MOVED, so its new owner never takes a second
 
 from collections.abc import Callable, Collection, Mapping
 from itertools import repeat
+from operator import countOf
 
 from kvpact.node.index.published import Published
 from kvpact.node.index.staging import Staging
@@ -87,6 +88,9 @@ class Claims:
             self._awaited.pop(staging, None)
             self._standing_by.pop(staging, None)
         lines, alone = self._lines, (staging,)
+        if countOf(map(lines.get, blocks), alone) == len(blocks):  # it has no rival
+            list(map(lines.pop, blocks, repeat(None)))
+            return
         for block in blocks:
             if (line := lines.get(block, ())) == alone:
                 del lines[block]

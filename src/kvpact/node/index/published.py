@@ -145,7 +145,9 @@ class Published:
             return True
         if self._unread:
             self._read_early(self._unread, blocks)
-        return self.segments.first(blocks) is not None or self._any_superseded(blocks)
+        if self._superseded and self._any_superseded(blocks):
+            return True
+        return self.segments.first(blocks) is not None
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The latest write of each held one. The caller may split or remove each as it comes."""

@@ -11,6 +11,7 @@ crumbs lie until their neighbours are free too. journal/pauses.md has the trials
 
 from array import array
 from collections.abc import Iterable
+from functools import lru_cache
 from itertools import accumulate, chain
 from typing import TypeAlias
 
@@ -27,6 +28,7 @@ Lengths: TypeAlias = "int | Numbers"
 """The bytes of some blocks: one number for all, or one for each."""
 
 
+@lru_cache(64)  # a request asks some twenty times, for the same size
 def footprint(size: int) -> int:
     return -(-size // GRAIN_BYTES) * GRAIN_BYTES
 

@@ -136,7 +136,7 @@ class Offloads:
             arrival.staging.senders[part.ranks[0]] = self._channel
             payload.extents = arrival_extents(index.arena, arrival, sizes)
         node.receiving[self] = self._arriving_s = now
-        self._clock_lead_s = index.clock_s - now
+        self._clock_lead_s = index.published.clock_s - now
         self._arriving_tag, self._paces = put.offload.tag, None
         payload.arrived = partial(self._arrived, put, answer, arrival, sums, payload.size)
         return payload
@@ -226,7 +226,7 @@ class Offloads:
             return
         index.stats.wrong_tags += not whole
         # The node's own pause is no queue, and turns would add to the work that it has left.
-        paused = index.clock_s - node.loop.now > self._clock_lead_s + TICK_S
+        paused = index.published.clock_s - node.loop.now > self._clock_lead_s + TICK_S
         if node.loop.now - self._arriving_s > LONGEST_QUEUE_S and not paused:
             node.inbound.crowded(self._arriving_s, node.loop.now)
             node.outbound.crowded(self._arriving_s, node.loop.now)

@@ -110,8 +110,8 @@ class Reloads:
         if walk.terms and walk.terms.is_peek:
             reach = peek(index.published, blocks, held)
         else:
-            now = node.loop.now
-            reach = index.published.walk(blocks, held, walk.successors, now, index.clock_s)
+            now, published = node.loop.now, index.published
+            reach = published.walk(blocks, held, walk.successors, now, published.clock_s)
             if reach.forks:
                 self._inventories.note_reach(reach, blocks)
         reach.causes = causes_of(index, blocks, held, bool(tags)) if 0 in held else None
