@@ -13,6 +13,7 @@ from store.test_shelf import pair
 
 from kvpact import Reason
 from kvpact.protocol import codes
+from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import Copy, Load, NodeGreeting
 from kvpact.protocol.revocations import erasure
@@ -34,7 +35,10 @@ def test_a_hot_copy_expires_with_its_original_and_is_not_retained():
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
     stamps = store(giver.index, blocks, terms=Terms(retain_s=50, expire_s=90))
     order(giver, taker, blocks, stamps, place=0)
-    assert keepings(taker, [bytes(4) + block[4:] for block in blocks], stamps) == [Keeping(90)] * 2
+    assert (
+        keepings(taker, [bytes(4) + block[4:] for block in blocks], stamps)
+        == [Keeping(with_lead(90))] * 2
+    )
 
 
 def test_what_a_tenant_has_stored_since_its_erasure_is_handed_over():
