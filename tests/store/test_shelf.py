@@ -250,6 +250,17 @@ def test_writes_in_doubt_need_a_position_each(positions):
         taker.taker.take(giver, piece)
 
 
+def test_a_node_that_is_drained_before_any_map_has_it_gives_its_blocks():
+    """K450. It may have taken writes for the node that had its address."""
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    later = giving_all_to("a", after=5)
+    for side in (giver, taker):
+        side.follow(structs.replace(later, members=later.members[1:], drained=later.members[:1]))
+    giver.store(blocks, 10)
+    giver.give(taker)
+    assert all(held(taker.index, blocks))
+
+
 def test_a_node_names_the_ranges_that_no_map_has_listed_it_for():
     (giver, taker), blocks = pair(), run_of(Random(0), 2, place=(7).to_bytes(4, "little"))
     giver.store(blocks, 10)

@@ -27,7 +27,7 @@ from itertools import compress
 from math import inf
 
 from kvpact.cluster.map.registry import Report
-from kvpact.cluster.map.storemap import StoreMap, Volume
+from kvpact.cluster.map.storemap import StoreMap, Volume, names
 from kvpact.cluster.timing import HURRIED_ROUND_S, LONGEST_ROUND_S
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.node.copy import piecemeal
@@ -57,7 +57,7 @@ class Ranges:
 
     def __init__(self, node: Volume) -> None:
         self.map: StoreMap | None = None
-        self.is_member = False
+        self.is_member = self.is_drained = False
         self.owned: frozenset[int] = frozenset()
         self.leaving: set[int] = set()  # lost, but their new owners may not know that yet
         self.closed = 0  # how often it has stopped taking some
@@ -77,6 +77,7 @@ class Ranges:
         if not own or count <= self._mask:  # no rank with this map would ask it first
             self.close(set(self.leaving))
         self.map, self.is_member, self._mask = current, bool(own), count - 1
+        self.is_drained = node.name in names(current.drained)
 
     def close(self, ranges: set[int]) -> None:
         self.leaving -= ranges
@@ -138,7 +139,11 @@ class Giver:
         start = self._copier.chores.start
         while True:
             self._closing, self._giving = _running(self._closing), _running(self._giving)
-            if (current := self._ranges.map) and self._ranges.is_member:
+            # It may have taken writes for an earlier node at its address, and been drained before
+            # any map made it a member.
+            if (current := self._ranges.map) and (
+                self._ranges.is_member or self._ranges.is_drained
+            ):
                 for address, ranges in _by_owner(current, sorted(self._ranges.leaving)).items():
                     if address not in self._closing:
                         self._closing[address] = start(self._close(current, address, ranges))
