@@ -82,6 +82,15 @@ def test_a_node_makes_a_horizon_only_if_most_executors_agree_with_its_clock(lead
     assert bool(logs.of(STORE).horizon_s) == is_made
 
 
+def test_a_node_that_has_just_started_waits_for_more_executors_to_call():
+    (index := Index(1 << 20)).clock_s = 9000
+    logs = Logs(index, NoVolume(STORE), b"", lambda *_: None, Level(LEVEL))
+    logs.add(STORE, passing([1]))
+    for index.clock_s, is_made in ((9000 + SKEW_S - 1, False), (9000 + SKEW_S + 1, True)):
+        logs.sweep(lambda _: [0])
+        assert bool(logs.of(STORE).horizon_s) == is_made
+
+
 def test_a_horizon_from_a_wrong_clock_ends_what_its_entries_may_have_ended():
     """This node was away, and gets the horizon in their place."""
     rig, rng, terms = Rig(8), random.Random(0), Terms(expire_s=1000)

@@ -62,6 +62,7 @@ class Logs:
         self._own_store, self.level = own_store, level
         # The entries that follow from new ones, by what only this node may know.
         self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
+        self._started_s = index.clock_s
         self.refusals = 0  # of earlier expiries, since the last sweep
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
@@ -114,9 +115,10 @@ class Logs:
         """Puts a horizon in the place of the entries that no clock still needs.
 
         One that came too soon would cost the whole store blocks. So most of a store's executors
-        must agree with this node's clock. `leads_s` gives how far theirs are ahead of it."""
+        must agree with this node's clock. `leads_s` gives how far theirs are ahead of it. A node
+        that has just started makes none, since those of its own machine may be the first to call."""
         past_s = self._index.clock_s - SKEW_S
-        for store_id, own in list(self._by_store.items()):
+        for store_id, own in list(self._by_store.items()) if past_s > self._started_s else ():
             if min(own.passing, default=inf) < past_s and (leads := leads_s(store_id)):
                 agreed_s = past_s + min(median_low(leads), 0)
                 if over := [until_s for until_s in own.passing if until_s < agreed_s]:
