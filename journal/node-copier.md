@@ -36,6 +36,10 @@ Capped links have a secret, so their frames are authenticated.
 
 The first window was too tight because a frame waits for a turn at both ends. Small blocks are limited by the loop, at about 27,000 a second.
 
+Later runs had a crowded machine. A join of 2.4 GB from three givers at 4 Gbit/s got 86%, so the short one above probably suffers from the map's
+steps, each of which discards the open parcels. The drain at 10 Gbit/s got 86%. The join under reloads got only 60%, and their p99 rose from 42 to 72 ms.
+Nodes of 0.9 moved 71 MB/s in the first row's setting, with a third of its bytes.
+
 ## Wrong guesses
 
 - I first meant to confirm a whole batch with a second question. A taker that is smaller than the batch evicts its start meanwhile, so each parcel is confirmed by itself.

@@ -41,3 +41,14 @@ And it does so only once an entry of the log says that the store has such blocks
 
 An earlier expiry is an entry of the log, so it reaches both copies. A renewed retention, and any use, is passed on within about 0.1 s. Without
 that the second copy, which nobody reads, would be evicted first. The receiver does not pass it back, or the time in transit would renew it for ever.
+
+## The drill
+
+`kvpact drill two-copies`, on four shared cores. With 48 nodes those are overloaded, and both runs in etcd had three completions over 2 s after a fault.
+
+| Nodes | Store | Stored blocks that missed | Copies made again in |
+|---|---|---|---|
+| 12 | etcd | 0 of 21,802 | 9.9 s |
+| 12 | Fixed list | 0 of 21,656 | 12.0 s |
+| 48 | etcd | 0 of 12,963 | 11.3 s |
+| 48 | Fixed list | 0 of 21,537 | 13.0 s |
