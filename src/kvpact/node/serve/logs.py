@@ -116,7 +116,7 @@ class Logs:
 
         One that came too soon would cost the whole store blocks. So most of a store's executors
         must agree with this node's clock. `leads_s` gives how far theirs are ahead of it. A node
-        that has just started makes none, since those of its own machine may be the first to call."""
+        that has just started makes none, since those of its own machine may call first."""
         past_s = self._index.clock_s - SKEW_S
         for store_id, own in list(self._by_store.items()) if past_s > self._started_s else ():
             if min(own.passing, default=inf) < past_s and (leads := leads_s(store_id)):
