@@ -25,7 +25,7 @@ DESCRIPTORS, LOOKUPS = 256, 300
 def offload_s(executor, blocks):
     """Plain keys lie on as many nodes, which are likely all new to the rank."""
     keys, began_s = [os.urandom(16) for _ in range(blocks)], time.monotonic()
-    if not all((done := executor.offload(None, keys, range(blocks)).result(10)).ok):
+    if not all((done := executor.offload(None, keys, range(blocks), if_absent=True).result(10)).ok):
         raise RuntimeError(f"an offload failed: {done}")
     return time.monotonic() - began_s
 

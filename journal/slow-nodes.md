@@ -35,6 +35,9 @@ into the fault. Each cell is one run: the share of ideal hits, and the reloads' 
 
 Hits are up to 0.8 points under a dead node's. The likely reason is that a dead node is evicted from the map, and a slow one is not.
 
+The final rule was run once more: 99.3% and 46 ms at 10 Mbit/s, and 99.4% and 50 ms with the first stutter. In that run the stuttering node was
+let back in once, for 2 to 3 s. The cause was not traced.
+
 On a fixed list, `kvpact drill slow-node` gave 98.7% and 38 ms at 10 Mbit/s, and 100% and 37 ms with stutter, against 100% and 47 ms.
 `kvpact drill lossy-rack` gave 100% and 24 ms, against 100% and 30 ms.
 

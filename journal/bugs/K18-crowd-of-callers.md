@@ -27,3 +27,7 @@ accepting alone took all the time: none linked, and an open link waited 3 s.
 
 **What is left.** A node with so little CPU still takes over 10 s for such a crowd. At 1/25 of a core, 10 s leave 0.2 ms for each
 handshake, and the table shows about 0.65 ms. So what is left is the cost of a handshake, which only work on speed can lower. The fleet's run was not repeated.
+
+## In release 0.10
+
+A restart no longer makes a crowd, since idle links are not dialled again ([figures](../many-links.md)). A handshake costs what it did.

@@ -35,3 +35,7 @@ With one executor for all ranks, seed 0 peaked at 1.105, just after a restart of
 against a usual 176 messages. A new link learned only from its first answer that it may send slices without a turn, so its first offload took two requests.
 The node's greeting now says so. With one executor, seeds 0 to 11 peak at 1.05 to 1.09, and seed 0 at 1.076, before its first fault.
 With an executor for each rank, only seeds 0 to 4 were run again. Seed 1 still fails, and the others pass.
+
+## In release 0.10
+
+[A restart with 14,904 links](../many-links.md) brings three times the usual messages, since each rank's first request needs a handshake.

@@ -1,8 +1,10 @@
 """Which nodes a real replica blames when its work is late or cannot be sent."""
 
+import errno
 import math
 import resource
 import time
+from unittest.mock import patch
 
 import pytest
 from cluster import eventually
@@ -11,6 +13,8 @@ from raw import RawClient, block_id, encode_frame
 from writes import new_keys
 
 from kvpact import Reason
+from kvpact.net import same_user
+from kvpact.net.links import OWN_SHORTAGE
 from kvpact.net.loop import MAX_EVENTS
 from kvpact.protocol.messages import Reach, Walk
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
@@ -61,6 +65,12 @@ def test_an_executor_without_a_free_descriptor_blames_no_node(cluster):
         assert rank.stats().nodes[proxy.address] == 1
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
     eventually(lambda: replica.run("lookup", [b"key"]).reasons == (Reason.ABSENT,))
+
+
+def test_nor_if_it_has_none_left_to_ask_whose_process_the_node_is():
+    shortage = OSError(errno.EMFILE, "Too many open files")
+    with patch.object(same_user, "_user_at_far_end", side_effect=shortage):
+        assert same_user.refuse_other_users(None).reason.startswith(OWN_SHORTAGE)
 
 
 @pytest.mark.slow

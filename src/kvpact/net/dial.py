@@ -137,7 +137,8 @@ class Dial:
         secrets, hello, challenge = self._network.secrets, self._hello, self._challenge
         assert connection
         if isinstance(step, Refusal):
-            self._fail(Refusal(_printable(step.reason), step.final))
+            reason = step.reason.removeprefix(OWN_SHORTAGE)  # which is not ours
+            self._fail(Refusal(_printable(reason), step.final))
         elif isinstance(step, Challenge) and challenge is None:
             self._challenge, self._heard_s = step, self._network.loop.now
             if b"" in secrets:  # asked now, since a listener may close as soon as it has answered

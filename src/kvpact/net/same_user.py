@@ -4,13 +4,14 @@ A file with a secret for each user would do too, but not across homes and contai
 secret makes a proxy need an alias. The question is that of `ss`: see sock_diag(7).
 """
 
+import errno
 import os
 import socket
 import struct
 from functools import cache
 from pathlib import Path
 
-from kvpact.net.links import Refusal
+from kvpact.net.links import OWN_SHORTAGE, Refusal
 
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
@@ -30,6 +31,8 @@ def refuse_other_users(sock: socket.socket) -> Refusal | None:
     try:
         user = _user_at_far_end(sock)
     except OSError as error:
+        if error.errno in (errno.EMFILE, errno.ENFILE):
+            return Refusal(OWN_SHORTAGE + str(error.strerror).lower(), final=False)
         return Refusal(f"cannot tell the other side's user ({error.strerror}): {_ADVICE}", False)
     if user is None:  # it may just have died, so another try can help
         return Refusal(f"the other side has gone, or is not on this machine: {_ADVICE}", False)
