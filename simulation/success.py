@@ -113,11 +113,8 @@ class Success:
         )
 
     def _may_have_ended(self, write):
-        """It, or the earlier write that it is to amend, may meanwhile expire, be erased, or give
-        way to a quota."""
+        """It, or an earlier write of its block, may expire or be erased meanwhile."""
         offload, terms = write.operation, self._excuses.terms
-        if offload.terms and self._excuses.may_be_at_quota(offload, offload.ended_s):
-            return True
         return terms.may_have_ended(write, offload.ended_s) or terms.expires_during(write)
 
     def _foreseen(self, operation):

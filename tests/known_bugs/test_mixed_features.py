@@ -19,3 +19,20 @@ def test_an_offload_of_two_copies_ends_in_2_s_while_nodes_cannot_reach_each_othe
     given |= {"faults": ["cut_between_nodes"], "fault_clusters": 5, "long_faults": True}
     for seed in range(100):
         simulate(seed, **PLAIN | given)
+
+
+@pytest.mark.xfail(reason="K532", strict=True, raises=Violation)
+def test_an_offload_with_an_expiry_stores_a_hit_that_is_evicted_meanwhile():
+    """The node then cannot confirm the time, and the block fails as `incomplete_write`."""
+    given = {"expiring": 0.5, "quota": 4, "nodes": 2, "replicas": 3, "delay_s": 0.02}
+    for seed in range(100):
+        simulate(seed, **PLAIN | given, fault_clusters=0)
+
+
+@pytest.mark.xfail(reason="K533", strict=True, raises=Violation)
+def test_an_offload_that_an_erasure_ends_blames_no_node():
+    """It may fail, but not as `node_unhealthy`."""
+    given = {"erasures": 9, "pairing": 1, "nodes": 3, "replicas": 3, "delay_s": 0.02, "hasty": True}
+    given |= {"ranks": 2, "shape": "apart"}
+    for seed in range(100):
+        simulate(seed, **PLAIN | given, fault_clusters=0)
