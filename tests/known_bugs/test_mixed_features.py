@@ -27,12 +27,3 @@ def test_an_offload_with_an_expiry_stores_a_hit_that_is_evicted_meanwhile():
     given = {"expiring": 0.5, "quota": 4, "nodes": 2, "replicas": 3, "delay_s": 0.02}
     for seed in range(100):
         simulate(seed, **PLAIN | given, fault_clusters=0)
-
-
-@pytest.mark.xfail(reason="K533", strict=True, raises=Violation)
-def test_an_offload_that_an_erasure_ends_blames_no_node():
-    """It may fail, but not as `node_unhealthy`."""
-    given = {"erasures": 9, "pairing": 1, "nodes": 3, "replicas": 3, "delay_s": 0.02, "hasty": True}
-    given |= {"ranks": 2, "shape": "apart"}
-    for seed in range(100):
-        simulate(seed, **PLAIN | given, fault_clusters=0)

@@ -74,6 +74,8 @@ class Holds:
         for node, held_s in self._held_s.get(task, {}).items():
             if self._clock() - held_s > DOUBT_S:
                 code = codes.OVERLOADED if is_busy(node) else codes.NODE_UNHEALTHY
+                if held_s == LOST and task.terms:  # a well node ends erased and expired writes
+                    code = codes.INCOMPLETE_WRITE
                 for position in task.nodes[node]:
                     if task.codes[position] <= codes.STORED:
                         task.codes[position] = code
