@@ -10,7 +10,7 @@ and gives up once that has stood still for 1.3 s. The rival seems to wait, for a
 rank has died. The check excuses such chains only where it sees the middle write as complete. It was not widened.
 
 Those seeds tell other stories since the simulation's workloads changed. With three replicas whose ranks are often late, and a node of three blocks,
-5 of 500 seeds fail an offload as `rival_write`.
+5 of 500 seeds fail an offload as `rival_write`. In 0.10 that is 1 of about 800.
 
 Two of 1,500 seeds with shared executors failed so too, and were only partly read. In seed 20364 at b7a20fa, offloads on a full node of 30 blocks
 stand still together for about a second. In seed 30824 at 487dd13, one fails at once, soon after its node was frozen and its address led elsewhere.
