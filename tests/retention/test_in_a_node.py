@@ -273,3 +273,13 @@ def test_a_renewal_on_a_drive_counts_as_unsaved_until_that_drive_has_committed_i
     assert not rig.index.keeper.unsaved(blocks, stamps)
     rig.restart()
     assert retained_s(rig.index, blocks, stamps) == [0, 900, 900]
+
+
+def test_an_orphan_that_has_expired_holds_up_no_handover():
+    """No read finds it, so it could never be given."""
+    index = Index(100 * BLOCK_BYTES)
+    complete(index, run_of(random.Random(0), 4), BLOCK_BYTES, terms=Terms(expire_s=60))
+    index.expire(EXPIRY_S)
+    assert list(index.orphaned())
+    index.clock_s = 60
+    assert not list(index.orphaned())

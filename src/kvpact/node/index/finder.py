@@ -135,8 +135,10 @@ class Finder:
         return begun.union(self._claims.lined_up)
 
     def orphaned(self) -> Iterator[tuple[list[bytes], Numbers]]:
-        """The ids and stamps of all orphans' writes."""
+        """The ids and stamps of all orphans' writes that can still be found."""
         for orphan in self._orphans.by_tag.values():
+            if self.published.ends_s(orphan.origin) <= self.published.clock_s:
+                continue
             yield from ((w.ids, orphan.stamps_at(w.positions)) for w in orphan.distinct_writes())
 
     def scan_doubts(self) -> Iterator[list[Segment]]:
