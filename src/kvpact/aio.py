@@ -30,6 +30,11 @@ class AsyncExecutor:
         self._fileno = -1
         self._next_look: asyncio.TimerHandle | None = None
 
+    @property
+    def identity(self) -> str:
+        """Names the blocks' identity, for a `Catalog`."""
+        return self.executor.identity
+
     async def __aenter__(self) -> Self:
         """Waits until the replica has formed and the store answers."""
         try:

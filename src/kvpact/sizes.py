@@ -34,6 +34,6 @@ def parse_size(text: str) -> int:
 
 def format_size(count: float) -> str:
     for unit, shift in (("TiB", 40), ("GiB", 30), ("MiB", 20), ("KiB", 10)):
-        if count >= 1 << shift:
+        if count >= (1 << shift) * 1023.95 / 1024:  # which the unit below would show as 1024.0
             return f"{count / (1 << shift):.1f} {unit}"
     return f"{count:.0f} B"

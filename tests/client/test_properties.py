@@ -17,7 +17,7 @@ from kvpact.ipc.ring import Ring
 from kvpact.keys.chains import PIECE
 from kvpact.keys.forms import ORIGIN_BYTES, hash_of, inexact, place_of, stamp_of
 from kvpact.linux import memfd_create
-from kvpact.sizes import parse_size
+from kvpact.sizes import format_size, parse_size
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -171,3 +171,9 @@ def test_a_submit_makes_no_object_for_each_key_that_is_not_bytes(kind):
     checked = checked_keys(keys)
     assert sys.getallocatedblocks() - before < 100
     assert len(checked.keys) == len(keys)
+
+
+def test_a_size_that_rounds_up_to_the_next_unit_is_shown_in_it():
+    """As the nodes' parts of a quota do, when they are added up."""
+    counts = [1023, 1023 << 10, (1 << 20) // 6 * 6, (1 << 40) - 1]
+    assert list(map(format_size, counts)) == ["1023 B", "1023.0 KiB", "1.0 MiB", "1.0 TiB"]

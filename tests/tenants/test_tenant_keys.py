@@ -115,5 +115,8 @@ def test_calls_on_asyncio_take_a_tenant(cluster):
                 found = [await call([b"k"], tenant=tenant) for call in (kv.lookup, kv.match)]
                 found.append(await kv.reload([b"k"], [1], tenant=tenant))
                 assert [each.ok[0] for each in found] == [bool(tenant)] * 3
+            assert kv.identity == kv.executor.identity
+            with pytest.raises(TypeError, match="copies is the integer 1 or 2, not '2'"):
+                await kv.offload([b"k"], [0], if_absent=True, copies="2")
 
     asyncio.run(calls())

@@ -21,6 +21,8 @@ def checked_terms(
     has_no_tenant = tenant is None and keys.tenant == b""
     if has_no_tenant and retain_s is expire_s is wait_s is None and copies == 1:
         return None
+    if not hasattr(copies, "__index__"):
+        raise TypeError(f"copies is the integer 1 or {MAX_COPIES}, not {copies!r}")
     if not 1 <= (copies := operator.index(copies)) <= MAX_COPIES:
         raise ValueError(f"copies is 1 or {MAX_COPIES}, not {copies}")
     terms = Terms(
