@@ -42,6 +42,8 @@ class Record:
         for erasure in self.commands("erase"):
             self.erasures[erasure["words"][1]].append(erasure)
         self.capped = {quota["words"][1] for quota in self.commands("quota")}
+        upgrades = [each["end"] for each in self.commands("upgrade") if each["status"] == 0]
+        self.upgraded = min(upgrades, default=math.inf) if self.setup["previous"] else 0
 
     def commands(self, word):
         unfinished = {"end": math.inf, "status": None}

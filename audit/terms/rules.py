@@ -136,26 +136,31 @@ def waited_wrongly(record):
 
 
 def is_undisturbed(record, op):
-    is_open = op.ended < record.events["closing"][0]["t"]
-    return is_open and record.is_calm(op.began, op.ended, op["replica"])
+    end = op.ended if op.verdicts else op.ended + op["terms"].get("wait_s", 0) + VERDICT_S
+    return end < record.events["closing"][0]["t"] and record.is_calm(op.began, end, op["replica"])
+
+
+def has_failed(record, op):
+    """Other than by an erasure, a quota, its own expiry or an unfinished upgrade."""
+    if any(
+        each["t"] < op.ended and op.began < each["end"] for each in record.erasures[op["tenant"]]
+    ):
+        return False
+    fair = {"absent"}
+    if op["tenant"] in record.capped:
+        fair.add("store_full")
+    if op.began < record.upgraded:
+        fair.add("unsupported")
+    if op.began + op["terms"].get("expire_s", math.inf) < op.ended:
+        fair |= {"no_second_copy", "incomplete_write"}
+    is_unexplained = "f" in op.verdicts and op.reasons <= {"absent"}
+    return bool(op.reasons - fair) or is_unexplained or not op.verdicts
 
 
 def work_failed(record):
-    upgrades = [each["end"] for each in record.commands("upgrade") if each["status"] == 0]
-    upgraded = min(upgrades, default=math.inf) if record.setup["previous"] else 0
     for op in record.ops.values():
-        erasures = record.erasures[op["tenant"]]
-        if any(erasure["t"] < op.ended and op.began < erasure["end"] for erasure in erasures):
-            continue
         if is_undisturbed(record, op):
-            fair = {"absent"}
-            fair |= {"store_full"} if op["tenant"] in record.capped else set()
-            fair |= {"unsupported"} if op.began < upgraded else set()
-            has_expired = op.began + op["terms"].get("expire_s", math.inf) < op.ended
-            fair |= {"no_second_copy", "incomplete_write"} if has_expired else set()
-            has_failed = op.reasons - fair or not op.verdicts
-            has_failed = has_failed or ("f" in op.verdicts and op.reasons <= {"absent"})
-            yield op, has_failed and "it failed, with no fault"
+            yield op, has_failed(record, op) and "it failed, with no fault"
 
 
 def not_stored_elsewhere(record):
@@ -166,7 +171,7 @@ def not_stored_elsewhere(record):
         faults = record.faults_between(op.began, op.ended)
         is_known = all(op.began > noticed(fault) + 1 for fault in faults)  # to its match too
         if record.setup["racks"] > 2 and [len(f["racks"]) for f in faults] == [1] and is_known:
-            yield op, "f" in op.verdicts and op.reasons != {"store_full"} and "it failed"
+            yield op, has_failed(record, op) and "it failed"
 
 
 def taken_for_sick(record):
