@@ -37,7 +37,7 @@ def test_short_matches_are_taken_up_to_the_limit_on_hashes(cluster, monkeypatch)
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.xfail(reason="K377", strict=False, raises=Violation)
+@pytest.mark.xfail(reason="K377", strict=True, raises=Violation)
 def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals():
     """Three replicas with late ranks race on a tiny node. About one seed in 800 fails, and
     which one changes with the code."""
@@ -45,5 +45,5 @@ def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals():
     given |= {"slice_sizes": (24,), "ranks_a_shard": 1, "queue": None, "fault_clusters": 0}
     given |= {"keys": 8, "own_keys": 0, "turnover": 0, "longest_gap_s": 0.1, "without_id": 0}
     given |= {"mischief": 0.3, "slips": ["late"], "deadlines": 0, "switching": 0}
-    for seed in range(183, 200):
+    for seed in range(183, 900):
         simulate(seed, **given)
