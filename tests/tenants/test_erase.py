@@ -122,3 +122,13 @@ def test_a_quota_caps_a_tenant_and_status_shows_it(cluster):
     assert hits(replica, list(filter(None, too_long.exact_keys))) == sum(too_long.ok) == 64
     assert (set_quota("-1"), set_quota("unlimited")) == (2, 0)
     assert hits(replica, write(replica, "acme", names(200, "free"))) == 200
+
+
+def test_a_part_of_the_replicas_list_confirms_no_erasure(cluster):
+    first, _ = cluster.node(), cluster.node()
+    replica = cluster.replica(1)
+    write(replica, "acme", names(16))
+    replica.close()
+    done = kvpact("erase", "acme", "--yes", "--store", first.address)
+    assert done.returncode == 1 and "another list" in done.stderr
+    assert erase(cluster).returncode == 0

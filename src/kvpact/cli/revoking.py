@@ -47,6 +47,9 @@ def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[Conne
             progress, since_s = seen.pop(node)
             if isinstance(answer, ConnectionError):
                 failures.append(answer)
+            elif isinstance(answer, Wiped) and answer.is_of_another_list:
+                why = "its replicas name another list; give --store exactly as they have it"
+                failures.append(ConnectionError(f"{node}: {why}"))
             elif isinstance(answer, Wiped) and not answer.is_done:
                 if answer.progress > progress:
                     progress, since_s = answer.progress, time.monotonic()

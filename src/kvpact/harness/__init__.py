@@ -7,7 +7,7 @@ A `Plan` describes a run, and `run` makes it. One folder for each job:
     load        a rank's process, which plays a workload through the public API
     faults      the schedule of faults, and how each is done
     history     what the ranks record, and its file
-    checks      the history held against the seven promises
+    checks      the history held against the promises
     report      the figures and the timeline
     drills      fixed runs, with measures beside their targets
 """

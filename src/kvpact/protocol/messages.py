@@ -475,6 +475,7 @@ class Wiped(Tagged, tag=76):
     is_done: bool
     progress: int = 0  # changes for as long as the node gets further
     trouble: str = ""  # what it is waiting for
+    is_of_another_list: bool = False  # than the caller's, by all executors that it has met
 
 
 class AskTenants(Tagged, tag=77):

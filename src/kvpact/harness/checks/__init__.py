@@ -1,4 +1,4 @@
-"""Holds a history against the seven promises.
+"""Holds a history against the promises.
 
 `agreement` compares the ranks of each replica, `writes` compares reloads with offloads across
 replicas, `readable` looks for stored blocks that were not found, `liveness` and `recovery`

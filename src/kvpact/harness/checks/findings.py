@@ -17,6 +17,8 @@ PROMISES = {
     5: "No old weights",
     6: "Recovery",
     7: "Work succeeds",
+    8: "Tenants are apart",
+    9: "Expired means gone",
 }
 RULES = {
     "damaged": (1, "a hit has wrong bytes"),
@@ -49,8 +51,8 @@ RULES = {
     "old_bytes": (5, "a hit has the bytes of another generation"),
     "old_report": (5, "a rank reported a hit from a generation that it had left"),
     "retired": (5, "a block was served or stored after its generation had been retired"),
-    "erased": (5, "a write was served after its tenant had been erased"),
-    "expired": (5, "a write was served after its `expire_s`"),
+    "erased": (8, "a write was served after its tenant had been erased"),
+    "expired": (9, "a write was served after its `expire_s`"),
     "straddle": (5, "a verdict is positive although ranks named different generations"),
     "replica_stuck": (6, "a replica did not store again within 10 s of the healing"),
     "node_unused": (6, "a node got no write within 10 s of its healing"),

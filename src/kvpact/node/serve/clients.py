@@ -50,6 +50,7 @@ class Clients:
         self._unchecked: list[Client] = []
         self._callers: dict[Client, bytes] = {}
         self._numbers: dict[bytes, dict[Client, int]] = {}  # of each caller's links
+        self._stores: set[bytes] = set()  # that executors have named
         self.older_count = 0  # links of executors of an earlier release
 
     def __len__(self) -> int:
@@ -63,6 +64,10 @@ class Clients:
 
     def leads_s(self, store_id: bytes) -> list[float]:
         return [each.lead_s for each in self.ranks_of(store_id) if each.lead_s is not None]
+
+    def all_name_another(self, store_id: bytes) -> bool:
+        """Whether executors have come since the node started, and none was of that store."""
+        return bool(self._stores) and store_id not in self._stores
 
     def make_room(self, now: float) -> bool:
         """For a newcomer. Only a client that does not use its link gives way to one."""
@@ -92,6 +97,7 @@ class Clients:
                 if number < serial.number:
                     other.link.close("its rank has opened a newer link")
             self._callers[client] = serial.caller
+            self._stores.add(client.store_id)
             self.older_count += client.level < LEVEL
             self._numbers.setdefault(serial.caller, {})[client] = serial.number
         self._backlogs[client] = 0

@@ -243,7 +243,9 @@ class Session(Channel):
                 if self.store_id:
                     desk.logs.add(self.store_id, self.use.retirements(index.published.revoked))
             case AskWiped():
-                self.send(desk.erasures.report(request))
+                wiped = desk.erasures.report(request)
+                wiped.is_of_another_list = node.clients.all_name_another(self.store_id)
+                self.send(wiped)
             case AskTenants():
                 self.send(report_tenants(request, node))
             case Trial():
