@@ -1,7 +1,7 @@
 """One machine's part in a named run of a fleet: `kvpact bench`, and then `kvpact shrink`.
 
     python -m benchmarks.fleet_runs target chats lost-rack --keep big/ --out small/ \\
-        --etcd-machines 'etcd[0-2]' --store-machines 'store[0-191]' --rank-machines 'gpu[0-119]' \\
+        --etcd-machines 'etcd[0-2]' --store-machines 'store[0-191]' --rank-machines 'gpu[0-59]' \\
         --machine "$(hostname)" --start-at "$START"
 
 All other options go to `kvpact bench`, and override the run's own. `--out` gets one small file, to
@@ -40,7 +40,7 @@ class Size(NamedTuple):
 
 class Load(NamedTuple):
     blocks_per_s: int  # of a replica
-    stored_share: float  # of those
+    stored_share: float  # of those, over a run. Agents store a tenth, but begin by storing all
     link_gbit: int
 
 
@@ -50,7 +50,7 @@ SIZES = {
     "thousand": Size(960, 2, 1000, 25, 2048, capped=False),
     "small": Size(12, 8, 12, 6, 1024),
 }
-LOADS = {"chats": Load(365, 0.7, 200), "agents": Load(521, 0.1, 400)}
+LOADS = {"chats": Load(365, 0.7, 200), "agents": Load(521, 0.22, 400)}
 EVENTS = ("bare", "calm", "from-disk", "flood", "lost-rack", "lossy-rack", "power-cut", "switch")
 
 

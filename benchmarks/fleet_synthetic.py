@@ -170,7 +170,7 @@ def main():
     add_run_arguments(parser)
     parser.add_argument("folder", type=Path, help="a new one")
     parser.add_argument("--store-hosts", type=int, default=192)
-    parser.add_argument("--rank-hosts", type=int, default=120)
+    parser.add_argument("--rank-hosts", type=int, default=60)
     parser.add_argument("--plant", action="store_true")
     args, more = parser.parse_known_args()
     counts = {"etcd": 3, "store": args.store_hosts, "rank": args.rank_hosts}
