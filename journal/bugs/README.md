@@ -3,7 +3,8 @@
 One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
 the fix cost. *Open* means that some or all of it is among the [known issues](../../docs/known-issues.md).
 The ids have gaps. K394 to K400 have no file: [the review of the tests](../write-once-tests.md) names each one's test.
-Nor have [K405](../one-process.md), K411 to K413, and [K433 to K436](../checking-shared-executors.md).
+Nor have [K405](../one-process.md), K411, K412, and [K433 to K436](../checking-shared-executors.md).
+Of K445 and later ids, only those in the table have a file. The others are in the entries on their features, or in their tests.
 
 | Id | State | Bug |
 |---|---|---|
@@ -32,7 +33,7 @@ Nor have [K405](../one-process.md), K411 to K413, and [K433 to K436](../checking
 | [K23](K149-valkey-jobs-keep-their-slots.md) | Fixed | Ended work on Valkey kept its slots, and a failed migration its hash slots |
 | [K24](K24-directory-on-a-disk.md) | Fixed | A directory on a disk could kill its node, and makes it slow to exit |
 | [K25](K25-executor-grew.md) | Open | An executor once grew from 381 to 754 MB |
-| [K26](K26-other-users.md) | Open | With no secret, any local user could read and replace blocks |
+| [K26](K26-other-users.md) | Fixed | With no secret, any local user could read and replace blocks |
 | [K27](K27-floods.md) | Open | In simulated floods goodput falls under 90% |
 | [K28](K28-cut-link-found-dead-late.md) | Fixed | A cut link is found dead seconds after it has healed |
 | [K29](K29-slow-nodes-queue.md) | Open | Completions take over 2 s behind a node's queue |
@@ -320,3 +321,7 @@ Nor have [K405](../one-process.md), K411 to K413, and [K433 to K436](../checking
 | [K403](K403-idle-link-dies-unnoticed.md) | Fixed | A link that had died while it was idle failed its next operation |
 | [K404](K404-rivals-in-a-drain.md) | Fixed | Replicas that race during a drain can each fail a block |
 | [K410](K410-empty-etcd-gets-revocations.md) | Fixed | A node brought its revocations to another, empty etcd |
+| [K413](K413-offers-one-after-another.md) | Fixed | An offload to several slow nodes had a link closed as too slow |
+| [K475](K475-tags-can-be-removed.md) | Open | On Valkey, a forger can remove a slice's tag |
+| [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
+| [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not reach another write of the block on another node |
