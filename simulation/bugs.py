@@ -316,7 +316,7 @@ def silent_node_goes_unnoticed():
 
 
 def walk_ignores_forks():
-    return _edit(Answers, "heads", ", *self.forks", "")
+    return _edit(Answers, "heads", "self.forks", "set()")
 
 
 def walk_leaves_a_home_that_awaits_a_verdict():
@@ -324,7 +324,7 @@ def walk_leaves_a_home_that_awaits_a_verdict():
 
 
 def continued_walk_ignores_earlier_forks():
-    return _edit(Answers, "heads", "*self.forks", "*(f for f in self.forks if f >= self.start)")
+    return _edit(Answers, "heads", "self.forks", "{f for f in self.forks if f >= self.start}")
 
 
 # Work that fails for no reason.
