@@ -4,7 +4,7 @@
 
 A turn is a match, a reload of what that found, and an offload of the rest, by 8 ranks on four full
 nodes. Each release has its own store and replica, and they work alternately, a few turns at a
-time. So both meet the same disturbances, and differences of 1% show even on a busy machine.
+time. So both meet the same disturbances. Even so, equal code can differ by 4% in one run.
 Times are microseconds a turn. A ratio is the median of the pairs', the last release over the first.
 """
 
