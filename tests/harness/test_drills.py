@@ -28,6 +28,12 @@ def test_goodput_counts_only_what_ended_in_time_and_before_a_gap(story):
     assert seen.least_share == pytest.approx(1 / 2.5)
 
 
+def test_an_offload_of_blocks_that_were_there_is_no_goodput(story):
+    story.offload(1, [1, 2])
+    story.offload(2, [1, 2, 3], [t.HIT, t.HIT, t.STORED])
+    assert window(story, 2, 3).goodput_per_s == 1
+
+
 def test_shed_work_is_timed_apart_from_admitted_work(story):
     story.reload(1, [1], story.offload(0, [1]), took=0.02)
     story.reload(2, [1], cause="overloaded", took=0.9)

@@ -21,6 +21,9 @@ class Window:
         self._reloads, self._offloads = (operations["kind"] == k for k in (t.RELOAD, t.OFFLOAD))
         # Blocks after a gap are of no use to a prefix.
         self._useful = outcomes.leading(outcomes.blocks["verdict"] >= t.STORED)
+        # Nor are an offload's hits, as after a match that was turned away: they were recomputed.
+        found = outcomes.count(outcomes.blocks["verdict"] == t.HIT) * self._offloads
+        self._useful = np.maximum(self._useful - found, 0)
         # A request whose match was turned away counts once, as that match.
         excused = [result.history.causes.index(cause) for cause in ("", "absent", t.NO_MATCH)]
         self._failed = outcomes.count(~np.isin(outcomes.blocks["cause"], excused)) > 0
