@@ -19,7 +19,7 @@ These are CPU times of 2de118a over those of 0.9 (cb55796), in one 8 s run each 
 | 64 KiB | 1.10 | 1.09 | 1.14 | 1.09 |
 | 2 MiB | 1.01 | 0.93 | 0.96 | 0.97 |
 
-To see where, a trace function in C counted each function's bytecodes and calls in the same processes. The largest new items in a turn of 67,000 bytecodes were:
+To see where, a trace function in C counted each function's bytecodes and calls in the same processes. The largest new items in a turn of 70,000 bytecodes were:
 
 | Feature | Bytecodes, roughly | Where |
 |---|---|---|
@@ -70,7 +70,7 @@ vLLM's own allocation of blocks takes 28,000 in the first of those steps.
 - **That alternating would resolve 1%.** A part that a commit had not touched moved by up to 7%, often in five pairs of processes alike. The cause was not found.
   Only 02488f0 stood clear of that: the nodes' time fell to 0.80-0.85, while the untouched parts showed 0.92-0.98. For 68bf692 in etcd, a trial of its walks' half gave
   0.92 and five of the whole gave 1.00-1.05. 6256ce1 showed no gain in time.
-- **That time would follow bytecodes.** They are back within 2% of 0.9's, and the time is not. `perf` puts 70% of it in the interpreter, and finds no new native cost
+- **That time would follow bytecodes.** They are back to about 3% above 0.9's, and the time is up to 8% above. `perf` puts 70% of it in the interpreter, and finds no new native cost
   but the table of departed blocks, at 0.5% of a node. More code on cold caches is a guess at the rest.
 - **That 0.10 cuts offloads of 64 KiB slices into more turns.** Under the tracer it made two to three times as many. Without it, a node gets 12 to 14 requests for a turn, against 0.9's 13 to 15.
 - **That there was a hot spot left.** With 8 chats at once, no function has over 3% of a node's or an executor's bytecodes and calls.
