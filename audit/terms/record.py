@@ -41,7 +41,7 @@ class Record:
         self.erasures = defaultdict(list)
         for erasure in self.commands("erase"):
             self.erasures[erasure["words"][1]].append(erasure)
-        self.capped = {quota["words"][1] for quota in self.commands("quota")}
+        self.capped = {each["words"][1]: int(each["words"][2]) for each in self.commands("quota")}
         upgrades = [each["end"] for each in self.commands("upgrade") if each["status"] == 0]
         self.upgraded = min(upgrades, default=math.inf) if self.setup["previous"] else 0
 

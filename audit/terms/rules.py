@@ -190,7 +190,7 @@ def taken_for_sick(record):
 def over_quota(record):
     for event in record.events["tenants"]:
         for row in event.get("tenants", ()):
-            if (quota := row["quota_bytes"]) is not None:
+            if (quota := record.capped.get(row["name"])) is not None:
                 is_over = max(row["used_bytes"], row["disk_bytes"] - UNTRIMMED_BYTES) > quota
                 yield None, is_over and str(row)
 

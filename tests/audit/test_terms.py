@@ -50,7 +50,11 @@ def leave_bytes(story):
     story.add("scan", 203, began=202, file="kvpact.disk", writes=[WRITE])
 
 
-OVER = {"quota_bytes": 5, "used_bytes": 6, "disk_bytes": 0}
+def exceed_quota(story):
+    story.add("command", 1, words=["quota", "other", "5"], end=2, status=0)
+    story.add("tenants", 50, tenants=[{"name": "other", "used_bytes": 6, "disk_bytes": 0}])
+
+
 DOCTORED = [
     ("wrong_bytes", lambda s: s.read[0].update(writes=[[DAMAGED]])),
     ("wrong_bytes", lambda s: s.read[1].update(writes=[[WRITE, READ]])),
@@ -61,7 +65,7 @@ DOCTORED = [
     ("left_bytes", leave_bytes),
     ("legible", lambda s: s.add("scan", 50, began=49, file="kvpact.disk", writes=[])),
     ("served_expired", lambda s: s.call(3, 50, "offload", "h", expire_s=49)),
-    ("over_quota", lambda s: s.add("tenants", 50, tenants=[OVER])),
+    ("over_quota", exceed_quota),
     ("lost_block", lambda s: s.call(3, 50, "reload", "m")),
     ("lost_prefix", lambda s: s.call(3, 50, "match", "m")),
     ("lost_prefix", lambda s: s.call(3, 50, "peek", "m")),
