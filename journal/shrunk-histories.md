@@ -33,9 +33,10 @@ From `python -m benchmarks.fleet_synthetic`, which makes up histories for the re
 | `target chats power-cut --plant` | 18.7 | 11.7 | 96 | 121 | 1.6 |
 | `target agents lost-rack` | 12.6 | 8.6 | 67 | 97 | 2.0 |
 | `target chats switch` | 25.5 | 15.3 | 122 | 115 | 2.3 |
+| `target chats flood`, on 60 rank machines | 26.0 | 13.6 | 222 | 128 | 3.2 |
 | `thousand chats calm` | 11.7 | 8.7 | 183 | 128 | 4.5 |
 
-The planted violation was found, and the others had none. Shrinking took a machine at most 4 s. A replica's second takes 190 bytes here, and 170 to 190 in rehearsals.
+The planted violation was found, and the others had none. Shrinking took a machine at most 4 s. A replica's second takes 190 bytes here, and 160 to 190 in rehearsals.
 
 A wrong guess: that shrinking would save most of the bytes. It saves a third, since the file already paid once for what ranks share. Its gain is the final check.
 What keeps a history from being lost is that logs stay on their machines, and that the check's first line names any file that is missing.
