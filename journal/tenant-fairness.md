@@ -64,3 +64,29 @@ We had guessed that the order of the queue would do. But an overloaded link wide
 At 1,200 Mbit/s with slices four times as large, 34 / 104 alone became 47 / 104 (unread), 58 / 419 (repeats) and 48 / 123 (hot prefix). The budget is about 50 ms, so
 only 34-51% as many hits were on time. Under repeats the flood's reloads waited 2 s, and by their rate they then filled the replicas' pools. Making its jobs due
 twice as late did not help (45 / 85 and 56 / 938 in two runs).
+
+## Links that the others nearly fill (K525)
+
+Above, the others used little of the links. Where they filled 69% of links of 50 Mbit/s, a flood got a sixth of their offloads shed. There were three causes:
+
+- A link had one state of overload, which the flood set. The others were spared only while a flood's job was queued and their own queue was under 0.2 s.
+  Their ordinary bursts are longer, and were then shed by ticket. Now their demand has a gauge of its own, and they are spared until that shows an overload.
+- When an overload began, the queue was thinned out by ticket, whatever the tenant.
+- A flood's job was due 4 s late, and then went ahead of the others' new ones. Now it is shed then, unless it has begun.
+
+We had suspected `Claim`, but that is judged with its tenant. Nor was the flood's 27% of the links a fault: the others leave 31%.
+
+One modelled link (tests/tenants/test_flooded_links.py) with 100 other tenants, six seeds of 40 s. Their offloads shed, of 1,485, and p50 / p99 in seconds
+of the rest. Alone: 0, and 0.13 / 1.67.
+
+| | A flood at their rate | At three times that | The same, from 15 s on |
+|---|---|---|---|
+| Before | 197, 0.19 / 1.91 | 104, 0.11 / 1.32 | 88, 0.11 / 1.72 |
+| Their own gauge, for thinning out too | 5, 0.64 / 3.92 | 0, 0.24 / 2.88 | 26, 0.17 / 2.03 |
+| And a flood's old jobs are shed | 0, 0.18 / 1.93 | 0, 0.18 / 1.85 | 26, 0.17 / 2.03 |
+
+What remains:
+
+- Their p99 is 11% to 22% longer than alone.
+- Those 26 came in the flood's first 5 s. An overload is known after a second, but a flood only after some tens of jobs, which on so slow a link is later.
+- Beside only five tenants, a flood at their rate is owed about a sixth of the link. They had 32 of 1,408 shed, and 228 before.

@@ -9,7 +9,7 @@ that is due first is served first, and its ranks take turns. A job is due some m
 time on the link after it came, so a short one passes a long one, and none waits for ever. It leaves
 part of the window to the next jobs, or a replica whose own link is slow would slow all others.
 Where such links are seen to be the limit, each replica also has a ceiling of its own. The jobs of a
-tenant that floods the link are due long after all others; see `yielding.py`.
+tenant that floods the link are due after all others; see `yielding.py`.
 
 journal/links.md has the alternatives and their figures.
 """
@@ -49,6 +49,7 @@ OVERLOADED_FOLLOWER_SHARE = 0.9  # or a link that sheds offloads would idle besi
 GIVING_WAY = 1 / 4  # of the time at most, or a fast link that is often asked would never fill
 MAX_JUDGED = 4096  # jobs that are remembered for the ranks that have yet to ask
 IDLE = 0.3  # of a turn's time; if the link had so much to spare, the turn waited elsewhere
+LAST_BYTES = 1 << 50  # a job that yields is due so much later, which is after all that do not
 
 _due = attrgetter("due_bytes")
 
@@ -65,6 +66,8 @@ class _Job:
     ticket: int
     link: ReplicaLink
     queued_bytes: int  # not yet granted, those of ranks that have yet to ask included
+    tenant: bytes = b""
+    came_s: float = 0.0
     yields: bool = False
     flying_bytes: int = 0
     waiting: "deque[Transfer]" = field(default_factory=deque)  # that want another turn
@@ -159,7 +162,7 @@ class Turns:
     def is_jammed(self) -> bool:
         """Whether it is overloaded, and shedding has not kept short the queue of the jobs that do
         not yield."""
-        return self.overloaded and self.wait_for_s(b"") > SHORT_WAIT_S
+        return self._is_overloaded_for(b"") and self.wait_for_s(b"") > SHORT_WAIT_S
 
     @property
     def unasked_bytes(self) -> int:
@@ -215,6 +218,7 @@ class Turns:
             self.jobs[job.name], self._resize_s = job, now
             self._demand.offered(asked.size_bytes)
             self._queued_bytes += asked.size_bytes
+            job.tenant, job.came_s = asked.tenant, now
             job.yields = self.yielding.yields(asked.tenant)
             self._yielding_bytes += job.yields * asked.size_bytes
             self.yielding.count(asked, is_ahead=not job.yields)
@@ -274,7 +278,8 @@ class Turns:
         if now >= self._resize_s:
             self._resize_s, path.gives_way = now + LONGEST_QUEUE_S, now - self._gave_way_s < TICK_S
             # A window with slack would make all others wait for the sake of a flood.
-            wait_s, is_tight = self.wait_for_s(b""), self._is_spared(b"")
+            wait_s = self.wait_for_s(b"")
+            is_tight = self._yielding_bytes > 0 and wait_s < LONG_QUEUE * SHORT_WAIT_S
             path.resize(wait_s, self._demand, self._least_window_bytes(), is_tight)
         while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
             assert turn.transfer.job
@@ -282,6 +287,8 @@ class Turns:
             turn.lapsed = True
             turn.transfer.job.lapsed += 1
             turn.transfer.rank.lapsed += 1
+        if self._yielding_bytes:
+            self._end_long_yields(now)
         while (chosen := self._choose(now)) and self._has_room(chosen[0], now):
             self._grant(*chosen, now)
         queued_bytes = self._queued_bytes
@@ -290,7 +297,11 @@ class Turns:
         if self.wait_s > LONGEST_WAIT_S / 2:  # one long job makes no overload
             sizes = [job.queued_bytes for job in self._queue if not self._is_apart(job)]
             queued_bytes -= max(sizes, default=0)
-        if self._demand.look(chosen is not None, queued_bytes, path.busy_s, now):
+        is_news = self._demand.look(chosen is not None, queued_bytes, path.busy_s, now)
+        if others := self.yielding.others:
+            is_full = chosen is not None and self._queued_bytes > self._yielding_bytes
+            is_news |= others.look(is_full, queued_bytes - self._yielding_bytes, path.busy_s, now)
+        if is_news and self._demand.full_rate:
             self._thin_out()
             return 0
         if chosen:
@@ -301,6 +312,8 @@ class Turns:
         """Learn from a turn that has arrived."""
         path, replicas, took_s = self.path, self._replicas, now - turn.granted_s
         self._demand.moved(turn.size_bytes)
+        if others := self.yielding.others:  # all of the link's rate is theirs if they want it
+            others.moved(turn.size_bytes)
         replicas.arrived(link, turn.granted_s, now)
         path.moved_bytes += turn.size_bytes
         path.may_be_held_back = replicas.uneven and replicas.lone
@@ -317,12 +330,8 @@ class Turns:
         if not turn.lapsed:
             self._arrived_from_s = max(self._arrived_from_s, turn.granted_s)
 
-    def _is_spared(self, tenant: bytes) -> bool:
-        """Whether a flood is queued, and the tenant's jobs pass all but a short part of the queue.
-        Then no overload is theirs."""
-        if not self._yielding_bytes or self.yielding.floods(tenant):
-            return False
-        return self.wait_for_s(tenant) < LONG_QUEUE * SHORT_WAIT_S
+    def _is_overloaded_for(self, tenant: bytes) -> bool:
+        return self.overloaded and not self.yielding.spares(tenant)
 
     def _is_apart(self, job: _Job) -> bool:
         """Whether the job waits for its replica's link, so that others need not wait for it."""
@@ -351,13 +360,13 @@ class Turns:
     def _due_bytes(self, asked: Job) -> float:
         due_bytes = self._granted_bytes + self._stretch * asked.size_bytes
         if self.yielding.yields(asked.tenant):
-            return due_bytes + LONGEST_WAIT_S * (self._demand.full_rate or self.path.rate)
+            return due_bytes + LAST_BYTES
         return -inf if self._may_be_faster(asked) else due_bytes
 
     def _is_hopeless(self, asked: Job) -> bool:
         rate, leads = self._demand.full_rate, self._leads
         hurried = False
-        if leads and len(leads.jobs) > 1 and not leads._is_spared(asked.tenant):
+        if leads and len(leads.jobs) > 1 and not leads.yielding.spares(asked.tenant):
             # New runs avoid a long queue, so a flood may be known only to the replicas.
             hurried = leads.overloaded or (asked.flooded and leads.wait_s > SHORT_WAIT_S)
         if not (rate or hurried):  # only a link that has been full has shown how fast it is
@@ -370,7 +379,7 @@ class Turns:
         aside = self._queue[place:] + [job for job in self._queue[:place] if self._is_apart(job)]
         ahead_bytes = self._queued_bytes - sum([other.queued_bytes for other in aside])
         wait_s = ahead_bytes / (rate or self.path.rate)
-        overloaded = self.overloaded and not self._is_spared(asked.tenant)
+        overloaded = self._is_overloaded_for(asked.tenant)
         if self._leads and (hurried or overloaded) and wait_s > LONGEST_QUEUE_S:
             most_bytes = RELOAD_WAIT * asked.size_bytes * asked.width**2
             if ahead_bytes > most_bytes:
@@ -397,12 +406,28 @@ class Turns:
         or they would keep every conversation out for seconds, even those that are to be served."""
         ahead_bytes = 0
         for job in list(self._queue):
-            if job.cuts or ahead_bytes / self._demand.full_rate <= _fair_wait_s(job.ticket):
+            stays = job.cuts or self.yielding.spares(job.tenant)
+            if stays or ahead_bytes / self._demand.full_rate <= _fair_wait_s(job.ticket):
                 ahead_bytes += 0 if self._is_apart(job) else job.queued_bytes
             else:
-                self._note(job.name, shed=True)
-                for transfer in list(job.waiting):
-                    transfer.on_shed()
+                self._shed(job)
+
+    def _end_long_yields(self, now: float) -> None:
+        """No job yields for ever. But if each then went ahead, a flood would take the link after
+        all. So only one that has begun does, and the others are shed."""
+        for job in [j for j in self._queue if j.yields and now - j.came_s > LONGEST_WAIT_S]:
+            if job.cuts:
+                self._yielding_bytes -= job.queued_bytes
+                job.yields = False
+                job.due_bytes = self._granted_bytes + self._stretch * job.queued_bytes
+                self._queue.sort(key=_due)
+            else:
+                self._shed(job)
+
+    def _shed(self, job: _Job) -> None:
+        self._note(job.name, shed=True)
+        for transfer in list(job.waiting):
+            transfer.on_shed()
 
     def _note(self, name: bytes, shed: bool) -> None:
         self.shed_jobs += shed

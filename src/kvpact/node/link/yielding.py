@@ -3,9 +3,13 @@
 They are those of a tenant that floods the link, once it has had what it is owed (see
 `health/floods.py`). Such a job *yields*: it gets only the turns that no other job wants, and half
 of the window. So it adds little to their waits, and under overload it is the one that is shed.
+
+The link that a flood overloads is not overloaded for the others. Their demand has a gauge of its
+own, so their bursts queue as they would without the flood.
 """
 
 from kvpact.health.floods import Floods
+from kvpact.node.link.gauges import Demand
 from kvpact.protocol.messages import Job
 
 JOBS_A_REVIEW = 16
@@ -15,10 +19,16 @@ LEAST_OWED_SHARE = 0.05  # or it could store and reload nothing while the others
 class Yielding:
     def __init__(self) -> None:
         self._offered, self._let_ahead = Floods(JOBS_A_REVIEW), Floods(JOBS_A_REVIEW)
-        self._any_tenant = False
+        self.others: Demand | None = None  # of all that do not flood, once a job has named a tenant
 
     def floods(self, tenant: bytes) -> bool:
         return self._offered.has_others and tenant in self._offered.flooding
+
+    def spares(self, tenant: bytes) -> bool:
+        """Whether another tenant floods the link, which would have no overload without that."""
+        if not self.others or self.others.overloaded or not self._offered.has_others:
+            return False
+        return bool(self._offered.flooding) and tenant not in self._offered.flooding
 
     def yields(self, tenant: bytes) -> bool:
         if not self.floods(tenant):
@@ -27,8 +37,10 @@ class Yielding:
 
     def count(self, job: Job, is_ahead: bool) -> None:
         """A job that neither yields nor is shed `is_ahead`."""
-        if job.tenant or self._any_tenant:
-            self._any_tenant = True
+        if job.tenant or self.others:
+            self.others = self.others or Demand()
             self._offered.count(job.tenant, job.size_bytes)
+            if job.tenant not in self._offered.flooding:
+                self.others.offered(job.size_bytes)
             if is_ahead:
                 self._let_ahead.count(job.tenant, job.size_bytes)
