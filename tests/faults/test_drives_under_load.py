@@ -43,6 +43,7 @@ def replay(tmp_path, passes_s, faults, *options, planted=""):
     return report, {rule: checks[rule]["examples"] for rule in checks if checks[rule]["violations"]}
 
 
+@pytest.mark.cores(4)  # the checker judges the second pass only if the reboot takes under 3 s
 def test_every_block_outlasts_a_power_cut(tmp_path):
     options = "--capacity=128MiB", "--data-dir", tmp_path / "data", "--contents=bfloat16"
     report, broken = replay(tmp_path, [0, 20], "7.5 reboot node:*", *options)
@@ -51,6 +52,7 @@ def test_every_block_outlasts_a_power_cut(tmp_path):
     assert 1 <= report["disk_write_share"] < 1.5
 
 
+@pytest.mark.cores(4)
 def test_a_node_that_never_syncs_is_caught(tmp_path):
     planted = "os.fdatasync = os.fsync = lambda fd: None"
     _, broken = replay(tmp_path, [0, 20], "7.5 reboot node:*", "--capacity=128MiB", planted=planted)
