@@ -33,6 +33,18 @@ The two long tails at 64 KiB looked like a new fault, so that row was taken fift
 | 2 MiB | cb55796 | 1,088; 1,149; 981; 1,092; 895 | 1,088 | 60; 63; 76; 64; 75 |
 | | 0f74fd0 | 1,160; 984; 1,181; 1,101; 1,116 | 1,116 | 73; 84; 59; 82; 64 |
 
+A VM's speed drifts within a minute, so a third series ran in the order new, old, old, new, a few seconds apart:
+
+| Slices | Commit | Blocks a second | Median | Reload p99, ms |
+|---|---|---|---|---|
+| 4 KiB | cb55796 | 53,678; 61,622; 65,254; 66,169; 60,627; 62,787 | 62,204 | 48; 38; 37; 36; 36; 37 |
+| | 0e3c68c | 51,924*; 56,774; 63,381; 64,587; 62,301; 56,684 | 59,538 | 52; 40; 36; 35; 40; 40 |
+| 64 KiB | cb55796 | 27,501; 20,920*; 21,937; 19,426*; 25,795; 26,763 | 23,866 | 47; 66; 51; 55; 51; 50 |
+| | 0e3c68c | 26,385; 23,850*; 21,784*; 23,915*; 25,533*; 27,756* | 24,724 | 46; 55; 53; 52; 202; 138 |
+
+Against 0.9, the three series' medians are -1%, -6% and -4% at 4 KiB, and -2%, -10% and +4% at 64 KiB.
+Of 24 runs each at 64 KiB, 12 of 0.10's were over the budget and 9 of 0.9's. Four and two had a p99 over 100 ms, for a reason that was not found.
+
 All runs hit 99.9% or more, but for two of 0.10's eight at 2 MiB: that of 1,292 hit 98.9%, and that of 984 hit 98.6%. Why was not found.
 None of 0.9's eight did so, though one in its own figures did.
 
