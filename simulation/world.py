@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from math import inf
+from random import Random
 from unittest.mock import patch
 
 from kvpact import Kind
@@ -287,6 +288,8 @@ def running(clock, setup):
         stack.enter_context(patch.multiple(log, handlers=[_ToTrace(clock)], propagate=False))
         for name, value in HASTY.items() if setup.hasty else ():
             stack.enter_context(patch(name, value))
+        if setup.encrypted:  # so that its salts replay too
+            stack.enter_context(patch("os.urandom", Random(0).randbytes))
         world = World(clock, setup)
         for rank in world.ranks:
             stack.callback(rank.abandon)
