@@ -100,7 +100,7 @@ We first tried 30 replicas on 6 nodes, while other work had the same cores. That
 | `--flood 1` | 62 | 78.8% | 72% | 34,048 |
 | `--flood 3` | 67 | 75.9% | 65% | 34,048 |
 
-Those offloads were shed about 20 ms after their call. We did not trace why, nor repeat this on links of the model's own rate.
+Those offloads were shed about 20 ms after their call. [tenant-fairness.md](tenant-fairness.md) has the cause and the fix. nor repeat this on links of the model's own rate.
 
 **An offload failed behind a healthy rival (K526),** once, in the first of those rows. That breaks promise 7. Both asked for two copies, and the rival took 5.4 s.
 Our guess is that a wait for a rival is not prolonged while its second copy is on a busy link.

@@ -90,3 +90,6 @@ What remains:
 - Their p99 is 11% to 22% longer than alone.
 - Those 26 came in the flood's first 5 s. An overload is known after a second, but a flood only after some tens of jobs, which on so slow a link is later.
 - Beside only five tenants, a flood at their rate is owed about a sixth of the link. They had 32 of 1,408 shed, and 228 before.
+
+One real run of the [rehearsal that found it](fleet-plan.md), with `--flood 1`, on a busy machine: the others had 98.5% of their blocks stored (78.8% before, 99.5% alone),
+and a hit ratio of 82.5% (72% before, 83% alone), with no violation. Their reloads' p99 was 7.0 s, which we did not compare with a run alone.
