@@ -32,7 +32,7 @@ Only the last was built. The others were ruled out on paper, from a cost of abou
 | Cold start | 6.0, 4.5 and 4.8 s |
 | 100 fall silent; with all editors among them | 13.2 s; 13.6 and 14.3 s. Of these, 12 s are the wait that keeps a short break from changing the map |
 | 100 join, before reports were gathered | 27 s and 30 maps. Two runs were stopped unfinished, after about 20 and 30 s |
-| 100 join, with reports gathered | Not measured at this size |
+| 100 join, with reports gathered | 9.3 s and 8.4 s. A third run had not ended after 60 s, while the host withheld over half the CPU |
 
 With 30 joining 300 on four cores, gathering alone cut the maps from 8 and 8 to 5 and 4, and the time from 9.0 and 8.3 s to 9.2 and 6.0 s.
 

@@ -38,7 +38,9 @@ def test_status_names_the_settings_that_differ_also_after_a_nodes_restart(cluste
     node.start()
     for replica, blocks in ((first, 5), (second, 3)):
         keys = [b"%d" % n for n in range(blocks)]
-        eventually(lambda r=replica, k=keys: all(r.run("offload", k, range(len(k))).ok))
+        eventually(
+            lambda r=replica, k=keys: all(r.run("offload", k, range(len(k)), if_absent=True).ok)
+        )
     assert differences(cluster, capsys) == named
 
 

@@ -64,6 +64,8 @@ class Link:
 
 
 class Rig:
+    date = staticmethod(lambda: 0.0)
+
     def __init__(self, slice_bytes=LARGE):
         self.links, self.listener, self.slice_bytes = [], Mock(), slice_bytes
         self.loop, self.rng = SimpleNamespace(now=0.0), Random(0)
