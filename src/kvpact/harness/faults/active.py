@@ -79,10 +79,10 @@ class ActiveFault:
 
     async def processes(self) -> list[psutil.Process]:
         """A rank includes the processes that serve only itself."""
-        target, found = self.fault.target, [p for child in self.children for p in child.family()]
-        if target == "scheduler":
-            found = self.child.itself()
-        elif target in (*EXECUTOR_TARGETS, "machine"):
+        if (target := self.fault.target) == "scheduler":
+            return self.child.itself()  # at once: to find a family, psutil reads every process
+        found = [process for child in self.children for process in child.family()]
+        if target in (*EXECUTOR_TARGETS, "machine"):
             executor = await self.executor()
             if target == "keeper" or self.options.get("with") == "keeper":
                 found += _keepers_of(executor)
