@@ -16,7 +16,7 @@ from itertools import product
 SECRET = {"KVPACT_SECRET": "benchmark"}
 KEYS = {"KVPACT_ENCRYPTION_KEYS": "benchmark:" + "0" * 64}
 MODES = {"plain": {}, "authenticated": SECRET, "encrypted": KEYS, "both": SECRET | KEYS}
-SHAPES = {"64KiB": "--depth 14 --replicas 4", "2MiB": "--depth 2 --replicas 4 --capacity 16GiB"}
+SHAPES = {"64KiB": "--depth 14 --replicas 4", "2MiB": "--depth 2 --capacity 16GiB"}
 
 
 def measure(size: str, mode: str, options: list[str]) -> dict[str, float]:
@@ -38,7 +38,7 @@ def main() -> None:
     for _, size, mode in product(range(args.rounds), args.sizes, args.modes):
         results[size, mode].append(measure(size, mode, options))
     for (size, mode), runs in results.items():
-        names = "gb_per_s", "cpu_s_per_gb", "executor_cores", "store_cores", "hit_ratio"
+        names = "gb_per_s", "cpu_s_per_gb", "executor_cores", "store_cores", "hit_on_time_ratio"
         print(size, mode, *(f"{name}={[run[name] for run in runs]}" for name in names))
 
 

@@ -41,12 +41,15 @@ def summarise(config: Config, reports: list[Report], before: Usage, after: Usage
     driver_s = sum(report.driver_cpu_s for report in reports) * used.clock / loaded_s
     submits = [submit for report in reports for submit in report.submits if measured(submit[0])]
     reload_bytes = config.reload_blocks * config.block_bytes
+    bound_s = RELOAD_BOUND_BASE_S + reload_bytes / RELOAD_BOUND_BYTES_PER_S
+    in_time, _ = tally(ended_within(bound_s, _operations(config, reports)), measured)
     cores = len({*config.cores, *config.store_cores})
     figures = {
         "blocks_per_s": blocks / used.clock,
         "stored_per_s": counts[OFFLOAD] / used.clock,
         "hit_per_s": counts[RELOAD] / used.clock,
         "hit_ratio": _ratio(counts[RELOAD], counts["asked"]),
+        "hit_on_time_ratio": _ratio(in_time[RELOAD], counts["asked"]),
         "gb_per_s": gigabytes / used.clock,
         "cpu_s_per_gb": _ratio(cpu_s, gigabytes),
         "driver_cpu_share": _ratio(driver_s, cpu_s),
@@ -58,7 +61,7 @@ def summarise(config: Config, reports: list[Report], before: Usage, after: Usage
         "reloads": len(waits_s),
         "reload_p50_ms": percentile_ms(waits_s, 0.5),
         "reload_p99_ms": percentile_ms(waits_s, 0.99),
-        "reload_bound_ms": 1e3 * (RELOAD_BOUND_BASE_S + reload_bytes / RELOAD_BOUND_BYTES_PER_S),
+        "reload_bound_ms": 1e3 * bound_s,
         **(_submit_figures(submits) if config.system == "kvpact" else {}),
         "refusals": sum(measured(at_s) for report in reports for at_s in report.refused_s),
         "shed": sum(
@@ -79,6 +82,14 @@ def _operations(config: Config, reports: list[Report]):
             yield [report.outcomes[index] for report in replica]
 
 
+def _wait_s(outcomes: list[Outcome]) -> float:
+    return max(outcome.end_s - outcome.start_s for outcome in outcomes)
+
+
+def ended_within(bound_s: float, operations):
+    return (outcomes for outcomes in operations if _wait_s(outcomes) <= bound_s)
+
+
 def tally(operations, measured) -> tuple[Counter, list[float]]:
     """Counts the blocks that succeeded on every rank, and gives the waits for reloads.
 
@@ -96,7 +107,7 @@ def tally(operations, measured) -> tuple[Counter, list[float]]:
         if first.kind == RELOAD:
             counts["asked"] += share * len(first.ok)
             if everywhere and measured(first.start_s):  # a quick miss is no quick reload
-                waits_s.append(max(outcome.end_s - outcome.start_s for outcome in outcomes))
+                waits_s.append(_wait_s(outcomes))
     return counts, waits_s
 
 

@@ -17,6 +17,7 @@ from .runs import bench, chosen
 TRACE = "--speed 30 --copies 4 --replicas 4 --ranks 2 --store-nodes 4 --slice-bytes 16KiB"
 TRACE += " --capacity 50400KiB --slots 4096"
 TRACE_ROWS = {
+    "trace-0": "",
     "trace-10": "--disk-capacity 1000MiB --disk-write-share 0.1",
     "trace-25": "--disk-capacity 1000MiB --disk-write-share 0.25",
     "trace-all": "--disk-capacity 1000MiB",

@@ -62,6 +62,13 @@ def test_a_block_counts_only_if_every_rank_has_it():
     assert waits_s == [0.5]
 
 
+def test_a_hit_is_on_time_only_if_its_slowest_rank_is():
+    quick = [Outcome(RELOAD, 1.0, 1.25, b"\1\0"), Outcome(RELOAD, 1.5, 1.75, b"\1\0")]
+    late_on_one = [Outcome(RELOAD, 1.0, 1.25, b"\1\1"), Outcome(RELOAD, 1.0, 1.75, b"\1\1")]
+    counts, _ = summary.tally(summary.ended_within(0.5, [quick, late_on_one]), lambda _: True)
+    assert counts[RELOAD] == 1
+
+
 def test_arrivals_keep_the_mix_and_the_rate():
     shape = configured("bare --rate 1700 --reload-blocks 32")
     offered = itertools.takewhile(lambda due: due[1] < 16, arrivals(shape, Phase(0), replica=0))
