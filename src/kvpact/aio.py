@@ -9,7 +9,6 @@ from kvpact.client.allocator import SlotAllocator
 from kvpact.client.arguments import Label
 from kvpact.client.executor import Executor
 from kvpact.client.results import ChainEnd, Completion, Submission
-from kvpact.timing import HEARTBEAT_S
 
 
 class AsyncExecutor:
@@ -28,7 +27,6 @@ class AsyncExecutor:
         self._freed = asyncio.Event()
         self._open: dict[Submission, asyncio.Future[Completion]] = {}
         self._fileno = -1
-        self._next_look: asyncio.TimerHandle | None = None
 
     @property
     def identity(self) -> str:
@@ -50,8 +48,6 @@ class AsyncExecutor:
         """A cancel takes effect once the executor is closed, and every call has ended."""
         loop = asyncio.get_running_loop()
         loop.remove_reader(self._fileno)
-        if self._next_look:
-            self._next_look.cancel()
         closed = loop.run_in_executor(None, self.executor.close)
         try:
             await asyncio.shield(closed)
@@ -186,7 +182,6 @@ class AsyncExecutor:
         if not submission.accepted:
             return submission.result()
         ended = self._open[submission] = asyncio.Future[Completion]()
-        self._look_later()
         try:
             completion = await asyncio.shield(ended)
         except asyncio.CancelledError:
@@ -196,16 +191,6 @@ class AsyncExecutor:
             raise
         submission.result()  # which raises for a hit from before a switch
         return completion
-
-    def _look_later(self) -> None:
-        """A poll is what replaces a lost keeper, and without one nothing may wake the loop."""
-        if self._open and not self._next_look:
-            self._next_look = asyncio.get_running_loop().call_later(HEARTBEAT_S, self._look)
-
-    def _look(self) -> None:
-        self._next_look = None
-        self._poll()
-        self._look_later()
 
     def _poll(self) -> None:
         self._wake(self.executor.poll())

@@ -5,6 +5,7 @@ import fcntl
 import os
 import resource
 import struct
+import time
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -13,6 +14,7 @@ _MFD_CLOEXEC, _F_GET_SEALS = 1, 1034
 _FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x80086601, 0x40086602, 0x800000
 _AT_FDCWD, _AT_SYMLINK_NOFOLLOW, _STATX_BTIME = -100, 0x100, 0x800
 _STATX = struct.Struct("=I76xqI164x")  # of a struct statx: what is filled in, and the birth time
+_TIMER = struct.Struct("4l")  # a struct itimerspec: the interval, and then the first expiry
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -20,6 +22,16 @@ _libc = ctypes.CDLL(None, use_errno=True)
 def memfd_create(name: str) -> int:
     """A new file that lives in memory. It is closed on exec."""
     return _checked(_libc.memfd_create(os.fsencode(name), _MFD_CLOEXEC))
+
+
+def timerfd_create() -> int:
+    """A timer that is readable from when it expires until it is read or set. Reads never wait."""
+    return _checked(_libc.timerfd_create(time.CLOCK_MONOTONIC, os.O_NONBLOCK | os.O_CLOEXEC))
+
+
+def timerfd_settime(fd: int, after_s: float, then_every_s: float) -> None:
+    times = (*divmod(int(then_every_s * 1e9), 10**9), *divmod(int(after_s * 1e9), 10**9))
+    _checked(_libc.timerfd_settime(fd, 0, _TIMER.pack(*times), None))
 
 
 def write_in_place(fd: int) -> None:

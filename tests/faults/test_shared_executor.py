@@ -23,6 +23,7 @@ from kvpact import Namespace, ReplicaError
 from kvpact.aio import AsyncExecutor
 from kvpact.client.descriptors import Locker, leaves_last
 from kvpact.executor.keeper import meeting
+from kvpact.ipc.channel import EXECUTOR_PID
 from kvpact.linux import memfd_create
 from kvpact.timing import SUSPECT_S, VERDICT_S
 
@@ -222,7 +223,25 @@ def test_an_awaited_call_ends_though_its_executor_freezes_with_no_keeper(cluster
     assert asyncio.run(look_up(*cluster.replica(1).ranks))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K411")
+def die_with_a_frozen_keeper(rank):
+    pid = executor_of(rank)
+    os.kill(keeper := keeper_of(rank), signal.SIGSTOP)
+    os.waitid(os.P_PID, keeper, os.WSTOPPED | os.WNOWAIT)
+    os.kill(pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("fault", [freeze_with_no_keeper, die_with_a_frozen_keeper])
+def test_an_idle_rank_that_only_waits_on_fileno_gets_a_new_executor(cluster, fault):
+    (rank,) = cluster.replica(1).ranks
+    pid, words = executor_of(rank), rank._calls.words  # `stats()` would itself replace it
+    fault(rank)
+    while words[EXECUTOR_PID] == pid:
+        assert select.select([rank], [], [], 20)[0]
+        rank.poll()
+    eventually(lambda: not (rank.poll() or select.select([rank], [], [], 1.2 * SUSPECT_S)[0]))
+
+
+@pytest.mark.cores(2)
 def test_fileno_wakes_a_rank_whose_executor_freezes_with_no_keeper(cluster):
     (rank,) = cluster.replica(1).ranks
     freeze_with_no_keeper(rank)

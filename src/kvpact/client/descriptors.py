@@ -9,12 +9,16 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import NamedTuple
 
+from kvpact.linux import timerfd_settime
+from kvpact.timing import SUSPECT_S, TICK_S
+
 MAX_MESSAGE_BYTES = 16
 
 
 class Descriptors(NamedTuple):
     lifeline: int  # the rank sees this pipe close once no process holds the others any more
     rank_alive: int  # a pipe that only the rank holds open
+    alarm: int  # a timer that wakes the rank unless an executor keeps putting it off
     channel: int
     request_bell: int
     result_bell: int
@@ -31,6 +35,11 @@ class Descriptors(NamedTuple):
     @property
     def locker(self) -> "Locker":
         return Locker(self.locker_in, self.locker_out)
+
+    def put_off_alarm(self) -> None:
+        """At each heartbeat. If the executor and the keepers are all lost, only the rank can
+        replace them, and only the kernel is left to wake it."""
+        timerfd_settime(self.alarm, SUSPECT_S, TICK_S)
 
 
 class Locker:

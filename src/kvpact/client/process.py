@@ -24,6 +24,7 @@ from kvpact.client.pool import HostPool
 from kvpact.client.rendezvous import find_peers, seat_of
 from kvpact.client.system import Options
 from kvpact.inherited import fill_standard_streams
+from kvpact.ipc._ring import clear_bell
 from kvpact.ipc.bells import Bell, EventBell, wait_readable
 from kvpact.ipc.channel import (
     EXECUTOR_PID,
@@ -38,7 +39,7 @@ from kvpact.ipc.channel import (
 from kvpact.ipc.failure import report_exit, report_failure
 from kvpact.ipc.records import Config
 from kvpact.ipc.shared import SHARED_BYTES, Shared
-from kvpact.linux import memfd_create
+from kvpact.linux import memfd_create, timerfd_create
 from kvpact.memory import memory_file
 from kvpact.net.address import listen_for_scrapes
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, SUSPECT_S, TICK_S
@@ -124,13 +125,15 @@ class ExecutorProcess:
             rank_alive, rank_end = os.pipe()
             held.callback(os.close, rank_alive)
             held.callback(os.close, rank_end)
+            held.callback(os.close, alarm := timerfd_create())
             pair = socket.socketpair(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
             bells = request_bell.fileno(), result_bell.fileno()
-            way_in, way_out = (held.enter_context(end).fileno() for end in pair)
+            locker = [held.enter_context(end).fileno() for end in pair]
             # Each keeper gets a lifeline of its own.
             self._fds = Descriptors(
-                -1, rank_alive, channel_fd, *bells, pool_fd, listener.fileno(), way_in, way_out
+                -1, rank_alive, alarm, channel_fd, *bells, pool_fd, listener.fileno(), *locker
             )
+            self._fds.put_off_alarm()
             if options.metrics is not None:
                 with forks.no_fork:
                     scrapes, self.metrics_address = listen_for_scrapes(options.metrics)
@@ -142,6 +145,7 @@ class ExecutorProcess:
             self.channel.config.put(msgpack.encode(config))
             self._epoll = held.enter_context(select.epoll())
             self._epoll.register(result_bell, select.EPOLLIN)
+            self._epoll.register(alarm, select.EPOLLIN)
             self._cpus = options.cpus
             self._start_keeper()
             self._held = held.pop_all()
@@ -169,7 +173,10 @@ class ExecutorProcess:
         Starting a process takes longer than a submit may, so a short-lived thread does it.
         That is no `threading.Thread`, whose start waits until the thread has run.
         """
-        if not self._may_revive or time.monotonic() < self._revive_s:
+        if not self._may_revive:
+            return
+        clear_bell(self._fds.alarm)
+        if time.monotonic() < self._revive_s:
             return
         self._revive_s = time.monotonic() + TICK_S
         if self._keeper.gone(0) or self._is_stranded():
@@ -201,6 +208,7 @@ class ExecutorProcess:
         return self._epoll.fileno()
 
     def close(self) -> None:
+        self._may_revive = False
         self._held.close()
 
     def _start_keeper(self) -> None:

@@ -63,6 +63,7 @@ def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]])
 
     cores.watch(loop, cores.loop_use, note)
     service.core_use = cores.loop_use
+    service.on_heartbeat = [fds.put_off_alarm for *_, fds in served]
     operations = service.operations
     watching_ns = max(rank.channel.words[WATCHING_NS] for rank in ranks)  # a predecessor's
     while (sleep_s := service.turn()) is not None:

@@ -98,6 +98,7 @@ class Service:
         self.starved = False  # set by the caller, while this process has to wait for a core
         # Set by the caller: for how long the loop has run, and has waited for a core.
         self.core_use: Callable[[], tuple[float, float]] = lambda: (0.0, 0.0)
+        self.on_heartbeat: Sequence[Callable[[], None]] = ()  # set by the caller
         self._turns = 0
         self._words = shared.words
         self._loop = network.loop
@@ -189,6 +190,8 @@ class Service:
         now, operations, gathering = self._loop.now, self.operations, self._intake.gathering
         self._turns += 1
         if ticks := now >= self._tick_s:
+            for tell in self.on_heartbeat:
+                tell()
             self.schedulers.set(HEARTBEAT_NS, self._now_ns())
         self._intake.read(now, ticks)
         if self.member.events:
