@@ -68,4 +68,13 @@ A load test found that a poll slept for 1.3 ms after a keeper was killed: `Threa
 If all keepers had died, nobody replaced their executor when it froze later. And a rank whose standby was frozen never joined the next
 executor. Both times a live rank got no completion. Now the rank is the last watcher: once the heartbeat is 1.15 s old, a call
 looks at the executor and at its own keeper. If one is dead and the other stands still, it ends both and starts a keeper.
-A scheduler that only waits on `fileno()` is not woken for that, so it learns at its next call.
+
+## Waking the last watcher (K411)
+
+A scheduler that only waits on `fileno()` makes no call, so it hung. The manual told it to poll every 0.15 s, and `AsyncExecutor` had a timer for that.
+
+| Option | Why not |
+|---|---|
+| Make the keeper's exit readable | The executor can freeze much later, and a keeper that freezes makes no event |
+| The rank sets a timer while calls are open | It adds work to submits and polls, and wakes healthy ranks for nothing |
+| **A timerfd that each heartbeat puts off by 1 s** | Chosen. It never fires while the executor is well, and it also wakes an idle rank, which its peers need. It costs a descriptor, and a system call for each rank and heartbeat |
