@@ -1,5 +1,6 @@
 """The settings behind a layout, from a replica to `kvpact status --identities`."""
 
+import itertools
 import random
 import zlib
 
@@ -36,11 +37,10 @@ def test_status_names_the_settings_that_differ_also_after_a_nodes_restart(cluste
     assert differences(cluster, capsys) == named
     node.kill()
     node.start()
-    for replica, blocks in ((first, 5), (second, 3)):
-        keys = [b"%d" % n for n in range(blocks)]
-        eventually(
-            lambda r=replica, k=keys: all(r.run("offload", k, range(len(k)), if_absent=True).ok)
-        )
+    # A node that is back gets only a part of the blocks at first, so each is offloaded alone.
+    new_keys = (b"new %d" % number for number in itertools.count())
+    for replica in [first] * 5 + [second] * 3:
+        eventually(lambda r=replica: all(r.run("offload", [next(new_keys)], [0]).ok))
     assert differences(cluster, capsys) == named
 
 
