@@ -13,7 +13,7 @@ import time
 
 import pytest
 
-from kvpact import Executor, HostPool, Namespace, Verdict
+from kvpact import Executor, HostPool, Namespace, Reason, Verdict
 from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port, reserve_rank_ports
 from kvpact.keys.forms import is_placed
 
@@ -111,7 +111,6 @@ class Replica:
         return submissions
 
     def run(self, kind, *arguments, **options):
-        """The operation's completion on rank 0, checked to be every rank's verdict."""
         return agreed(self.submit(kind, *arguments, **options))
 
     def close(self):
@@ -120,11 +119,21 @@ class Replica:
 
 
 def agreed(submissions, timeout_s=20):
+    """Rank 0's completion, or that of the rank which saw the cause of its failure. All ranks must
+    have the same verdicts."""
     completions = [submission.result(timeout_s) for submission in submissions]
     assert len({completion.verdicts for completion in completions}) == 1, completions
     if isinstance(submissions, _OfNewKeys):
         assert Verdict.HIT not in completions[0].verdicts, "use new keys, or pass if_absent=True"
-    return completions[0]
+    first = completions[0]
+    return next((each for each in completions if _explains(each, first)), first)
+
+
+def _explains(completion, other):
+    """A rank that has no hit ends its call at once, with its own reason. If it came to the store
+    after a peer, it has seen only what that peer did about the cause: a drop, or an abort."""
+    effects = {(Reason.CHECKSUM, Reason.ABSENT), (Reason.STORE_FULL, Reason.CANCELLED)}
+    return not any(other.ok) and effects & {*zip(completion.reasons, other.reasons, strict=True)}
 
 
 class Cluster(LocalStore):
@@ -133,6 +142,13 @@ class Cluster(LocalStore):
     @property
     def store(self):
         return self.url
+
+    def add_etcd(self, *arguments, **options):
+        """Other tests can stall the machine's disk for seconds, and none cuts etcd's power."""
+        etcd = super().add_etcd(*arguments, **options)
+        for member in etcd.members.values():
+            member.command.append("--unsafe-no-fsync")
+        return etcd
 
     def node(self, capacity="64MiB", *flags, env=None):
         node = self.add_node(capacity, *flags)

@@ -5,13 +5,12 @@ import itertools
 import shutil
 
 import pytest
-from cluster import eventually
+from cluster import Cluster, eventually
 
 from kvpact.cli import main
 from kvpact.cluster.etcd.client import Client, EtcdError, Transacted
 from kvpact.cluster.etcd.location import parse_location
 from kvpact.cluster.operator.admin import Admin
-from kvpact.harness.cluster import LocalStore
 
 _names = (f"store-{number}" for number in itertools.count())
 
@@ -24,7 +23,7 @@ def answers(address):
 @contextlib.contextmanager
 def running_etcd(count, folder):
     """Its members, each a process with an `address`."""
-    with LocalStore() as local:
+    with Cluster() as local:
         etcd = local.add_etcd([local.address() for _ in range(count)], folder)
         for member, address in zip(etcd.members.values(), etcd.addresses, strict=True):
             member.address = address

@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from valkey import ResponseError, Valkey
@@ -91,7 +92,9 @@ def start(cluster, binary, monkeypatch, tmp_path):
 
     def start(count=1, *options, capacity=256 << 20, password=None):
         options += ("--requirepass", password) if password else ()
-        local = cluster.enter_context(local_store(count, capacity, options, valkey=str(binary)))
+        # A server syncs a file at each change of a hash slot, and other tests can stall the disk.
+        with patch("tempfile.tempdir", "/dev/shm"):
+            local = cluster.enter_context(local_store(count, capacity, options, valkey=str(binary)))
         store = Store(ValkeyServer(node, password) for node in local.nodes)
         store.url = f"valkey://{store[0].address}"
         for server in store:
