@@ -100,7 +100,7 @@ def test_all_ranks_hear_of_the_retention_though_an_executor_dies(
     pid, numbers = replica.ranks[2].stats().executor_pid, iter(range(100))
     (tmp_path / str(pid)).write_text(point)
     os.kill(pid, signal.SIGUSR1)
-    while replica.ranks[2].stats().executor_pid == pid:
+    while not replica.ranks[2].stats().executor_restarts:
         done = run(replica, "offload", [b"%d" % next(numbers)], [0], if_absent=True, retain_s=300)
         assert tuple(done.retained) == tuple(done.ok)
 
