@@ -325,3 +325,4 @@ Of K445 and later ids, only those in the table have a file. The others are in th
 | [K475](K475-tags-can-be-removed.md) | Open | On Valkey, a forger can remove a slice's tag |
 | [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
 | [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not reach another write of the block on another node |
+| [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |

@@ -200,6 +200,8 @@ class Bay:
             self._applying = self._applying or self._apply()
             if len(list(islice(self._applying, TURN_GROUPS))) < TURN_GROUPS:
                 self._applying = None
+        if self.drive and not (self.is_writing or self.drive.awaits_commit):
+            self.index.replaced.clear()
         could_scan = self.is_indexed and not self.is_lost
         self.is_indexed |= bool(self._device) and not self._applying
         self.is_readable = not self._reads.trouble(now)

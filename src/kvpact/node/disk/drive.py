@@ -93,6 +93,10 @@ class Drive:
     def lifetime_bytes(self) -> int:
         return self._earlier_bytes + self.written_bytes
 
+    @property
+    def awaits_commit(self) -> bool:
+        return bool(self._pending)
+
     def has_committed(self, region: Region, entry: Entry) -> bool:
         """It makes no call."""
         return entry.end <= self._committed.get(region, 0)

@@ -3,6 +3,9 @@
 It keeps the entries packed as the summaries have them, since an object for each would take several
 times the memory. Every search consults the log, so no revoked block is found, whenever either came.
 Likewise it consults the clock.
+
+A write is listed once, where it came last. If the commit of that copy fails, the copy that it
+replaced is listed again. So a block that is on a disk is never lost by being written once more.
 """
 
 from collections import Counter
@@ -53,6 +56,9 @@ class DriveIndex:
         self.retaining: dict[Region, dict[_Group, None]] = {}
         self.notes: dict[tuple[bytes, int], Entry] = {}  # that the drive has yet to commit
         self.is_amended = False  # so an entry that was found a while ago may be out of date
+        # By id and stamp: the copies that later ones have replaced, until those are committed.
+        self.replaced: dict[tuple[bytes, int], list[tuple[DriveIndex, Region, Entry]]] = {}
+        self.relisted = 0  # of this drive's copies, so far
         self._revoked, self._clock = revoked, clock
         self._groups: dict[Region, list[_Group]] = {}
         self.last_markable = 0.0  # of the regions' numbers
@@ -61,20 +67,19 @@ class DriveIndex:
         self._earlier: dict[bytes, list[_Group]] = {}  # an item for each further write of a block
 
     def apply(self, change: Change) -> Iterator[None]:
-        """In the order in which the drive told of them. Each step deals with one group. A write
-        that the drive has twice is listed where it came last."""
+        """In the order in which the drive told of them. Each step deals with one group."""
         region, entries, are_lost = change
         if entries is None:
-            for group in self._groups.get(region, []):
+            for group in self._groups.pop(region, []):
                 self._empty(group)
                 yield
-            self._groups.pop(region, None)
             self.marked.pop(region, None)
             self.retaining.pop(region, None)
             return
         if are_lost:
-            for at in range(0, len(entries), ENTRY.size):
-                self.discard(*WRITE.unpack_from(entries, at))
+            for entry in map(Entry._make, ENTRY.iter_unpack(entries)):
+                if entry.size:  # a note is still in `notes`, and is written again
+                    self._lose(entry.id, entry.stamp)
                 yield
             return
         groups, stop = self._groups.setdefault(region, []), len(entries)
@@ -158,14 +163,21 @@ class DriveIndex:
                 if not is_saved:
                     self.notes[block, stamp] = new._replace(size=0)
 
-    def discard(self, block: bytes, stamp: int) -> None:
-        """Forgets that write, if it is listed."""
-        if place := next(self._places(WRITE.pack(block, stamp)), None):
-            group, at = place
-            self._count(group.entries[at : at + ENTRY.size], -1)
-            group.entries = group.entries[:at] + group.entries[at + ENTRY.size :]
-            del group.marks[at // ENTRY.size]
-            self._unlist(block, group)
+    def discard(self, block: bytes, stamp: int) -> tuple[Region, Entry] | None:
+        """Forgets that write, if it is listed, and says where it was."""
+        if not (place := next(self._places(WRITE.pack(block, stamp)), None)):
+            return None
+        group, at = place
+        self._count(packed := group.entries[at : at + ENTRY.size], -1)
+        group.entries = group.entries[:at] + group.entries[at + ENTRY.size :]
+        del group.marks[at // ENTRY.size]
+        self._unlist(block, group)
+        return group.region, Entry._make(ENTRY.unpack(packed))
+
+    def replace(self, holder: "DriveIndex", block: bytes, stamp: int) -> None:
+        """This drive's new copy of that write takes the place of any that `holder` lists."""
+        if old := holder.discard(block, stamp):
+            self.replaced.setdefault((block, stamp), []).append((holder, *old))
 
     def scan(self) -> Iterator[list[Entry]]:
         """All that stay meanwhile and are not revoked, the oldest first, a group at a time. One
@@ -192,6 +204,14 @@ class DriveIndex:
         if newest := self._newest.get(block):
             for group in dict.fromkeys([newest, *reversed(self._earlier.get(block, []))]):
                 yield from ((group, at) for at in group.offsets(prefix))
+
+    def _lose(self, block: bytes, stamp: int) -> None:
+        if (lost := self.discard(block, stamp)) and (copies := self.replaced.get((block, stamp))):
+            holder, region, entry = copies.pop()
+            if region in holder._groups:
+                list(holder.apply(Change(region, ENTRY.pack(*entry))))
+                holder.amend(block, stamp, lost[1].keeping)
+                holder.relisted += 1
 
     def _is_revoked(self, entry: Entry) -> bool:
         """Or expired."""
@@ -253,7 +273,7 @@ class DriveIndex:
             return self._newest.put(b"".join(ids), group)
         for at in reversed(range(0, len(entries), ENTRY.size)):
             block, stamp = WRITE.unpack_from(entries, at)
-            self.discard(block, stamp)
+            self.replace(self, block, stamp)
             group.entries = entries[at : at + ENTRY.size] + group.entries
             group.marks.insert(0, 0)
             if held := self._newest.get(block):

@@ -77,7 +77,7 @@ class Tier:
     @property
     def returns(self) -> int:
         """It rises when blocks appear that an earlier `scan` may have left out."""
-        return sum(bay.returns for bay in self._bays)
+        return sum(bay.returns + bay.index.relisted for bay in self._bays)
 
     @property
     def trouble(self) -> str:

@@ -77,6 +77,7 @@ class _Line:
     queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
     commit_s: float = inf
     carried: dict[Region, list[Entry]] = field(default_factory=dict)  # retained, by the last write
+    relisted: int = 0  # the index's count, at that write
 
     @property
     def has_work(self) -> bool:
@@ -247,6 +248,8 @@ class Writer:
     def _carry_retained(self, line: _Line, now: float) -> bool:
         """Those that the next write could come to. False if there are none."""
         bay, most_bytes = line.bay, min(BATCH_BYTES, line.bay.label.cell_bytes)
+        if line.relisted != bay.index.relisted:  # some may have moved, and come back
+            line.carried.clear()
         while line.carried:  # those that have not moved could not be read
             region, entries = line.carried.popitem()
             self._stats.disk_damaged += sum([bay.forget(region, entry) for entry in entries])
@@ -262,7 +265,7 @@ class Writer:
             return False
 
         def written(error: Exception | None) -> None:
-            line.carried = {} if error else carried
+            line.carried, line.relisted = {} if error else carried, bay.index.relisted
             self._written(line, _Batch(), error)
 
         line.spending.take(size_bytes, RETAINED_MERIT)
@@ -352,4 +355,4 @@ class Writer:
                 if other is not line.bay and other.index.holds_any(ids):
                     for write in batch.writes.intersection(zip(ids, stamps, strict=True)):
                         if not any(each.retained_s for each in other.index.all_writes(write[0])):
-                            other.index.discard(*write)
+                            line.bay.index.replace(other.index, *write)
