@@ -94,6 +94,13 @@ def test_a_generation_in_use_is_retired_only_on_a_yes(
     assert any(replica.run("lookup", KEYS).ok) != retired
 
 
+def test_a_part_of_the_list_confirms_no_retirement(cluster, replica, capsys):
+    assert main(["retire", "g1", "--force", "--store", cluster.nodes[0].address]) == 1
+    assert "give --store exactly as they have it" in capsys.readouterr().err
+    assert main(["retire", "g1", "--force", "--store", cluster.store]) == 0
+    assert not any(replica.run("lookup", KEYS).ok)
+
+
 def test_an_idle_replica_counts_as_a_user_until_it_has_gone(cluster, replica, capsys, monkeypatch):
     monkeypatch.setattr(retire, "IN_USE_S", 0)
     assert main(["retire", "g1", "--store", cluster.store]) == 2

@@ -17,6 +17,10 @@ from kvpact.timing import HEARTBEAT_S, VERDICT_S
 TIMEOUT_S = 5.0
 
 
+class AnotherListError(ConnectionError):
+    """The command may have been given only a part of the store, and the rest has heard nothing."""
+
+
 class Outcome(NamedTuple):
     store_id: bytes
     confirmed: list[str]  # the addresses of the nodes that have saved the entry
@@ -49,7 +53,7 @@ def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[Conne
                 failures.append(answer)
             elif isinstance(answer, Wiped) and answer.is_of_another_list:
                 why = "its replicas name another list; give --store exactly as they have it"
-                failures.append(ConnectionError(f"{node}: {why}"))
+                failures.append(AnotherListError(f"{node}: {why}"))
             elif isinstance(answer, Wiped) and not answer.is_done:
                 if answer.progress > progress:
                     progress, since_s = answer.progress, time.monotonic()
