@@ -21,7 +21,8 @@ etcdTls:
 
 replicas: 3
 
-# The label of a Kubernetes node that names its rack. Empty for a store without racks.
+# The label of a Kubernetes node that names its rack, so that a lost rack costs only its own hits.
+# Empty, since no such label is standard. Set it if machines fail together. See journal/racks.md.
 rackLabel: ""
 
 memory:
@@ -29,7 +30,8 @@ memory:
   capacity: 4GiB
   # Of the volume that holds them: a fifth more.
   size: 5Gi
-  # A class of local volumes on a tmpfs. Without one, the memory ends with its pod.
+  # A class of local volumes on a tmpfs, so that the memory outlasts its pod. Empty, since clusters
+  # come with no such class. Set it if a rollout should keep every block. See journal/defaults.md.
   storageClass: ""
 
 disks:

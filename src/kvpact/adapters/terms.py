@@ -26,7 +26,8 @@ Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_TERM_S)]
 
 
 class EngineTerms(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """As the arguments of `Executor.offload`. Each adapter's settings begin with these."""
+    """Each adapter's settings begin with these arguments of `Executor.offload`, which says why each
+    is off by default and when to give it. See journal/engine-terms.md."""
 
     tenant: str | None = None
     retain_s: Seconds | None = None

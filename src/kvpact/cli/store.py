@@ -38,11 +38,15 @@ def add_parser(subparsers: Any) -> None:
         default=min(len(os.sched_getaffinity(0)), MAX_DEFAULT_THREADS),
         help="threads that copy large slices, each way (default: one a core, up to 8)",
     )
+    # Blocks outlast a restart. Off, since its files hold memory after the node has ended. Give it
+    # in production. See journal/data-dir.md.
     parser.add_argument(
         "--data-dir",
         metavar="DIR",
         help="keep blocks here across restarts of the process; fastest on a tmpfs",
     )
+    # Holds far more than memory, and through a reboot. Off, since it fills and wears a drive. Give
+    # it if chats return after memory has been overwritten. See journal/disk-tier.md.
     parser.add_argument(
         "--disk",
         action="append",
@@ -65,16 +69,24 @@ def add_parser(subparsers: Any) -> None:
         help="of the capacity, for blocks with `retain_s`; each drive gives half as large a share "
         "(default: 0.5)",
     )
+    # A lost rack costs only its own share of the hits. Off, since only you know the racks. Give it
+    # if several nodes can fail together. See journal/racks.md.
     parser.add_argument("--rack", metavar="NAME", help="shared by nodes that may be lost together")
+    # Nodes come and go under load. Off, since it needs etcd. Give it if the store is to change its
+    # size, or to replace dead nodes. See journal/volumes-in-a-map.md.
     parser.add_argument("--join", metavar="etcd://HOST:PORT,.../NAME", help="be part of this store")
     parser.add_argument(
         "--advertise", metavar="HOST:PORT", help="what executors dial, if not --listen"
     )
+    # Serves metrics and probes. Off, since any fixed port may be taken. Give it in production. See
+    # journal/defaults.md.
     parser.add_argument(
         "--metrics",
         metavar="[HOST:]PORT",
         help="serve /metrics, /livez and /readyz; on loopback by default",
     )
+    # Leaves no node behind. Off, since a service must outlive the shell that started it. Give it in
+    # a program that starts its own nodes. See journal/executor-process.md.
     parser.add_argument(
         "--exit-with-parent",
         nargs="?",

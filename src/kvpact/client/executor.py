@@ -120,13 +120,23 @@ class Executor:
         ranks: str | Sequence[str] | None = None,
         exchange: Callable[[str], Sequence[str]] | None = None,
         listen: str | None = None,
+        # Keeps strangers out, and slices from being forged. Off, since kvpact cannot hand one to
+        # other machines. Give it beyond loopback. See journal/authenticated-slices.md.
         secret: str | bytes | None = None,
+        # Keeps the store from reading blocks. Off, since it takes cores, and keys that you must
+        # look after. Give them if nodes or links are not trusted. See journal/encryption.md.
         encryption_keys: str | Sequence[str] | None = None,
+        # These store equal slices once, and share blocks between sizes of replica. Off, since only
+        # the engine knows its layout. Give one where that allows it. See journal/shards.md.
         shard: int | None = None,
         shards: Iterable[int] | None = None,
         peer_timeout_s: float = PEER_TIMEOUT_S,
         max_queued_blocks: int | None = None,
+        # Keeps the executor off the scheduler's core. Off, since only you know which cores are
+        # free. Give it if the scheduler is pinned. See journal/defaults.md.
         cpus: Iterable[int] | None = None,
+        # Shows hits, refusals and sick nodes. Off, since any fixed port may be taken. Set it in
+        # production. See journal/defaults.md.
         metrics: str | int | None = None,
     ) -> None:
         ranks = None if ranks is None else parse_addresses(ranks)
@@ -239,6 +249,8 @@ class Executor:
         after: Completion | ChainEnd | None = None,
         tenant: str | None = None,
         retain_s: float | None = None,
+        # Finds blocks that are still on their way. Off, since a chain that never comes costs the
+        # whole wait. Give it in a decoder. See journal/waiting.md.
         wait_s: float | None = None,
         label: Label = None,
         deadline_s: float | None = None,
@@ -270,9 +282,15 @@ class Executor:
         *,
         if_absent: bool = False,
         generation: str | None = None,
+        # Keeps customers apart. Off, since tenants share not even a system prompt. Give it if your
+        # customers do not trust each other. See journal/tenant-fairness.md.
         tenant: str | None = None,
+        # These keep blocks through any load, and bound their life. Off, since each costs other
+        # hits. Give them for a time that you have promised. See journal/retention.md.
         retain_s: float | None = None,
         expire_s: float | None = None,
+        # With 2, blocks outlast a rack. Off, since it takes twice the memory. Give it for blocks
+        # that cost too much to compute again. See journal/two-copies.md.
         copies: int = 1,
         label: Label = None,
         deadline_s: float | None = None,

@@ -7,6 +7,8 @@ choice needs no word from the store: code unless cores are short. See journal/co
 import os
 from collections.abc import Callable
 
+# "on" saves the most memory and link time. It is not the default, since it slows an executor that
+# is short of cores. Choose it where links are the limit. See journal/compression.md.
 MODES = ("auto", "on", "off")
 REVIEW_S = 0.25
 # Cores are short if the threads wait for one this long for each second that they run,

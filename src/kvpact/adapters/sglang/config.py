@@ -25,12 +25,20 @@ SGLANG_KEYS = frozenset(
 class StorageOptions(EngineTerms, frozen=True):
     store: str
     host: str | None = None
+    # Lets a router hash prompts as this server does. Off, since only you know where routers can
+    # read a file. Set it if they ask what is stored. See journal/routers.md.
     recipe_file: str | None = None
     peer_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 1.0
     deadline_margin_s: Margin = DEFAULT_MARGIN_S
     metrics_host: str = "127.0.0.1"
+    # Shows hits, refusals and sick nodes. Off, since any fixed port may be taken. Set it in
+    # production. See journal/defaults.md.
     metrics_port: Port | None = None
+    # Servers that differ in these settings share blocks. Empty, since a wrong entry gives wrong
+    # answers. Add one that cannot change a block's bytes. See journal/engine-identity.md.
     harmless: tuple[str, ...] = ()
+    # Servers of different sizes share pages. Off, since they round differently, and it needs the
+    # page_head layout. Set it if your pools differ in size. See journal/shards.md.
     share_across: tuple[Literal["tp_size"], ...] = ()
 
 

@@ -22,16 +22,30 @@ class Settings(EngineTerms, frozen=True):
 
     store: Name
     generation: Name
+    # Lets servers share that load one model from different paths. Off, since a path is the only
+    # name that is known to fit. Set it if your paths differ. See journal/defaults.md.
     model_name: Name | None = None
     pool_size: str | int = "1GiB"
     peer_timeout_s: Annotated[float, msgspec.Meta(gt=0)] = 1.0
     deadline_margin_s: Margin = DEFAULT_MARGIN_S
     metrics_host: Name = "127.0.0.1"
+    # Shows hits, refusals and sick nodes. Off, since any fixed port may be taken. Set it in
+    # production. See journal/defaults.md.
     metrics_port: Port | None = None
+    # Each weight version becomes a generation, which can be retired by itself. Off, since two jobs
+    # may both count from 1. Turn it on if versions are unique. See journal/vllm.md.
     follow_weight_version: bool = False
+    # LoRA requests use the store. Off, since vLLM hashes an adapter's path, whose files can change.
+    # Turn it on if yours never do. See journal/vllm.md.
     immutable_adapters: bool = False
+    # Servers that differ in these settings share blocks. Empty, since a wrong entry gives wrong
+    # answers. Add one that cannot change a block's bytes. See journal/engine-identity.md.
     harmless: tuple[Name, ...] = ()
+    # Lets a router hash prompts as this server does. Off, since only you know where routers can
+    # read a file. Set it if they ask what is stored. See journal/routers.md.
     recipe_file: Name | None = None
+    # Servers of different sizes share blocks. Off, since they round differently, and some models
+    # cannot be cut by head. Set it if your pools differ in size. See journal/shards.md.
     share_across: tuple[Literal["tensor_parallel_size", "max_model_len"], ...] = ()
     prefill_wait_s: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 10.0
     prefill_retain_s: Annotated[float, msgspec.Meta(ge=1, le=3600)] = 15.0

@@ -1,1 +1,1 @@
-"""Blocks on drives, under a node's memory. No node uses them yet: see journal/disk-format.md."""
+"""Blocks on drives, under a node's memory. journal/disk-format.md has the design."""
