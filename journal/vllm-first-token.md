@@ -140,3 +140,15 @@ cost as much in operations:
 | Blocks in a piece | 256 (kept) | 128 | 64 | 32 |
 |---|---|---|---|---|
 | Offload; reload, ms | 44; 48 | 44; 46 | 46; 48 | 47; 49 |
+
+## At commit 136986c
+
+The median and range of three runs of `benchmarks/vllm_first_token.py --model distilbert/distilgpt2 --blocks 30`, with vLLM 0.31 on an idle machine's CPUs.
+A GPU computes far faster, so there the store saves less.
+
+| A prompt of 961 tokens | Time to the first token, ms |
+|---|---|
+| Without the connector | 1,593 (1,530-1,911) |
+| After a miss | 1,504 (1,469-1,634) |
+| From the store | 79 (76-85) |
+| From vLLM's own cache | 53 (53-62); 44 without the connector |
