@@ -59,14 +59,22 @@ def part_of(rank):
 
 
 def complete(
-    index, blocks, size=1, now=0.0, generation=b"g" * 16, identity=NO_IDENTITY, terms=None
+    index,
+    blocks,
+    size=1,
+    now=0.0,
+    generation=b"g" * 16,
+    identity=NO_IDENTITY,
+    terms=None,
+    stamps=(),
 ):
-    """Send a one-rank offload's slices. Returns its tag, and a code a block."""
+    """Send a one-rank offload, with `stamps` for a copy. Returns its tag, and a code a block."""
     offload = Offload(next(_tags).to_bytes(7) + bytes(9), generation, len(blocks), 1, size, terms)
     staging, outcome = index.begin(offload, now, identity), b""
     for at in range(0, len(blocks), MAX_BATCH_BLOCKS):
         batch = blocks[at : at + MAX_BATCH_BLOCKS]
-        arrival = index.stage(staging, list(range(at, at + len(batch))), batch, part_of(0), now)
+        positions, own = list(range(at, at + len(batch))), array("Q", stamps[at : at + len(batch)])
+        arrival = index.stage(staging, positions, batch, part_of(0), now, own)
         outcome += index.staged(arrival, array("Q", [0] * len(batch)))
     return offload.tag, outcome
 

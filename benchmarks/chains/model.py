@@ -103,7 +103,7 @@ class Nodes:
         pass
 
     def match(self, hashes):
-        """The count of hits, and each block's place."""
+        """The count of hits, and where each block is read or stored."""
         results = []
         Walk(self, self._prompts[self.executor], hashes, hashes, None, results.append).start()
         self.counts["matches"] += 1
@@ -118,22 +118,29 @@ class Nodes:
             self.counts["copies"] += len(copies)
             copied = [hashes[copy.position] for copy in copies]
             self.reload(copied, [copy.source for copy in copies])
-            self.offload([(copied, [copy.target for copy in copies])])
-        return result.plan.hits, [place for place, size in result.plan.pieces for _ in range(size)]
+            self.offload(
+                [(copied, [copy.target for copy in copies])], [copy.stamp for copy in copies]
+            )
+        places = [place for place, size in result.plan.pieces for _ in range(size)]
+        for place, start, stop in result.shortcuts:
+            places[start:stop] = [place] * (stop - start)
+        return result.plan.hits, places
 
     def reload(self, hashes, places):
         for node, ids, _ in self._by_node(hashes, places):
             self.indexes[node].published.touch(ids, 0)
             self.moved[node] += len(ids)
 
-    def offload(self, writes):
+    def offload(self, writes, stamps=None):
+        """A copy has `stamps`."""
         staged = []
         for hashes, places in writes:
             for node, ids, positions in self._by_node(hashes, places):
                 index = self.indexes[node]
                 offload = Offload(digest(next(_tags)), bytes(16), len(hashes), 1, BLOCK_BYTES)
+                own = stamps and array("Q", [stamps[at] for at in positions])
                 arrival = index.stage(
-                    index.begin(offload, 0), positions, ids, Part((0,), (0,), 1), 0
+                    index.begin(offload, 0), positions, ids, Part((0,), (0,), 1), 0, own
                 )
                 index.staged(arrival, array("Q", [0] * len(ids)))
                 staged.append((index, offload))

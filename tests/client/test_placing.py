@@ -31,6 +31,7 @@ class Match:
     places: list  # one for each block
     end: Cursor
     miss: int
+    read_at: list  # a place for each hit
 
 
 class Nodes:
@@ -97,12 +98,17 @@ class Nodes:
         walk.stop(codes.DEADLINE)
         self._answers.clear()
         (result,) = results
-        self.save([chain[c.position] for c in result.copies], [c.target for c in result.copies])
+        copies = {(c.target, chain[c.position]): c.stamp for c in result.copies}
+        self.save([name for _, name in copies], [place for place, _ in copies], copies)
         plan = result.plan
         places = places_of(plan.pieces)
         assert len(places) == len(hashes)
-        assert all(map(self.holds, hashes[: plan.hits], places))
-        return Match(plan.hits, places, Cursor.at_end(after, tuple(hashes), plan.tail), plan.miss)
+        read_at = places[: plan.hits]
+        for place, start, stop in result.shortcuts:
+            read_at[start:stop] = [place] * (stop - start)
+        assert len(read_at) == plan.hits and all(map(self.holds, hashes, read_at))
+        end = Cursor.at_end(after, tuple(hashes), plan.tail)
+        return Match(plan.hits, places, end, plan.miss, read_at)
 
     def hits_in_parts(self, hashes, ends=None):
         if ends is None:
@@ -119,13 +125,15 @@ class Nodes:
     def holds(self, name, place):
         return block_id(name, place) in self.indexes[self.node(place)].published.segments
 
-    def save(self, hashes, places):
+    def save(self, hashes, places, copies=None):
+        """`copies` has their stamps, by place and hash."""
         for place, same in groupby(
             sorted(zip(places, hashes, strict=False), key=itemgetter(0)), itemgetter(0)
         ):
             absent = [block_id(name, place) for _, name in same if not self.holds(name, place)]
             if absent and self.usable(place):
-                store(self.indexes[self.node(place)], absent)
+                own = [copies[place, block[4:]] for block in absent] if copies else ()
+                store(self.indexes[self.node(place)], absent, stamps=own)
                 note(self._names, absent)
 
     def serve(self, hashes):
@@ -348,8 +356,8 @@ def test_a_viral_prompt_is_read_from_all_nodes_and_survives_any_one(count):
     for _ in range(400):
         nodes.now += 0.01
         found = nodes.serve(prompt + nodes.names(1))
-        assert found.hits == len(prompt) and len(set(found.places[: found.hits])) <= WIDTH
-        read.update(map(nodes.node, found.places[: found.hits]))
+        assert found.hits == len(prompt) and len(set(found.read_at)) <= WIDTH
+        read.update(map(nodes.node, found.read_at))
     assert max(read.values()) <= 1.5 * read.total() / count
     for node in nodes.owners:
         nodes.away = (node,)

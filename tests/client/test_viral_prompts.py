@@ -9,12 +9,14 @@ import pytest
 from client.test_placing import RUN_BLOCKS, Nodes, block_id
 from client.test_racks import both_kinds, dealt
 from cluster import eventually, together
+from indexes import stamps
 
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.spares import Spares
 from kvpact.executor.matching.walk import Walk
 from kvpact.keys.chains import PLACES, WIDTH, homes, owner
 from kvpact.keys.forms import place_of
+from kvpact.protocol.keeping import Keeping
 from kvpact.timing import TICK_S
 
 
@@ -24,7 +26,7 @@ def heat_up(nodes, prompt, requests=400, others=0):
     for _ in range(requests):
         nodes.now += 0.02
         found = nodes.serve(prompt + nodes.names(1))
-        read.update(owner(nodes.owners, place) for place in found.places[: found.hits])
+        read.update(owner(nodes.owners, place) for place in found.read_at)
         for _ in range(others):
             nodes.match(nodes.names(1))
     return read
@@ -80,7 +82,7 @@ def test_a_silent_spare_delays_a_walk_by_a_few_ticks():
     heat_up(nodes, prompt := nodes.names(10))
     chain = prompt + nodes.names(5)
     nodes.asked.clear()
-    nodes.silent = {nodes.node(nodes.serve(chain).places[0])}
+    nodes.silent = {nodes.node(nodes.serve(chain).read_at[0])}
     assert nodes.asked.total() == 3
     (walk := Walk(nodes, nodes.prompts[0], chain, chain, None, results.append)).start()
     for tick in range(5):
@@ -107,13 +109,53 @@ def test_a_chain_is_found_whose_writer_stored_a_viral_prompts_end_again(knows_on
     assert nodes.match(chain).hits == len(chain)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K488: it lands only at the spare")
 def test_a_prompt_is_found_that_was_stored_again_under_the_keys_of_a_lost_spare():
+    """K488."""
     nodes = Nodes(48)
     heat_up(nodes, prompt := nodes.names(10))
-    places = nodes.match(prompt + nodes.names(1)).places
-    (emptied := Nodes(48)).save(prompt, places)
+    found = nodes.match(prompt + nodes.names(1))
+    assert found.read_at[0] not in homes(prompt[0], nodes.owners)
+    (emptied := Nodes(48)).save(prompt, found.places)
     assert emptied.match(prompt).hits == len(prompt)
+
+
+def at_home(nodes, prompt, place):
+    """A node's index, and the ids and stamps that stand for any write of a short prompt there."""
+    ids = [block_id(name, place) for name in prompt]
+    return nodes.indexes[nodes.node(place)], ids, array("Q", [0] * len(ids))
+
+
+@pytest.mark.parametrize("which", [0, 1])
+@pytest.mark.parametrize("count", [4, 48])
+def test_keys_name_the_retained_copy_of_a_prompt_though_all_copies_are_read(count, which):
+    """K490."""
+    nodes = Nodes(count)
+    heat_up(nodes, prompt := nodes.names(10), 100)
+    index, ids, _ = at_home(nodes, prompt, home := homes(prompt[0], nodes.owners)[which])
+    index.keeper.amend(ids[:6], array("Q", stamps(index, ids[:6])), Keeping(retained_s=1e9))
+    heat_up(nodes, prompt, 800)
+    matches = [nodes.match(prompt + nodes.names(1)) for _ in range(100)]
+    assert {place for found in matches for place in found.places[:6]} == {home}
+    assert len({found.read_at[0] for found in matches}) >= (2 if count == 4 else 8)
+
+
+def test_a_viral_prompt_that_was_written_anew_gets_spares_of_the_new_write():
+    """Or its keys would name a write that only the old spares have."""
+    nodes = Nodes(16)
+    heat_up(nodes, prompt := nodes.names(10))
+    for place in homes(prompt[0], nodes.owners):
+        index, *writes = at_home(nodes, prompt, place)
+        index.published.drop(*writes)
+    warm, nodes.prompts = nodes.prompts, [Prompts()]
+    assert nodes.serve(prompt).hits == 0
+    nodes.prompts = warm
+    heat_up(nodes, prompt, 800)
+    matches = [nodes.match(prompt + nodes.names(1)) for _ in range(100)]
+    pairs = {(found.places[0], found.read_at[0]) for found in matches}
+    assert len({read for _, read in pairs}) > 8
+    for pair in pairs:
+        named, read = (stamps(*at_home(nodes, prompt, place)[:2]) for place in pair)
+        assert named == read
 
 
 @pytest.mark.slow
@@ -137,7 +179,15 @@ def test_real_nodes_tell_of_a_chain_that_joins_a_viral_prompts_run_late(cluster)
         return sum(node.stats().requests for node in cluster.nodes) - before
 
     # One question for the spare, and two for the chat's own run.
-    eventually(lambda: requests_for(100) < 350 and len({place % 6 for place in places}) == 6, 60)
+    eventually(lambda: requests_for(100) < 350, 60)
     assert reader.run("match", early).leading_hits == 9
     assert all(writer.run("offload", late_keys, range(9)).ok)
     assert reader.run("match", late).leading_hits == 9
+
+    def is_read_on_all_nodes():
+        keys = reader.run("match", [*prompt, b"chat %d" % next(chats)]).keys[:8]
+        assert all(reader.run("reload", keys, range(8)).ok)
+        return all(node.stats().hits for node in cluster.nodes)
+
+    eventually(is_read_on_all_nodes, 60)
+    assert places <= {*homes(prompt[0], range(6))}

@@ -13,6 +13,7 @@ from kvpact.cli import main
 from kvpact.node.index.causes import causes_of
 from kvpact.node.memory.departures import Departures
 from kvpact.protocol import details
+from kvpact.protocol.revocations import retirement, withdrawal
 from kvpact.protocol.terms import Terms
 
 
@@ -72,6 +73,18 @@ def test_a_drive_tells_why_its_blocks_have_gone():
     while rig.has(blocks)[1]:
         rig.store(run_of(rng, 8))
     assert causes_of(rig.index, blocks[1:], b"\0") == bytes([details.EVICTED])
+
+
+def test_a_block_on_a_drive_is_called_revoked_only_if_it_is():
+    """K491. Such a block misses while its drive is sick, or for the key of another write."""
+    rig, rng = Rig(), random.Random(0)
+    (sound,), (retired,) = (rig.store(run_of(rng, 1), generation=g * 16) for g in (b"g", b"o"))
+    ((withdrawn, stamp),) = rig.store(run_of(rng, 1)).items()
+    rig.settle(10)
+    rig.restart()
+    rig.index.revoke([retirement(b"o" * 16), withdrawal(stamp, 1)])
+    found = causes_of(rig.index, [sound, retired, withdrawn], bytes(3))
+    assert list(found) == [details.LOST, details.REVOKED, details.REVOKED]
 
 
 def test_the_smallest_table_remembers_ten_thousand_departures_and_invents_none():

@@ -127,17 +127,26 @@ def test_a_later_offload_ends_a_copy_on_a_node_that_is_away(cluster, first_expir
 
 @pytest.mark.slow
 def test_a_viral_prompt_that_is_read_from_a_spare_is_retained_at_a_home_too(cluster):
+    """K490: and the keys of any later match outlast all other copies."""
     nodes = [cluster.node("2MiB") for _ in range(12)]
     prompt, chats = Prompt(replica := replica_of(cluster)), iter(range(10**6))
 
-    def retains_two_copies():
-        before = [node.stats().retentions for node in nodes]
-        found = run(replica, "match", [*prompt.hashes, b"%d" % next(chats)], retain_s=300)
-        assert all(found.retained[:4])
-        gains = [node.stats().retentions - count for node, count in zip(nodes, before, strict=True)]
-        return gains.count(4) == 2
+    def match(**terms):
+        return run(replica, "match", [*prompt.hashes, b"%d" % next(chats)], **terms)
 
-    eventually(retains_two_copies, 40)
+    def has_spares():
+        assert all(match(retain_s=300).retained[:4])
+        return sum(bool(node.stats().blocks) for node in nodes) > 5
+
+    eventually(has_spares, 40)
+    kept = {match().keys[:4] for _ in range(20)}
+    others = [node for node in nodes if not node.stats().retentions]
+    assert len(others) >= 10
+    for node in others:
+        node.kill()
+    for keys in kept:
+        eventually(lambda keys=keys: all(run(replica, "reload", keys, range(4)).ok))
+        assert all(replica.holds(slot, name) for slot, name in enumerate(prompt.hashes))
 
 
 def test_an_executor_of_release_0_9_gets_no_expiring_block_to_copy(cluster):

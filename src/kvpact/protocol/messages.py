@@ -412,6 +412,7 @@ class Reach(Tagged, tag=13):
     is_refilling: bool = False  # as in `Answer`
     # For each block that is missing: why, as in `details.py`. 0 if the node has never heard of it.
     causes: bytes | None = None
+    retained: int = 0  # the last block that is
 
 
 class Working(Tagged, tag=14):

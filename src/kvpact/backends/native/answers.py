@@ -33,8 +33,8 @@ def answer_fits(batch: Batch, answer: Answer) -> bool:
 
 
 def reach_fits(batch: Batch, reach: Reach) -> bool:
-    if reach.forks or reach.marks or reach.shared or reach.viral:
-        numbers = (*reach.forks, *reach.marks, reach.shared, reach.viral)
+    if reach.forks or reach.marks or reach.shared or reach.viral or reach.retained:
+        numbers = (*reach.forks, *reach.marks, reach.shared, reach.viral, reach.retained)
         if min(numbers) < 0 or max(numbers) > len(reach.held):
             return False
     return (

@@ -1,11 +1,13 @@
 """A walk's questions, and what their answers add up to."""
 
+import re
 from collections.abc import Callable, Sequence
 from operator import attrgetter, itemgetter
 from typing import Protocol
 
 from msgspec import Struct
 
+from kvpact.executor.matching.originals import Original
 from kvpact.executor.matching.past_homes import PastHomes
 from kvpact.executor.matching.prompts import Marked
 from kvpact.keys.chains import Groups, Tail, homes
@@ -16,6 +18,7 @@ NOT_HELD = b"\0"
 
 _chain_order = attrgetter("spare", "head")
 _head = attrgetter("head")
+_held_stretches = re.compile(HELD + b"+").finditer
 
 
 class PartialReach(Reach):
@@ -138,6 +141,8 @@ class Answers:
         self.marks: set[int] = set()  # those that follow a mark, on a node or in `Prompts`
         self.holders: list[Question] = []  # whose answers count, and have some block
         self.spare_end = 0  # the length of the prefix that a spare is asked for
+        self.spare_of: Sequence[Original] = ()  # that prefix, as an earlier walk saw it
+        self.spare_stamps = b""  # of the writes that its spares are to have
         self.arriving: set[bytes] = set()
         self.any_pending = self.any_jammed = False  # in any answer so far
         self.marked: set[Marked] = set()  # the fork points that either home of their run knows
@@ -254,6 +259,22 @@ class Answers:
             for q in self.questions
             if q.head == head and q.lane == lane and q.reach and not q.spare
             if position not in q.marks and q.covers(position - 1) and not self.is_former(q)
+        ]
+
+    def originals(self) -> list[Original]:
+        """All that the homes hold. One that has not said is taken to hold what it did before."""
+        found = []
+        for q in self.holders:
+            retained_to = q.end_of(q.reach.retained) if q.reach else 0
+            for held in () if q.spare else _held_stretches(q.holdings):
+                first, last = held.span()
+                cut = min(max(first, retained_to), last)
+                for start, stop, is_retained in (first, cut, True), (cut, last, False):
+                    if stamps := q.stamps(start, stop):
+                        found.append(Original(q.place, start, stop, stamps, is_retained))
+        told = {q.place for q in self.questions if not q.is_unsure} if self.spare_of else ()
+        return found + [
+            each for each in self.spare_of if each.place not in told and each not in found
         ]
 
     def holders_of(self, position: int) -> list[Question]:

@@ -4,12 +4,24 @@ from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from math import inf
+from typing import Annotated
 
-from msgspec import Struct, msgpack
+from msgspec import Meta, Struct, msgpack
 
 from kvpact.executor.matching.answers import NOT_HELD, Answers, Question
 from kvpact.executor.matching.causes import cause_of_miss
-from kvpact.keys.chains import LANE_BLOCKS, Piece, Plan, Tail, candidates, deal, lay_out, owner
+from kvpact.executor.matching.originals import Original, name
+from kvpact.keys.chains import (
+    LANE_BLOCKS,
+    PLACES,
+    Piece,
+    Plan,
+    Tail,
+    candidates,
+    deal,
+    lay_out,
+    owner,
+)
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD
 from kvpact.timing import ALIKE_WAITS_S, LINK_QUEUE_S, SHORT_WAIT_S
@@ -32,8 +44,8 @@ class Copy(Struct, array_like=True, gc=False):
     stamp: int
 
 
-Originals = dict[int, tuple[int, int] | None]
-"""For each hit that is read from a spare: its place and stamp at a home, if it has one there."""
+Shortcut = tuple[Annotated[int, Meta(ge=0, lt=PLACES)], int, int]
+"""Where some hits are best read, if their keys name another place; and their start and stop."""
 
 
 class MatchResult(Struct, array_like=True, gc=False):
@@ -41,7 +53,7 @@ class MatchResult(Struct, array_like=True, gc=False):
 
     plan: Plan
     copies: list[Copy]
-    originals: Originals = {}
+    shortcuts: list[Shortcut] = []
 
 
 decode_match_result = msgpack.Decoder(MatchResult).decode
@@ -50,7 +62,7 @@ decode_match_result = msgpack.Decoder(MatchResult).decode
 def conclude(answers: Answers, cut_short: int) -> MatchResult:
     """`cut_short` is 0, or the code that says why an answer that matters was not waited for."""
     hits, sources = answers.hits, _sources(answers)
-    pieces = [(question.place, stop - start) for question, start, stop in sources]
+    pieces, shortcuts = _name_hits(answers, sources)
     new_pieces, tail = _place_rest(answers)
     silent = [q for q in answers.questions if q.is_unsure and not q.spare and q.bears_on(hits)]
     unreached = codes.OVERLOADED if answers.any_jammed else codes.NODE_UNHEALTHY
@@ -62,7 +74,7 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     if plan.pieces:
         tail.last_place = plan.pieces[-1][0]
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
-    return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES])
+    return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES], shortcuts)
 
 
 # Where the hits are read.
@@ -91,15 +103,34 @@ def _preference(salt: int, question: Question) -> tuple[float, bool, int]:
     return _wait_s(question) // ALIKE_WAITS_S, not question.spare, question.home * salt % 65521
 
 
-def originals(answers: Answers) -> Originals:
-    """A spare is asked only while its prefix is viral, so it is not enough to retain that."""
-    found: Originals = {}
-    for question, start, stop in _sources(answers):
-        for at in range(start, stop) if question.spare else ():
-            home = next((each for each in answers.holders_of(at) if not each.spare), None)
-            stamp = int.from_bytes(home.stamps(at, at + 1), "little") if home else 0
-            found[at - answers.start] = (home.place, stamp) if home else None
-    return found
+def _name_hits(answers: Answers, sources: list[_Source]) -> tuple[list[Piece], list[Shortcut]]:
+    """See `originals.py`."""
+    retaining = {q.home for q in answers.holders if q.reach and q.reach.retained}
+    if not any(q.spare or retaining - {q.home} for q, _, _ in sources):  # as for most matches
+        return [(question.place, stop - start) for question, start, stop in sources], []
+    salt, usable = next(candidates(answers.hashes[-1])), answers.store.usable
+    present, pieces, shortcuts = answers.originals(), list[Piece](), list[Shortcut]()
+
+    def cost(source: int, each: Original) -> tuple[bool, bool, bool, bool, int]:
+        is_away, is_gone = not usable(each.place), each not in present
+        return (
+            is_away,
+            is_gone,
+            not each.is_retained,
+            each.place != source,
+            each.place * salt % 65521,
+        )
+
+    for question, first, last in sources:
+        originals = sorted([*present, *answers.spare_of], key=partial(cost, question.place))
+        for place, start, stop in name(originals, first, question.stamps(first, last)):
+            pieces.append((place, stop - start))
+            if place != question.place:
+                start, stop = start - answers.start, stop - answers.start
+                if shortcuts and shortcuts[-1][::2] == (question.place, start):
+                    start = shortcuts.pop()[1]
+                shortcuts.append((question.place, start, stop))
+    return pieces, shortcuts
 
 
 def _wait_s(question: Question) -> float:
@@ -144,6 +175,7 @@ def _copies_to_spare(answers: Answers, sources: list[_Source]) -> list[Copy]:
         if is_picked or max(_wait_s(source), target.reach.offload_wait_s) <= SHORT_WAIT_S
         for at in range(max(start, target.spans[0][0]), min(stop, target.spans[0][1]))
         if target.says(at) in (b"", NOT_HELD)
+        if source.stamps(at, at + 1) == answers.spare_stamps[8 * at : 8 * at + 8]
     ]
 
 

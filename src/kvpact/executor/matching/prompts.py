@@ -5,8 +5,10 @@ point that both its homes have lost is marked there again by the first walk that
 """
 
 from collections import OrderedDict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import exp, log2
+
+from kvpact.executor.matching.originals import Original
 
 MAX_FORK_POINTS = 1024  # of shared prefixes
 MAX_MARKS = 4096
@@ -31,6 +33,9 @@ class Prompt:
     share: float = 0.0  # of the recent ones
     heat: float = 0.0  # doublings
     heads: tuple[int, ...] = ()  # of its runs, counted back from its end
+    # While it is hot: what its homes last had of it, and the stamps for its spares. They are by its
+    # length in the walk's chain, since a walk may begin at any boundary.
+    at_homes: dict[int, tuple[list[Original], bytes]] = field(default_factory=dict)
 
     def meet(self, walk: int) -> None:
         age = walk - self.met_at

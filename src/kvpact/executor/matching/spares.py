@@ -7,6 +7,7 @@ the same share of the reads, and executors that count on different numbers of sp
 
 from collections.abc import Callable, Sequence
 from math import ceil, gcd
+from zlib import crc32
 
 from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, PLACES, candidates
 
@@ -20,15 +21,23 @@ def first_entries(owners: Sequence[object]) -> list[int]:
 
 
 class Spares:
-    def __init__(self, prefix: Sequence[bytes], width: int, entries: Sequence[int], table: int):
+    def __init__(
+        self,
+        prefix: Sequence[bytes],
+        width: int,
+        entries: Sequence[int],
+        table: int,
+        stamps: bytes = b"",
+    ) -> None:
         """`prefix` has the blocks' hashes. `entries` are the `first_entries` of a table of owners
-        that has the length `table`."""
+        that has the length `table`. Other `stamps` give other places on the same nodes, so the
+        spares of a prefix that has been written anew are not in the way of the new ones."""
         self._blocks, self._entries = len(prefix), entries
         self._parts = max(
             min(width, ceil(self._blocks / PIECE_BLOCKS)), ceil(self._blocks / LANE_BLOCKS)
         )
         self._first, salt, *_ = candidates(prefix[0] + prefix[-1])
-        self._base = salt % (PLACES // table) * table
+        self._base = (salt ^ crc32(stamps)) % (PLACES // table) * table
 
     @property
     def most(self) -> int:

@@ -10,21 +10,24 @@ also look for a run that begins at the first missing block.
 
 A viral prefix is read from a *spare*, a further copy. Its homes are then left in peace, provided
 that the spare has all of it, and that the executor's watches (see `node/serve/inventories.py`) show
-none of the chain's later blocks in any run that begins inside the prefix.
+none of the chain's later blocks in any run that begins inside the prefix. Its keys still name the
+homes, as the last walk that asked those has found them.
 
 A walk moves no slice and reserves nothing, so a wrong or stale answer costs a miss and no more.
 """
 
 from collections.abc import Callable
 from functools import partial
+from itertools import groupby
 from math import inf
 from operator import itemgetter
 
 from kvpact.executor.matching.answers import Answers, Question, Store
-from kvpact.executor.matching.placing import MatchResult, conclude, originals
+from kvpact.executor.matching.originals import stamps_of_prefix
+from kvpact.executor.matching.placing import MatchResult, conclude
 from kvpact.executor.matching.prompts import Prompt, Prompts
 from kvpact.executor.matching.spares import Spares
-from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Plan, Tail, deal
+from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, deal
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, MAX_WALK_BLOCKS, PENDING, SUCCESSOR_BYTES, Reach
 from kvpact.protocol.terms import Terms
@@ -117,9 +120,7 @@ class Walk:
             for place, at in answers.unmarked(marked):
                 self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
         result = conclude(answers, code if code and self._awaited() else 0)
-        if self._terms and self._terms.retain_s:
-            result.originals = originals(answers)
-        self._prefetch(result.plan)
+        self._prefetch(result)
         self._done(result)
 
     def abandon(self) -> None:
@@ -150,14 +151,20 @@ class Walk:
         peek = Terms(self._terms.tenant if self._terms else b"", is_peek=True)
         self._store.walk(place, block, _NO_SUCCESSOR, answered, peek)
 
-    def _prefetch(self, plan: Plan) -> None:
+    def _prefetch(self, result: MatchResult) -> None:
         """No node can tell which of its blocks are part of the prefix, or which copy is read."""
         names = {q.place: [b""] for q in self._answers.holders if q.reach and q.reach.on_disk}
-        at, hits = self._answers.start, self._answers.hits
-        for place, count in plan.pieces if names else ():
+        if not names:
+            return
+        places, at = list[int](), self._answers.start
+        for place, count in result.plan.pieces:
+            places += [place] * count
+        for place, start, stop in result.shortcuts:
+            places[start:stop] = [place] * (stop - start)
+        for place, same in groupby(places[: result.plan.hits]):
+            start, at = at, at + len(list(same))
             if place in names:
-                names[place] += self._names[at : min(at + count, hits)]
-            at += count
+                names[place] += self._names[start:at]
         for place, own in names.items():
             if ids := place.to_bytes(4, "little").join(own[: 1 + MAX_WALK_BLOCKS]):
                 self._store.prefetch(place, ids)
@@ -293,14 +300,17 @@ class Walk:
         """Each chain draws one spare of its longest viral prefix."""
         store, answers = self._store, self._answers
         for end, prompt in reversed(self._expected.items()):
-            if not (prompt.is_hot and store.node_count > max(self._width, 2)):
+            if not (prompt.is_hot and end in prompt.at_homes):
                 continue
-            spares = Spares(self._hashes[:end], self._width, store.first_entries, len(store.owners))
+            originals, stamps = prompt.at_homes[end]
+            table = store.first_entries, len(store.owners)
+            spares = Spares(self._hashes[:end], self._width, *table, stamps)
             if count := prompt.spares(spares.most):
                 parts = spares.draw(self._hashes[-1], count, store.usable)
                 self._spare = [Question(0, p, 0, p, [(at, to)], spare=True) for p, at, to in parts]
                 answers.spare_end, self._heat = end, prompt.heat
-                renews = self._terms and self._terms.retain_s  # which it must do at a home too
+                answers.spare_of, answers.spare_stamps = originals, stamps
+                renews = self._terms and self._terms.retain_s  # which only a home can do
                 if parts and not (renews or self._may_go_on_at_homes(end, prompt)):
                     self._homes_from = end
                 for question in self._spare:
@@ -362,8 +372,21 @@ class Walk:
                     prompt.warm(prompt.heat)
             elif known and not known.is_hot:  # homes that are too busy to answer need no more
                 prompts.forget(names[end - 1])
+            if known:
+                self._learn_originals(known, end)
         if self._spare and (reach := self._spare[-1].reach) and reach.viral:
             self._expected[answers.spare_end].warm(self._heat)
+
+    def _learn_originals(self, prompt: Prompt, end: int) -> None:
+        """A prefix that its homes have lost has no spares, until it is stored again."""
+        if not (prompt.is_hot and self._store.node_count > max(self._width, 2)):
+            return prompt.at_homes.clear()
+        answers = self._answers
+        originals = [each for each in answers.originals() if each.start < end]
+        if stamps := stamps_of_prefix(originals, end):
+            prompt.at_homes[end] = originals, stamps
+        elif not any(q.is_unsure and q.head < end for q in answers.questions if not q.spare):
+            prompt.at_homes.pop(end, None)
 
     def _spans(self, head: int, end: int) -> list[list[tuple[int, int]]]:
         """For each lane of the run, its pieces that come before `end`."""

@@ -15,7 +15,6 @@ from kvpact.agreement.messages import Vote
 from kvpact.backends.positions import pick
 from kvpact.backends.progress import Progress
 from kvpact.backends.task import LOOKUP, Stretch, Task
-from kvpact.executor.matching.placing import Originals
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes, details
 from kvpact.protocol.keeping import RETAINED_HIT
@@ -59,24 +58,20 @@ def of_match(
     handle: int,
     terms: Terms,
     plan: Plan,
-    originals: Originals,
     names: Sequence[bytes],
     identity: Identify | None,
     vote: Vote,
     progress: Progress,
 ) -> Amending | None:
     """`names` ends with those of the match's blocks."""
-    places = [*chain(*[repeat(place, count) for place, count in plan.pieces])]
-    names, hits = names[-len(places) :], zip(places, array("Q", plan.stamps), strict=False)
-    writes = [(at, *hit) for at, hit in enumerate(hits) if originals.get(at, hit)]
-    writes += [(at, *original) for at, original in originals.items() if original]
-    if not writes:
+    if not plan.hits:
         return None
-    positions, own_places, stamps = zip(*writes, strict=True)
-    ids = b"".join([place.to_bytes(4, "little") + names[at] for at, place, _ in writes])
-    blocks = ids, _stretches(own_places), array("Q", stamps), b"", identity
+    places = [*chain(*[repeat(place, count) for place, count in plan.pieces])]
+    hits = zip(places[: plan.hits], names[-len(places) :], strict=False)
+    ids = b"".join([place.to_bytes(4, "little") + name for place, name in hits])
+    blocks = ids, _stretches(places[: plan.hits]), array("Q", plan.stamps), b"", identity
     lookup = Task(handle, LOOKUP, *blocks, terms=terms, progress=progress)
-    return Amending(lookup, vote, positions, plan.hits)
+    return Amending(lookup, vote, range(plan.hits), plan.hits)
 
 
 def _stretches(places: Sequence[int]) -> list[Stretch]:

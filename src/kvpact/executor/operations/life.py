@@ -400,11 +400,10 @@ class Operations:
         if result.copies and isinstance(call := operation.call, Submit):
             names = self._tasks.chain(call)[1]
             result.copies = order_copies(self._transfers.nodes, result.copies, names)
-        originals, result.originals = result.originals, {}  # no other rank needs them
         vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
         if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
             names, progress = self._tasks.chain(call)[1], self._progress_of(operation)
-            found = result.plan, originals, names, self._transfers.walks.identity
+            found = result.plan, names, self._transfers.walks.identity
             operation.amending = of_match(operation.handle, call.terms, *found, vote, progress)
         self._amend_and_cast(operation, vote, 0)
 
@@ -565,6 +564,7 @@ class Operations:
             self._outcomes.remove(operation.handle)
         if result and isinstance(call, Submit):
             self._tasks.lineages.note(result.plan, call.after, call.lengths, call.keys)
+            self._transfers.shortcuts.note(result.plan.stamps, result.shortcuts)
         if task and task.offload:
             self._transfers.settle(task, verdict.codes)
         if again and call.kind == OFFLOAD:

@@ -13,11 +13,26 @@ from functools import partial
 from itertools import compress
 from math import inf
 
+from msgspec.structs import replace
+
 from kvpact.backends.base import Notice
 from kvpact.backends.positions import pick, put_at
 from kvpact.backends.progress import Progress
 from kvpact.backends.slices import Slots
-from kvpact.backends.task import CLAIM, COPY, GET, LOOKUP, OFFER, PUT, WALK, Batch, Step, Task, Trip
+from kvpact.backends.task import (
+    CLAIM,
+    COPY,
+    GET,
+    LOOKUP,
+    OFFER,
+    PUT,
+    WALK,
+    Batch,
+    Step,
+    Stretch,
+    Task,
+    Trip,
+)
 from kvpact.executor.transfer.claims import Claims
 from kvpact.executor.transfer.detours import NO_NODE, Detours
 from kvpact.executor.transfer.holds import Holds
@@ -25,6 +40,7 @@ from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.executor.transfer.routes import first_nodes, routes_of
 from kvpact.executor.transfer.seconds import Seconds
+from kvpact.executor.transfer.shortcuts import Shortcuts
 from kvpact.executor.transfer.verdicts import Verdicts
 from kvpact.executor.transfer.walks import Walks
 from kvpact.health.tracker import Healed, Trouble
@@ -73,6 +89,7 @@ class Transfers:
         self._on_done = on_done
         self._holds = Holds(network.clock)
         self.claims = Claims()
+        self.shortcuts = Shortcuts()
         self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
         opener, width = partial(open_backend, store), pools[0].slice_bytes
@@ -136,6 +153,7 @@ class Transfers:
             task.stamps[:] = task.own_stamps(positions)
         else:
             task.stamps[:] = array("Q", task.wanted or bytes(8 * len(positions)))
+            task = self.shortcuts.take(task)
         unrouted = Batch(task, NO_NODE, step, positions)  # until it has all batches
         task.batches[unrouted] = None
         groups, maps = first_nodes(self.backend, task, self.nodes.shares), self.backend.maps
@@ -293,7 +311,11 @@ class Transfers:
             if task.offload:
                 self.claims.forget(task)
                 self._holds.withdraw_doubtful(task, self.nodes.is_busy)
-            self._on_done(task)
+            task, left = self.shortcuts.ended(task)
+            if left:
+                self._read_originals(task, left)
+            else:
+                self._on_done(task)
 
     # Routing.
 
@@ -335,6 +357,17 @@ class Transfers:
             return self._ask(task, CLAIM, groups, hop, trip)
         for positions in groups.values():
             task.fail(positions, codes.OVERLOADED)
+
+    def _read_originals(self, task: Task, stretches: list[Stretch]) -> None:
+        """Of the blocks that a shortcut has not given."""
+        backend, maps, step = self.backend, self.backend.maps, task.step
+        assert step
+        task.batches[unrouted := Batch(task, NO_NODE, step, ())] = None
+        task.progress.moved(self._loop.now)
+        groups = first_nodes(backend, replace(task, stretches=stretches), self.nodes.shares)
+        routes = routes_of(backend, task, range(task.count)) if maps and maps.is_moving else {}
+        self._ask(task, step, groups, 0, Trip(maps.version, routes) if maps else None)
+        self._end(unrouted)
 
     def _go_to_seconds(self, task: Task) -> bool:
         """False if the task is done."""

@@ -6,6 +6,7 @@ from typing import Protocol
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol.keeping import Keeping
+from kvpact.protocol.revocations import Write
 
 
 class OnDisk(Protocol):
@@ -22,6 +23,10 @@ class OnDisk(Protocol):
 
     @property
     def keeping(self) -> Keeping: ...
+
+
+class Recorded(OnDisk, Write, Protocol):
+    """With what tells whether it is revoked."""
 
 
 class Stream(Protocol):
@@ -47,8 +52,8 @@ class Below(Protocol):
     ) -> Iterator[tuple[int, OnDisk]]:
         """Each with its place in `blocks`, in order."""
 
-    def all_writes(self, blocks: list[bytes]) -> Iterator[OnDisk]:
-        """Of these blocks, on sick drives too."""
+    def all_writes(self, blocks: list[bytes]) -> Iterator[Recorded]:
+        """Of these blocks, revoked ones and those on sick drives too."""
 
     def retain(self, segment: Segment) -> None:
         """It has been pinned. It is unpinned once a drive has it, and will keep it as long."""

@@ -10,13 +10,18 @@ from kvpact.protocol import details
 def causes_of(index: Index, blocks: list[bytes], held: bytes, any_written: bool = True) -> bytes:
     """As `Reach.causes`, for blocks that have just been looked for. `held` has a zero for each that
     was missing. `any_written` is False if no offload is writing any of them."""
-    published = index.published
+    published, log = index.published, index.published.revoked
     causes = bytearray(published.departures.of(b"".join(blocks)))
     if (below := published.below) and below.holds_any(list(compress(blocks, map(not_, held)))):
         for at in compress(range(len(blocks)), map(not_, held)):
             for write in below.all_writes(blocks[at : at + 1]):
                 expires_s = min(write.keeping.expires_s, published.expiries.of(write.stamp))
-                causes[at] = details.EXPIRED if expires_s <= index.clock_s else details.REVOKED
+                if expires_s <= index.clock_s or write.keeping.expires_s <= log.horizon_s:
+                    causes[at] = details.EXPIRED
+                elif log.erases(write) or log.is_withdrawn(write.stamp):
+                    causes[at] = details.REVOKED
+                else:  # its drive cannot be read now, or another write was wanted
+                    causes[at] = causes[at] or details.LOST
     for at in compress(range(len(blocks)), index.are_coming(blocks)) if any_written else ():
         causes[at] = details.IN_FLIGHT
     return bytes(causes.rstrip(b"\0"))

@@ -360,7 +360,7 @@ class Published:
     def _walk_held(
         self, blocks: list[bytes], held: bytes, successors: bytes, now: float, clock_s: float
     ) -> Reach:
-        used, forks, last = [], [], held.rfind(HELD) + 1
+        used, forks, last, retained = [], [], held.rfind(HELD) + 1, 0
         # Without the gaps between them, a lane's pieces stay one segment.
         numbers = list(compress(range(1, last + 1), held.replace(PENDING, b"\0")))
         found, stamps = [blocks[n - 1] for n in numbers], array("Q", bytes(8 * len(numbers)))
@@ -370,6 +370,8 @@ class Published:
             self.policy.sizing.count_matched(segment.total_bytes)
             used.append(segment)
             stamps[at : at + stop - start] = segment.stamps
+            if segment.retained_s > clock_s:
+                retained = number
             if number == last:
                 branches = segment.branches = segment.branches or Branches()
                 if not branches.is_fork:
@@ -380,6 +382,8 @@ class Published:
         on_disk = self.only_on_disk(found) if 0 in stamps else []
         for at, write in on_disk:
             stamps[at], number = write.stamp, numbers[at]
+            if write.keeping.retained_s > clock_s:
+                retained = max(retained, number)
             if write.is_fork or number == last or found[at] in self.absent.by_block:
                 branches = self.absent.of(found[at])
                 branches.is_fork |= write.is_fork
@@ -389,7 +393,7 @@ class Published:
                     insort(forks, (number, branches), key=itemgetter(0))
         reach = self._walks.reach(held, successors, forks, now)
         reach.on_disk = reach.restored = bool(on_disk)
-        reach.stamps = stamps.tobytes()
+        reach.stamps, reach.retained = stamps.tobytes(), retained
         if used:
             reach.restored |= any(map(self.policy.is_restored, used))
             reach.hot = self._walks.is_hot(used[0].tier, now)
