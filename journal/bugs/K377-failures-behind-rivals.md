@@ -15,4 +15,6 @@ Those seeds tell other stories since the simulation's workloads changed. With th
 Two of 1,500 seeds with shared executors failed so too, and were only partly read. In seed 20364 at b7a20fa, offloads on a full node of 30 blocks
 stand still together for about a second. In seed 30824 at 487dd13, one fails at once, soon after its node was frozen and its address led elsewhere.
 
-**Test.** `tests/known_bugs/test_by_design.py`, expected to fail.
+**Test.** `tests/known_bugs/test_by_design.py`, expected to fail. It stages one such chain. An offload waits a second for
+the claim of a replica whose rank is late. On its next node it meets a healthy rival's complete write. That rival has only
+begun to wait for another such claim, so the offload's patience ends first. The case fails in 199 seeds of 200.

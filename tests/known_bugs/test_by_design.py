@@ -4,8 +4,11 @@ import pytest
 from cluster import eventually, pause_executor, resume_executor
 from raw import RawClient, block_id
 
+from kvpact import Kind
 from simulation.checks import Violation
-from simulation.scenarios import flooded, race, simulate
+from simulation.clock import Clock
+from simulation.scenarios import flooded, simulate
+from simulation.world import Setup, running
 
 
 @pytest.mark.timeout(600)
@@ -36,14 +39,23 @@ def test_short_matches_are_taken_up_to_the_limit_on_hashes(cluster, monkeypatch)
         resume_executor(pid)
 
 
-@pytest.mark.timeout(900)
 @pytest.mark.xfail(reason="K377", strict=True, raises=Violation)
 def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals():
-    """Three replicas with late ranks race on a tiny node. About one seed in 800 fails, and
-    which one changes with the code."""
-    given = {"scenario": race, "ranks": 3, "replicas": 3, "private_replicas": 0, "capacity": 3}
-    given |= {"slice_sizes": (24,), "ranks_a_shard": 1, "queue": None, "fault_clusters": 0}
-    given |= {"keys": 8, "own_keys": 0, "turnover": 0, "longest_gap_s": 0.1, "without_id": 0}
-    given |= {"mischief": 0.3, "slips": ["late"], "deadlines": 0, "switching": 0}
-    for seed in range(183, 900):
-        simulate(seed, **given)
+    """It waits out a replica whose rank is late, and then meets the complete write of a healthy
+    one that has only begun to do the same."""
+    with running(clock := Clock(0), Setup(ranks=2, replicas=3, nodes=3)) as world:
+        world.wait_healthy()
+        late, healthy, victim = world.replicas
+        first, second, third = (world.keys_on(node, 1) for node in world.nodes)
+        for claimed, replica, keys in (
+            (first, victim, first + second),
+            (third, healthy, second + third),
+        ):
+            claim = world.history.new(late, Kind.OFFLOAD, next(late.ids), claimed)
+            late.ranks[0].submit(claim)
+            clock.after(3, late.ranks[1].submit, claim)
+            clock.run(clock.now + 0.05)
+            world.start(replica, Kind.OFFLOAD, keys)
+            clock.run(clock.now + 0.7)
+        clock.run(clock.now + 5)
+        world.judge_work()
