@@ -7,6 +7,7 @@ from cluster import NAMESPACE, eventually
 from searching import SECRET, files_with_secret, hits, kvpact, names, stats, write
 
 from kvpact import Namespace, Reason
+from kvpact.cli import main, revoking
 
 SLICE_BYTES = 5000  # so that blocks end inside a grain
 
@@ -132,3 +133,17 @@ def test_a_part_of_the_replicas_list_confirms_no_erasure(cluster):
     done = kvpact("erase", "acme", "--yes", "--store", first.address)
     assert done.returncode == 1 and "another list" in done.stderr
     assert erase(cluster).returncode == 0
+
+
+@pytest.mark.parametrize("command", [["erase", "acme", "--yes"], ["quota", "acme", "1GiB"]])
+def test_a_node_that_could_not_tell_its_latest_number_confirms_nothing(
+    cluster, monkeypatch, capsys, command
+):
+    """An earlier command's date may have been ahead, and the node would then ignore this one."""
+    node, add_entry = cluster.node(), revoking.add_entry
+    node.kill()
+    with monkeypatch.context() as patch:
+        patch.setattr(revoking, "add_entry", lambda *args: (node.start(), add_entry(*args))[1])
+        assert main([*command, "--store", cluster.store]) == 1
+    assert f"not confirmed by {node.address}" in capsys.readouterr().err
+    assert main([*command, "--store", cluster.store]) == 0

@@ -96,3 +96,12 @@ def test_an_erasure_takes_the_copies_of_a_shared_prompt(cluster, start):
     eventually(has_a_copy, 40)
     assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
     eventually(lambda: not store.held())
+
+
+def test_a_server_that_could_not_tell_its_era_confirms_no_erasure(start, monkeypatch, capsys):
+    def silent(tenant, server):
+        raise retire.ServerError("timed out")
+
+    monkeypatch.setattr(retire, "_era", silent)
+    assert main(["erase", "acme", "--store", start().url, "--yes"]) == 1
+    assert "timed out" in capsys.readouterr().err

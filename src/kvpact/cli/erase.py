@@ -45,8 +45,8 @@ def run(arguments: argparse.Namespace) -> int:
         say(f"kvpact erase: not confirmed by {error}")
     if unconfirmed:
         say(
-            "kvpact erase: they may still hold its bytes, and will erase them when they hear of "
-            "this. Run it again once they are back, to have that confirmed"
+            "kvpact erase: they may still hold its blocks. Run it again once they are back, "
+            "until every node has confirmed"
         )
     return 1 if unconfirmed else 0
 
@@ -62,13 +62,13 @@ def _confirm(name: str) -> None:
 def _erase_on_nodes(
     store: "FixedStore | EtcdStore", name: str, tenant: bytes, own_log: "LogFile"
 ) -> list[ConnectionError]:
-    from kvpact.cli.revoking import add_entry, await_wipes
-    from kvpact.cli.tenants import ask_about, number_after
+    from kvpact.cli.revoking import add_entry, ask_about, await_wipes
+    from kvpact.cli.tenants import number_after
     from kvpact.protocol.revocations import Log, erasure
 
-    held = ask_about(store, tenant, VERDICT_S)
-    eras = [Log(own_log.load()).eras.get(tenant, 0), *(each.era for each in held)]
-    outcome = add_entry(store, entry := erasure(tenant, number_after(eras)))
+    held = ask_about(store, tenant)
+    eras = [Log(own_log.load()).eras.get(tenant, 0), *(each.era for each in held.values())]
+    outcome = add_entry(store, entry := erasure(tenant, number_after(eras))).only_of(held)
     own_log.add([entry])  # this machine's ranks bring it to the other nodes
     unwiped = await_wipes(outcome, entry, PATIENCE_S)
     done, nodes = (
@@ -76,7 +76,7 @@ def _erase_on_nodes(
         len(outcome.confirmed + outcome.unconfirmed),
     )
     print(f"erased {name!r} on {done} of {nodes} nodes")
-    if done and not any(each.blocks or each.disk_bytes for each in held):
+    if done and not any(each.blocks or each.disk_bytes for each in held.values()):
         print("they held no block of that name")
     for node in outcome.drained:
         say(f"kvpact erase: {node} was drained, and is out of reach. Destroy its files")
@@ -90,7 +90,8 @@ def _erase_on_valkey(
     from kvpact.cli.tenants import number_after
     from kvpact.protocol.revocations import Log, erasure
 
-    era = number_after([Log(own_log.load()).eras.get(tenant, 0), latest_era(store, tenant)])
+    latest, untold = latest_era(store, tenant)
+    era = number_after([Log(own_log.load()).eras.get(tenant, 0), latest])
     outcomes = erase(store, tenant, era)
     own_log.add([erasure(tenant, era)])
     print(f"erased {name!r} on {outcomes.count(None)} of {len(outcomes)} nodes")
@@ -98,4 +99,4 @@ def _erase_on_valkey(
         "kvpact erase: Valkey has deleted the blocks, but cannot overwrite their bytes. Those stay "
         "in its free memory, and in its RDB and AOF files until it rewrites them"
     )
-    return list(filter(None, outcomes))
+    return list(filter(None, outcomes)) or untold  # one that is in a later era has ignored this

@@ -4,7 +4,6 @@ import argparse
 
 from kvpact.cli.arguments import Subparsers, say
 from kvpact.sizes import format_size, parse_size
-from kvpact.timing import VERDICT_S
 
 UNLIMITED = "unlimited"
 
@@ -19,8 +18,8 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    from kvpact.cli.revoking import add_entry
-    from kvpact.cli.tenants import ask_about, number_after
+    from kvpact.cli.revoking import add_entry, ask_about
+    from kvpact.cli.tenants import number_after
     from kvpact.executor.transfer.log_file import LogFile
     from kvpact.keys.identity import tenant_id
     from kvpact.protocol.revocations import NO_QUOTA, Log, quota
@@ -34,10 +33,12 @@ def run(arguments: argparse.Namespace) -> int:
         entry_bytes = size_bytes // (len(store.nodes) if isinstance(store, FixedStore) else 1)
     if isinstance(store, ValkeyStore):
         raise ValueError("Valkey chooses by itself what to evict, so it cannot keep a quota")
-    versions = [each.quota_version for each in ask_about(store, tenant, VERDICT_S)]
+    held = ask_about(store, tenant)
+    versions = [each.quota_version for each in held.values()]
     if known := Log((own_log := LogFile(arguments.store)).load()).quotas.get(tenant):
         versions.append(known.version)
-    outcome = add_entry(store, entry := quota(tenant, number_after(versions), entry_bytes))
+    entry = quota(tenant, number_after(versions), entry_bytes)
+    outcome = add_entry(store, entry).only_of(held)
     if outcome.confirmed:
         own_log.add([entry])  # this machine's ranks bring it to the other nodes
     limit = "no quota" if size_bytes == NO_QUOTA else f"a quota of {format_size(size_bytes)}"

@@ -1,7 +1,7 @@
 """Adds an entry to the log of a store of nodes, and waits for them to overwrite what it names."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from kvpact.backends.placement import FixedList
@@ -9,7 +9,17 @@ from kvpact.cluster.map.storemap import names
 from kvpact.cluster.operator.admin import Admin, described
 from kvpact.cluster.operator.confirmations import who_must_confirm
 from kvpact.net.query import ask_nodes
-from kvpact.protocol.messages import Answer, AskStats, AskWiped, NodeStats, Revoke, Wiped
+from kvpact.protocol.messages import (
+    Answer,
+    AskStats,
+    AskTenants,
+    AskWiped,
+    HeldTenant,
+    NodeStats,
+    Revoke,
+    Tenants,
+    Wiped,
+)
 from kvpact.protocol.revocations import store_id
 from kvpact.store_option.locator import EtcdStore, FixedStore
 from kvpact.timing import HEARTBEAT_S, VERDICT_S
@@ -26,6 +36,29 @@ class Outcome(NamedTuple):
     confirmed: list[str]  # the addresses of the nodes that have saved the entry
     unconfirmed: list[ConnectionError]
     drained: Sequence[str] = ()  # nodes that have left the store, with their files
+
+    def only_of(self, told: Container[str]) -> "Outcome":
+        """For an entry that is numbered after what these nodes had told. Any other may have a later
+        number, and then ignores the entry although it saves it."""
+        why = "it did not say what it had before"
+        unsure = [ConnectionError(f"{node}: {why}") for node in self.confirmed if node not in told]
+        sure = [node for node in self.confirmed if node in told]
+        return self._replace(confirmed=sure, unconfirmed=self.unconfirmed + unsure)
+
+
+def ask_about(store: FixedStore | EtcdStore, tenant: bytes) -> dict[str, HeldTenant]:
+    """What each node in reach knows of it."""
+    if isinstance(store, FixedStore):
+        nodes, greeting = list(store.nodes), b""
+    else:
+        volumes = who_must_confirm((admin := Admin(store)).snapshot())
+        nodes, greeting = [volume.address for volume in volumes], admin.store_id
+    answers = ask_nodes(nodes, AskTenants(1, tenant, 1), None, TIMEOUT_S, greeting)
+    return {
+        node: next((held for held in answer.tenants if held.tenant == tenant), HeldTenant(tenant))
+        for node, answer in zip(nodes, answers, strict=True)
+        if isinstance(answer, Tenants)
+    }
 
 
 def add_entry(store: FixedStore | EtcdStore, entry: bytes) -> Outcome:

@@ -53,14 +53,6 @@ def list_tenants(
     return sorted(known, key=lambda each: -max(each.used_bytes, each.disk_bytes)), unreached
 
 
-def ask_about(store: FixedStore | EtcdStore, tenant: bytes, timeout_s: float) -> list[HeldTenant]:
-    """What the nodes in reach know of it."""
-    nodes, store_id = nodes_of(store)
-    answers = ask_nodes(nodes, AskTenants(1, tenant, 1), None, timeout_s, store_id)
-    pages = [answer.tenants for answer in answers if isinstance(answer, Tenants)]
-    return [held for page in pages for held in page if held.tenant == tenant]
-
-
 def number_after(known: Sequence[int]) -> int:
     """For a new era, or a new version of a quota. The date puts it after those that only an absent
     node knows."""

@@ -50,10 +50,11 @@ def erase(location: ValkeyLocation, tenant: bytes, era: int) -> list[ConnectionE
     return _on_each_server(location, partial(_revoke, erasure(tenant, era), writes))
 
 
-def latest_era(location: ValkeyLocation, tenant: bytes) -> int:
-    """That any server in reach knows."""
+def latest_era(location: ValkeyLocation, tenant: bytes) -> tuple[int, list[ConnectionError]]:
+    """That any server in reach knows, and why the others have not told theirs."""
     outcomes = _on_each_server(location, partial(_era, tenant))
-    return max((era for era in outcomes if isinstance(era, int)), default=0)
+    untold = [error for error in outcomes if isinstance(error, ConnectionError)]
+    return max((era for era in outcomes if isinstance(era, int)), default=0), untold
 
 
 def idle_times(location: ValkeyLocation, generation: str) -> list[ConnectionError | float | None]:
