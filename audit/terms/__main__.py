@@ -16,7 +16,8 @@ from audit.terms.traffic import Traffic
 
 ANYWHERE = "kill,pause,cut,kill_rank,kill_executor"
 ON_NODES = f"{ANYWHERE},stop,lose,reboot,restore,slow,lossy,cut_from_nodes,cut_from_ranks"
-IN_ETCD = f"{ON_NODES},drain,drain,readdress,kill_etcd,empty_etcd,cut_with_etcd"
+OF_ETCD = "kill_etcd,empty_etcd,cut_with_etcd,pause_leader,kill_leader,lose_quorum,restore_etcd"
+IN_ETCD = f"{ON_NODES},drain,drain,readdress,{OF_ETCD}"
 STEPS = {"valkey": ANYWHERE, "list": ON_NODES, "etcd": IN_ETCD}
 SEALED = {"KVPACT_COMPRESSION": "on", "KVPACT_ENCRYPTION_KEYS": "audit:" + bytes(range(32)).hex()}
 FULL = Setup(capacity=32 << 20, evicts=True, flood_per_s=10)
@@ -26,6 +27,7 @@ SIZES = {
     "full": FULL,
     "disks": replace(FULL, capacity=16 << 20, disk=96 << 20),
     "sick-disks": replace(FULL, capacity=16 << 20, disk=96 << 20, staged=True),
+    "roomy-disks": Setup(capacity=16 << 20, disk=192 << 20, staged=True),
 }
 
 
@@ -56,6 +58,7 @@ def main():
     parser.add_argument("--overlaps", action="store_true", help="two faults at a time, and no rest")
     parser.add_argument("--sealed", action="store_true", help="compress and encrypt the slices")
     parser.add_argument("--previous", default="", help="upgrade from the release of this Python")
+    parser.add_argument("--skew-s", type=float, default=0, help="between the nodes' clocks")
     parser.add_argument("--out", type=Path, default=Path("build/audit"))
     parser.add_argument("--recheck", action="store_true", help="only check the earlier record")
     options = parser.parse_args()
@@ -66,7 +69,7 @@ def main():
         folder.mkdir(parents=True, exist_ok=True)
         chosen = {
             name: vars(options)[name]
-            for name in ("store", "nodes", "overlaps", "previous", "sealed")
+            for name in ("store", "nodes", "overlaps", "previous", "sealed", "skew_s")
         }
         chosen["racks"] = 0 if options.previous or options.store == "valkey" else options.racks
         setup = replace(SIZES[options.size], steps=options.steps or STEPS[options.store], **chosen)

@@ -11,6 +11,7 @@ from audit.disks import SICKNESSES
 from audit.faults import cut, pause, pause_during
 from audit.record import RECOVERY_S
 from audit.rig import ETCD, SCRATCH, cap, send_signal, shell
+from audit.terms.etcd import MEMBERS
 from audit.terms.rig import MACHINES
 from audit.terms.traffic import CAPPED, ERASED
 
@@ -83,11 +84,16 @@ class Faults:
 
     async def upgrade(self):
         """Every node is upgraded, one goes back and forth, and the upgrade is finished."""
-        rig = self.rig
-        for node in [*range(self.setup.nodes), 0, 0]:
+        rig, everyone = self.rig, list(range(self.setup.nodes))
+        for node in everyone * 3 if self.setup.overlaps else [*everyone, 0, 0]:
             await self.traffic.census()
             rig.old_nodes ^= {node}
-            await self.stop([node], 0)
+            if self.setup.overlaps:  # all go back, and none is stopped in good order
+                await self.rng.choice([self.kill, self.reboot])([node], 0)
+                if node == everyone[-1]:
+                    await self.traffic.census(2 * RECOVERY_S)
+            else:
+                await self.stop([node], 0)
             if node == self.setup.nodes // 2:
                 if self.setup.store == "etcd":
                     await self.drain([0], 0)
@@ -170,10 +176,13 @@ class Faults:
                         await asyncio.to_thread(rig.drives[node].cut_power)
                         await asyncio.to_thread(rig.drives[node].power_on)
 
-    async def restore(self, nodes, length):
-        """All of a node's files go back to before an erasure, and some shortened expiries."""
+    async def restore(self, nodes, length, which=slice(3)):
+        """A node's files go back to before an erasure, and some shortened expiries."""
         rig, node = self.rig, self.rng.choice(nodes)
-        backup, folders = SCRATCH / f"backup-{node}", [f for f in rig.folders(node) if f.exists()]
+        backup, folders = (
+            SCRATCH / f"backup-{node}",
+            [f for f in rig.folders(node)[which] if f.exists()],
+        )
         with self.recorded("pause", [node]), pause_during([rig.nodes[node].pid]):
             await shell(f"mkdir {backup}; cp -a {' '.join(map(str, folders))} {backup}")
         await asyncio.sleep(RECOVERY_S + 3)
@@ -237,23 +246,109 @@ class Faults:
             await asyncio.sleep(length)
             await cap(self.rig.hosts[nodes[0]], self.setup.node_mbit)
 
-    async def sicken(self, nodes, length):
-        what = self.rng.choice(["slow disk", "hang disk"])
+    async def sicken(self, nodes, length, what=None):
+        what = what or self.rng.choice(["slow disk", "hang disk"])
         async with self.locks["drives"]:
             with self.recorded(what, nodes[:1]), self.rig.drives[nodes[0]].sick(SICKNESSES[what]):
                 await asyncio.sleep(length)
 
-    async def empty_etcd(self, nodes, length):
-        await self.kill_etcd(nodes, length, SCRATCH / "etcd")
-
-    async def kill_etcd(self, nodes, length, *lost):
-        async with self.locks["etcd"]:
-            with self.recorded("kill etcd"):
-                self.rig.etcd.kill()
-                await self.rig.etcd.wait()
-                self.rig.empty(*lost)
+    async def fail_disk(self, nodes, length):
+        """Its file system stays read-only until it is mounted again. The node's memory is kept."""
+        drive = self.rig.drives[nodes[0]]
+        async with self.locks["drives"]:
+            with self.recorded("fail disk", nodes[:1]), drive.sick(SICKNESSES["fail disk"]):
                 await asyncio.sleep(length)
-                await self.rig.start_etcd()
+            async with self.down("remount", nodes[:1], 0):
+                await asyncio.to_thread(drive.cut_power)
+                await asyncio.to_thread(drive.power_on)
+
+    async def hang_and_reboot(self, nodes, length):
+        """What the drive has not synced since it hung is torn off."""
+        rig, drive = self.rig, self.rig.drives[nodes[0]]
+        async with self.locks["drives"]:
+            hang = self.recorded("hang disk", nodes[:1], loses="memory")
+            with hang, drive.sick(SICKNESSES["hang disk"]):
+                await asyncio.sleep(length)
+                rig.nodes[nodes[0]].kill()
+                await asyncio.to_thread(drive.cut_power)
+            async with self.down("reboot", nodes[:1], 0, "memory"):
+                rig.empty(rig.folders(nodes[0])[0])
+                await asyncio.to_thread(drive.power_on)
+
+    async def fill_disks(self, nodes, length):
+        """A node has its space already, so this excuses nothing."""
+        with self.recorded("fill disks"):
+            for node in nodes:
+                await asyncio.to_thread(self.rig.drives[node].fill)
+            await self.erase(self.rng.choice(ERASED))
+            await asyncio.sleep(length)
+            await self.reboot(nodes, 0)
+            await self.traffic.census(RECOVERY_S + 4)
+            for node in nodes:
+                await asyncio.to_thread(self.rig.drives[node].make_room)
+
+    async def damage(self, nodes, length):
+        """Sectors all over a node's blocks, in memory and on its drive, turn to noise."""
+        data, disk, _ = self.rig.folders(nodes[0])
+        async with self.down("damage", nodes[:1], 0, "all"):
+            for path in [data / "kvpact.blocks", *disk.glob("kvpact.disk")]:
+                with path.open("r+b") as file:
+                    for sector in self.rng.sample(range(path.stat().st_size // 512), 500):
+                        file.seek(sector * 512)
+                        file.write(self.rng.randbytes(512))
+
+    async def empty_disk(self, nodes, length):
+        async with self.down("empty disk", nodes[:1], length, "all"):
+            self.rig.empty(self.rig.folders(nodes[0])[1])
+
+    async def old_disk(self, nodes, length):
+        await self.restore(nodes, length, slice(1, 2))
+
+    async def old_memory(self, nodes, length):
+        await self.restore(nodes, length, slice(1))
+
+    @contextlib.asynccontextmanager
+    async def without_etcd(self, length, members=MEMBERS):
+        with self.recorded("kill etcd" if len(members) > 1 else "kill leader"):
+            await self.rig.etcd.kill(members)
+            yield
+            await asyncio.sleep(length)
+            await self.rig.etcd.start(members)
+
+    async def kill_etcd(self, nodes, length):
+        async with self.locks["etcd"], self.without_etcd(length):
+            pass
+
+    async def empty_etcd(self, nodes, length):
+        async with self.locks["etcd"], self.without_etcd(length):
+            self.rig.etcd.empty()
+
+    async def restore_etcd(self, nodes, length):
+        """Its backup knows neither of an erasure nor of a node that has replaced another."""
+        async with self.locks["etcd"]:
+            await self.rig.etcd.back_up()
+            await self.drain(nodes, 0)
+            await self.erase(self.rng.choice(ERASED))
+            async with self.without_etcd(length):
+                await self.rig.etcd.restore()
+            await self.erase(self.rng.choice(ERASED))
+
+    async def kill_leader(self, nodes, length):
+        """The other two members must carry a drain."""
+        async with self.locks["etcd"], self.without_etcd(0, [await self.rig.etcd.leader()]):
+            await self.drain(nodes, length)
+
+    async def pause_leader(self, nodes, length):
+        async with self.locks["etcd"]:
+            leader = self.rig.etcd.processes[await self.rig.etcd.leader()]
+            with self.recorded("pause leader"), pause_during([leader.pid]):
+                await self.drain(nodes, length)
+
+    async def lose_quorum(self, nodes, length):
+        """A rack restarts meanwhile."""
+        async with self.locks["etcd"], self.without_etcd(length, self.rng.sample(MEMBERS, 2)):
+            await asyncio.sleep(length / 2)
+            await self.kill(nodes, 0)
 
     async def kill_rank(self, nodes, length):
         rig = self.rig

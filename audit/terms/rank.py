@@ -1,5 +1,6 @@
 """One rank that holds one or more shards. It gets whole keys from the traffic, and keeps none."""
 
+import contextlib
 import os
 import re
 import select
@@ -9,6 +10,7 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 
 from msgspec import json
 
@@ -16,6 +18,7 @@ import kvpact
 from audit.rank import DAMAGED, NOISE, hashes_of, names_of, places_of
 
 SHARDS = 4
+GATEWAY = "127.0.0.1:7480"  # on the machine of the replica of one rank
 REPORTING = threading.Lock()
 MAGIC = b"\xf1audit\x1f\x7f"
 MARK = struct.Struct("<8sIQBH")  # the magic, the write, the block, the shard and the stretch
@@ -68,8 +71,17 @@ class Rank:
             return report("skipped", op=op)
         if kind in ("peek", "prefetch"):
             return self.routers.submit(self.peek, call)
+        arguments, options = self.prepare(call, [self.free.popleft() for _ in range(needed)])
+        submission = getattr(self.executor, kind)(None, *arguments, **options)
+        self.open[submission] = call
+        if not submission.accepted:
+            self.finish(submission.result())
+
+    def prepare(self, call, slots):
+        """Fills the slots, and gives the call's arguments and keywords."""
+        op, kind, blocks = call["op"], call["kind"], call["blocks"]
         keys = list(map(bytes.fromhex, call["keys"])) if call["keys"] else hashes_of(blocks)
-        slots, options = [self.free.popleft() for _ in range(needed)], dict(call["terms"])
+        options = {"label": op, **call["terms"]}
         for block, slot in zip(blocks, slots, strict=False):
             for shard, part in self.parts.items():
                 is_write = kind == "offload"
@@ -80,25 +92,37 @@ class Rank:
         if kind == "offload":
             options["if_absent"] = True
         report("sent", op=op)
-        submit = getattr(self.executor, kind)
-        submission = submit(None, keys, *([slots] if slots else []), label=op, **options)
-        self.open[submission] = call
-        if not submission.accepted:
-            self.finish(submission.result())
+        return [keys, slots] if slots else [keys], options
+
+    def ask(self, call):
+        """The hits and the reason, from the catalog or from the gateway."""
+        hashes = hashes_of(call["blocks"])
+        if call["op"] % 2:
+            found = getattr(self.catalog, call["kind"])(hashes, **call["terms"])
+            return found.leading_hits, found.reason
+        query = {"identity": self.identity, "hashes": [each.hex() for each in hashes]}
+        with contextlib.closing(HTTPConnection(GATEWAY, timeout=10)) as gateway:
+            gateway.request("POST", f"/{call['kind']}", json.encode(query | call["terms"]))
+            found = json.decode(gateway.getresponse().read())
+        return found["leading_hits"], found["reason"]
 
     def peek(self, call):
         report("sent", op=call["op"])
         try:
-            found = getattr(self.catalog, call["kind"])(hashes_of(call["blocks"]), **call["terms"])
+            hits, reason = self.ask(call)
         except Exception as error:  # noqa: BLE001 (a thread of a pool would hide it)
             return report("raised", error=repr(error))
-        verdicts = ("h" * found.leading_hits).ljust(len(call["blocks"]), "m")
+        verdicts = ("h" * hits).ljust(len(call["blocks"]), "m")
         unknown = {"names": [None] * len(verdicts), "retained": [False] * len(verdicts)}
-        reasons = [found.reason] if found.reason else []
+        reasons = [reason] if reason else []
         report("done", op=call["op"], verdicts=verdicts, reasons=reasons, **unknown)
 
     def finish(self, done):
-        call, extra = self.open.pop(done.submission), {"t": time.monotonic()}
+        self.describe(self.open.pop(done.submission), done)
+        self.free.extend(done.slots)
+
+    def describe(self, call, done):
+        extra = {"t": time.monotonic()}
         if done.kind == "reload":
             extra["writes"] = [
                 {write_in(bytes(self.pool[slot][p]), block, s) for s, p in self.parts.items() if ok}
@@ -118,7 +142,14 @@ class Rank:
             cause=getattr(done, "miss_cause", None),
             **extra,
         )
-        self.free.extend(done.slots)
+
+    def report_stats(self):
+        stats = self.executor.stats()
+        sick = [node for node, share in stats.nodes.items() if share < 1]
+        report("stats", ready=stats.ready, pid=stats.executor_pid, sick=sick)
+        if stats.ready and len(self.parts) == SHARDS and not self.catalog:
+            self.identity = self.executor.identity
+            self.catalog = kvpact.Catalog(self.store, self.identity)
 
     def run(self):
         unread, stats_due = b"", 0
@@ -132,11 +163,8 @@ class Rank:
             for done in self.executor.poll():
                 self.finish(done)
             if time.monotonic() > stats_due:
-                stats, stats_due = self.executor.stats(), time.monotonic() + 0.5
-                sick = [node for node, share in stats.nodes.items() if share < 1]
-                report("stats", ready=stats.ready, pid=stats.executor_pid, sick=sick)
-                if stats.ready and len(self.parts) == SHARDS and not self.catalog:
-                    self.catalog = kvpact.Catalog(self.store, self.executor.identity)
+                stats_due = time.monotonic() + 0.5
+                self.report_stats()
         for done in self.executor.close():
             self.finish(done)
 

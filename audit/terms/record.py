@@ -3,10 +3,11 @@
 import math
 from collections import defaultdict
 
+from audit.disks import SICKNESSES
 from audit.record import ON_DISK_S, RECOVERY_S, Operation
 from audit.terms.rig import OLD_REPLICA
 
-AILING = ("slow", "lossy", "slow disk", "hang disk")  # these take longer to notice than silence
+AILING = ("slow", "lossy", *SICKNESSES)  # these take longer to notice than silence
 NOTICE_S = 2  # docs/racks.md: calls may miss for this long after a rack falls silent
 SPREAD_S = 1  # docs/retention.md: a kill can undo a renewal that is younger
 
@@ -97,7 +98,9 @@ class Record:
         """By an expiry or an erasure. Even a call that failed may have had its effect."""
         for op in self.offloads[tenant, block]:
             expire_s = op["terms"].get("expire_s", math.inf)
-            least_s = max(0.995 * expire_s, expire_s - 10)  # docs/retention.md
+            least_s = (
+                max(0.995 * expire_s, expire_s - 10) - self.setup["skew_s"]
+            )  # docs/retention.md
             if op.ended >= write.began and op.began + least_s < t:
                 return True
         for erasure in self.erasures[tenant]:

@@ -14,11 +14,12 @@ from msgspec import json
 
 from audit import rig
 from audit.rig import ETCD, KVPACT, SCRATCH, SETTLE_S, VALKEY, add_host, cap, shell
-from audit.terms.rank import writes_in_file
+from audit.terms.etcd import CLIENTS, Etcd
+from audit.terms.rank import GATEWAY, writes_in_file
 from kvpact.harness.cluster.drive import Drive
 
 MACHINES = [[0], [0, 0], [0, 0, 1, 1]]  # of each rank of each replica
-OLD_REPLICA = 2
+ASYNC_REPLICA, OLD_REPLICA = 1, 2
 FULL_PERCENT = 90  # promise 7
 OPERATOR = "10.0.98.2"
 
@@ -37,6 +38,7 @@ class Setup(rig.Setup):
     overlaps: bool = False
     sealed: bool = False
     staged: bool = False  # its drives can be sick, and lose what was not synced
+    skew_s: float = 0  # the most by which two nodes' clocks differ
 
 
 class Rig(rig.Rig):
@@ -45,6 +47,9 @@ class Rig(rig.Rig):
         self.old_nodes = set(range(setup.nodes)) if setup.previous else set()
         staged = range(setup.nodes * setup.staged)
         self.drives = [Drive(self.folders(node)[1], setup.disk) for node in staged]
+        self.etcd = Etcd(self)
+        if setup.store == "etcd":
+            self.store = f"etcd://{','.join(CLIENTS)}/audit"
 
     def rank_ip(self, replica, rank):
         return f"10.{1 + replica}.{MACHINES[replica][rank]}.2"
@@ -69,13 +74,16 @@ class Rig(rig.Rig):
         for ip in [ETCD, OPERATOR, *self.hosts, *{self.rank_ip(*who) for who in everyone}]:
             await add_host(ip)
         if self.setup.store == "etcd":
-            await self.start_etcd()
+            await self.etcd.start()
         await self.start_nodes()
         for ip in self.hosts:
             await cap(ip, self.setup.node_mbit)
         if self.setup.store == "valkey":
             servers = " ".join(self.addresses)
             await shell(f"{VALKEY}/valkey-cli --cluster create {servers} --cluster-yes")
+        gateway = KVPACT, "gateway", "--store", self.store, "--listen", GATEWAY
+        self.gateway = await self.launch(self.rank_ip(0, 0), *gateway)
+        self.spawn(self.mourn(self.gateway, "the gateway"))
         await asyncio.gather(*(self.start_rank(*who) for who in everyone))
         async with asyncio.timeout(60):
             while not all(s["ready"] and not s["sick"] for s in self.stats.values()):
@@ -90,16 +98,8 @@ class Rig(rig.Rig):
         if setup.store == "valkey":
             return await super().start_node(node)
         python = setup.previous if node in self.old_nodes else sys.executable
-        command = [
-            "env",
-            f"XDG_CACHE_HOME={cache}",
-            python,
-            "-m",
-            "kvpact",
-            "store",
-            "--threads",
-            1,
-        ]
+        command = ["env", f"XDG_CACHE_HOME={cache}", python, "-m", "audit.terms.skewed"]
+        command += [setup.skew_s * (node % 3 - 1) / 2, "store", "--threads", 1]
         command += ["--listen", self.addresses[node], "--capacity", setup.capacity]
         command += ["--data-dir", data, *["--join", self.store] * (setup.store == "etcd")]
         if setup.racks:
@@ -117,7 +117,8 @@ class Rig(rig.Rig):
         options["ranks"] = [f"{self.rank_ip(replica, peer)}:{7500 + peer}" for peer in peers]
         python = self.setup.previous if self.is_old(replica) else sys.executable
         command = ["env", f"XDG_CACHE_HOME={SCRATCH / self.rank_ip(*who)}", python]
-        command += ["-m", "audit.terms.rank", json.encode(options).decode()]
+        module = "async_rank" if replica == ASYNC_REPLICA else "rank"
+        command += ["-m", f"audit.terms.{module}", json.encode(options).decode()]
         process = await self.launch(self.rank_ip(*who), *command, stdin=PIPE, stdout=PIPE)
         self.stats.pop(who, None)
         self.spawn(self.listen(replica, rank, process))

@@ -106,8 +106,15 @@ def lost_block(record):
                     yield op, verdict == "m" and f"block {at} missed, though it is {why}"
 
 
+def was_cancelled(op):
+    """A rank whose task was cancelled reports no completion."""
+    return op.call.get("patience_s") is not None and len(op.done) < len(op.sent)
+
+
 def owed(record, op, block, names=None):
     if op.reasons & {"refused", "overloaded", "deadline"}:  # `work_failed` judges these
+        return None
+    if was_cancelled(op):
         return None
     names = names or list(record.sightings[op["tenant"], block])
     return next(filter(None, (record.promise(op, block, name) for name in names)), None)
@@ -136,6 +143,8 @@ def waited_wrongly(record):
 
 
 def is_undisturbed(record, op):
+    if was_cancelled(op):
+        return False
     end = op.ended if op.verdicts else op.ended + op["terms"].get("wait_s", 0) + VERDICT_S
     return end < record.events["closing"][0]["t"] and record.is_calm(op.began, end, op["replica"])
 
@@ -171,7 +180,7 @@ def not_stored_elsewhere(record):
         faults = record.faults_between(op.began, op.ended)
         is_known = all(op.began > noticed(fault) + 1 for fault in faults)  # to its match too
         if record.setup["racks"] > 2 and [len(f["racks"]) for f in faults] == [1] and is_known:
-            yield op, has_failed(record, op) and "it failed"
+            yield op, has_failed(record, op) and not was_cancelled(op) and "it failed"
 
 
 def taken_for_sick(record):

@@ -6,7 +6,7 @@ import itertools
 import time
 
 from audit.rank import names_of
-from audit.terms.rig import MACHINES
+from audit.terms.rig import ASYNC_REPLICA, MACHINES
 
 ERASED = ["acme", "Acme ", "ünï/../x"]
 CAPPED, FLOODER = "capped", "flooder"
@@ -35,7 +35,9 @@ class Traffic:
             terms["tenant"] = tenant
         if replica is None or (rig.is_old(replica) and (terms or tenant)):
             replica = self.some_replica(terms or tenant)
-        call = {"op": op, "kind": kind, "blocks": blocks, "terms": terms}
+        call = {"op": op, "kind": kind, "blocks": blocks, "terms": terms, "patience_s": None}
+        if replica == ASYNC_REPLICA and self.rng.random() < 0.1:  # its task is cancelled
+            call["patience_s"] = self.rng.choice([0, 0.001, 0.003, 0.01])
         asked = names_of(map(bytes.fromhex, keys)) if keys else [None] * len(blocks)
         rig.record("call", replica=replica, tenant=tenant, asked=asked, plain=plain, **call)
         reports = rig.listeners[op] = asyncio.Queue()
@@ -156,10 +158,10 @@ class Traffic:
             await self.call("reload" if way > 0.1 else "lookup", tenant, blocks, keys, plain=plain)
         elif plain:
             await self.call("reload", tenant, blocks, plain=True)
-        elif way < 0.85:
+        elif way < 0.75:
             await self.match_and_read(tenant, chain)
         else:
-            await self.call("peek" if way < 0.95 else "prefetch", tenant, chain, None, 0)
+            await self.call("peek" if way < 0.9 else "prefetch", tenant, chain, None, 0)
 
     async def match_and_read(self, tenant, blocks, **terms):
         found = await self.call("match", tenant, blocks, **terms)

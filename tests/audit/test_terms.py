@@ -14,7 +14,7 @@ class Story:
 
     def __init__(self, evicts=False, **terms):
         self.events = []
-        self.add("setup", 0, evicts=evicts, previous="", racks=3, sealed=False)
+        self.add("setup", 0, evicts=evicts, previous="", racks=3, sealed=False, skew_s=0)
         self.write = self.call(WRITE, 10, "offload", "s", **terms)
         self.read = self.call(READ, 100, "reload", "h")
         self.add("closing", 1000)
