@@ -8,6 +8,7 @@ from kvpact.keys.forms import inexact, is_placed, stamp_of
 from kvpact.node.index.index import EXPIRY_S
 from simulation.checks import PEER_TIMEOUT_S
 from simulation.history import Write
+from simulation.quotas import check_quotas
 from simulation.world import RECOVERY_BOUND_S
 
 AFTERSHOCK_S = 1.5  # what a fault held up can still arrive, and be noticed, after it ends
@@ -36,6 +37,7 @@ def conclude(world, chains=()):
     _check_at_rest(world)
     world.audit()
     _check_nodes_at_rest(world)  # after the audit, since a verdict that never came fails both
+    check_quotas(world)
     world.checks.check_waiting()
     history.counts[f"runs with {setup.ranks} ranks"] += 1
     history.counts[f"runs with ranks {world.shape}"] += 1

@@ -14,6 +14,7 @@ from simulation.network import Endpoint, Listener, address_of
 from simulation.process import Process, new_region
 
 LEDGER_CELLS = 1 << 14
+NOTICED_S = 1.5  # by when a node has acted on the end of a retention
 
 
 class NodeHost:
@@ -105,6 +106,21 @@ class NodeHost:
         """The writes that await a verdict, in groups that have one offload's tag."""
         stagings = self._node.index._by_tag.values()
         return [writes for staging in stagings for writes in staging.distinct_writes()]
+
+    def knows_quota(self, tenant):
+        return tenant in self._node.index.published.revoked.quotas
+
+    def holdings(self, tenant):
+        """By tier: the sizes of the tenant's blocks, each with whether it was retained lately."""
+        index, tier = self._node.index, self._node.context.tier
+        lately_s = index.clock_s - NOTICED_S
+        segments = [s for some in index.published.scan() for s in some if s.origin.tenant == tenant]
+        entries = [e for some in (tier.scan() if tier else ()) for e in some if e.tenant == tenant]
+        pinned = {stamp for s in segments if s.retained_s > lately_s for stamp in s.stamps}
+        return {
+            "memory": [(s.total_bytes, s.retained_s > lately_s) for s in segments],
+            "drives": [(e.size, e.retained_s > lately_s or e.stamp in pinned) for e in entries],
+        }
 
     def _files(self):
         return [self._region.view, *self._ledger] if self._ledger else []

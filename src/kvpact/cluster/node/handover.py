@@ -195,7 +195,7 @@ class Giver:
                 astray = ranges.elsewhere([block for held in singles for block in held.blocks])
                 for blocks, stamps, _, worth in singles if astray else ():
                     note([w for w in zip(blocks, stamps, strict=True) if w[0] in astray], worth)
-                yield 0.0
+                yield shelf.scan_rest_s
             self._strays, self._stray_ranges = dict(strays), found
             self._listed_in, self._scanned = (closed, mask + 1), None if strays else state
         self._clean_since = -1 if unsettled or self._strays else closed

@@ -145,7 +145,7 @@ class Pairs:
                     for blocks, stamps, pair, worth in some:
                         for route, writes in self._sort(blocks, stamps, pair).items():
                             self._line(route).scanned.add(writes, worth)
-                    yield 0.0
+                    yield self._shelf.scan_rest_s
                 self._scanned = state
             yield BRIEF_WAIT_S
 

@@ -28,6 +28,7 @@ from kvpact.protocol.keeping import Amendment, Keeping
 from kvpact.protocol.messages import MAX_PIECES, Known, Piece
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.sizes import Extent
+from kvpact.timing import TICK_S
 
 SCANNED_BLOCKS = 2048  # at a time
 MAX_LOT_SLICES = 4096  # so that their sums and sizes fit in one message
@@ -91,6 +92,11 @@ class Shelf:
         return self._tier.returns if self._tier else 0
 
     # What it holds.
+
+    @property
+    def scan_rest_s(self) -> float:
+        """Between two steps of a `scan`, which gets nowhere while a drive is starting."""
+        return TICK_S if self._tier and self._tier.is_starting else 0.0
 
     def scan(self) -> Iterator[list[Held]]:
         """All that it holds throughout, a few milliseconds' work at a time."""

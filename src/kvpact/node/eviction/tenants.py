@@ -125,6 +125,8 @@ class Tenants:
         account = self.account(segment.origin.tenant)
         account.queued_bytes += segment.total_bytes
         account.queue_of(segment).insert(segment, None)
+        if segment.pinned and segment.origin.tenant in self.quotas:  # its retention has ended
+            self._suspects[segment.origin.tenant] = None
 
     def dequeue(self, segment: Segment) -> None:
         account = self.accounts[segment.origin.tenant]
