@@ -8,6 +8,7 @@ says how their histories are now collected. The machines' sizes are estimates, f
 | | Question | Why one machine cannot answer | Smallest cluster: machines x cores |
 |---|---|---|---|
 | 0 | Does the whole path work on these machines: start, staged drives, capped and lossy links, collection? | Namespaces share one clock, one disk and one installation | 1 x 1 for etcd, 6 x 2 for nodes, 2 x 4 for ranks: 21 cores |
+| 0a | In question 0, a backlog of offloads made questions wait up to 100 ms. Which rule for the window ends that, and leaves the links full? | It comes from uneven round trips of 2 to 8 ms, which namespaces lack. Sixty replicas already fill our cores. With under 24 nodes in 6 racks, a group has fewer than four nodes | 1 x 1, 24 x 2, 8 x 8: 113 cores |
 | 1 | In the brief's fleet, are 99% of reloads on time, short ones too? It was 80-85% | 48 nodes took 22 cores at release 0.3, before 1,920 ranks and the network. A short reload has 61 ms, so any queue for a core decides the answer | 3 x 2, 48 x 4, 30 x 8: 438 cores |
 | 2 | At four times that, is 99.5% stored, with 99% on time and no violation, for chats and for agents? From disk too? Beside a flood? | 7,680 ranks may take 570 GB, and all processes about 170 cores. A smaller model lacks what is in doubt: 960 executors that share each node's link | 3 x 2, 192 x 2, 60 x 8: 870 cores |
 | 3 | What do a lost rack, a lossy rack, a power cut to a third and a switch with full disks cost at that peak? | Our 4 cores fill the links of a 12-node store to 17%, so repairs never compete with the load. And 64 nodes that return at once have only been modelled | The same cluster |
