@@ -48,7 +48,7 @@ and cannot show or rule out a loss of a few percent. GB/s, in order:
 | 64 KiB | 14.1; 13.5; 12.2 | 12.2; 12.3; 12.5 |
 | 2 MiB | 20.1; 20.8; 20.6 | 20.6; 19.7; 19.1 |
 
-Valkey cannot make a link's tag, so there the tag is stored, in a field that 0.9 does not read. That leaves [K475](bugs/K475-tags-can-be-removed.md).
+Valkey cannot make a link's tag, so there the tag is stored, in a field that 0.9 does not read. That led to [K475](bugs/K475-tags-can-be-removed.md).
 
 ## Ideas that were wrong
 

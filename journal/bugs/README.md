@@ -322,7 +322,7 @@ Of K445 and later ids, only those in the table have a file. The others are in th
 | [K404](K404-rivals-in-a-drain.md) | Fixed | Replicas that race during a drain can each fail a block |
 | [K410](K410-empty-etcd-gets-revocations.md) | Fixed | A node brought its revocations to another, empty etcd |
 | [K413](K413-offers-one-after-another.md) | Fixed | An offload to several slow nodes had a link closed as too slow |
-| [K475](K475-tags-can-be-removed.md) | Open | On Valkey, a forger can remove a slice's tag |
+| [K475](K475-tags-can-be-removed.md) | Fixed | On Valkey, a forger could remove a slice's tag. K550 is what remains |
 | [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
 | [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not reach another write of the block on another node |
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |

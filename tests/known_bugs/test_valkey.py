@@ -88,9 +88,10 @@ def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
     assert any(replica.run("lookup", KEYS).ok)
 
 
-@open_bug("K475")
-def test_with_a_secret_alone_a_forger_gains_nothing_by_removing_a_tag(cluster, start):
+@open_bug("K550")
+def test_a_forger_gains_nothing_by_feigning_release_0_9_before_the_first_reload(cluster, start):
     replica = protection.stored(cluster, (store := start()).url, secret="secret")
+    protection.connect_as_0_9(store)
     server, key = protection.forge(store)
     server.ask("HDEL", key, "a00")
     assert protection.reason(replica) is Reason.CHECKSUM

@@ -11,6 +11,7 @@ from xxhash import xxh3_64_intdigest
 from kvpact import Reason, ReplicaError
 from kvpact.backends.valkey import tls
 from kvpact.backends.valkey.errors import ServerError
+from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import TAGS_VARIABLE, parse_location
 from kvpact.backends.valkey.server import Server
 from kvpact.cli import main
@@ -20,6 +21,7 @@ from kvpact.net.address import split_address
 pytestmark = pytest.mark.valkey
 OLD, NEW = (f"prod:{digit * 64}" for digit in "12")
 SIZE = 4096
+LIBRARY_OF_0_9 = "kvpact_a7d5d7126769"
 
 
 def stored(cluster, url, ranks=1, size=SIZE, keys=(b"a",), **options):
@@ -79,15 +81,52 @@ def test_where_tags_are_required_a_forger_gains_nothing_by_removing_one(
 
 
 @together_and_apart
-def test_replicas_with_any_secret_or_none_share_blocks(cluster, start):
-    """Without a secret, slices are written and read as by release 0.9."""
-    url, secrets = start().url, ["", "one", "other"]
+@pytest.mark.parametrize("mode", ["auto", "optional"])
+def test_replicas_with_any_secret_or_none_share_blocks(cluster, start, monkeypatch, mode):
+    """In a store of release 0.9, or by the setting. Without a secret, slices are as 0.9's."""
+    monkeypatch.setenv(TAGS_VARIABLE, mode)
+    url, secrets = (store := start()).url, ["", "one", "other"]
+    if mode == "auto":
+        connect_as_0_9(store)
     keys = [b"by " + secret.encode() for secret in secrets]
     replicas = [
         stored(cluster, url, 2, keys=[key], secret=secret)
         for key, secret in zip(keys, secrets, strict=True)
     ]
     assert {reason(replica, key) for replica in replicas for key in keys} == {None}
+
+
+def connect_as_0_9(store):
+    code = f"#!lua name={LIBRARY_OF_0_9}\nredis.register_function('old', function() end)"
+    store[0].ask("FUNCTION", "LOAD", code)
+
+
+@pytest.mark.parametrize("feigns_0_9", [False, True])
+def test_with_a_secret_alone_a_forger_gains_nothing_by_removing_a_tag(cluster, start, feigns_0_9):
+    """K475. It breaks the link too, so that the executor looks at the server anew."""
+    replica = stored(cluster, (store := start()).url, secret="secret")
+    if feigns_0_9:
+        assert reason(replica) is None
+        connect_as_0_9(store)
+        store[0].ask("FUNCTION", "DELETE", FUNCTION)
+        eventually(lambda: reason(replica) is None, 30)
+        assert store[0].ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_untagged")
+    server, key = forge(store)
+    server.ask("HDEL", key, "a00")
+    assert reason(replica) is Reason.CHECKSUM
+
+
+def test_blocks_of_0_9_hit_until_the_upgrade_is_finished(cluster, start):
+    early = cluster.replica(1, 4, SIZE, store=(store := start()).url, secret="secret")
+    connect_as_0_9(store)
+    stored(cluster, store.url, keys=[b"a", b"b"], secret="")
+    assert reason(early) is None
+    store[0].ask("FUNCTION", "DELETE", LIBRARY_OF_0_9)
+    assert reason(cluster.replica(1, 4, SIZE, store=store.url, secret="secret")) is None
+    assert main(["upgrade", "--store", store.url]) == 0
+    assert reason(cluster.replica(1, 4, SIZE, store=store.url, secret="secret")) is Reason.CHECKSUM
+    store[0].ask("FUNCTION", "DELETE", FUNCTION)  # so that it opens a new link
+    eventually(lambda: reason(early, b"b") is Reason.CHECKSUM, 30)
 
 
 def test_required_tags_outlast_a_change_of_the_secret(cluster, start, monkeypatch):

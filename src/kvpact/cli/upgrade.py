@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from collections.abc import Sequence
 from typing import Any
 
 TIMEOUT_S = 5.0
@@ -10,7 +11,7 @@ TIMEOUT_S = 5.0
 def add_parser(subparsers: Any) -> None:
     about = "finish an upgrade: turn on this release's format, after which no node can go back"
     parser = subparsers.add_parser("upgrade", help=about, description=about)
-    parser.add_argument("--store", required=True, help="HOST:PORT,... or etcd://...")
+    parser.add_argument("--store", required=True, help="HOST:PORT,..., etcd://... or valkey://...")
     parser.add_argument("--force", action="store_true", help="even if some nodes do not answer")
     parser.set_defaults(run=run)
 
@@ -19,8 +20,11 @@ def run(arguments: argparse.Namespace) -> int:
     from kvpact.cli.revoking import add_entry
     from kvpact.cli.survey import Survey, parse_own_store
     from kvpact.protocol.revocations import upgrade_to
-    from kvpact.protocol.version import LEVEL, RELEASE
+    from kvpact.protocol.version import LEVEL
+    from kvpact.store_option.locator import ValkeyStore, parse_store
 
+    if isinstance(parse_store(arguments.store), ValkeyStore):
+        return _finish_on_valkey(arguments.store)
     nodes = Survey(arguments.store, TIMEOUT_S).look().nodes
     for node in nodes:
         if node.stats and (node.stats["level"] or 0) < LEVEL:
@@ -31,8 +35,23 @@ def run(arguments: argparse.Namespace) -> int:
                 "give --force"
             )
     unconfirmed = add_entry(parse_own_store(arguments.store), upgrade_to(LEVEL)).unconfirmed
+    return _report(unconfirmed, len(nodes))
+
+
+def _report(unconfirmed: Sequence[ConnectionError], nodes: int) -> int:
+    from kvpact.protocol.version import RELEASE
+
     for error in unconfirmed:
         print(f"kvpact upgrade: not confirmed by {error}", file=sys.stderr)
     if not unconfirmed:
-        print(f"the upgrade to {RELEASE} is finished on all {len(nodes)} nodes")
+        print(f"the upgrade to {RELEASE} is finished on all {nodes} nodes")
     return 1 if unconfirmed else 0
+
+
+def _finish_on_valkey(store: str) -> int:
+    from kvpact.backends.valkey.location import parse_location
+    from kvpact.backends.valkey.retire import add_entry
+    from kvpact.backends.valkey.tags import TAGS_REQUIRED
+
+    outcomes = add_entry(parse_location(store), TAGS_REQUIRED)
+    return _report(list(filter(None, outcomes)), len(outcomes))

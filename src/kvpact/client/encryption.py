@@ -3,7 +3,7 @@
 import os
 from collections.abc import Sequence
 
-from kvpact.backends.valkey.location import TAGS_VARIABLE, requires_tags
+from kvpact.backends.valkey.location import TAGS_VARIABLE, tags_mode
 from kvpact.ipc.records import Config
 from kvpact.keys.keyring import VARIABLE, Keyring, parse_keyring
 from kvpact.sizes import ENCRYPTION_BYTES, MAX_SLICE_BYTES
@@ -21,5 +21,5 @@ def resolve_keyring(keys: str | Sequence[str] | None, slice_bytes: int) -> Keyri
 
 def check_tags(config: Config) -> None:
     is_on_valkey = isinstance(parse_store(config.store), ValkeyStore)
-    if is_on_valkey and requires_tags() and not (config.secret or config.keyring):
+    if is_on_valkey and tags_mode() == "required" and not (config.secret or config.keyring):
         raise ValueError(f"{TAGS_VARIABLE}=required needs KVPACT_SECRET")

@@ -39,6 +39,9 @@ _LIBRARIES = {
     2: b"kvpact_d9457a2ce3ec",
 }
 _RETIRED, _SIFTED = b"kvpact_retired_", b"kvpact_sifted"  # libraries that are marks
+_USED = b"kvpact_untagged"  # a mark too, since an operator may delete the earlier libraries
+SIGNS_OF_USE = _USED, b"kvpact_a7d5d7126769", b"kvpact_a0a7f66402f6", *_LIBRARIES.values()
+"""The libraries that show that release 0.9, 0.8 or an earlier one has used a server."""
 _LABEL = 16  # characters
 _WAIT_S, _POLL_S = 0.5, 0.02  # for another executor that sifts
 _MEMBER_S = 0.25  # for another server of the cluster to answer
@@ -99,6 +102,20 @@ def unmarked_retirements(server: Server, seeds: Sequence[str]) -> list[bytes]:
     return [retirement(generation) for generation in generations]
 
 
+def was_used(server: Server) -> bool:
+    """By a release up to 0.9, whose slices have no tags."""
+    libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", b"kvpact_[^l]*")  # not the log's
+    signs = {fields[1] for fields in libraries}.intersection(SIGNS_OF_USE)
+    if signs and _USED not in signs:
+        _mark_as_used(server)
+    return bool(signs)
+
+
+def _mark_as_used(server: Server) -> None:
+    with suppress(ConnectionError):  # it is full, and the next link tries again
+        server.load_mark(_USED)
+
+
 def open_blocks(server: Server, clustered: bool, others: Mapping[str, str]) -> str:
     """Returns once they are served, or else with advice for the operator. `others` has the address
     of each of the cluster's other primaries, by name."""
@@ -140,7 +157,9 @@ def _sift(server: Server, clustered: bool, others: Mapping[str, str]) -> None:
             return True
         return not block.is_plain and block.label not in survey().ended
 
-    for blocks in _pages(server):
+    for page, blocks in enumerate(_pages(server)):
+        if not page:  # 0.1 left no library
+            _mark_as_used(server)
         keys = b" ".join(block.key for block in blocks)
         answers = [_ask(server, release, "get", keys, "") for release in releases]
         hidden = [each[0] for each in zip(blocks, *answers, strict=False) if not counts(*each)]

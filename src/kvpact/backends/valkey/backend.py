@@ -13,6 +13,7 @@ from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
+from kvpact.backends.valkey.tags import Leniency
 from kvpact.backends.valkey.topology import Topology
 from kvpact.keys.chains import Groups
 from kvpact.keys.identity import split_ids
@@ -34,6 +35,7 @@ class ValkeyBackend:
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
         self.racks: dict[str, str] = {}
+        self.leniency = Leniency(context.log)
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop

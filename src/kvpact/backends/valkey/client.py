@@ -16,6 +16,7 @@ from kvpact.backends.valkey.jobs import (
     SHORTEN,
     BatchJob,
     Check,
+    LookForEarlierReleases,
     LookupJob,
     MarkFork,
     Open,
@@ -31,6 +32,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import fields_of
+from kvpact.backends.valkey.tags import Leniency
 from kvpact.net.loop import Loop
 from kvpact.protocol import codes
 from kvpact.protocol.messages import LogPage
@@ -41,6 +43,8 @@ PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to th
 
 class Cluster(Protocol):
     """Knows all the servers."""
+
+    leniency: Leniency
 
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
@@ -67,7 +71,7 @@ class ValkeyClient:
         self._context = context
         self._listener = context.listener
         self._cluster = cluster
-        self._slices = lru_cache(64)(fields_of)
+        self._slices = lru_cache(64)(partial(fields_of, cluster.leniency))
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
         self._setups: list[Setup] = []
 
@@ -98,6 +102,9 @@ class ValkeyClient:
     def send(self, batch: Batch) -> None:
         task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
         slices = self._slices(task.slices.pools) if task.slices else ()
+        leniency = self._cluster.leniency
+        if not leniency.is_settled and batch.step is Step.GET and slices[0].has_tags:
+            self._links[0].add(LookForEarlierReleases(leniency.note), leniency.settle)
         job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self._serial)
         self._links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
 
@@ -189,6 +196,7 @@ class ValkeyClient:
 
     def opened(self, setup: Setup) -> None:
         self._setups.append(setup)
+        self._cluster.leniency.note(setup.has_earlier_blocks)
         if len(self._setups) < len(self._links):
             return
         if any(other.process != setup.process for other in self._setups):

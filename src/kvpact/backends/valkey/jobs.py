@@ -22,6 +22,7 @@ from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.keys.identity import ID_BYTES, split_ids
+from kvpact.migrations.valkey import SIGNS_OF_USE
 from kvpact.protocol import codes
 from kvpact.protocol.expiries import Outlasting, expiries
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
@@ -83,6 +84,21 @@ class Open(LinkJob):
 
     def receive(self, stream: Stream) -> bool:
         self.log_sum = unhexlify(stream.string())
+        return True
+
+
+class LookForEarlierReleases(LinkJob):
+    """One may have come since the link opened."""
+
+    def __init__(self, note: Callable[[bool], None]) -> None:
+        """`note` is called on the link's thread, before it reads the replies of later jobs."""
+        self._note = note
+
+    def send(self, stream: Stream) -> None:
+        stream.send([command(b"FUNCTION", b"LIST", b"LIBRARYNAME", name) for name in SIGNS_OF_USE])
+
+    def receive(self, stream: Stream) -> bool:
+        self._note(sum(stream.skip_reply() for _ in SIGNS_OF_USE) > 0)
         return True
 
 

@@ -45,9 +45,9 @@ def parse_location(store: str) -> ValkeyLocation:
     return ValkeyLocation(tuple(sorted(set(seeds))), unquote(user), unquote(password), uses_tls)
 
 
-def requires_tags() -> bool:
+def tags_mode() -> str:
     """See tags.py."""
-    mode = os.environ.get(TAGS_VARIABLE, "").strip().lower() or "optional"
-    if mode not in ("optional", "required"):
-        raise ValueError(f"{TAGS_VARIABLE} is optional or required, not {mode!r:.40}")
-    return mode == "required"
+    mode = os.environ.get(TAGS_VARIABLE, "").strip().lower() or "auto"
+    if mode not in ("auto", "optional", "required"):
+        raise ValueError(f"{TAGS_VARIABLE} is auto, optional or required, not {mode!r:.40}")
+    return mode

@@ -16,6 +16,7 @@ class Setup:
     topology: Topology
     process: str  # differs between servers, and after a restart
     advice: str = ""
+    has_earlier_blocks: bool = False  # or may have: those of releases that stored no tags
 
 
 def prepare(server: Server) -> Setup:
@@ -33,7 +34,9 @@ def prepare(server: Server) -> Setup:
     left_out = {topology.myself, *topology.idle}
     others = {name: address for name, address in topology.addresses.items() if name not in left_out}
     advice = [earlier.open_blocks(server, topology.clustered, others), _eviction_advice(server)]
-    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)))
+    return Setup(
+        topology, about["run_id"], ". It ".join(filter(None, advice)), earlier.was_used(server)
+    )
 
 
 def _eviction_advice(server: Server) -> str:

@@ -50,6 +50,11 @@ def erase(location: ValkeyLocation, tenant: bytes, era: int) -> list[ConnectionE
     return _on_each_server(location, partial(_revoke, erasure(tenant, era), writes))
 
 
+def add_entry(location: ValkeyLocation, entry: bytes) -> list[ConnectionError | None]:
+    """Of the log, that leaves nothing to delete. Returns the outcome on each server."""
+    return _on_each_server(location, lambda server: _refuse(server, entry))
+
+
 def latest_era(location: ValkeyLocation, tenant: bytes) -> tuple[int, list[ConnectionError]]:
     """That any server in reach knows, and why the others have not told theirs."""
     outcomes = _on_each_server(location, partial(_era, tenant))

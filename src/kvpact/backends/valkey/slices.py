@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeVar
 from kvpact.backends.protection import judge_decrypted
 from kvpact.backends.slices import Pools, Slices, Span, cut
 from kvpact.backends.valkey.stream import PIECE_BYTES, Buffer, Stream, command
-from kvpact.backends.valkey.tags import TAG_BYTES, Tags
+from kvpact.backends.valkey.tags import TAG_BYTES, Leniency, Tags
 from kvpact.memory import Region
 from kvpact.net._pump import decrypt, encrypt
 from kvpact.net.transfer import Binding, Decrypted, SomeSlots
@@ -71,7 +71,7 @@ class SliceFields:
     def __init__(self, pools: Pools, tags: Tags | None = None) -> None:
         size, ranks = pools.part.slice_bytes, pools.part.ranks
         self.count, self._pools, self._tags = len(ranks), pools, tags
-        self.fields_a_slice = 3 if tags else 2
+        self.has_tags, self.fields_a_slice = bool(tags), 3 if tags else 2
         self._body_bytes = max(0, size - self._most_in_tail)
         self._tail_bytes = size - self._body_bytes + TRAILER.size
         self._ranks: list[_Rank] = []
@@ -233,14 +233,16 @@ class EncryptedFields(SliceFields):
         return binding
 
 
-def fields_of(pools: Pools) -> Sequence[SliceFields]:
+def fields_of(leniency: Leniency, pools: Pools) -> Sequence[SliceFields]:
     keyring, secret = pools.protection.keyring, pools.protection.secret
     sections = [pools]
     if pools.block_bytes > MAX_COMMAND_BYTES:
         sections = [pools.section(at, at + 1) for at in range(len(pools.each))]
     if keyring:
         return [EncryptedFields(section) for section in sections]
-    return [SliceFields(section, Tags(secret) if secret else None) for section in sections]
+    return [
+        SliceFields(section, Tags(secret, leniency) if secret else None) for section in sections
+    ]
 
 
 def _read_tag(stream: Stream) -> bytes:

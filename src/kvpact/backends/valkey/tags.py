@@ -4,7 +4,7 @@ It is the id of a secret, a random salt, and the slice's AEGISMAC. The key and n
 derived from the secret, the salt, and the block, write and shard that the slice is of.
 
 Releases up to 0.9 stored no tags, and whoever is on the path can make any slice look like one of
-theirs. Only the operator knows when the last has gone, so it is a setting that refuses them.
+theirs. `Leniency` says when such slices pass.
 """
 
 import hmac
@@ -14,20 +14,49 @@ from hashlib import blake2b, pbkdf2_hmac
 
 from kvpact.backends.protection import UNTAGGED, outdated_slices
 from kvpact.backends.slices import Slots
-from kvpact.backends.valkey.location import requires_tags
+from kvpact.backends.valkey.location import tags_mode
 from kvpact.net._pump import tag_of
 from kvpact.net.address import other_secrets
+from kvpact.protocol.revocations import Log, upgrade_to
+from kvpact.protocol.version import TERMS_LEVEL
 
 ID_BYTES, SALT_BYTES, MAC_BYTES = 8, 16, 16
 TAG_BYTES = ID_BYTES + SALT_BYTES + MAC_BYTES
 _ROUNDS = 20_000  # whoever reads a tag can try guesses at the secret, so each must be slow
+TAGS_REQUIRED = upgrade_to(TERMS_LEVEL)  # the entry of `kvpact upgrade`
+
+
+class Leniency:
+    """Whether an executor takes slices that have no tag of its secrets.
+
+    It does so only in a store that an earlier release has used, until the upgrade is finished. A
+    forger could feign such use, so no sign of it counts after the executor's first reload. And the
+    upgrade is an entry of the log, which an executor and its machine never forget."""
+
+    def __init__(self, log: Log) -> None:
+        self._log, mode = log, tags_mode()
+        self._is_ordered = mode == "optional"
+        self._has_earlier_blocks = False
+        self.is_settled = mode != "auto"
+
+    def note(self, has_earlier_blocks: bool) -> None:
+        """What one server says."""
+        if has_earlier_blocks and not self.is_settled:
+            self._has_earlier_blocks = True
+
+    def settle(self) -> None:
+        self.is_settled = True
+
+    @property
+    def applies(self) -> bool:
+        return self._is_ordered or (self._has_earlier_blocks and TAGS_REQUIRED not in self._log)
 
 
 class Tags:
-    def __init__(self, secret: bytes) -> None:
+    def __init__(self, secret: bytes, leniency: Leniency) -> None:
         self._keys = dict(map(_id_and_key, (secret, *other_secrets())))
         self._own_id = next(iter(self._keys))
-        self._are_required = requires_tags()
+        self._leniency = leniency
 
     def make(self, pool: Slots, slot: int, label: bytes) -> bytes:
         return self._complete(self._own_id + os.urandom(SALT_BYTES), pool, slot, label)
@@ -35,8 +64,8 @@ class Tags:
     def passes(self, tag: bytes, pool: Slots, slot: int, label: bytes) -> bool:
         if len(tag) == TAG_BYTES and tag[:ID_BYTES] in self._keys:
             return hmac.compare_digest(tag, self._complete(tag[:-MAC_BYTES], pool, slot, label))
-        outdated_slices[UNTAGGED] += not self._are_required
-        return not self._are_required
+        outdated_slices[UNTAGGED] += (is_taken := self._leniency.applies)
+        return is_taken
 
     def _complete(self, start: bytes, pool: Slots, slot: int, label: bytes) -> bytes:
         derived = blake2b(start + label, key=self._keys[start[:ID_BYTES]], digest_size=32).digest()
