@@ -74,6 +74,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Racks](racks.md)
 - [Two copies](two-copies.md)
 - [One copier between nodes](node-copier.md)
+- [What a match's keys name](keys-name-homes.md)
 
 ## Nodes that come and go
 
