@@ -142,6 +142,18 @@ def test_a_join_moves_little_more_than_twice_the_nodes_share():
     assert fleet.moves < 2.5 * fleet.map.shares()["new"] and not fleet.split_groups()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K527: its groups have three partners"
+)
+def test_an_eviction_and_a_return_each_move_less_than_twice_the_nodes_share():
+    fleet = Fleet(racks := racks_of(*[8] * 6))
+    share = fleet.map.shares()["n0-0"]
+    fleet.lose("n0-0")
+    away, fleet.moves, fleet.up = fleet.moves, 0, racks
+    fleet.settle()
+    assert max(away, fleet.moves) < 2 * share
+
+
 def test_a_silent_node_keeps_its_ranges_and_holds_up_no_drain():
     fleet = Fleet(racks_of(5, 5, 5))
     before = fleet.owners

@@ -155,6 +155,9 @@ class Shelf:
     def drop(self, writes: Sequence[Write], as_given: Mapping[Write, Keeping | None]) -> None:
         """But not those whose `terms` have changed since, which the taker may not have heard."""
         writes = [write for write, now in self.terms(writes).items() if now == as_given[write]]
+        if (tenants := self._published.tenants).quotas:
+            for _, held, start, stop in self._published.exactly(*_apart(writes)):
+                tenants.pass_on(held.origin.tenant, held.total_bytes * (stop - start) // held.count)
         self._published.drop(*_apart(writes))
         if self._tier:
             self._tier.discard(*_apart(writes))

@@ -5,7 +5,8 @@ own, in the order of their last use: one for blocks that have been wanted again,
 rest. A tenant that floods, or is over its quota, gives room from the front of those.
 """
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
+from math import ceil
 from operator import attrgetter
 
 from msgspec import Struct, field
@@ -17,6 +18,9 @@ from kvpact.protocol.terms import Terms
 
 MAX_IDLE_TENANTS = 1 << 14  # that have no block in memory, and whose names and counts are kept
 REVIEWS_A_CAPACITY = 16  # of bytes that are stored or hit
+# Bytes that other nodes are taken to store for each one here. A node that is left with next to no
+# share sees too few to tell.
+MOST_FOR_ONE = 2
 
 _use_number = attrgetter("use_number")
 
@@ -77,6 +81,8 @@ class Tenants:
         self.floods = Floods(capacity_bytes / REVIEWS_A_CAPACITY)
         self.quotas = log.quotas
         self._share = 1.0  # of each quota, that is this node's
+        self._former_share = 1.0  # the same, before the handover that is under way
+        self._passed_on = Counter[bytes]()  # of each tenant's former part, in bytes
         self._idle: OrderedDict[bytes, None] = OrderedDict()
         self._suspects: dict[bytes, None] = {}  # that may be over their quotas
 
@@ -120,6 +126,10 @@ class Tenants:
             account = self.account(tenant)
             account.hits += is_hit * segment.count
             account.stored += (not is_hit) * segment.count
+            if not is_hit and (lost_share := self._former_share - self._share):
+                # The nodes that have the lost share have stored so much meanwhile.
+                for_one = lost_share / max(self._share, lost_share / MOST_FOR_ONE)
+                self.pass_on(tenant, int(size * for_one))
 
     def enqueue(self, segment: Segment) -> None:
         account = self.account(segment.origin.tenant)
@@ -159,7 +169,8 @@ class Tenants:
         quota = self.quotas.get(tenant)
         if quota is None or quota.size_bytes == NO_QUOTA:
             return None
-        return int(quota.size_bytes * self._share)
+        former_bytes = quota.size_bytes * self._former_share - self._passed_on[tenant]
+        return int(max(quota.size_bytes * self._share, former_bytes))
 
     def room_bytes(self, tenant: bytes) -> int | None:
         """The most that one offload may bring, since any more would evict its own blocks."""
@@ -168,10 +179,20 @@ class Tenants:
         return max(quota_bytes - self.account(tenant).retained_bytes, 0)
 
     def follow_share(self, share: float, is_handing_over: bool) -> None:
-        """The node's, of its store. Blocks that are about to go to others must not be evicted."""
-        if share > self._share or (share < self._share and not is_handing_over):
-            self._share = share
+        """The node's, of its store. Blocks that are about to go to others must not be evicted. So
+        during a handover, its part of a quota shrinks only as those others come to use the room."""
+        former_share = max(share, self._former_share) if is_handing_over else share
+        if (share, former_share) != (self._share, self._former_share):
+            self._share, self._former_share = share, former_share
+            if share == former_share:
+                self._passed_on.clear()
             self.review_quotas()
+
+    def pass_on(self, tenant: bytes, size_bytes: int) -> None:
+        """Other nodes now use so much more of the room that was this one's."""
+        if self._share < self._former_share and (quota := self.quotas.get(tenant)):
+            most_bytes = ceil(quota.size_bytes * (self._former_share - self._share))
+            self._passed_on[tenant] = min(self._passed_on[tenant] + size_bytes, most_bytes)
 
     def review_quotas(self) -> None:
         self._suspects = dict.fromkeys(filter(self.accounts.__contains__, self.quotas))
