@@ -48,7 +48,8 @@ class Queue:
             fcntl.flock(file, fcntl.LOCK_EX)
             file.seek(0)
             held, waiting = json.loads(before := file.read() or "[[], []]")
-            holders = {core: pid for core, pid in held if _lives(pid)}
+            living = set(filter(_lives, {pid for _, pid in held}))
+            holders = {core: pid for core, pid in held if pid in living}
             waiters = {pid: seconds for pid, seconds in waiting if _lives(pid)}
             yield holders, waiters
             if (now := json.dumps([[*holders.items()], [*waiters.items()]])) != before:

@@ -21,6 +21,7 @@ AHEAD_S = 1000  # longer than any test
 
 # The cores of tests that run many busy processes. The first pattern that matches an id counts.
 WIDE = {
+    "tests/engines/test_adapters.py::*": 1,  # its processes run in turn
     "tests/engines/test_vllm_generation.py::TestEightRanks*": 8,
     "tests/engines/test_vllm_generation.py::*key_value_head*": 4,
     "tests/engines/test_vllm_generation.py::*pipeline*": 4,

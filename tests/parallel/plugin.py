@@ -3,6 +3,7 @@
 With `-s`, `--pdb` or xdist's `-n`, it stands aside.
 """
 
+import gc
 import json
 import os
 import shutil
@@ -27,6 +28,18 @@ from parallel.isolation import isolate
 def pytest_addoption(parser):
     parser.addoption("--keep-network", action="store_true", help="for tests that download")
     parser.addoption("--measure-as", metavar="NAME", help="write build/durations/NAME.json")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """Nothing that it makes is garbage. In a forked process the collector would copy all of it,
+    and meanwhile stop the test's ranks."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @pytest.hookimpl(tryfirst=True)
