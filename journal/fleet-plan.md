@@ -104,7 +104,7 @@ We first tried 30 replicas on 6 nodes, while other work had the same cores. That
 Those offloads were shed about 20 ms after their call. [tenant-fairness.md](tenant-fairness.md) has the cause and the fix. nor repeat this on links of the model's own rate.
 
 **An offload failed behind a healthy rival (K526),** once, in the first of those rows. That breaks promise 7. Both asked for two copies, and the rival took 5.4 s.
-Our guess is that a wait for a rival is not prolonged while its second copy is on a busy link.
+A wait for a rival was not prolonged while its second copy was on a busy link. [It is now](waiting-for-a-second.md).
 
 **With racks, evicting one node moves over twice its share (K527).** In a model of the maps for 192 nodes in 12 racks, it moved 2.3 times its own ranges,
 and its return 2.2 times. A rack that was evicted node by node moved 1.9 times its own, and a third of the nodes at once 1.0.

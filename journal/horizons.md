@@ -23,7 +23,7 @@ With both sorts of entry it can have three times as many, which took 19 MiB in a
 | Hot copies live on a lease | Every hot prompt pays, with or without an expiry. An exact key may name a copy, and would miss after its lease |
 | Tell all nodes, and fail if one is away | In a large store one always is |
 | Each copy of the log drops entries by its own clock | Sums differ while clocks do, and entries come back from slower ones. A fast clock loses an entry that another node needs |
-| **A horizon: an entry that implies the ones that it replaces** | The log stays free of clocks, and merges in any order. A wrong clock costs hits, but serves nothing late |
+| **A horizon: an entry that implies the ones that it replaces** | The log stays free of clocks, and merges in any order. A wrong clock serves nothing late |
 
 Only the last was built. `models/horizons.pml` checks it, and the simulation's `retention` scenario runs with a horizon every second.
 
@@ -41,10 +41,28 @@ It was 0.28 and 0.67 s before the log kept a sum for each time. There is at most
 
 Times are set 0.5% early, and 10 s at most. For 2 s that is 10 ms, about what a drive's rounding took already. For 5 minutes it covers 1.5 s of jitter.
 
-## What I got wrong
+## Whose clock makes a horizon
 
-At first a node made a horizon by its own clock alone. One node with a date a month ahead then kept expiring blocks off all drives for a month (K516).
-Executors now say their date in their greeting, and most of them must agree.
+A horizon that comes too soon revokes blocks on every node (K516). A node that was away cannot tell which of its writes the lost entries named, so it must drop them all.
+
+| Who decides | Verdict |
+|---|---|
+| Any node, by its own clock | The first version. One node with a date a month ahead kept expiring blocks off all drives for a month |
+| A node, if most of its executors agree, and not in its first minute | The second. A vote only moves the fault: with one of two nodes and the executors ahead, the other node lost all 16 of its blocks |
+| Any node, but the others refuse a horizon that is ahead of them | Executors and etcd have dropped the entries by then, so a node that returns serves blocks late |
+| Elapsed time alone, with no dates | An entry may be needed for a year, which no process lives to see |
+| **An executor, once every node's clock has passed the time** | A horizon is never ahead of any node's own clock, so it revokes nothing that has not expired there |
+
+I feared that a dead node would then hold the log up for good. But its clock needs no asking: it has passed its last date, or the last horizon, plus the time since.
+If no running executor has ever heard it, entries stay longer by the age of the last horizon, or until it returns if there has been none.
+
+A horizon can still be ahead of a clock that is set back. A guard used to spare the writes that began a minute later, but only in memory and until a restart, so `stored` was false.
+Such a write now gets an own expiry beyond the horizon. Its offload then finds that it outlasts the time that was asked for, and makes an entry as for any other.
+
+## A hit that is evicted before it gets its time
+
+The time follows the claim by a round trip, and a small node may evict the block in between (K532). Its copies still need the entry, so the block failed.
+An entry made blindly would have to stay for good, since it lacks the write's own expiry. So the node keeps those expiries with the open offload.
 
 ## What is left
 

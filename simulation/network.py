@@ -75,6 +75,7 @@ class Network:
         self.machines = {}  # by a rank's name, the host that it runs on
         self.leads_to = {}  # the hosts whose address has been given to another
         self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
+        self.ahead_s = defaultdict(float)  # by host: how wrong its date is
         self.frozen_s = defaultdict(float)  # by host: for how long its clocks have stood still
         self.descriptors = {}  # by host, the most links that its process can dial
         self.spy = None  # is shown each link and frame as it is sent
@@ -192,9 +193,12 @@ class Endpoint:
         self.rng = Random(network.clock.rng.getrandbits(64))
 
     def clock(self):
-        return self.date() + self.network.uptimes_s[self.loop.host]
+        return self._thawed_s() + self.network.uptimes_s[self.loop.host]
 
     def date(self):
+        return self._thawed_s() + self.network.ahead_s[self.loop.host]
+
+    def _thawed_s(self):
         return self.network.clock.now - self.network.frozen_s[self.loop.host]
 
     def dial(self, address, purpose, greeting, opened, failed):

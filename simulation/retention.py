@@ -5,7 +5,6 @@ from unittest.mock import patch
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
-from kvpact.node.serve import logs
 from kvpact.protocol import expiries
 from kvpact.protocol.revocations import Log
 from simulation.ending import AFTERSHOCK_S
@@ -15,6 +14,7 @@ from simulation.world import Setup, running
 MEMORY_BLOCKS, FLOOD_BLOCKS = 60, 20
 SMALL_DRIVE_BYTES = 1200 << 10  # is overwritten several times in a run
 TIMES_S = (0.3, 2.0, 6.0, 60.0)
+AHEAD_S = (0, 0, 30, 10**6)
 FAULTS = (
     *("pause", "pause_node", "restart_node", "restart_node", "reset_link", "cut_from_node"),
     *("crash_executor", "crash_at_verdict", "cut_at_verdict", "reset_at_verdict"),
@@ -23,7 +23,6 @@ FAULTS = (
 
 # So that entries leave the log while there are still faults and reads.
 @patch.multiple(expiries, ROUND_S=1, SKEW_S=0.02)
-@patch.multiple(logs, SKEW_S=0)
 def retention(clock, ranks):
     rng = clock.rng
     setup = Setup(min(ranks, 3), replicas=2, nodes=clock.draw("nodes", (1, 2)), durable=True)
@@ -33,6 +32,8 @@ def retention(clock, ranks):
     with running(clock, setup) as world:
         faults = Faults(world)
         chains = [tuple(world.fresh_keys(rng.randint(1, 8))) for _ in range(rng.randint(2, 10))]
+        if ahead_s := clock.given("ahead_s", AHEAD_S[len(chains[0]) % len(AHEAD_S)]):
+            _set_ahead(world, faults, ahead_s)
         world.wait_healthy()
         first = _call(world, Kind.OFFLOAD, world.fresh_keys(2), retain_s=min(TIMES_S))
         is_retained = all(first.first.completion.retained)
@@ -52,13 +53,23 @@ def retention(clock, ranks):
             _read(world, chain)
         _judge(world)
         clock.run(clock.now + max(TIMES_S) + 5)
+        may_stay = ahead_s and setup.nodes > 1  # until the right date has reached them
         for stats in [node.stats() for node in world.nodes]:
             left = stats.retained_bytes + stats.disk_retained_bytes
             world.checks.require(not left, "bounded state", f"{left} bytes are retained for ever")
         for saved in [Log(e) for node in world.nodes for e in node.back_up()[1].logs.values()]:
-            world.checks.require(not saved.passing, "bounded state", "expiries stay in a log")
+            left = [until_s for until_s in saved.passing if until_s < clock.now - 5 or not may_stay]
+            world.checks.require(not left, "bounded state", "expiries stay in a log")
             world.history.counts["logs with a horizon"] += saved.horizon_s > 0
         return world.history
+
+
+def _set_ahead(world, faults, ahead_s):
+    """The dates of one node and of all executors."""
+    for host in [world.nodes[0].host, *(rank.host for rank in world.ranks)]:
+        world.network.ahead_s[host] = ahead_s
+    faults.restart_now(world.nodes[0], 0.01)
+    world.clock.run(world.clock.now + 0.1)
 
 
 def _call(world, kind, keys, replica=None, **terms):
@@ -71,11 +82,11 @@ def _call(world, kind, keys, replica=None, **terms):
 
 
 def _ask_for_terms(world, chain):
-    rng = world.clock.rng
+    rng, times_s = world.clock.rng, world.clock.given("times_s", TIMES_S)
     match = _call(world, Kind.MATCH, chain, retain_s=rng.choice((None, None, *TIMES_S)))
     if match.first and match.first.completion.end.placed and world.clock.chance(0.8):
         terms = {"retain_s": rng.choice((None, *TIMES_S, max(TIMES_S)))}
-        terms["expire_s"] = rng.choice(TIMES_S) if world.clock.chance(0.4) else None
+        terms["expire_s"] = rng.choice(times_s) if world.clock.chance(0.4) else None
         _call(world, Kind.OFFLOAD, match.first.completion.keys, match.replica, **terms)
         if terms["expire_s"] and world.clock.chance(0.5):
             earlier_s = terms["expire_s"] * rng.choice((0.02, 0.3, 0.999))

@@ -16,7 +16,8 @@ from kvpact.node.serve.logs import LogReader, Logs
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs
 from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol import expiries as limits
-from kvpact.protocol.expiries import ASSURED, SKEW_S, Expiries, Outlasting, expiries
+from kvpact.protocol.dates import Dates
+from kvpact.protocol.expiries import ASSURED, Expiries, Outlasting, expiries
 from kvpact.protocol.horizons import horizon, needed, needed_until
 from kvpact.protocol.messages import AskLog
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES, Log, retirement, split_entries
@@ -60,7 +61,8 @@ def test_no_write_outlasts_its_earliest_time_or_ends_before_it_and_nothing_is_le
             some, at_s = rng.sample(list(ends_s), 3), index.clock_s + rng.uniform(1, 3000)
             logs.add(STORE, expiries(index.keeper.outlasting([b for b, _ in some], at_s), at_s))
             ends_s |= {write: min(ends_s[write], at_s) for write in some}
-        logs.sweep(lambda _: [0])
+        (dates := Dates()).note("node", index.clock_s, 0)
+        logs.add(STORE, dates.due(logs.of(STORE), ["node"], 0, index.clock_s))
         for block, stamp in rng.sample(list(ends_s), 3):
             assert held(index, [block], [stamp]) == [index.clock_s < ends_s[block, stamp]]
     in_force = index.published.revoked
@@ -69,26 +71,35 @@ def test_no_write_outlasts_its_earliest_time_or_ends_before_it_and_nothing_is_le
     assert {index.published.expiries.of(stamp) for _, stamp in ends_s} == {float("inf")}
 
 
-@pytest.mark.parametrize(
-    ("leads_s", "is_made"), [([], False), ([0, -9000], False), ([0, 0, -9000], True), ([9], True)]
-)
-def test_a_node_makes_a_horizon_only_if_most_executors_agree_with_its_clock(leads_s, is_made):
-    """K516."""
-    logs = Logs(index := Index(1 << 20), NoVolume(STORE), b"", lambda *_: None, Level(LEVEL))
-    logs.add(STORE, passing([1]))
-    logs.sweep(lambda _: [9000])
-    index.clock_s = 9000
-    logs.sweep(lambda _: leads_s)
-    assert bool(logs.of(STORE).horizon_s) == is_made
+@pytest.mark.parametrize("seed", range(20))
+def test_no_horizon_is_ahead_of_a_right_clock_whatever_the_other_dates_are(seed):
+    """K516. The right node may not be heard, or leave the store, and executors start anew."""
+    rng, log, dates, nodes = random.Random(seed), Log(), Dates(), ["right", "a", "b"]
+    for now in range(0, 100_000, 250):
+        log.merge(passing([now], now + rng.choice((0, 1000, 10**6))))
+        if rng.random() < 0.1:
+            dates, nodes = Dates(), ["right", "a", "b"]
+        node = rng.choice(nodes)
+        dates.note(node, now + (node != "right") * rng.choice((-900, 900, 10**7)), now + 77)
+        if node == "right" and rng.random() < 0.2:
+            nodes.remove(node)
+        log.merge(dates.due(log, nodes, now + 77, now + 10**7))
+        assert log.horizon_s <= now
+    assert log.horizon_s > 90_000
 
 
-def test_a_node_that_has_just_started_waits_for_more_executors_to_call():
-    (index := Index(1 << 20)).clock_s = 9000
-    logs = Logs(index, NoVolume(STORE), b"", lambda *_: None, Level(LEVEL))
-    logs.add(STORE, passing([1]))
-    for index.clock_s, is_made in ((9000 + SKEW_S - 1, False), (9000 + SKEW_S + 1, True)):
-        logs.sweep(lambda _: [0])
-        assert bool(logs.of(STORE).horizon_s) == is_made
+def test_an_executor_that_cannot_reach_a_node_goes_on_from_the_last_horizon():
+    log, dates = Log([horizon(9000), *(later := passing([1], 9500))]), Dates()
+    dates.note("well", 10**6, 0)
+    for clock_s, due in ((0, []), (600, []), (602, [past(later)])):
+        assert dates.due(log, ["well", "dead"], clock_s, 10**6) == due
+
+
+def test_an_executors_own_date_holds_back_nodes_that_are_all_ahead():
+    log, dates = Log(entries := passing([1], 10**6)), Dates()
+    dates.note("node", 10**7, 0)
+    assert not dates.due(log, ["node"], 0, 9000)
+    assert dates.due(log, ["node"], 0, 10**7) == [past(entries)]
 
 
 def test_a_horizon_from_a_wrong_clock_ends_what_its_entries_may_have_ended():
@@ -104,7 +115,6 @@ def test_a_horizon_from_a_wrong_clock_ends_what_its_entries_may_have_ended():
     )
     rig.index.revoke([past(passing([1], 1000))])
     assert not any(rig.has(list(ended), ended.values())) and all(rig.has(list(spared)))
-    rig.settle(SKEW_S + 1)
     assert all(rig.has(list(rig.store(run_of(rng, 2), terms=terms))))
 
 

@@ -13,7 +13,6 @@ from retention.prompts import Prompt, flood, replica_of, run, share
 from kvpact import Reason, Verdict
 from kvpact.node.volume.saved_logs import LogFile
 from kvpact.protocol import codes
-from kvpact.protocol.horizons import horizon_of
 from kvpact.protocol.messages import Offload, Part, Put
 from kvpact.protocol.terms import Terms
 
@@ -199,23 +198,3 @@ def test_a_kill_undoes_no_reported_renewal_of_a_block_that_is_only_on_disk(clust
     restart(node)
     eventually(lambda: node.stats().drives_well)
     assert node.stats().disk_retained_bytes >= 4 * (16 << 10)
-
-
-@pytest.mark.slow
-def test_a_node_whose_date_is_ahead_makes_no_horizon_while_another_does(cluster, tmp_path):
-    """K516."""
-    logs = []
-    for ahead_s, own_s in ((10**6, 3), (0, 5)):
-        (folder := tmp_path / str(ahead_s)).mkdir()
-        (folder / "sitecustomize.py").write_text(
-            "from kvpact.protocol import expiries\nexpiries.ROUND_S, expiries.SKEW_S = 1, 0\n"
-            f"import time\ntime.time = lambda date=time.time: date() + {ahead_s}\n"
-        )
-        flags = "--data-dir", (data := quiet_folder(cluster))
-        node = cluster.node("2MiB", *flags, env={"PYTHONPATH": str(folder)})
-        Prompt(replica_of(cluster, store=node.address, machines=1), expire_s=own_s).offload(
-            expire_s=0
-        )
-        logs.append(lambda path=data / "kvpact.log": [entry for _, entry in LogFile(path).records])
-    eventually(lambda: horizon_of(logs[1]()), 30)
-    assert not horizon_of(logs[0]())

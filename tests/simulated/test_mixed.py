@@ -10,6 +10,7 @@ from planted import assert_caught
 from kvpact.executor.operations import tasks
 from kvpact.executor.transfer.seconds import Seconds
 from kvpact.node.eviction.policy import Policy
+from kvpact.node.index.index import Index
 from kvpact.node.serve.amendments import Amending
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.revocations import Log
@@ -37,6 +38,10 @@ BUGS = {
     ),
     "an erasure does nothing": (ERASES_NOTHING, "erased", {"erasures": 1}),
     "a new expiry is ignored": (partial(disable, Expiries, "lapse"), "expired", {"expiring": 0.3}),
+    "a node forgets a hit that is evicted before it gets its time (K532)": (
+        partial(patch.object, Index, "found_lately", lambda *_: []),
+        "work succeeds", {"expiring": 0.5, "quota": 4, "replicas": 3, "delay_s": 0.02},
+    ),
     "a flood evicts retained blocks": (
         partial(disable, Policy, "pin"),
         "saved means readable", {"retaining": 0.3, "flood": True, "capacity": 30},
@@ -54,11 +59,18 @@ BUGS = {
 
 
 def test_the_promises_hold_on_a_fixed_list():
-    """With room for all blocks, since K532 is open."""
-    runs = [simulate(seed, scenario=mixed, capacity=4000, quota=0) for seed in range(12)]
+    runs = [simulate(seed, scenario=mixed) for seed in range(12)]
     counts = sum((run.counts for run in runs), Counter())
     judged = "reads of expired blocks", "reads of erased blocks", "retentions judged", "faults"
     assert all(map(counts.get, judged))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_offload_of_two_copies_ends_in_2_s_while_nodes_cannot_reach_each_other(seed):
+    """K531. It waits for a rival, and then for two seconds in turn."""
+    given = {"pairing": 1, "nodes": 4, "replicas": 3, "racks": 0, "delay_s": 0.02}
+    given |= {"faults": ["cut_between_nodes"], "fault_clusters": 5, "long_faults": True}
+    simulate(seed, **PLAIN | given)
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -11,14 +11,14 @@ from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Entry
 from kvpact.node.index.pins import Pins
 from kvpact.node.serve import amendments
-from kvpact.node.serve.logs import Logs
 from kvpact.node.volume.ledger import Ledger
+from kvpact.protocol.dates import Dates
 from kvpact.protocol.expiries import Expiries, expiries
 from simulation.retention import retention
 from simulation.scenarios import simulate
 
 pytestmark = pytest.mark.slow
-CALM = {"ranks": 1, "nodes": 1, "fault_share": 0, "drives": 0}
+CALM = {"ranks": 1, "nodes": 1, "fault_share": 0, "drives": 0, "ahead_s": 0}
 BUGS = {
     "a pin does nothing": (Pins, "pin", lambda *_: None, "retained", CALM),
     "the ring overwrites": (
@@ -41,9 +41,16 @@ BUGS = {
         "expiries",
         lambda writes, at_s, _: expiries([w._replace(expires_s=at_s) for w in writes], at_s),
         "expired",
-        CALM,
+        CALM | {"drives": 1},
     ),
-    "no entry leaves the log": (Logs, "sweep", lambda *_: None, "bounded state", CALM),
+    "no entry leaves the log": (Dates, "due", lambda *_: [], "bounded state", CALM),
+    "an executor's date is enough for a horizon": (
+        Dates,
+        "note",
+        lambda dates, node, _, clock_s, note=Dates.note: note(dates, node, 1e9, clock_s),
+        "retained",
+        CALM | {"nodes": 2, "ahead_s": 10**6, "times_s": (2.0, 60.0)},
+    ),
     "a drive forgets the expiry": (
         Entry,
         "expires_s",

@@ -116,3 +116,19 @@ def test_a_fault_that_one_rank_has_met_limits_the_wait_of_those_in_line_behind_i
         world.clock.run(world.clock.now + 0.05)
         waiting = world.finish(offload(world, second, keys[0][:1]))
         assert waiting.ended_s - waiting.began_s < 2
+
+
+def test_a_writer_waits_for_a_rival_whose_second_copy_is_on_a_slow_link():
+    """K526."""
+    sizes = (128 << 10,)
+    with far_apart(0.002, 30, replicas=2, ranks=1, nodes=2, slice_sizes=sizes) as (world, keys):
+        world.network.throttle([world.nodes[1].name], 10 * world.setup.block_bytes)
+        world.checks.throttled_until_s, both = 60, []
+        for replica in world.replicas:
+            both.append(world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys[0]))
+            both[-1].terms = {"copies": 2}
+            replica.ranks[0].submit(both[-1])
+            world.clock.run(world.clock.now + 0.1)
+        first, _ = map(world.finish, both)
+        assert first.ended_s - first.began_s > 2.5
+        assert [set(each.first.verdicts) for each in both] == [{Verdict.STORED}, {Verdict.HIT}]

@@ -18,6 +18,7 @@ from kvpact.backends.task import Batch, Task
 from kvpact.health.pace import SlowFrames
 from kvpact.keys.chains import Groups
 from kvpact.net.links import Network
+from kvpact.protocol.dates import Dates
 from kvpact.protocol.messages import Finding, LogPage, Offload, Reach, Trial
 from kvpact.protocol.revocations import Log
 
@@ -87,6 +88,7 @@ class Context:
     serials: Serials
     slow_frames: SlowFrames
     log: Log = field(default_factory=Log)  # the executor's copy
+    dates: Dates = field(default_factory=Dates)
 
 
 class NodeClient(Protocol):

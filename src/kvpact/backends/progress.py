@@ -7,7 +7,7 @@ from math import inf
 
 from msgspec import Struct
 
-from kvpact.timing import HEARTBEAT_S, QUIET_S, SHORT_WAIT_S, STILL_S
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, QUIET_S, SHORT_WAIT_S, STILL_S
 
 
 class Progress(Struct, gc=False):
@@ -17,9 +17,11 @@ class Progress(Struct, gc=False):
     answered_s: float = 0.0  # when a node last answered, if only to say that it must wait
     long_transfer_s: float = -inf  # when it, or a rival ahead of it, last had one under way
     troubled: bool = False  # it has lost blocks, or stood still for QUIET_S
+    met_rival: bool = False
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
     _unwatched_s: float = 0.0
+    _was_long: bool = False  # a transfer of its own
 
     @property
     def patient_until_s(self) -> float:
@@ -31,6 +33,13 @@ class Progress(Struct, gc=False):
         """
         return max(self.taken_s + STILL_S, 0.0 if self.troubled else self.long_transfer_s + QUIET_S)
 
+    def spare_s(self, now: float) -> float:
+        """How long it may yet wait for silent seconds. Time that a rival or a fault has cost it
+        counts against that, but one heartbeat may always be late."""
+        is_held_up = self.met_rival or self.troubled
+        left_s = self.patient_until_s + OVERDUE_S - now if is_held_up else STILL_S
+        return min(max(left_s, OVERDUE_S), STILL_S)
+
     def longest_still_s(self, unwatched_s: float) -> float:
         """`unwatched_s` is how much of a node's silence has passed while the executor waited for a
         core. It is then slow to find the node silent, and must not give up first: it would never
@@ -41,7 +50,13 @@ class Progress(Struct, gc=False):
     def moved(self, at_s: float, sending_since_s: float = inf) -> None:
         self.moved_s = max(self.moved_s, at_s)
         if sending_since_s < self.moved_s - SHORT_WAIT_S:
-            self.long_transfer_s = self.moved_s
+            self.long_transfer_s, self._was_long = self.moved_s, True
+
+    def copied(self, at_s: float, heartbeats: int) -> None:
+        """A second copy has got further, as it has in so many heartbeats."""
+        self.moved_s = max(self.moved_s, at_s)
+        if self._was_long or heartbeats * HEARTBEAT_S > SHORT_WAIT_S:
+            self.long_transfer_s = max(self.long_transfer_s, at_s)
 
     def answered(self, now: float, rival_still_s: float = 0.0) -> None:
         """If the answer is to wait for a rival, that one's progress counts as its own."""
@@ -49,7 +64,7 @@ class Progress(Struct, gc=False):
         self.moved_s, self.answered_s = max(self.moved_s, now - rival_still_s), now
 
     def follow_long_transfer(self, rivals_s: float) -> None:
-        self.long_transfer_s = max(self.long_transfer_s, rivals_s)
+        self.met_rival, self.long_transfer_s = True, max(self.long_transfer_s, rivals_s)
 
     def waited_in_vain(self) -> None:
         """There is one wait for each operation, and not one for each batch."""

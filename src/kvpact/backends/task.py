@@ -17,6 +17,7 @@ from kvpact.protocol.messages import Identify, Job, Offload
 from kvpact.protocol.stamps import first_stamp, stamps_from
 from kvpact.protocol.terms import Terms
 from kvpact.sizes import MAX_KEYS
+from kvpact.timing import NODE_SILENCE_S
 
 _NUMBERS = array("Q", range(MAX_KEYS))  # a stretch is copied in one step, unlike one of a range
 
@@ -140,4 +141,6 @@ class Batch(Struct, eq=False, gc=False):
     rival_still_s: float = 0.0  # since the rival last got any further, where the node can say
     rival_long_s: float = 0.0  # since it had a long transfer under way, likewise
     second: str = ""  # of a COPY: the address to copy to
+    silence_s: float = NODE_SILENCE_S  # likewise, as in `Copy`
+    heartbeats: int = 0  # answers with no code
     is_refilling: bool = False  # as in the last `Answer`

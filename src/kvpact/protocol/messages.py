@@ -114,7 +114,6 @@ class ExecutorGreeting(Plain):
     store_id: Id
     origin: int = 0  # of its map, if it has one
     level: int = OLDEST_LEVEL  # the highest that it speaks
-    date_s: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None  # its machine's Unix time
 
     def encode(self) -> bytes:
         return FROM_EXECUTOR + msgpack.encode(self)
@@ -130,6 +129,7 @@ class NodeGreeting(Plain):
     level: int = OLDEST_LEVEL  # the highest that it speaks
     level_in_force: int = OLDEST_LEVEL
     rack: str = ""
+    date_s: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None  # Unix time, by its clock
 
 
 class Tagged(Plain, tag=True):
@@ -593,7 +593,8 @@ class Load(Tagged, tag=57):
 
 
 class Copy(Tagged, tag=58):
-    """From an executor: give these writes to the node at that address. HIT once that one has it."""
+    """From an executor: give these writes to the node at that address. HIT once that one has it.
+    Meanwhile an answer with no code says that the copy is getting further."""
 
     id: int  # answered, unless 0
     blocks: Blocks
@@ -602,6 +603,7 @@ class Copy(Tagged, tag=58):
     # That the copies are to have. Without one they are second copies, so the racks must differ.
     place: Annotated[int, Meta(ge=0, lt=1 << 32)] | None = None
     pair: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0  # for writes that had one copy so far
+    silence_s: Annotated[float, Meta(ge=0, le=1e12)] = 1e12  # of that node, after which it fails
 
 
 class Roster(Tagged, tag=59):

@@ -26,7 +26,8 @@ def answer_fits(batch: Batch, answer: Answer) -> bool:
         allowed += codes.whole(RETAINED_HIT)
     return (
         answer.start >= 0
-        and 0 < blocks <= len(batch.positions) - max(answer.start, batch.answered)
+        and (blocks > 0 or batch.step is COPY)  # which has then got further
+        and blocks <= len(batch.positions) - max(answer.start, batch.answered)
         and (len(answer.stamps) == 8 * blocks or not (answer.stamps or codes.HIT in answer.codes))
         and not answer.codes.strip(allowed)
     )

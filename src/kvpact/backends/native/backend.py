@@ -54,7 +54,6 @@ class NativeBackend:
     def client(self, node: str) -> NativeClient:
         origin = self.maps.origin if self.maps else 0
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin, LEVEL)
-        greeting.date_s = self._context.network.date()
         shared = self._context, self._occupants, self._ticking
         client = NativeClient(node, greeting.encode(), *shared, checks_address=not self.maps)
         client.untold_list = () if self.maps else self.nodes

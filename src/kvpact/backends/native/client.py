@@ -231,6 +231,8 @@ class NativeClient(NodeLink, CopyMaker, TrialRunner):
             moved = partial(self._listener.moved, self.node)
             self._address_check = AddressCheck(self._network, self.node, process, moved)
             self._ticking[self] = -inf
+        if greeting.date_s is not None:
+            self._context.dates.note(self.node, greeting.date_s, self._network.clock())
         self._rack = greeting.rack
         self._note_level()
         if self._occupants.is_surprise(self.node, greeting.volume):

@@ -57,7 +57,9 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
         return Lookup(request_id, blocks, task.progress.patient, wanted, amendment)
     if batch.step is COPY:
         stamps = array("Q", pick(task.stamps, positions)).tobytes()
-        return Copy(request_id, blocks, stamps, batch.second, pair=task.offload.pair)
+        return Copy(
+            request_id, blocks, stamps, batch.second, None, task.offload.pair, batch.silence_s
+        )
     patience_s = max(task.progress.patient_until_s + OVERDUE_S - now, 0.0)
     where = task.offload, _packed(positions), blocks
     return Claim(request_id, *where, patience_s, _ticket(batch), task.chain, batch.beside_rivals)

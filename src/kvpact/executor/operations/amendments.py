@@ -37,8 +37,11 @@ class Amending(Struct, gc=False):
         for position, code in zip(self.positions, found, strict=True):
             if code != RETAINED_HIT:
                 retained[position] = 0
-            if must_confirm and code > codes.HIT and own[position] == codes.HIT:
-                own[position] = codes.INCOMPLETE_WRITE if code == codes.ABSENT else code
+            if must_confirm and code > codes.HIT:
+                if code != codes.ABSENT:
+                    own[position] = code
+                elif own[position] == codes.HIT:  # a new write that has gone needs no time
+                    own[position] = codes.INCOMPLETE_WRITE
         vote.codes, vote.details = bytes(own), bytes(retained)
         return vote
 

@@ -30,6 +30,7 @@ from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.net.links import OWN_SHORTAGE, Network
 from kvpact.protocol import codes
+from kvpact.protocol.dates import Dates
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, STARTING, Reach
 from kvpact.protocol.revocations import level_after
 from kvpact.timing import (
@@ -115,6 +116,7 @@ class Nodes:
         self._report = report
         self._view = View({})
         self._sweep_s = self._poll_s = 0.0
+        self._network, self._dates = network, Dates()
         self._short_s = -inf  # when a shortage of descriptors was last logged
         self._ungreeted: list[str] = []  # of a large store, in random order
         self.revocations = LogExchange(
@@ -132,6 +134,7 @@ class Nodes:
             serials,
             self.slow_frames,
             log=self.revocations.log,
+            dates=self._dates,
         )
         self.backend = open_backend(context)
         self.window_blocks = max(2, WINDOW_BYTES // slice_bytes)
@@ -347,8 +350,16 @@ class Nodes:
         if now >= self._poll_s and not self.backend.grants_turns:
             self._poll_s = now + LOG_POLL_S
             self.revocations.poll(self._rng)
-        if now >= self._sweep_s and len(self.members) > SMALL_STORE_NODES:
-            self._sweep_s = now + min(IDLE_LINK_S, SWEEP_S)
+        if now >= self._sweep_s:
+            self._sweep(now)
+
+    def _sweep(self, now: float) -> None:
+        self._sweep_s, own = now + min(IDLE_LINK_S, SWEEP_S), self.revocations.log
+        self._dates.follow(own, self.members, self.clock())
+        if own.passing:
+            times_s = self.clock(), self._network.date()
+            self.revocations.learn(self._dates.due(own, self.members, *times_s))
+        if len(self.members) > SMALL_STORE_NODES:
             for address, node in list(self.in_use.items()):
                 if now > node.keep_until_s and address not in self._watched:
                     self._forget(node)

@@ -24,6 +24,7 @@ from kvpact.keys.seconds import listed, one_a_rack, rack_of
 from kvpact.protocol import codes
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.revocations import HAS_PAIRS
+from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, OVERDUE_S
 
 # A second that has just fallen silent costs most of the time that an operation may take after a
 # fault. So one more is tried, and that in yet another rack if there is one.
@@ -40,6 +41,13 @@ class _Rounds:
     nodes: dict[int, str] = field(default_factory=dict)  # that have the write, or are refilling
     left: dict[int, int] | None = None  # that need a second, with the codes that they had
     asked: dict[int, tuple[str, ...]] = field(default_factory=dict)
+    began_s: float = 0.0  # the latest round of an offload
+    spare_s: float = 0.0  # what was left then of `Progress.spare_s`
+
+    @property
+    def silence_s(self) -> float:
+        """That the latest round bears from a second."""
+        return min(max(self.spare_s, OVERDUE_S), NODE_SILENCE_S)
 
 
 class Seconds:
@@ -123,6 +131,10 @@ class Seconds:
         if rounds.left is None:
             yes = codes.STORED, codes.HIT
             rounds.left = {at: code for at, code in enumerate(task.codes) if code in yes}
+            rounds.spare_s = task.progress.spare_s(self._now())
+        else:
+            rounds.spare_s -= min(self._now() - rounds.began_s, rounds.silence_s)
+        rounds.began_s, is_late = self._now(), rounds.spare_s < HEARTBEAT_S
         groups, racks = defaultdict[tuple[str, str], list[int]](list), self._backend.racks
         known: dict[tuple[int, str, tuple[str, ...]], str] = {}
         for at, code in list(rounds.left.items()):
@@ -133,7 +145,7 @@ class Seconds:
                 continue
             if (key := (rounds.places[at], node, asked)) not in known:
                 failed = [each for each in asked if rack_of(each, racks) != rack_of(node, racks)]
-                is_over = task.stopped or len(failed) >= MOST_FAILED_SECONDS
+                is_over = task.stopped or is_late or len(failed) >= MOST_FAILED_SECONDS
                 known[key] = "" if is_over else self._to_write(*key)
             task.codes[at] = task.stopped or codes.NO_SECOND_COPY
             if second := known[key]:
@@ -142,7 +154,10 @@ class Seconds:
                 groups[node, second].append(at)
             else:
                 del rounds.left[at]
-        return [Batch(task, node, COPY, at, second=second) for (node, second), at in _cut(groups)]
+        return [
+            Batch(task, node, COPY, at, second=second, silence_s=rounds.silence_s)
+            for (node, second), at in _cut(groups)
+        ]
 
     def _to_write(self, place: int, node: str, failed: tuple[str, ...]) -> str:
         """Where that node is to copy a block to, if anywhere."""

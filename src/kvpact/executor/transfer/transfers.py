@@ -184,7 +184,9 @@ class Transfers:
 
     def moved_s(self, task: Task) -> float:
         """When the task last got further, or a node last said that it will."""
-        progress, batches = task.progress, task.batches
+        progress, batches = task.progress, [each for each in task.batches if each.step is not COPY]
+        for copy in task.batches.keys() - batches if task.offload and task.offload.pair else ():
+            progress.copied(copy.moved_s, copy.heartbeats)
         sent_s = [batch.queued_s for batch in batches if batch.step is PUT and batch.queued_s]
         progress.moved(
             max(map(self.nodes.moved_s, batches), default=-inf), min(sent_s, default=inf)

@@ -86,6 +86,12 @@ class Sender:
         """A node of release 0.9 does not."""
         return bool(self.opened.result and self.opened.result.level >= TERMS_LEVEL)
 
+    @property
+    def silent_s(self) -> float:
+        """For how long the other node has owed an answer and said nothing."""
+        is_awaited = self._asked or self._handed or not self._link
+        return self._loop.now - self._heard_s if is_awaited else 0.0
+
     def tell(self, message: Struct, payload: Payload | None = None) -> None:
         if self._link and not self.is_closed:
             self._link.send(_encode(message), payload)

@@ -20,6 +20,7 @@ from kvpact.node.memory.segment import Segment
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Answer, AskOwed, Check, Copy, Parcel, Roster
 from kvpact.protocol.revocations import Log, store_id
+from kvpact.timing import HEARTBEAT_S, OVERDUE_S, TICK_S
 
 MAX_ORDERS = 8192  # for second copies, that are open on a node
 MAX_HOT_COPIES = 8  # likewise. Later matches ask again for those that are dropped
@@ -143,7 +144,17 @@ class Copying:
                 peer.answer(Answer(copy.id, outcome[told:].translate(_FOR_EXECUTORS), stamps, told))
                 told = len(outcome)
 
+        def watch() -> Chore[None]:
+            """The executor cannot tell a slow second from a silent one."""
+            yield HEARTBEAT_S
+            while told < len(writes) and (left_s := copy.silence_s - taker.silent_s) > 0:
+                if taker.silent_s < OVERDUE_S:
+                    peer.answer(Answer(copy.id, start=told))
+                yield min(max(left_s, TICK_S), HEARTBEAT_S)
+            tell(codes.whole(codes.NODE_UNHEALTHY) * len(writes))
+
         taker = self._reach(store, copy.address, is_urgent=True)
+        self.copier.chores.start(watch())
         if not (other := (yield taker.opened)):
             tell(codes.whole(codes.NODE_UNHEALTHY) * len(writes))
         elif other.process == self.copier.ends.process or "" != other.rack == self._rack():

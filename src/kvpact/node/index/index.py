@@ -36,6 +36,7 @@ from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.extents import rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.protocol import codes
+from kvpact.protocol.expiries import Outlasting
 from kvpact.protocol.messages import HIT_RATIOS, NodeStats, Offload, Part, Unsettled
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import ALL_PLAIN, MAX_KEYS
@@ -232,8 +233,20 @@ class Index(Finder):
         outcome, present = self._claims.decide(staging, positions, blocks, now)
         self._open_positions += len(staging.answers)
         if present:
+            self._note_found(staging, present)
             self.published.claimed(present, self.clock_s)
         return outcome, staging.hit_stamps(positions)
+
+    def found_lately(self, stamps: Collection[int]) -> list[Outlasting]:
+        """Those of these writes that an open offload with an expiry was given as a HIT. They may
+        have left this node since, but their copies must still get that offload's time."""
+        tables = filter(None, [staging.found for staging in self._stagings.values()])
+        return [found[stamp] for found in tables for stamp in found.keys() & stamps]
+
+    def _note_found(self, staging: Staging, blocks: list[bytes]) -> None:
+        if staging.origin.expires_s < inf:
+            staging.found = staging.found or {}
+            staging.found |= {each.stamp: each for each in self.keeper.outlasting(blocks, -inf)}
 
     def join(
         self, offload: Offload, positions: list[int], blocks: list[bytes], part: Part, now: float
@@ -341,6 +354,7 @@ class Index(Finder):
                 if code == codes.HIT:
                     stamps = self._claims.stamps(writes.ids)
                     staging.stamps.update(zip(writes.positions, stamps, strict=True))
+                    self._note_found(staging, writes.ids)
                     arrival.stamps = staging.hit_stamps(arrival.positions)
                 outcome = self._complete(staging, writes) if code == codes.STAGED else code
                 arrival.outcome[at + start : at + stop] = bytes([outcome]) * (stop - start)

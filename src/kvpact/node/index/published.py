@@ -33,7 +33,7 @@ from kvpact.node.memory.forks import AbsentBranches, Branches, Marks, Walks, suc
 from kvpact.node.memory.loans import Loans
 from kvpact.node.memory.segment import Origin, Persistence, Saved, Segment
 from kvpact.protocol import details
-from kvpact.protocol.expiries import SKEW_S, Expiries
+from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
@@ -83,7 +83,6 @@ class Published:
         self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
         self.revoked = Log()  # all that is in force on the node
         self.expiries = Expiries(self.revoked)
-        self._suspect_s = inf  # the log's horizon revokes the writes that began up to then
         self.clock_s = 0.0  # as in `Index`
         self.departures = Departures(capacity_bytes)
         self.loans = Loans(arena)
@@ -413,7 +412,6 @@ class Published:
         self.expiries.add(new := self.revoked.merge(entries))
         if horizon_s := horizon_of(new):
             self.expiries.follow_horizon()
-            self._suspect_s = self.clock_s + SKEW_S
         if horizon_s > self.clock_s or any(entry[0] not in (EXPIRY, HORIZON) for entry in new):
             self.tenants.review_quotas()
             self._sweep_cursor = 0
@@ -429,11 +427,8 @@ class Published:
         return any_due
 
     def ends_s(self, origin: Origin) -> float:
-        """A write's own expiry, unless the horizon has overtaken that. Only a wrong clock makes it
-        do so. No entry that it has replaced can be about a later write, so those are spared."""
-        if origin.expires_s <= self.revoked.horizon_s and origin.written_s <= self._suspect_s:
-            return -inf
-        return origin.expires_s
+        """A write's own expiry, unless the horizon has revoked it."""
+        return origin.expires_s if origin.expires_s > self.revoked.horizon_s else -inf
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""

@@ -12,7 +12,7 @@ from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import with_lead
+from kvpact.protocol.expiries import SKEW_S, Outlasting, with_lead
 from kvpact.protocol.messages import Offload, Part
 from kvpact.protocol.revocations import Log
 from kvpact.protocol.stamps import stamps_from
@@ -28,6 +28,10 @@ def origin_of(offload: Offload, identity: bytes, clock_s: float, log: Log) -> Or
     if not (terms := offload.terms):
         return Origin(*plain)
     expires_s = inf if terms.expire_s is None else clock_s + with_lead(terms.expire_s)
+    # A horizon is ahead only of a clock that was set back. The write's own expiry must then lie
+    # beyond it, and the offload's amendment puts the true time into the log.
+    if log.horizon_s and expires_s <= log.horizon_s:
+        expires_s = log.horizon_s + 1 + SKEW_S
     era = log.eras.get(terms.tenant, 0) if terms.era is None else terms.era
     return Origin(*plain, terms.tenant, era, offload.pair, expires_s)
 
@@ -43,6 +47,7 @@ class Staging(Struct, eq=False, gc=False):
     # What every rank is told about a position, once one has been: STAGED, HIT, or why it failed.
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
+    found: dict[int, Outlasting] | None = None  # those writes by stamp, if it has an expiry
     originals: dict[int, int] = field(default_factory=dict)  # if it makes copies: their stamps
     earlier: bytes | None = None  # once a rank has named them: the places of its chain, if large
     place: bytes = b""  # the landmark under which its blocks are listed, if their keys are plain

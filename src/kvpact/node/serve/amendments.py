@@ -6,7 +6,7 @@ from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.logs import Logs
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import expiries, with_lead
+from kvpact.protocol.expiries import Outlasting, expiries, with_lead
 from kvpact.protocol.keeping import RETAINED_HIT, Amendment, Keeping
 from kvpact.protocol.messages import Answer, Lookup
 from kvpact.protocol.terms import MAX_TERM_S
@@ -28,7 +28,10 @@ class Amending:
         self._wanted = amendment.on_arrival(clock_s)
         self._until_s = amendment.retain_s and retained_until(clock_s, amendment.retain_s)
         self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
+        self._departed: dict[int, Outlasting] = {}  # by stamp
         self._entries = [] if amendment.expire_s is None else self._shorten(amendment.expire_s)
+        is_unsaved = logs.of(channel.store_id).lacks(self._entries)
+        self._needs_entry = [*map(self._is_shortened, self._blocks, stamps)] if is_unsaved else []
 
     def __call__(self, may_wait: bool) -> bool:
         channel, logs, keeper = self._channel, self._logs, self._index.keeper
@@ -50,7 +53,8 @@ class Amending:
             if may_wait and logs.awaits_drives:
                 return False
             code = codes.NODE_UNHEALTHY if logs.are_in_force(self._entries) else codes.STORE_FULL
-            outcome = codes.whole(code) * len(outcome)
+            pairs = zip(outcome, self._needs_entry, strict=True)
+            outcome = bytes(code if needs_entry else own for own, needs_entry in pairs)
         if self._until_s:
             self._index.stats.retentions += outcome.count(RETAINED_HIT)
             self._index.stats.retentions_refused += outcome.count(codes.HIT)
@@ -62,6 +66,9 @@ class Amending:
         index, expires_s = self._index, self._wanted.expires_s
         in_force, horizon_s = index.published.expiries, index.published.revoked.horizon_s
         writes = index.keeper.outlasting(self._blocks, expires_s)
+        if self._found.count(codes.HIT) < len(self._found):
+            self._departed = {w.stamp: w for w in self._find_departed() if w.expires_s > expires_s}
+            writes += self._departed.values()
         covers = {write: in_force.entry_for(write.stamp, expires_s) for write in writes}
         uncovered = [write for write, entry in covers.items() if not entry]
         new = expiries(uncovered, index.clock_s + with_lead(min(expire_s, MAX_TERM_S)), horizon_s)
@@ -71,6 +78,18 @@ class Amending:
         elif entries:
             self._logs.refusals += 1
         return entries
+
+    def _find_departed(self) -> list[Outlasting]:
+        """Hits of the offload that have gone since. They stay hits, as with no expiry."""
+        pairs = list(zip(self._stamps, self._found, strict=True))
+        writes = self._index.found_lately({stamp for stamp, code in pairs if code != codes.HIT})
+        known = {write.stamp for write in writes}
+        self._found = bytes(codes.HIT if stamp in known else code for stamp, code in pairs)
+        return writes
+
+    def _is_shortened(self, block: bytes, stamp: int) -> bool:
+        outlasting = self._index.keeper.outlasting([block], self._wanted.expires_s)
+        return bool(outlasting) or stamp in self._departed
 
     def _code(self, found: int, held: Keeping | None, is_new: bool) -> int:
         """A new write got its time a moment ago, when it became complete."""

@@ -26,7 +26,6 @@ class Client(ABC):
         self.link = link
         self.store_id = store_id  # empty if it has named none
         self.level = OLDEST_LEVEL  # the highest that it is known to speak
-        self.lead_s: float | None = None  # of its clock over the node's, at least
         self.use: Use | None = None  # once it has named an identity
         self.asked_s: float | None = None  # when it last sent a request
         self.waiting = 0  # its requests that wait for a verdict
@@ -61,9 +60,6 @@ class Clients:
 
     def ranks_of(self, store_id: bytes) -> list[Client]:
         return [client for client in self._callers if client.store_id == store_id]
-
-    def leads_s(self, store_id: bytes) -> list[float]:
-        return [each.lead_s for each in self.ranks_of(store_id) if each.lead_s is not None]
 
     def all_name_another(self, store_id: bytes) -> bool:
         """Whether executors have come since the node started, and none was of that store."""

@@ -14,8 +14,6 @@ So listed nodes also leave what they confirm with the address, for whichever ser
 
 import logging
 from collections.abc import Callable, Iterable
-from math import inf
-from statistics import median_low
 
 from kvpact.node.disk.seam import Record
 from kvpact.node.disk.tier import Tier
@@ -23,8 +21,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.serve.level import Level
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
-from kvpact.protocol.expiries import SKEW_S
-from kvpact.protocol.horizons import horizon, horizon_of, needed
+from kvpact.protocol.horizons import horizon_of, needed
 from kvpact.protocol.messages import AskLog, LogPage
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
 
@@ -62,8 +59,7 @@ class Logs:
         self._own_store, self.level = own_store, level
         # The entries that follow from new ones, by what only this node may know.
         self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
-        self._started_s = index.clock_s
-        self.refusals = 0  # of earlier expiries, since the last sweep
+        self.refusals = 0  # of earlier expiries, since the last report
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._by_store = {
@@ -111,18 +107,7 @@ class Logs:
                 store_id, entries = self._unsaved.popitem()
                 self._count_as_saved(store_id, list(entries))
 
-    def sweep(self, leads_s: Callable[[bytes], list[float]]) -> None:
-        """Puts a horizon in the place of the entries that no clock still needs.
-
-        One that came too soon would cost the whole store blocks. So most of a store's executors
-        must agree with this node's clock. `leads_s` gives how far theirs are ahead of it. A node
-        that has just started makes none, since those of its own machine may call first."""
-        past_s = self._index.clock_s - SKEW_S
-        for store_id, own in list(self._by_store.items()) if past_s > self._started_s else ():
-            if min(own.passing, default=inf) < past_s and (leads := leads_s(store_id)):
-                agreed_s = past_s + min(median_low(leads), 0)
-                if over := [until_s for until_s in own.passing if until_s < agreed_s]:
-                    self.add(store_id, [horizon(max(over) + 1)])
+    def report_refusals(self) -> None:
         if self.refusals:
             why = "their tenants have no room in the log; see docs/retention.md"
             log.warning("refused %d requests for an earlier expiry: %s", self.refusals, why)

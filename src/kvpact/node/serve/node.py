@@ -246,7 +246,7 @@ class Node:
         unasked_bytes = self.context.inbound.unasked_bytes
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
-        own.rack = self.rack
+        own.rack, own.date_s = self.rack, self.clock()
         return msgpack.encode(own)
 
     def _opened(self, link: Link, greeting: bytes) -> None:
@@ -255,8 +255,6 @@ class Node:
         is_peer = self._store_id and store_id and not executor
         link.max_message = MAX_PEER_MESSAGE_BYTES if is_peer else MAX_MESSAGE_BYTES
         session.level = executor.level if executor else OLDEST_LEVEL
-        if executor and executor.date_s is not None:
-            session.lead_s = executor.date_s - self.clock()
         self.context.clients.add(session, executor.serial if executor else None)
 
     def _announce(self, store_id: bytes, page: LogPage) -> None:
@@ -294,7 +292,7 @@ class Node:
     def _sweep(self, now: float) -> None:
         self._swept_s = now
         self.trials.sweep()
-        self.logs.sweep(self.context.clients.leads_s)
+        self.logs.report_refusals()
         self.index.expire(now)
         if member := self.context.member:
             self.index.published.tenants.follow_share(member.share, member.is_handing_over)
