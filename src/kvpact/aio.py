@@ -27,6 +27,7 @@ class AsyncExecutor:
         self._freed = asyncio.Event()
         self._open: dict[Submission, asyncio.Future[Completion]] = {}
         self._fileno = -1
+        self._loop: asyncio.AbstractEventLoop | None = None  # the one that watches it
 
     @property
     def identity(self) -> str:
@@ -40,8 +41,7 @@ class AsyncExecutor:
         except BaseException:
             self.executor.close()
             raise
-        self._fileno = self.executor.fileno()
-        asyncio.get_running_loop().add_reader(self._fileno, self._poll)
+        self._listen()
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -182,6 +182,7 @@ class AsyncExecutor:
         if not submission.accepted:
             return submission.result()
         ended = self._open[submission] = asyncio.Future[Completion]()
+        self._listen()  # or a call outside `async with` would never end
         try:
             completion = await asyncio.shield(ended)
         except asyncio.CancelledError:
@@ -191,6 +192,11 @@ class AsyncExecutor:
             raise
         submission.result()  # which raises for a hit from before a switch
         return completion
+
+    def _listen(self) -> None:
+        if (loop := asyncio.get_running_loop()) is not self._loop:
+            self._loop, self._fileno = loop, self.executor.fileno()
+            loop.add_reader(self._fileno, self._poll)
 
     def _poll(self) -> None:
         self._wake(self.executor.poll())
