@@ -52,6 +52,8 @@ RETRY_AFTER_S: Final = 0.25
 
 STILL_S: Final = 1.3
 """An operation that has got no further for this long is voted on, whatever it waits for."""
+LINE_S: Final = 0.01
+"""Under overload a request waits this long for a full loop: a fifth of a reload's budget."""
 BRIEF_WAIT_S: Final = 0.1
 """After a fault, `stored` waits only this long for the nodes to acknowledge the verdict."""
 NODE_SILENCE_S: Final = 0.8

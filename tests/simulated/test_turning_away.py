@@ -2,7 +2,8 @@
 
 import pytest
 
-from kvpact import Pressure
+from kvpact import Kind, Pressure
+from simulation.chains import Chains, Conversations
 from simulation.clock import Clock
 from simulation.overload import (
     _ORDERLY,
@@ -12,7 +13,7 @@ from simulation.overload import (
     _Load,
     _setup,
 )
-from simulation.world import running
+from simulation.world import Setup, running
 
 pytestmark = pytest.mark.slow
 
@@ -29,6 +30,19 @@ def starve(world, when):
     count()
     for replica in world.replicas:
         replica.ranks[0].executor._service.core_use = lambda: (0.0, waited_s)
+
+
+def charge_for_operations(executor, cost_s):
+    """Its loop is busy for so long with each that it begins."""
+    service, begin = executor._service, executor._service.operations._begin
+    service.core_use = lambda: (executor.ran_s, 0.0)
+
+    def begin_slowly(handle):
+        executor.ran_s += cost_s
+        executor.paused_until_s = max(executor.paused_until_s, executor.clock.now) + cost_s
+        begin(handle)
+
+    service.operations._begin = begin_slowly
 
 
 def turned_away(world):
@@ -63,3 +77,31 @@ def test_offloads_and_reloads_are_both_served_under_overload(starved):
         assert (turned_away(world) > 0) == starved
     assert 0.1 < 1 - during.prefix_hits / during.goodput < 0.85
     assert during.goodput > 0.8 * CAPACITY_BLOCKS_PER_S
+
+
+@pytest.mark.parametrize("load", [1.3, 3])
+def test_a_full_loop_serves_on_time_what_it_lets_in_and_stays_full(load):
+    capacity = 500  # requests a second, each a match and an offload
+    setup = Setup(ranks=1, slots=4096, capacity_blocks=8192, slice_sizes=(24,), delay_s=0.0002)
+    with running(Clock(0, given=_ORDERLY), setup) as world:
+        world.wait_healthy()
+        clock, [replica], chains = world.clock, world.replicas, Chains(world.clock)
+        source, world.checks.throttled_until_s = Conversations(replica, chains, 0), float("inf")
+        charge_for_operations(replica.ranks[0].executor, 1 / (2 * capacity))
+
+        def matches(load, seconds):
+            first = len(world.history.operations)
+            for _ in range(round(load * capacity * seconds)):
+                source.serve(chains.fresh(1, 1))
+                clock.run(clock.now + 1 / (load * capacity))
+            return [each for each in world.history.operations[first:] if each.kind is Kind.MATCH]
+
+        matches(load, 2)
+        during = matches(load, 1)
+        matches(0.5, 2)
+        after = matches(0.5, 0.5)
+        clock.run(clock.now + 1)
+    calls = [each.calls[0] for each in during]
+    assert max(call.ended_s - call.submitted_s for call in calls) < 0.05
+    assert sum(not call.completion.pressure for call in calls) > 0.9 * capacity
+    assert not any(each.calls[0].completion.pressure for each in after)

@@ -47,7 +47,7 @@ from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.waiting import Wait, Waits
 from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations.amendments import Amending, of_match, of_offload
-from kvpact.executor.operations.backlog import Backlog
+from kvpact.executor.operations.backlog import BEGUN_A_TURN, BEGUN_IN_OVERLOAD, Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
 from kvpact.executor.operations.tasks import Tasks, checksums
@@ -66,6 +66,7 @@ from kvpact.protocol import codes
 from kvpact.timing import (
     BRIEF_WAIT_S,
     HEARTBEAT_S,
+    LINE_S,
     LONGEST_WAIT_S,
     NODE_SILENCE_S,
     OVERDUE_S,
@@ -222,6 +223,13 @@ class Operations:
             operation.handle, type(call) is Submit and not (call.pieces or call.after)
         )
 
+    def _is_late(self, handle: int) -> bool:
+        return self._loop.now - self.open[handle].moved_s > LINE_S
+
+    def _drop(self, operation: _Operation) -> None:
+        self._give_up(operation, codes.OVERLOADED)
+        self.welcome.dropped()
+
     def _begin(self, handle: int) -> None:
         if (operation := self.open.get(handle)) and operation.stage is WAITING:
             operation.moved_s = self._loop.now
@@ -357,7 +365,11 @@ class Operations:
         while self._deadlines and self._deadlines[0][0] <= self._loop.now:
             self.meet_deadline(handle := heappop(self._deadlines)[1])
             self._member.hasten(handle)
-        for handle in self._backlog.take_some():
+        # Other executors would have begun what this one drops, and would have to agree on it.
+        if drops := self.welcome.drops_late and self._member.is_sole:
+            for handle in self._backlog.push_out(self._is_late):
+                self._drop(self.open[handle])
+        for handle in self._backlog.take_some(BEGUN_IN_OVERLOAD if drops else BEGUN_A_TURN):
             self._begin(handle)
         if self._waits.due_s <= self._loop.now:
             self._waits.work()
@@ -489,8 +501,7 @@ class Operations:
                     self._give_up(operation, self._transfers.why_still(operation.last_task))
             elif operation.handle in self._backlog.waiting:
                 if now - moved_s > STILL_S and self.welcome.turns_away:  # one burst may take longer
-                    self._give_up(operation, codes.OVERLOADED)
-                    self.welcome.dropped()
+                    self._drop(operation)
             # The leader tells of late ranks.
             elif now - moved_s > max(STILL_S, self._peer_timeout_s + OVERDUE_S):
                 self._give_up(operation, codes.PEER_LATE)

@@ -64,10 +64,14 @@ class Shortage:
             return inf  # the loop never rests, so anything may be queued for it
         return self._use.behind_s + HOPS * self._waited.total / max(self._turns.total, 1)
 
+    @property
+    def is_lasting(self) -> bool:
+        """Longer than chance would make it. Much later, peers would be taken for silent."""
+        return self._short_s >= SUSPECT_S / 2
+
     def is_overload(self, operations: int, oldest_s: float, wait_s: float) -> bool:
         """Ask at each review, with the open operations' count, greatest age and usual wait."""
         self._shortest = inf if oldest_s < HEARTBEAT_S else min(self._shortest, operations)
         grown = operations >= GROWTH * self._shortest + QUEUE_OPERATIONS - 1
-        # Longer than chance would make it. Much later, peers would be taken for silent.
-        lasting = self._short_s >= SUSPECT_S / 2
-        return grown and lasting and min(wait_s, self.wait_s) > OVERDUE_S
+        waits = max(min(wait_s, self.wait_s), self._use.behind_s) > OVERDUE_S
+        return grown and self.is_lasting and waits
