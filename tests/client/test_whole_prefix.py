@@ -168,6 +168,16 @@ def test_a_chain_at_its_second_home_is_found_after_a_small_store_has_grown(befor
     assert [nodes.hits_in_parts(chain) for chain in chains] == hits
 
 
+def test_a_new_chat_behind_an_unknown_prompt_takes_two_rounds_in_a_store_that_has_grown():
+    nodes = MappedNodes(3)
+    nodes.grow(30)
+    for _ in range(20):
+        prompt, _, _ = forked(nodes, 4)
+        nodes.prompts = [Prompts()]
+        assert nodes.match(prompt + nodes.names(200)).hits == 4
+        assert nodes.rounds == 2
+
+
 def forked_apart():
     """Stores with a chain whose own run shares no node with the fork point before it. Each comes
     with the nodes at that block's two homes, of which the first holds it."""

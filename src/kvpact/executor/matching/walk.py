@@ -230,8 +230,8 @@ class Walk:
             lanes = (reached - head) // PIECE_BLOCKS + 1 if head < prompt_end else width
             self._ask_homes(head, min(lanes, width))
         past = self._store.past_homes
-        if past and not self._deep_asked and reached == prompt_end:
-            self._ask_deep_lane(prompt_end, 0)  # a new chain then needs no second round
+        if past and reached in heads:
+            self._ask_deep_lane(reached, 0)  # a new chain then needs no further round
         if not self._awaited():
             self._guess_heads()
             if past and answers.hits < len(self._hashes):
