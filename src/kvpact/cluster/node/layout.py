@@ -1,6 +1,6 @@
 """The keepers of blocks with two copies, by one map. See `node/copy/layouts.py`. Pure."""
 
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Iterable
 from functools import cached_property
 from itertools import islice
 
@@ -28,12 +28,18 @@ class Mapped:
         return int.from_bytes(block[:4], "little") % self._keys
 
     def keepers(self, key: int, gone: Container[str]) -> tuple[str, ...]:
-        current = self._map
-        owner = current.members[current.owners[key % len(current.owners)]].address
+        owner = self._owner(key)
         return owner, *islice(one_a_rack(self._succession(key), self._racks, [owner]), 1)
 
     def sources(self, silent: Container[str]) -> Collection[str]:
         return [node for node in self._sources if node != self.own and node not in silent]
+
+    def sources_of(self, key: int) -> Iterable[str]:
+        return islice(one_a_rack(self._succession(key), self._racks), 2)
+
+    def tenure(self, key: int) -> object:
+        since = self._map.since
+        return self._map.id.origin, self._owner(key), since[key % len(since)]
 
     def view(self, address: str) -> bytes:
         return view_of(self._map, address)
@@ -43,6 +49,10 @@ class Mapped:
 
     def note_rack(self, address: str, rack: str) -> None:
         """The map has the racks."""
+
+    def _owner(self, key: int) -> str:
+        current = self._map
+        return current.members[current.owners[key % len(current.owners)]].address
 
     @cached_property
     def _shape(self) -> int:
@@ -67,6 +77,4 @@ class Mapped:
         if len(self._owned) * self._keys // ranges > MOST_WORKED_OUT_KEYS:
             return self.nodes
         keys = [key for index in self._owned for key in range(index, self._keys, ranges)]
-        return {
-            n for key in keys for n in islice(one_a_rack(self._succession(key), self._racks), 2)
-        }
+        return {node for key in keys for node in self.sources_of(key)}

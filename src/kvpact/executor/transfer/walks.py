@@ -32,8 +32,8 @@ class _Question(Struct, eq=False, gc=False):
     batches: list[Batch] = field(default_factory=list)
     moved_s: float = -inf  # when a node last answered, and another was still to be asked
     repeated: bool = False  # though its route had not changed
-    seconds: list[str] | None = None  # yet to be asked, once it has gone on to those
-    found: Reach | None = None  # by then
+    seconds: int = 0  # that have been asked, and have yet to answer
+    found: Reach | None = None  # so far, once it has gone on to those
 
 
 class Walks:
@@ -184,7 +184,7 @@ class Walks:
     def reached(self, batch: Batch, reach: Reach | None) -> None:
         if (question := self._by_batch.get(batch)) is None:
             return
-        if question.seconds is not None:
+        if question.seconds:
             return self._second_reached(question, batch, reach)
         if not (reach and reach.pending):  # or else more follows
             del self._by_batch[batch]
@@ -247,17 +247,12 @@ class Walks:
         if is_whole or is_sure or not self._seconds.are_in_use:
             return self._answer(question, reach)
         self._drop_batches(question)
-        question.seconds = self._seconds.to_read(question.place, owners is not None)
-        question.found = reach
-        self._ask_a_second(question)
-
-    def _ask_a_second(self, question: _Question) -> None:
-        found = question.found
-        left = list(filter(self._nodes.is_up, question.seconds or ()))
-        if not left or (found and found.held.count(HELD) == len(found.held)):
-            return self._answer(question, found)
-        question.seconds = left[1:]
-        self._ask_next(question, left[0])
+        seconds = self._seconds.to_read(question.place, owners is not None)
+        question.seconds, question.found = len(seconds), reach
+        if not seconds:
+            self._answer(question, reach)
+        for second in seconds:  # at once, since usually neither has the block
+            self._ask_next(question, second)
 
     def _second_reached(self, question: _Question, batch: Batch, reach: Reach | None) -> None:
         if reach and reach.pending:  # more follows
@@ -267,7 +262,9 @@ class Walks:
             question.moved_s = batch.moved_s
             if HELD in reach.held:
                 question.found = merge([reach, question.found])
-        self._ask_a_second(question)
+        found, question.seconds = question.found, question.seconds - 1
+        if not question.seconds or (found and found.held.count(HELD) == len(found.held)):
+            self._answer(question, found)
 
     def _ask_next(self, question: _Question, second: str = "") -> None:
         task, hop = question.task, len(question.reaches)

@@ -1,6 +1,6 @@
 """Which two nodes are to keep a block with two copies, as a node sees it. Pure."""
 
-from collections.abc import Collection, Container, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from itertools import islice
 from typing import Protocol
 
@@ -30,6 +30,12 @@ class Layout(Protocol):
 
     def sources(self, silent: Container[str]) -> Collection[str]:
         """The nodes at which readers look for the blocks that this one owns and lacks."""
+
+    def sources_of(self, key: int) -> Iterable[str]:
+        """Those that can be a source for this key."""
+
+    def tenure(self, key: int) -> object:
+        """It stays equal for as long as the key is sure to have had one owner."""
 
     def view(self, address: str) -> bytes:
         """As in `Check`."""
@@ -63,6 +69,13 @@ class Listed:
     def sources(self, silent: Container[str]) -> Collection[str]:
         others = (n for n in listed(self.nodes, self._entry) if n != self.own and n not in silent)
         return tuple(islice(one_a_rack(others, self._racks), 2))
+
+    def sources_of(self, key: int) -> Iterable[str]:
+        return self.nodes
+
+    def tenure(self, key: int) -> object:
+        """Nothing tells a listed node that another has stood in for it."""
+        return object()
 
     def view(self, address: str) -> bytes:
         """The keepers need not agree. One of them is before the giver in the succession, so the

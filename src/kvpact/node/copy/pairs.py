@@ -7,7 +7,8 @@ whenever they are used or amended. So the other copy ages no faster, and has the
 
 A node that has just started, or has inherited ranges, may lack blocks that others hold for it. It
 is *refilling*, and says so in its answers, until those others have said that they owe it nothing.
-Readers meanwhile ask them too.
+Readers meanwhile ask them too. Nearly every walk ends in a miss, so walks are sent on only for the
+ranges that are concerned.
 """
 
 from collections import defaultdict, deque
@@ -84,12 +85,24 @@ class Pairs:
         self._gone = frozenset[str]()  # those of them that are long silent
         self._asking, self._owing, self._quits = set[str](), set[str](), set[str]()
         self._awaited = set(layout.sources(()))  # that owe it blocks, or have yet to say
+        self._full_by: Layout | None = None  # when it was last not refilling
+        self._quits_then = frozenset[str]()
         copier.chores.start(self._scan())
         copier.chores.start(self._watch())
 
     @property
     def is_refilling(self) -> bool:
         return bool(self._awaited)
+
+    def may_lack(self, block: bytes) -> bool:
+        """Whether it is refilling the range of this placed block. One that it has owned since it
+        was last full can gain only from a source that had no say then."""
+        if not (self._awaited and self._full_by):
+            return self.is_refilling
+        layout = self.layout
+        if layout.tenure(key := layout.key(block, 1)) != self._full_by.tenure(key):
+            return True
+        return not self._quits_then.issuperset(self._awaited.intersection(layout.sources_of(key)))
 
     @property
     def stray_keys(self) -> list[int]:
@@ -282,4 +295,6 @@ class Pairs:
     def _review(self) -> None:
         unasked = set(self.layout.sources(self._silent_s)) - self._quits - self._owing
         self._awaited = unasked | self._owing
+        if not self._awaited:
+            self._full_by, self._quits_then = self.layout, frozenset(self._quits)
         self._ask_each(sorted(unasked))

@@ -44,6 +44,9 @@ class Copying:
         """As in `pairs.py`."""
         return self._log.has_pairs and any(each.is_refilling for each in self._all_pairs())
 
+    def may_lack(self, block: bytes) -> bool:
+        return self._log.has_pairs and any(each.may_lack(block) for each in self._all_pairs())
+
     @property
     def short_blocks(self) -> int:
         return sum([each.short_blocks for each in list(self._pairs.values())])

@@ -119,7 +119,7 @@ class Reloads:
         tenant = walk.terms.tenant if walk.terms else b""
         reach.offload_wait_s = node.offload_wait_s(tenant)
         reach.reload_wait_s = node.outbound.wait_for_s(tenant)
-        reach.is_refilling = node.copying.is_refilling
+        reach.is_refilling = node.copying.may_lack(walk.blocks)  # they all have one place
         if tags:
             reach.arriving = sorted(tags & node.inbound.jobs.keys())
             reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
