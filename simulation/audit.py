@@ -165,9 +165,10 @@ class Audit:
             wholes = self._deliveries.at_any_place(stored[0])
             stored += [whole for whole in wholes if not whole.delivery.shipment.operations]
         return any(
-            excuses.lost(whole, match) or excuses.hidden(whole, match)
+            excuses.second_has_ended(whole, match, from_s)
+            if excuses.surely_gone(whole, from_s)
+            else excuses.lost(whole, match) or excuses.hidden(whole, match)
             for whole in stored
-            if not excuses.surely_gone(whole, from_s)
         )
 
     def _stored(self, generation, key):

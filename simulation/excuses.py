@@ -60,6 +60,15 @@ class Excuses:
     def surely_gone(self, whole, at_s):
         return not self._setup.drives and self._left_memory(whole, at_s)
 
+    def second_has_ended(self, whole, reader, from_s):
+        """Whether the write outlived its node as a second copy, only to expire or be erased."""
+        return any(
+            self.terms.has_two_copies(write, reader)
+            and self.terms.may_have_ended(write, reader.first.ended_s)
+            and not self.terms.may_have_ended(write, from_s)
+            for write in _writes(whole)
+        )
+
     def _left_memory(self, whole, at_s):
         return whole.lost_s < at_s or (
             not self._setup.durable and whole.delivery.node.died_s < at_s
