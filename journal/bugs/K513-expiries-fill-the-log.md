@@ -6,7 +6,7 @@
 such offloads of that tenant fail as `store_full`, for good. A shared prompt that is stored without an expiry and then given 5 minutes, over and over, gets there in four weeks at most.
 New blocks still get their expiry, and blocks that have one can still be shortened.
 
-On Valkey the same entries count against one limit of 262,144, with no share for a tenant.
+On Valkey one tenant could take all 262,144 entries, and so fail the others' offloads. Tenants now have shares there as on nodes (`tests/valkey/test_expiry_shares.py`).
 
 **Cause.** A copy of such a write may come back at any time, from a node that was away or from a backup, and only the entry ends it.
 

@@ -325,5 +325,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K413](K413-offers-one-after-another.md) | Fixed | An offload to several slow nodes had a link closed as too slow |
 | [K475](K475-tags-can-be-removed.md) | Fixed | On Valkey, a forger could remove a slice's tag. K550 is what remains |
 | [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
-| [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not reach another write of the block on another node |
+| [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not always reach another write of the block on another node |
+| [K545](K545-copies-on-nodes-with-different-dates.md) | Open | Copies on nodes whose dates differ go by one node's date |
+| [K546](K546-a-distant-rival.md) | Open | An offload waits over 2 s behind a rival whose round trips are slow |
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |

@@ -33,6 +33,7 @@ from kvpact.protocol.messages import (
     Reach,
     Request,
     Revoke,
+    Shorten,
     Unsupported,
     decode_request,
 )
@@ -46,6 +47,7 @@ OFFLOAD, PART, JOB = Offload(ID, ID, 2, 1, 1), Part((0,), (0,), 1), Job(ID, 1, 1
 REQUESTS = [
     Revoke(1, ENTRIES),
     AskLog(1, ID, 3),
+    Shorten(1, ID * 2, 5.0, 1.0, 9e8),
     Lookup(1, ID * 2, True, STAMPS),
     Get(1, JOB, PART, ID * 2, 2, True, wanted=STAMPS),
     Put(1, OFFLOAD, PART, bytes(4), ID * 2, stamps=STAMPS, earlier=bytes(8)),

@@ -29,6 +29,10 @@ class Dates:
     def note(self, node: str, date_s: float, clock_s: float) -> None:
         self._leads_s[node] = date_s - LEAST_PACE * clock_s
 
+    def of(self, node: str, clock_s: float) -> float:
+        """What the node's clock had passed by then, or 0 if it has not been heard."""
+        return LEAST_PACE * clock_s + self._leads_s.get(node, -LEAST_PACE * clock_s)
+
     def follow(self, log: Log, nodes: Collection[str], clock_s: float) -> None:
         """Call it often, with the store's log and its nodes."""
         if log.horizon_s:

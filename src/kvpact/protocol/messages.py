@@ -304,6 +304,17 @@ class Revoke(Tagged, tag=34):
     entries: LogEntries
 
 
+class Shorten(Tagged, tag=79):
+    """An offload has given these blocks an expiry, on another node. It holds for the writes that
+    began here before. The answer has the code STAGED if the node must be asked again."""
+
+    id: int
+    blocks: Blocks
+    expire_s: Age  # from that offload on
+    age_s: Age  # of that offload
+    date_s: Annotated[float, Meta(ge=-2e12, le=2e12)]  # that the node's clock had passed by then
+
+
 class AskLog(Tagged, tag=35):
     """For the log of the link's store. The answer is a `LogPage`."""
 
@@ -761,7 +772,7 @@ HIT_RATIOS = {
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
 NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
-LogRequest = Revoke | AskLog
+LogRequest = Revoke | AskLog | Shorten
 TenantRequest = AskWiped | AskTenants
 CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed
 Request = BlockRequest | Watch | NodeRequest | LogRequest | CopyRequest | TenantRequest

@@ -9,7 +9,6 @@
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
 
 local STORE_FULL = '\7'
-local MAX_EXPIRIES = 262144 -- as in expiries.py, but all entries of the log count
 local SHORTEN = '\253' -- as in jobs.py
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
@@ -87,7 +86,7 @@ function steps.shorten(block, wanted, arguments)
   local at_ms, spare = now_ms + life_ms, call('HGET', block, 'spare')
   local needs_entry = arguments[5] and call('HEXISTS', key, 'expires') == 0
     and not is_withdrawn(wanted, at_ms)
-  if needs_entry and #entries >= MAX_EXPIRIES then return STORE_FULL end
+  if needs_entry and not has_room_for_expiry(call('HGET', key, 'tenancy')) then return STORE_FULL end
   for _, each in ipairs({key, block, spare and block .. spare or nil}) do
     call('PEXPIRE', each, life_ms, 'LT')
   end

@@ -271,7 +271,8 @@ class LookupJob(_Read):
         at_s = min([self.stamps[i] for i in due]) / 1000
         for i in due:
             self.stamps[i] = self._task.wanted[self.batch.positions[i]]
-        return expiries([Outlasting(self.stamps[i]) for i in due], at_s)
+        tenant = self._task.terms.tenant if self._task.terms else b""
+        return expiries([Outlasting(self.stamps[i], tenant) for i in due], at_s)
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)

@@ -2,7 +2,7 @@
 -- Everything is in hex here.
 
 local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
-local ERASURE, EXPIRY = '0300000000000000', '0900000000000000'
+local ERASURE, EXPIRY = '0300000000000000', '0900000000' -- a tenant follows the latter
 local ENTRY, SUM, TENANT = 64, 32, 24 -- characters
 local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 
@@ -16,6 +16,7 @@ local eras = {} -- by tenant
 -- A stamp is too long for a Lua number. By its first 12 digits: ranges of its last four, each with
 -- the time from which they are withdrawn.
 local withdrawn = {}
+local expiries = {} -- how many entries, by the first 10 digits of their tenant
 
 local function from_hex(byte)
   return string.char(tonumber(byte, 16))
@@ -48,6 +49,14 @@ local function expire(subject, at_ms)
   end
 end
 
+-- As `Expiries.has_room_for`, but all entries of the log count towards what the tenants share.
+local MOST_EXPIRIES, ASSURED, ASSURED_TIMES = 262144, 8, 3
+local function has_room_for_expiry(tenancy)
+  local own = expiries[tenancy and sub(tenancy, 1, 10) or '0000000000'] or 0
+  return own + 1 < MOST_EXPIRIES - #entries
+    or (own < ASSURED and #entries < ASSURED_TIMES * MOST_EXPIRIES)
+end
+
 local function is_withdrawn(stamp, by_ms)
   local ranges = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
   if not ranges then return false end
@@ -75,8 +84,10 @@ local function add(entry, its_sum)
     retired[(string.gsub(subject, '..', from_hex))] = true
   elseif kind == WITHDRAWAL then
     withdraw(subject, 0, little_endian(sub(entry, 49)), 0)
-  elseif kind == EXPIRY then
-    expire(subject, little_endian(sub(entry, 49)))
+  elseif sub(kind, 1, #EXPIRY) == EXPIRY then
+    local tenant = sub(kind, #EXPIRY + 1) .. sub(entry, 61)
+    expiries[tenant] = (expiries[tenant] or 0) + 1
+    expire(subject, little_endian(sub(entry, 49, 60)))
   elseif kind == ERASURE then
     local tenant = sub(subject, 1, TENANT)
     eras[tenant] = math.max(eras[tenant] or 0, little_endian(sub(subject, TENANT + 1)))

@@ -54,6 +54,7 @@ class MatchResult(Struct, array_like=True, gc=False):
     plan: Plan
     copies: list[Copy]
     shortcuts: list[Shortcut] = []
+    unheard: list[int] = []  # places at its homes that may have blocks of it. The walker keeps them
 
 
 decode_match_result = msgpack.Decoder(MatchResult).decode
@@ -64,7 +65,8 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     hits, sources = answers.hits, _sources(answers)
     pieces, shortcuts = _name_hits(answers, sources)
     new_pieces, tail = _place_rest(answers)
-    silent = [q for q in answers.questions if q.is_unsure and not q.spare and q.bears_on(hits)]
+    unheard = [q for q in answers.questions if q.is_unsure and not q.spare]
+    silent = unheard and any(q.bears_on(hits) for q in unheard)
     unreached = codes.OVERLOADED if answers.any_jammed else codes.NODE_UNHEALTHY
     miss = cut_short or (unreached if silent else codes.ABSENT)
     stamps = b"".join([question.stamps(start, stop) for question, start, stop in sources])
@@ -74,7 +76,8 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     if plan.pieces:
         tail.last_place = plan.pieces[-1][0]
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
-    return MatchResult(plan, sorted(copies, key=lambda copy: copy.position)[:MAX_COPIES], shortcuts)
+    copies.sort(key=lambda copy: copy.position)
+    return MatchResult(plan, copies[:MAX_COPIES], shortcuts, [q.place for q in unheard])
 
 
 # Where the hits are read.

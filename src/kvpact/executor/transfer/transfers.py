@@ -38,7 +38,7 @@ from kvpact.executor.transfer.detours import NO_NODE, Detours
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
-from kvpact.executor.transfer.routes import first_nodes, routes_of
+from kvpact.executor.transfer.routes import first_nodes, route, routes_of
 from kvpact.executor.transfer.seconds import Seconds
 from kvpact.executor.transfer.shortcuts import Shortcuts
 from kvpact.executor.transfer.verdicts import Verdicts
@@ -226,6 +226,9 @@ class Transfers:
         """The offload has ended. Give its verdict to its nodes, now or once they can be reached."""
         self._holds.forget(task)
         self.verdicts.give(task, verdict)
+        if task.terms and (expire_s := task.terms.expire_s) is not None and self.backend.owners:
+            routes = partial(route, self.backend)
+            self.nodes.owed_expiries.note_offload(task, verdict, expire_s, routes)
 
     def next_claims(self, task: Task) -> Sequence[Batch]:
         return self.claims.waiting(task)

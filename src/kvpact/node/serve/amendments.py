@@ -1,4 +1,4 @@
-"""A `Lookup` that also amends the writes that it names."""
+"""Requests that amend stored writes: a `Lookup` those that it names, and `Shorten` any others."""
 
 from kvpact.net.links import ProtocolError
 from kvpact.node.index.pins import retained_until
@@ -8,7 +8,7 @@ from kvpact.node.serve.logs import Logs
 from kvpact.protocol import codes
 from kvpact.protocol.expiries import Outlasting, expiries, with_lead
 from kvpact.protocol.keeping import RETAINED_HIT, Amendment, Keeping
-from kvpact.protocol.messages import Answer, Lookup
+from kvpact.protocol.messages import Answer, Lookup, Shorten
 from kvpact.protocol.terms import MAX_TERM_S
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
@@ -62,22 +62,12 @@ class Amending:
         return True
 
     def _shorten(self, expire_s: float) -> list[bytes]:
-        """Returns the entries that must be saved before the answer. Another call's count too."""
         index, expires_s = self._index, self._wanted.expires_s
-        in_force, horizon_s = index.published.expiries, index.published.revoked.horizon_s
         writes = index.keeper.outlasting(self._blocks, expires_s)
         if self._found.count(codes.HIT) < len(self._found):
             self._departed = {w.stamp: w for w in self._find_departed() if w.expires_s > expires_s}
             writes += self._departed.values()
-        covers = {write: in_force.entry_for(write.stamp, expires_s) for write in writes}
-        uncovered = [write for write, entry in covers.items() if not entry]
-        new = expiries(uncovered, index.clock_s + with_lead(min(expire_s, MAX_TERM_S)), horizon_s)
-        entries = [*dict.fromkeys(filter(None, covers.values())), *new]
-        if entries and self._channel.store_id and in_force.has_room_for(new):
-            self._logs.add(self._channel.store_id, entries)
-        elif entries:
-            self._logs.refusals += 1
-        return entries
+        return _log_expiry(self._channel, self._logs, writes, expire_s)
 
     def _find_departed(self) -> list[Outlasting]:
         """Hits of the offload that have gone since. They stay hits, as with no expiry."""
@@ -99,3 +89,35 @@ class Amending:
         is_retained = held and wanted_s and held.retained_s >= min(wanted_s, held.expires_s)
         is_retained = is_retained or (held and wanted_s and is_new and held.retained_s)
         return RETAINED_HIT if is_retained else codes.HIT
+
+
+def shorten_earlier_writes(channel: Channel, logs: Logs, request: Shorten) -> None:
+    index, tier, blocks = channel.node.index, channel.node.tier, unpack_ids(request.blocks)
+    # The age is too small if the request was held up, and the date too late if this clock has been.
+    offload_s = min(index.clock_s - request.age_s, request.date_s)
+    expires_s = index.clock_s + (left_s := max(request.expire_s - request.age_s, 0.0))
+    writes = index.keeper.outlasting_in_memory(blocks, expires_s, offload_s)
+    unsaved = logs.of(channel.store_id).lacks(_log_expiry(channel, logs, writes, left_s))
+    awaits_drives = tier is not None and (
+        index.keeper.read_outlasting(blocks, expires_s)
+        or tier.is_starting
+        or (bool(unsaved) and logs.awaits_drives)
+    )
+    channel.answer(Answer(request.id, codes.whole(codes.STAGED) * awaits_drives))
+
+
+def _log_expiry(
+    channel: Channel, logs: Logs, writes: list[Outlasting], expire_s: float
+) -> list[bytes]:
+    """Returns the entries that must be saved for it to hold. Another call's count too."""
+    published, clock_s = channel.node.index.published, channel.node.index.clock_s
+    in_force, horizon_s = published.expiries, published.revoked.horizon_s
+    covers = {write: in_force.entry_for(write.stamp, clock_s + expire_s) for write in writes}
+    uncovered = [write for write, entry in covers.items() if not entry]
+    new = expiries(uncovered, clock_s + with_lead(min(expire_s, MAX_TERM_S)), horizon_s)
+    entries = [*dict.fromkeys(filter(None, covers.values())), *new]
+    if entries and channel.store_id and in_force.has_room_for(new):
+        logs.add(channel.store_id, entries)
+    elif entries:
+        logs.refusals += 1
+    return entries

@@ -11,7 +11,7 @@ from kvpact import crashpoints
 from kvpact.net.links import Link, ProtocolError
 from kvpact.net.transfer import Payload
 from kvpact.node.memory.arena import Numbers
-from kvpact.node.serve.amendments import SYNC_WAIT_S, Amending
+from kvpact.node.serve.amendments import SYNC_WAIT_S, Amending, shorten_earlier_writes
 from kvpact.node.serve.batches import unpack_ids
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
@@ -54,6 +54,7 @@ from kvpact.protocol.messages import (
     Revoke,
     Roster,
     Settle,
+    Shorten,
     Trial,
     Unsupported,
     Walk,
@@ -157,6 +158,8 @@ class Session(Channel):
                 return node.copying.receiver.load(self, request, sums, slice_bytes)
             case Check() | Parcel() | Copy() | Roster() | AskOwed():
                 self._about_copies(request)
+            case Shorten():
+                shorten_earlier_writes(self, self._desk.logs, request)
             case Revoke() | AskLog():
                 self._about_the_log(request)
             case _:
