@@ -324,8 +324,11 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K410](K410-empty-etcd-gets-revocations.md) | Fixed | A node brought its revocations to another, empty etcd |
 | [K413](K413-offers-one-after-another.md) | Fixed | An offload to several slow nodes had a link closed as too slow |
 | [K475](K475-tags-can-be-removed.md) | Fixed | On Valkey, a forger could remove a slice's tag. K550 is what remains |
+| [K492](K492-quota-in-a-handover.md) | Fixed | After lost racks returned, a tenant was far over its quota |
 | [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
+| [K527](K527-an-eviction-moves-too-much.md) | Open | With racks, a node's eviction moves over twice its share |
 | [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not always reach another write of the block on another node |
 | [K545](K545-copies-on-nodes-with-different-dates.md) | Open | Copies on nodes whose dates differ go by one node's date |
 | [K546](K546-a-distant-rival.md) | Open | An offload waits over 2 s behind a rival whose round trips are slow |
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |
+| [K582](K582-a-node-outlives-its-drive.md) | Fixed | Two copies in a handover (K581), and on a failed drive. K551 is what remains |

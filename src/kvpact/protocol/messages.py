@@ -627,12 +627,13 @@ class Roster(Tagged, tag=59):
 
 class AskOwed(Tagged, tag=60):
     """From a node. The answer has a code if this one may hold second copies that the asker should
-    have by its map, and may lack."""
+    have by its map, and may lack. In place of stamps it has the answerer's `losses`, big-endian."""
 
     id: int
-    address: str  # the asker's, like the next two
+    address: str  # the asker's, like the rest
     process: Id
     map_version: int
+    losses: int = 0  # of drives, since it started
 
 
 class Hand(Tagged, tag=42):

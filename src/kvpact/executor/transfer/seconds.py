@@ -2,7 +2,8 @@
 
 An offload writes each block once, as usual. The executor that hears that the write is complete, or
 that the block is there already, has that node copy it to the second, and votes yes only once the
-second has it. So both have one write, with one stamp. Both are given the verdict.
+second has it. So both have one write, with one stamp. Both are given the verdict. If that node has
+handed the block over meanwhile, the next one on its route makes the copy.
 
 A read goes on to the seconds if the owner is away, or says that it is refilling. It does so only in
 a store whose log says that it has such blocks, so no other pays for this.
@@ -41,6 +42,7 @@ class _Rounds:
     nodes: dict[int, str] = field(default_factory=dict)  # that have the write, or are refilling
     left: dict[int, int] | None = None  # that need a second, with the codes that they had
     asked: dict[int, tuple[str, ...]] = field(default_factory=dict)
+    givers: dict[int, tuple[str, ...]] = field(default_factory=dict)  # have handed the write over
     began_s: float = 0.0  # the latest round of an offload
     spare_s: float = 0.0  # what was left then of `Progress.spare_s`
 
@@ -143,6 +145,12 @@ class Seconds:
                 task.codes[at] = code
                 del rounds.left[at]
                 continue
+            if asked and (answer == codes.ABSENT or node not in self._nodes.members):
+                rounds.givers[at] = givers = *rounds.givers.get(at, ()), node
+                later = [n for n in route(self._backend, rounds.places[at]) if n not in givers]
+                if later:  # which is no failure of the second
+                    node, asked = later[0], ()
+                    rounds.nodes[at] = node
             if (key := (rounds.places[at], node, asked)) not in known:
                 failed = [each for each in asked if rack_of(each, racks) != rack_of(node, racks)]
                 is_over = task.stopped or is_late or len(failed) >= MOST_FAILED_SECONDS

@@ -2,13 +2,14 @@
 
 One rule: a node offers each such block that it holds to its *keepers*, the owner and the second.
 If it is neither, the block is a *stray*, which it deletes once both have confirmed. It goes through
-all its blocks when the keepers change or one of them has restarted, and offers single ones again
-whenever they are used or amended. So the other copy ages no faster, and has the same terms.
+all its blocks when the keepers change or one of them has restarted or lost a drive, and offers
+single ones again whenever they are used or amended. So the other copy ages no faster, and has the
+same terms.
 
-A node that has just started, or has inherited ranges, may lack blocks that others hold for it. It
-is *refilling*, and says so in its answers, until those others have said that they owe it nothing.
-Readers meanwhile ask them too. Nearly every walk ends in a miss, so walks are sent on only for the
-ranges that are concerned.
+A node that has just started, inherited ranges or lost a drive may lack blocks that others hold for
+it. It is *refilling*, and says so in its answers, until those others have said that they owe it
+nothing. Readers meanwhile ask them too. Nearly every walk ends in a miss, so walks are sent on only
+for the ranges that are concerned.
 """
 
 from collections import defaultdict, deque
@@ -78,7 +79,9 @@ class Pairs:
         self._routes: dict[int, _Route] = {}  # by key, since the last scan began
         self._routed_in: object = None  # the state in which that began
         self._scanned: object = None  # the same, once it has ended
-        self._restarts = 0  # and returns, of its partners
+        self._restarts = 0  # and returns and losses of drives, of its partners
+        self._losses = self._shelf.losses  # of its own drives, that it has acted on
+        self._their_losses: dict[str, int] = {}
         self._processes: dict[str, bytes] = {}  # by address, like the next two
         self._heard_s = defaultdict[str, float](partial(float, self._loop.now))  # or its own start
         self._silent_s: dict[str, float] = {}  # since it was last heard
@@ -92,12 +95,12 @@ class Pairs:
 
     @property
     def is_refilling(self) -> bool:
-        return bool(self._awaited)
+        return bool(self._awaited) or self._shelf.has_lost_more(self._losses)
 
     def may_lack(self, block: bytes) -> bool:
         """Whether it is refilling the range of this placed block. One that it has owned since it
         was last full can gain only from a source that had no say then."""
-        if not (self._awaited and self._full_by):
+        if not (self._awaited and self._full_by) or self._shelf.has_lost_more(self._losses):
             return self.is_refilling
         layout = self.layout
         if layout.tenure(key := layout.key(block, 1)) != self._full_by.tenure(key):
@@ -123,7 +126,7 @@ class Pairs:
 
     def follow(self, layout: Layout, has_inherited: bool) -> None:
         self.layout = layout
-        for known in (self._silent_s, self._heard_s, self._processes):
+        for known in (self._silent_s, self._heard_s, self._processes, self._their_losses):
             for address in known.keys() - layout.nodes:
                 del known[address]
         self._owing.intersection_update(layout.nodes)
@@ -140,6 +143,7 @@ class Pairs:
     def owes(self, ask: AskOwed) -> bool:
         if ask.address in self.layout.nodes:
             self._heard(ask.address, ask.process)
+            self._note_losses(ask.address, ask.losses)
         is_behind = self.layout.version < ask.map_version or self._scanned != self._state
         return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
 
@@ -238,6 +242,10 @@ class Pairs:
     def _watch(self) -> Chore[None]:
         turn = deque[str]()
         while True:
+            if self._losses != self._shelf.losses:
+                self._losses, self._full_by = self._shelf.losses, None
+                self._quits.clear()
+                self._review()
             turn = turn or deque(sorted({t for r in self._routes.values() for t in r.takers}))
             due = [turn.popleft() for _ in range(min(PARTNERS_A_SWEEP, len(turn)))]
             self._ask_each([*due, *self._silent_s, *sorted(self._awaited)])
@@ -253,17 +261,19 @@ class Pairs:
 
     def _ask(self, address: str) -> Chore[None]:
         link, layout = (yield from self._open(address)), self.layout
-        answer = None
+        answer, losses = None, self._losses
         if link.takes_parcels:
             answer = yield link.ask(
-                AskOwed(0, layout.own, self._copier.ends.process, layout.version)
+                AskOwed(0, layout.own, self._copier.ends.process, layout.version, losses)
             )
         self._asking.discard(address)
+        if isinstance(answer, Answer):
+            self._note_losses(address, int.from_bytes(answer.stamps))
         if not isinstance(answer, Answer):
             self._fell_silent(address)
         elif answer.codes:
             self._owing.add(address)
-        elif layout is self.layout:
+        elif layout is self.layout and losses == self._losses:
             self._owing.discard(address)
             self._quits.add(address)
         self._review()
@@ -285,6 +295,11 @@ class Pairs:
             self._restarts += 1
             self._quits.discard(address)
             self._review()
+
+    def _note_losses(self, address: str, losses: int) -> None:
+        if self._their_losses.get(address, 0) != losses:
+            self._their_losses[address] = losses
+            self._restarts += 1
 
     def _fell_silent(self, address: str) -> None:
         self._owing.discard(address)

@@ -100,7 +100,8 @@ class Copying:
             case AskOwed():
                 pairs = self.pairs_of(store)
                 owes = pairs is not None and pairs.owes(request)
-                peer.send(Answer(request.id, codes.whole(codes.STAGED) * owes))
+                losses = self.copier.shelf.losses.to_bytes(8)
+                peer.send(Answer(request.id, codes.whole(codes.STAGED) * owes, losses))
 
     def _all_pairs(self) -> list[Pairs]:
         return list(filter(None, map(self.pairs_of, self._layouts)))

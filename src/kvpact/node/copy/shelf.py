@@ -91,6 +91,15 @@ class Shelf:
         """As `Tier.returns`."""
         return self._tier.returns if self._tier else 0
 
+    @property
+    def losses(self) -> int:
+        """As `Tier.losses`."""
+        return self._tier.losses if self._tier else 0
+
+    def has_lost_more(self, losses: int) -> bool:
+        """Whether blocks have gone out of reach since there were so many."""
+        return self._tier is not None and (self._tier.is_failing or self._tier.losses != losses)
+
     # What it holds.
 
     @property

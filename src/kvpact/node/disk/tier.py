@@ -80,6 +80,16 @@ class Tier:
         return sum(bay.returns + bay.index.relisted for bay in self._bays)
 
     @property
+    def losses(self) -> int:
+        """How often a drive that had blocks has come to be lost."""
+        return sum(bay.returns - (not bay.is_lost) for bay in self._bays if bay.returns)
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether a drive cannot be read, and does not count as lost yet."""
+        return any(bay.returns and not (bay.is_readable or bay.is_lost) for bay in self._bays)
+
+    @property
     def trouble(self) -> str:
         return "; ".join(filter(None, [bay.trouble for bay in self._bays]))
 
