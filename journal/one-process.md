@@ -96,7 +96,7 @@ an overload, and the rate that is carried is learned faster where it is high.
 | 6,000 | 4,539; 3,688; 5,178 | 5,270; 5,699; 5,849 | 27%; 18%; 16% | 0%; 4%; 62% |
 | 13,500 | 916; 3,248; 4,759 | 4,820; 5,537; 5,251 | 0%; 4%; 9% | 0% |
 
-So goodput holds, at a price: the whole queue is now in the matches, which wait 0.35 s, and a reload that follows is late. A shorter queue was not tried.
+So goodput holds, at a price: the whole queue is now in the matches, which wait 0.35 s, and a reload that follows is late. [A shorter queue](full-loop.md) came later.
 
 One disagreement is open (K405). If a flood begins with the run, the bench can count the first refusals as violations: 221 in one run at 27,000.
 The executor counts its wait for a core and its own backlog, while the checker counts only the time that the loop ran. That is the likely cause. Its test is in `tests/known_bugs/test_under_load.py`.

@@ -3,7 +3,7 @@
 One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
 the fix cost. *Open* means that some or all of it is among the [known issues](../../docs/known-issues.md).
 The ids have gaps. K394 to K400 have no file: [the review of the tests](../write-once-tests.md) names each one's test.
-Nor have [K405](../one-process.md), [K411](../keepers.md), K412, and [K433 to K436](../checking-shared-executors.md).
+Nor have [K405](../full-loop.md), [K411](../keepers.md), K412, and [K433 to K436](../checking-shared-executors.md).
 Of K445 and later ids, only those in the table have a file. The others are in the entries on their features, or in their tests.
 Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a full list of retirements](full-list-of-retirements.md).
 
