@@ -24,7 +24,8 @@ def offload(world, keys, **terms):
 def test_a_hung_drive_fails_no_offload_that_shortens_an_expiry():
     with running(Clock(0), Setup(ranks=1, drives=1)) as world:
         world.wait_healthy()
-        assert world.finish(offload(world, keys := world.fresh_keys(1), expire_s=600)).ok
+        keys = world.fresh_keys(1)
+        assert world.finish(offload(world, keys, expire_s=600)).ok
         world.nodes[0].drives[0].hang(3)
         shorter = world.finish(offload(world, keys, expire_s=60))
         world.checks.require(shorter.ok, "work succeeds", shorter.first.completion)
