@@ -66,4 +66,5 @@ In both, some runs took over 4 s to be normal again.
 | 0.10 repeating packets after 200 ms, four runs | 1-12% | 792-984 | 2.1-5.6 s |
 
 Both releases pass over a node that has over 0.5 s of reloads queued. The request then offloads blocks that the store has. So those hits are not new.
-The longer tail is, and so are fewer blocks stored: 71-75 a second, against 78-94. Their cause was not found.
+The p99 is the slowest of only 17 to 29 reloads. Their median was 0.93-1.05 s in four more runs, and 0.95-1.02 s in two of 0.9.
+But one or two reloads took longer in every run of 0.10, after their matches had ended. Why was not found.

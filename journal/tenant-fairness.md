@@ -91,5 +91,18 @@ What remains:
 - Those 26 came in the flood's first 5 s. An overload is known after a second, but a flood only after some tens of jobs, which on so slow a link is later.
 - Beside only five tenants, a flood at their rate is owed about a sixth of the link. They had 32 of 1,408 shed, and 228 before.
 
-One real run of the [rehearsal that found it](fleet-plan.md), with `--flood 1`, on a busy machine: the others had 98.5% of their blocks stored (78.8% before, 99.5% alone),
+Most of that start was our own doing. Until a flood was known, its jobs had queued ahead, and had counted as the others' demand. Both are now undone at that moment.
+The same model, with 24 seeds:
+
+| | The others' offloads shed, of 5,921 | The last of them | p99 of the rest |
+|---|---|---|---|
+| As above | 66 | In the fifth second | 2.49 s |
+| Only its queued jobs go last | 26 | The third | 1.78 s |
+| Only the others' gauge starts afresh | 31 | The fifth | 2.58 s |
+| Both | 5 | The second | 1.85 s |
+| **Both, but the gauge forgets only the flood's bytes** | 5 | The second | 1.85 s |
+
+A fresh gauge also forgot that the others overloaded the link by themselves, and then shed one of their best tickets.
+
+Before that change, one real run of the [rehearsal that found it](fleet-plan.md), with `--flood 1`, on a busy machine: the others had 98.5% of their blocks stored (78.8% before, 99.5% alone),
 and a hit ratio of 82.5% (72% before, 83% alone), with no violation. Their reloads' p99 was 7.0 s, which we did not compare with a run alone.

@@ -90,7 +90,7 @@ def test_a_flood_gets_no_other_tenants_offload_shed_and_adds_little_to_their_tai
 
 @pytest.mark.parametrize(
     "after_s",
-    [5, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="K525: it is known too late"))],
+    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="K525: it is known too late"))],
 )
 def test_nor_does_a_flood_that_begins_on_a_busy_link(after_s):
     for seed in range(6):

@@ -254,6 +254,7 @@ class _Period(NamedTuple):
     moved_bytes: int
     busy_s: float
     took_s: float
+    by_tenant: dict[bytes, int]
 
 
 class Demand:
@@ -265,6 +266,7 @@ class Demand:
         self._flooded = False  # at some time in this overload
         self._periods: deque[_Period] = deque(maxlen=OVERLOAD_PERIODS)
         self._offered_bytes = self._largest_bytes = self._moved_bytes = 0
+        self._by_tenant: dict[bytes, int] = {}  # of those offered
         self._period_from_s = self._busy_from_s = 0.0
         self.had_room = False  # at the last look. The next then begins afresh, however late it is
 
@@ -274,9 +276,19 @@ class Demand:
         period, so that period's rate may be the window's and not the link's."""
         return len(self._periods) > 1
 
-    def offered(self, size_bytes: int) -> None:
+    def offered(self, size_bytes: int, tenant: bytes = b"") -> None:
+        if tenant:
+            self._by_tenant[tenant] = self._by_tenant.get(tenant, 0) + size_bytes
         self._offered_bytes += size_bytes
         self._largest_bytes = max(self._largest_bytes, size_bytes)
+
+    def leave_out(self, tenant: bytes) -> None:
+        """Judge again, as if that tenant had offered nothing."""
+        self._offered_bytes -= self._by_tenant.pop(tenant, 0)
+        for at, period in enumerate(list(self._periods)):
+            rest_bytes = period.offered_bytes - period.by_tenant.pop(tenant, 0)
+            self._periods[at] = period._replace(offered_bytes=rest_bytes)
+        self.overloaded = self._flooded = self._flooded and self._is_flooded()
 
     def moved(self, size_bytes: int) -> None:
         self._moved_bytes += size_bytes
@@ -292,12 +304,13 @@ class Demand:
             self._periods.clear()
         elif (took_s := now - self._period_from_s) >= LINK_MEMORY_S:
             sizes = self._offered_bytes, self._largest_bytes, self._moved_bytes
-            self._periods.append(_Period(*sizes, busy_s - self._busy_from_s, took_s))
+            times_s = busy_s - self._busy_from_s, took_s
+            self._periods.append(_Period(*sizes, *times_s, self._by_tenant))
             self._review(queued_bytes)
         else:
             return False
         self._offered_bytes = self._largest_bytes = self._moved_bytes = 0
-        self._period_from_s, self._busy_from_s = now, busy_s
+        self._period_from_s, self._busy_from_s, self._by_tenant = now, busy_s, {}
         return self._flooded and not was_flooded
 
     def _review(self, queued_bytes: int) -> None:
@@ -324,6 +337,6 @@ class Demand:
         return lasting or (len(loads) >= 2 and min(loads[-2:]) > 2 * OVERLOAD)
 
     def _is_too_much(self) -> bool:
-        latest = list(self._periods)[-2:]
+        latest = [period[:-1] for period in self._periods][-2:]
         offered_bytes, _, moved_bytes, busy_s, took_s = map(sum, zip(*latest, strict=True))
         return bool(offered_bytes * busy_s > moved_bytes * took_s)

@@ -287,6 +287,8 @@ class Turns:
             turn.lapsed = True
             turn.transfer.job.lapsed += 1
             turn.transfer.rank.lapsed += 1
+        if self.yielding.has_new_flood:
+            self._put_flood_last()
         if self._yielding_bytes:
             self._end_long_yields(now)
         while (chosen := self._choose(now)) and self._has_room(chosen[0], now):
@@ -411,6 +413,15 @@ class Turns:
                 ahead_bytes += 0 if self._is_apart(job) else job.queued_bytes
             else:
                 self._shed(job)
+
+    def _put_flood_last(self) -> None:
+        """The jobs that it has queued before it was known."""
+        self.yielding.has_new_flood = False
+        for job in self._queue:
+            if not (job.yields or job.cuts) and self.yielding.yields(job.tenant):
+                job.yields, job.due_bytes = True, job.due_bytes + LAST_BYTES
+                self._yielding_bytes += job.queued_bytes
+        self._queue.sort(key=_due)
 
     def _end_long_yields(self, now: float) -> None:
         """No job yields for ever. But if each then went ahead, a flood would take the link after

@@ -20,6 +20,7 @@ class Yielding:
     def __init__(self) -> None:
         self._offered, self._let_ahead = Floods(JOBS_A_REVIEW), Floods(JOBS_A_REVIEW)
         self.others: Demand | None = None  # of all that do not flood, once a job has named a tenant
+        self.has_new_flood = False  # for the caller to clear
 
     def floods(self, tenant: bytes) -> bool:
         return self._offered.has_others and tenant in self._offered.flooding
@@ -39,8 +40,12 @@ class Yielding:
         """A job that neither yields nor is shed `is_ahead`."""
         if job.tenant or self.others:
             self.others = self.others or Demand()
+            known = self._offered.flooding
             self._offered.count(job.tenant, job.size_bytes)
+            for tenant in self._offered.flooding - known:
+                self.has_new_flood = True
+                self.others.leave_out(tenant)
             if job.tenant not in self._offered.flooding:
-                self.others.offered(job.size_bytes)
+                self.others.offered(job.size_bytes, job.tenant)
             if is_ahead:
                 self._let_ahead.count(job.tenant, job.size_bytes)
