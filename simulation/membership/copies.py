@@ -175,7 +175,7 @@ BUGS = {
         partial(edit, Seconds, "_read", "if task.stopped", "if True"), "hidden", "copies_in_etcd",
     ),
     "match asks no second": (
-        partial(edit, Walks, "_ask_a_second", "if not left", "if True"),
+        partial(edit, Walks, "_go_on", "if is_whole or is_sure or", "if True or"),
         "hidden", "copies_in_etcd",
     ),
     "owner does not say that it refills": (
