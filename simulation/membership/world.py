@@ -92,7 +92,8 @@ class World(ExitStack):
     def make_large(self):
         """A dozen nodes stand for a thousand: most keep no record in etcd, and are polled."""
         self.sizes = 10, 12
-        self.enter_context(patch.object(registry, "SMALL_STORE", 6))
+        # As in a real store, the regulars alone (up to 7 here) must not count as a crowd.
+        self.enter_context(patch.object(registry, "SMALL_STORE", 7))
         self.enter_context(patch.object(attendance, "FEWEST_REGULARS", 4))
 
     def wait(self, seconds):
