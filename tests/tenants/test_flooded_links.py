@@ -108,3 +108,12 @@ def test_others_that_overload_the_link_by_themselves_are_still_shed_by_ticket():
     carry(others + offloads(0, [FLOODER], 6))
     assert usual_s(others) < usual_s(alone) + SHORT_WAIT_S
     assert not any(each.is_shed for each in others if each.job.ticket < TICKETS / 32)
+
+
+def test_what_a_flood_has_queued_before_it_is_known_holds_up_the_others_little():
+    waits_s = []
+    for seed in range(6):
+        others = offloads(seed, OTHERS, LOAD)
+        carry(others + offloads(seed, [FLOODER], 3 * LOAD, from_s=15))
+        waits_s += [each.took_s for each in others if 15 < each.came_s < 20]
+    assert sum(wait_s > 2 for wait_s in waits_s) < len(waits_s) / 10
