@@ -35,10 +35,11 @@ class Progress(Struct, gc=False):
 
     def spare_s(self, now: float) -> float:
         """How long it may yet wait for silent seconds. Time that a rival or a fault has cost it
-        counts against that, but one heartbeat may always be late."""
+        counts against that, but a second always gets a moment to answer."""
         is_held_up = self.met_rival or self.troubled
         left_s = self.patient_until_s + OVERDUE_S - now if is_held_up else STILL_S
-        return min(max(left_s, OVERDUE_S), STILL_S)
+        least_s = min(max(left_s, 0.0) + HEARTBEAT_S, OVERDUE_S)
+        return min(max(left_s, least_s), STILL_S)
 
     def longest_still_s(self, unwatched_s: float) -> float:
         """`unwatched_s` is how much of a node's silence has passed while the executor waited for a

@@ -25,7 +25,7 @@ from kvpact.keys.seconds import listed, one_a_rack, rack_of
 from kvpact.protocol import codes
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.revocations import HAS_PAIRS
-from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, OVERDUE_S
+from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S
 
 # A second that has just fallen silent costs most of the time that an operation may take after a
 # fault. So one more is tried, and that in yet another rack if there is one.
@@ -49,7 +49,7 @@ class _Rounds:
     @property
     def silence_s(self) -> float:
         """That the latest round bears from a second."""
-        return min(max(self.spare_s, OVERDUE_S), NODE_SILENCE_S)
+        return min(max(self.spare_s, HEARTBEAT_S), NODE_SILENCE_S)
 
 
 class Seconds:
