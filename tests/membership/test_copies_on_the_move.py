@@ -2,7 +2,9 @@
 
 import pytest
 
+from kvpact.node.copy import pairs
 from kvpact.node.copy.service import Copying
+from kvpact.protocol.messages import AskOwed
 from kvpact.timing import RECOVERY_S
 from simulation.checks import Violation
 from simulation.membership import simulate
@@ -59,13 +61,16 @@ def test_a_read_of_a_block_that_is_damaged_on_a_drive_goes_on_to_the_other_copy(
     simulate(0, story=story)
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_a_node_that_outlives_its_drive_hides_no_block_and_is_filled_again(seed):
-    """K582."""
+@pytest.mark.parametrize("tells", [True, False])
+def test_a_node_that_outlives_its_drive_hides_no_block_and_is_filled_again(monkeypatch, tells):
+    """K582. A partner that the node never asks must hear of the loss in an answer."""
+    if not tells:
+        monkeypatch.setattr(pairs, "AskOwed", lambda *fields: AskOwed(*fields[:4]))
 
     def story(world):
         node, held = leave_on_a_drive(world)
         node.directory.drives[0].fail(["read", "write", "sync"], 1e6)
+        monkeypatch.setattr(pairs.Pairs, "note", lambda *_: None)  # or reads would fill it too
         reader = world.replicas[0]
         world.disturb()
         while "reads" not in node.node.context.tier.trouble:
@@ -76,4 +81,4 @@ def test_a_node_that_outlives_its_drive_hides_no_block_and_is_filled_again(seed)
         world.wait(RECOVERY_S + 5)
         assert node.index.published.blocks == len(held)
 
-    simulate(seed, story=story)
+    simulate(0, story=story)

@@ -71,7 +71,7 @@ class Shortcuts:
     def take(self, task: Task) -> Task:
         """The read that is to be made first. It shares the task's codes, batches and progress."""
         amends = task.terms and task.terms.amendment
-        if not (self._choices and task.wanted) or task.offload or amends:
+        if not (self._choices and task.wanted) or amends:
             return task
         stretches, taken = list[Stretch](), list[tuple[Stretch, _Choices]]()
         chosen: dict[_Choices | None, int | None] = {None: None}
