@@ -1,8 +1,10 @@
-"""Open bugs that long runs of seeds have found, each staged so that it needs no luck."""
+"""Bugs that long runs of seeds have found, each staged so that it needs no luck."""
 
 import pytest
 
-from kvpact import Kind
+from kvpact import Kind, Reason
+from kvpact.executor.transfer.nodes import Nodes
+from kvpact.node.copy.service import Copying
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.faults import Faults
@@ -46,3 +48,41 @@ def test_a_second_that_only_a_dead_rank_knew_of_hears_the_verdict():
             clock.run(clock.now + 30)
             left = [node.name for node in world.nodes if node.staged()]
             world.checks.require(not left, "bounded state", f"{left} have no verdict")
+
+
+@pytest.fixture
+def refilling(monkeypatch):
+    """Nodes say so, as they do for a while after a start, and so readers go on to the seconds."""
+    monkeypatch.setattr(Copying, "is_refilling", True)
+    monkeypatch.setattr(Copying, "may_lack", lambda *_: True)
+
+
+@pytest.mark.xfail(reason="K571", strict=True, raises=Violation)
+def test_a_refilling_nodes_miss_is_not_failed_by_lossy_seconds(refilling, monkeypatch):
+    """Such a node's link seems full while slices still move on its other connections."""
+    monkeypatch.setattr(Nodes, "is_crowded_out", lambda *_: True)
+    for seed in range(100):
+        with running(Clock(seed), Setup(ranks=1, nodes=3)) as world:
+            world.wait_healthy()
+            keys = world.keys_on(world.nodes[0], 1)
+            assert world.finish(offload(world, world.fresh_keys(1), copies=2)).ok
+            for node in world.nodes[1:]:
+                world.network.lose(node.name, 5, share=0.5)
+            done = world.finish(world.start(world.replicas[0], Kind.LOOKUP, keys)).first.completion
+            world.checks.require(done.reasons == (Reason.ABSENT,), "work succeeds", done)
+
+
+def test_a_block_that_only_its_second_has_does_not_count_as_retained(refilling):
+    """K570. Once its owner has stopped refilling, no reader would ask the second."""
+    with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
+        [replica] = world.replicas
+        world.wait_healthy()
+        keys = world.match(replica, chain := world.fresh_keys(1)).first.completion.keys
+        [host] = world.history.deliveries.hosts_of(world.finish(offload(world, keys, copies=2)))
+        clock.run(clock.now + 5)
+        [index] = [node._node.index for node in world.nodes if node.name == host]
+        assert index.published.evictor.evict(world.capacity_bytes, index.clock_s)
+        match = world.history.new(replica, Kind.MATCH, next(replica.ids), chain, None)
+        match.chain, match.terms["retain_s"] = match.keys, 600
+        replica.ranks[0].submit(match)
+        assert world.finish(match).ok and not any(match.first.completion.retained)

@@ -23,6 +23,7 @@ from kvpact.executor.transfer.routes import route
 from kvpact.keys.chains import owner
 from kvpact.keys.seconds import listed, one_a_rack, rack_of
 from kvpact.protocol import codes
+from kvpact.protocol.keeping import RETAINED_HIT
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.revocations import HAS_PAIRS
 from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S
@@ -108,6 +109,11 @@ class Seconds:
                 for at, code in enumerate(task.codes)
                 if code == codes.NODE_UNHEALTHY or (code == codes.ABSENT and at in rounds.nodes)
             }
+        # A second cannot promise for an owner that lacks the block. A full one may never take it,
+        # and once that has stopped refilling, readers ask no further.
+        for at, code in rounds.left.items():
+            if code == codes.ABSENT and task.codes[at] == RETAINED_HIT:
+                task.codes[at] = codes.HIT
         rounds.left = {at: code for at, code in rounds.left.items() if task.codes[at] > codes.HIT}
         groups, known = defaultdict[str, list[int]](list), dict[int, list[str]]()
         for at, code in rounds.left.items():
