@@ -27,7 +27,7 @@ SIZES = {
     "full": FULL,
     "disks": replace(FULL, capacity=16 << 20, disk=96 << 20),
     "sick-disks": replace(FULL, capacity=16 << 20, disk=96 << 20, staged=True),
-    "roomy-disks": Setup(capacity=16 << 20, disk=192 << 20, staged=True),
+    "roomy-disks": Setup(capacity=16 << 20, disk=512 << 20, staged=True),
 }
 
 
