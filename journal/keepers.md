@@ -78,3 +78,5 @@ A scheduler that only waits on `fileno()` makes no call, so it hung. The manual 
 | Make the keeper's exit readable | The executor can freeze much later, and a keeper that freezes makes no event |
 | The rank sets a timer while calls are open | It adds work to submits and polls, and wakes healthy ranks for nothing |
 | **A timerfd that each heartbeat puts off by 1 s** | Chosen. It never fires while the executor is well, and it also wakes an idle rank, which its peers need. It costs a descriptor, and a system call for each rank and heartbeat |
+
+K412 stays open. With most keepers frozen, each of their ranks starts an interpreter 1.15 s after the fault. Its imports alone took 0.47 s on a busy core.

@@ -75,3 +75,15 @@ vLLM's own allocation of blocks takes 28,000 in the first of those steps.
 - **That 0.10 cuts offloads of 64 KiB slices into more turns.** Under the tracer it made two to three times as many. Without it, a node gets 12 to 14 requests for a turn, against 0.9's 13 to 15.
 - **That there was a hot spot left.** With 8 chats at once, no function has over 3% of a node's or an executor's bytecodes and calls.
   Being level with Valkey at 4 KiB needs fewer messages or compiled code, and no more trimming.
+
+## A second look, which changed nothing
+
+With tiny turns and 8 chats at once, one 10 s run of 09ffde7 on a very busy machine took 1.13 times 0.9's CPU time: 1.09 in the schedulers, 1.11 in the executor and 1.16 on the nodes.
+Yet under cProfile a turn made no more calls: 1,329 against 1,388 in the executor, and 920 against 1,119 on the nodes. Those counts move with how often a loop wakes.
+`perf` put 67% of the executor's loop in the interpreter and 22% in the kernel. The target of 13,500 blocks a second leaves that loop a third of its time, of which the kernel alone would take two thirds.
+
+| Tried | Its own effect | Why it was left out |
+|---|---|---|
+| The executor's workers move transfers from 256 KiB on, and not from 2 MiB | Its loop takes 0.87 times the CPU time for tiny turns, 0.83 at 4 KiB and 1.01 at 64 KiB. All parts together take 1.02, 1.09 and 1.00. One 12 s run each | It would raise the limit of one loop. But at 4 KiB all cores are the limit |
+| The rings' functions take their arguments without a format string | Not timed. A whole call takes 0.12-0.24 us, and a request makes about 70 | Under 1.5% of the loop, even if they were free |
+| A node reads its clock once a turn, and not 14 times a request | Not built. Samples put it at about 3% of a node | Expiry is judged by that clock |

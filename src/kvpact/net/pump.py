@@ -20,7 +20,7 @@ from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 MAX_SOCKETS = 1 << 20
 NOTICES_READ_BYTES = 4096
 OFFLOAD_NICENESS = 5  # when cores are short, reloads and verdicts get them first
-# The least that is worth two wake-ups. An executor's loop serves one rank, and has time to copy.
+# The least that is worth two wake-ups. With less, an executor takes more CPU time in all.
 # A node's loop has all ranks' slices arrive at once, and would move them one after another.
 EXECUTOR_WORKER_BYTES, NODE_WORKER_BYTES = 2 << 20, 512 << 10
 CODING_WORKER_BYTES = 512 << 10  # coding takes several times as long as moving
