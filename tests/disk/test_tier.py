@@ -6,11 +6,12 @@ from array import array
 
 import pytest
 from disk.tiers import Rig
-from indexes import hand_over, run_of, walk
+from indexes import complete, hand_over, run_of, walk
 
 from kvpact.node.disk.bay import MOST_CALLS, MOST_READS
 from kvpact.protocol.messages import HELD, SAVING
 from kvpact.protocol.revocations import retirement, withdrawal
+from kvpact.protocol.terms import Terms
 from kvpact.timing import COMMIT_S, DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
 
 STORE = bytes(16)
@@ -49,6 +50,25 @@ def test_a_reload_may_be_many_times_as_large_as_memory(rng):
         rig.store(chain[at : at + 4])
     assert all(rig.reload(chain))
     assert rig.stats.disk_bytes_read <= 200 * 4096
+
+
+@pytest.mark.xfail(reason="K572", strict=True, raises=AssertionError)
+def test_a_block_is_read_while_writes_without_a_verdict_fill_memory(rng):
+    rig, chain = Rig(), run_of(rng, 1)
+    rig.store(chain)
+    push_out(rig, rng, chain)
+    complete(rig.index, run_of(rng, rig.memory_blocks), 4096)
+    rig.tier.reader.prefetch(chain, None)
+    rig.settle(), rig.settle(DRIVE_S)
+    assert rig.serves(chain[0])
+
+
+def test_a_drive_takes_a_retained_block_though_the_date_is_before_1970(rng):
+    """K573."""
+    rig = Rig()
+    rig.now = -100.0
+    rig.store(run_of(rng, 1), terms=Terms(retain_s=10))
+    assert rig.stats.disk_blocks == 1
 
 
 def test_only_a_block_that_no_drive_has_counts_as_skipped(rng):

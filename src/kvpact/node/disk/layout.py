@@ -146,7 +146,7 @@ class Entry(NamedTuple):
         """With these terms. Each time is rounded to its safe side."""
         expires_s, retained_s, pair = keeping
         second, ticks = divmod(int(max(min(expires_s, NEVER), 0) * TICKS), TICKS)
-        flags, retained_s = self.flags & 1 | ticks << 1, ceil(min(retained_s, NEVER))
+        flags, retained_s = self.flags & 1 | ticks << 1, ceil(max(min(retained_s, NEVER), 0))
         return self._replace(flags=flags, pair=pair, expiry_second=second, retained_s=retained_s)
 
     @property
