@@ -39,7 +39,7 @@ A refused request counts as late, so no row can do better than its share of hits
 With two executors for four ranks, on three cores, the same rule cost 14% of the goodput in both of two runs, and put no reload on time. A drop is then
 a round of agreement on work that the peer has begun. So only an executor that serves its whole replica drops.
 
-In `kvpact drill starved-cores` on one core, the queue is at the nodes and little is dropped. Goodput was 78-103% of capacity before and 90-115% after.
+In `kvpact drill starved-cores` on one core, the queue is at the nodes and little is dropped. Goodput was 66-103% of capacity before and 83-115% after.
 In both, some runs took over 4 s to be normal again.
 
 ## Wrong guesses
