@@ -116,10 +116,8 @@ def _judge(world):
         retain_s, expire_s = map(operation.terms.get, ("retain_s", "expire_s"))
         if expire_s:  # even one that fails may shorten the time of a block
             for key in map(hash_of, operation.keys):
-                may_go_s[key] = [
-                    *may_go_s.get(key, ()),
-                    operation.began_s + 0.995 * expire_s - 0.01,
-                ]
+                soonest_s = operation.began_s + max(0.995 * expire_s - 0.01, 0)
+                may_go_s[key] = [*may_go_s.get(key, ()), soonest_s]
         if not operation.first:
             continue
         done = operation.first.completion
@@ -133,7 +131,7 @@ def _judge(world):
                 require(not is_late, "expired", f"{operation} hits an expired block", operation)
             counts["reads of expired blocks"] += operation.began_s > gone_s.get(stamp_of(key), inf)
             stored_s, until_s = promised_s.get(key, (0, 0))
-            ends_s = [until_s, *[s for s in may_go_s.get(hash_of(key), ()) if s > stored_s]]
+            ends_s = [until_s, *[s for s in may_go_s.get(hash_of(key), ()) if s >= stored_s]]
             if operation.ended_s < min(ends_s):
                 counts["reads of retained blocks"] += 1
                 require(reason is not Reason.ABSENT, "retained", f"{operation} misses", operation)

@@ -9,6 +9,7 @@ from disk.test_tier import push_out
 from disk.tiers import Rig
 from indexes import run_of, walk
 
+from kvpact.node.disk.layout import ENTRY, Change
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.terms import Terms
 from kvpact.timing import COMMIT_S, DRIVE_REST_S
@@ -68,3 +69,21 @@ def test_retained_blocks_that_the_ring_carries_forward(seed):
         rig.store(run_of(rng, 4))
         assert all(rig.has(list(kept), kept.values()))
     assert rig.stats.disk_evicted and all(rig.reload(list(kept), list(kept.values())))
+
+
+def test_a_reload_gives_up_on_a_hung_read_of_a_block_that_has_moved_to_another_drive():
+    """K575. The node asked, gave up and asked again, and its turn never ended."""
+    rig = Rig(drives=2)
+    [write] = rig.store(chain := run_of(random.Random(0), 1)).items()
+    rig.settle(COMMIT_S)
+    rig.restart()
+    rig.hung, stream = {0, 1}, rig.tier.stream(chain, None, True)
+    assert not stream.ready(0, 1)
+    rig.turn()
+    empty, holder = sorted([bay.index for bay in rig.tier.reader.bays], key=lambda x: x.blocks)
+    region, entry = holder.discard(*write)
+    list(empty.apply(Change(region, ENTRY.pack(*entry))))  # as after a failed commit
+    for _ in rig.devices:
+        if not stream.ready(0, 1):
+            stream.give_up()
+    assert stream.ready(0, 1) == 1

@@ -214,7 +214,7 @@ class Stream:
         self, reader: Reader, blocks: list[bytes], stamps: "Numbers | None", is_use: bool
     ) -> None:
         self._reader, self._blocks, self._stamps, self._is_use = reader, blocks, stamps, is_use
-        self._awaited: tuple[int, _Fetch] | None = None  # with the block that it has
+        self._awaited: tuple[int, _Fetch, Bay] | None = None  # a block, and where it is listed
         self._wanted = len(blocks)  # the blocks before this have been lined up, if need be
         self._bays = reader.bays  # that it has not given up on
         self._window = 0  # of blocks that are read ahead
@@ -238,12 +238,15 @@ class Stream:
             )
             self._wanted = stop
         if spot and at == first:
-            self._awaited = first, reader.hurry(spot, self._is_use)
+            self._awaited = first, reader.hurry(spot, self._is_use), spot.bay
         return at - first
 
     def give_up(self) -> None:
+        """A block may have moved to another drive since its read began. If the stream went on
+        with that drive, it would wait for the same read again."""
         assert self._awaited
-        self._bays = [bay for bay in self._bays if bay is not self._awaited[1].bay]
+        _, fetch, listing = self._awaited
+        self._bays = [bay for bay in self._bays if bay not in (fetch.bay, listing)]
         self._awaited = None
 
     def _part(self, start: int, stop: int) -> tuple[list[bytes], "Numbers | None"]:
