@@ -192,7 +192,7 @@ def assert_recovers_in_time(replica, pid):
     round_trip(replica)
 
 
-@pytest.mark.cores(2)
+@pytest.mark.cores(4)  # each rank starts an interpreter within the time that is judged
 @pytest.mark.parametrize("ranks", [1, 3])
 def test_an_executor_that_freezes_after_all_keepers_have_died_is_replaced(cluster, ranks):
     replica = cluster.replica(ranks)
