@@ -1,11 +1,15 @@
 # K545: Copies on nodes whose dates differ go by one node's date
 
-**Open.** Any difference counts. With clocks up to 50 s apart, `audit.terms --skew-s 50` saw 228 late hits in 9,785 operations, the latest by 49 s.
+**Open in part.** Before any fix, with clocks up to 50 s apart, `audit.terms --skew-s 50` saw 228 late hits in 9,785 operations, the latest by 49 s.
 And 17 offloads failed as `no_second_copy`, most of them with an `expire_s` under that difference.
 
-**How it shows.** A block has copies on two nodes, and an offload gives it an earlier expiry at the one whose date is an hour ahead. The other serves its copy for an hour longer.
-If that date is behind, the other copy ends too soon, and so does any copy that this node hands over.
+**What is fixed.** A write's own expiry travels as the time that is left and as a date, so that a message which is held up adds no time. The date was the giver's, so a taker that was ahead ended the copy early, or refused it.
+The giver now converts it, by the date in the taker's greeting. And an `expire_s` of 0 goes into the log as the time 0, which has come on every node.
 
-**Cause.** An entry of the log has one date for all copies, and no room for the time at which it was made. Any one date is wrong for one of the two clocks.
+**What is left.** A block has copies on two nodes, and a later offload gives it an earlier expiry at the one whose date is an hour ahead. The other serves its copy for an hour longer.
+If that date is behind, the other copy ends too soon.
 
-**Test.** `tests/known_bugs/test_expiries.py`, expected to fail.
+**Cause.** An entry of the log has one date for all copies, and no room to say whose clock that is. It reaches a node by any way and after any time, so no sender can convert it.
+The other keeper could add an entry of its own. But the earliest holds everywhere, so a second that is behind would then end the owner's block.
+
+**Tests.** `tests/retention/test_wrong_dates.py` and `tests/store/test_copier.py`. What is left is in `tests/known_bugs/test_expiries.py`, expected to fail.

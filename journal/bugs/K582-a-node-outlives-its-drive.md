@@ -9,4 +9,4 @@ The order now follows the block along its route.
 A node now says that it is refilling as soon as a drive cannot be read, so readers ask the seconds. After 10 s the drive counts as lost. Partners hear of that in the questions that they
 ask each other anyway, and offer all their blocks again, as after a restart. To do that at once would fill the node's memory at every short hang.
 
-**What remains (K551).** A single damaged block on a drive that otherwise works misses, though its other copy is whole.
+A single damaged block on a drive that otherwise works was [K551](K551-one-copy-is-damaged.md).

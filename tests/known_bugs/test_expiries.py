@@ -52,8 +52,9 @@ def test_an_earlier_time_from_a_node_whose_date_is_ahead_ends_the_other_copy(clu
     ahead, _ = cluster.node(env={"PYTHONPATH": str(tmp_path)}), cluster.node()
     prompt = Prompt(replica_of(cluster, machines=1), 32)
     eventually(lambda: all(prompt.offload(copies=2).ok))
-    eventually(lambda: all(prompt.offload(expire_s=0).ok))
+    eventually(lambda: all(prompt.offload(expire_s=0.5).ok))
     ahead.kill()
+    prompt.wait_out(0.5)
     for turn in range(100):
         if any(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok):
             pytest.fail("the other copy is served")

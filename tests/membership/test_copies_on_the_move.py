@@ -6,7 +6,6 @@ from kvpact.node.copy import pairs
 from kvpact.node.copy.service import Copying
 from kvpact.protocol.messages import AskOwed
 from kvpact.timing import RECOVERY_S
-from simulation.checks import Violation
 from simulation.membership import simulate
 from simulation.membership.stories import form
 
@@ -50,13 +49,19 @@ def leave_on_a_drive(world):
     return node, held
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="K551: its node does not refill")
-def test_a_read_of_a_block_that_is_damaged_on_a_drive_goes_on_to_the_other_copy():
+def test_a_read_of_a_block_that_is_damaged_on_a_drive_goes_on_to_the_other_copy(monkeypatch):
+    """K551."""
+
     def story(world):
-        node, _ = leave_on_a_drive(world)
+        node, held = leave_on_a_drive(world)
+        monkeypatch.setattr(pairs.Pairs, "note", lambda *_: None)  # or reads would fill it too
         for _ in range(2000):
             node.directory.drives[0].rot()
         world.require_all_blocks()
+        assert node.index.stats.disk_damaged
+        world.wait(pairs.MENDING_GAP_S + 5)
+        assert set(node.writes()) == held
+        assert not node.node.context.copying.is_refilling
 
     simulate(0, story=story)
 

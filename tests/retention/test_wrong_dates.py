@@ -5,7 +5,7 @@ import time
 import pytest
 from cluster import eventually
 from disk.nodes import quiet_folder
-from retention.prompts import Prompt, replica_of
+from retention.prompts import Prompt, replica_of, run
 
 from kvpact.client import process
 from kvpact.node.volume.saved_logs import LogFile
@@ -74,3 +74,26 @@ def test_once_all_dates_are_set_right_new_blocks_last_for_just_their_time(cluste
     node.kill(), node.start()
     brief.wait_out(0.5)
     assert (kept.hits(), brief.hits()) == (4, 0)
+
+
+def with_two_copies(cluster, tmp_path, **terms):
+    """Half of the prompt is copied each way. Returns it, the node that is ahead, and the other."""
+    wrong, _ = start_node(cluster, tmp_path / "wrong" / "sitecustomize.py", AHEAD)
+    right, _ = start_node(cluster, tmp_path / "right" / "sitecustomize.py", "")
+    prompt = Prompt(replica_of(cluster, machines=1), 32, **terms)
+    eventually(lambda: all(prompt.offload(copies=2).ok), 30)
+    return prompt, wrong, right
+
+
+def test_a_node_whose_date_is_past_the_owners_expiry_takes_a_second_copy(cluster, tmp_path):
+    """K545."""
+    prompt, _, right = with_two_copies(cluster, tmp_path, expire_s=3000)
+    right.kill()
+    eventually(lambda: all(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok), 30)
+
+
+def test_an_expiry_of_zero_at_a_node_whose_date_is_ahead_ends_the_other_copy(cluster, tmp_path):
+    """K545."""
+    prompt, _, right = with_two_copies(cluster, tmp_path)
+    eventually(lambda: all(prompt.offload(expire_s=0).ok), 30)
+    eventually(lambda: not right.stats().blocks, 30)

@@ -16,7 +16,7 @@ class Node:
     def __init__(self, current):
         self._chores = []
         copier = SimpleNamespace(
-            shelf=None,
+            shelf=SimpleNamespace(losses=0, damaged=0, has_lost_more=lambda losses: False),
             loop=SimpleNamespace(now=0.0),
             ends=SimpleNamespace(process=bytes(16)),
             chores=SimpleNamespace(start=self._chores.append),

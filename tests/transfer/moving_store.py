@@ -48,6 +48,7 @@ class Node:
     is_silent: bool = False
     is_starting: bool = False
     ignores_wanted: bool = False
+    is_damaged: bool = False  # all its blocks are
 
 
 def block_id(place, name):
@@ -202,6 +203,8 @@ class Client:
         if block in node.blocks:
             wanted = 0 if task.offload or not task.wanted else task.wanted[position]
             fits = wanted in (0, node.blocks[block]) or node.ignores_wanted
+            if fits and node.is_damaged and batch.step is GET:
+                return codes.CHECKSUM
             return codes.HIT if fits else codes.ABSENT
         owns = self.store.owner(self.name, block) == self.name
         if batch.step in (GET, LOOKUP):

@@ -68,6 +68,13 @@ def test_a_silent_copy_costs_no_hit_and_is_left_alone_afterwards():
     assert read(rank) == ([codes.HIT] * 6, {"a"})
 
 
+def test_a_damaged_copy_costs_no_hit():
+    rank = rank_of((HOME, 1))
+    match(rank, (1, 0, 6))
+    rank.store.nodes["b"].is_damaged = True
+    assert read(rank) == ([codes.HIT] * 6, {"a", "b"})
+
+
 def test_a_block_is_not_called_absent_while_its_own_node_is_away():
     rank = rank_of((HOME,))
     rank.store.nodes["a"].is_silent = True

@@ -8,13 +8,15 @@ from math import inf
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from kvpact.protocol import codes
 
 RETAINED_HIT = codes.STORED
 """In the answer to an amendment: the code of a hit that is retained for as long as was asked."""
 
-_Seconds = Annotated[float, Meta(ge=0, le=1e12)]
+_MOST_S = 1e12
+_Seconds = Annotated[float, Meta(ge=0, le=_MOST_S)]
 
 
 class Keeping(NamedTuple):
@@ -42,8 +44,14 @@ class Amendment(Struct, array_like=True, frozen=True, gc=False):
     retain_s: _Seconds = 0.0
     expire_s: _Seconds | None = None
     pair: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
-    # A node also gives its own date of the expiry, so that a message that is held up adds no time.
+    # A node also gives the date of the expiry, so that a message that is held up adds no time.
     expires_s: _Seconds | None = None
+
+    def for_clock(self, lead_s: float) -> "Amendment":
+        """For a node whose date is so far ahead of the sender's."""
+        if self.expires_s is None:
+            return self
+        return replace(self, expires_s=min(max(self.expires_s + lead_s, 0.0), _MOST_S))
 
     def on_arrival(self, clock_s: float) -> Keeping:
         expires_s = inf if self.expire_s is None else clock_s + self.expire_s

@@ -5,8 +5,8 @@ that the block is there already, has that node copy it to the second, and votes 
 second has it. So both have one write, with one stamp. Both are given the verdict. If that node has
 handed the block over meanwhile, the next one on its route makes the copy.
 
-A read goes on to the seconds if the owner is away, or says that it is refilling. It does so only in
-a store whose log says that it has such blocks, so no other pays for this.
+A read goes on to the seconds if the owner is away, sends a damaged slice, or says that it is
+refilling. It does so only in a store whose log says that it has such blocks, so no other pays.
 
 Both take a few *rounds*, which begin when a task has nothing else left to wait for.
 """
@@ -31,6 +31,8 @@ from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S
 # A second that has just fallen silent costs most of the time that an operation may take after a
 # fault. So one more is tried, and that in yet another rack if there is one.
 MOST_FAILED_SECONDS = 2
+
+_FAULTS = codes.NODE_UNHEALTHY, codes.CHECKSUM
 
 T = TypeVar("T")
 
@@ -95,7 +97,7 @@ class Seconds:
     def next_round(self, task: Task) -> list[Batch]:
         """None once the task's codes are final."""
         if (rounds := self._rounds.get(task)) is None:
-            if task.offload or codes.NODE_UNHEALTHY not in task.codes or not self.are_in_use:
+            if task.offload or not (self.are_in_use and any(map(task.codes.count, _FAULTS))):
                 return []
             rounds = self._rounds[task] = _Rounds(self._places(task))
         if not (batches := (self._copy if task.offload else self._read)(task, rounds)):
@@ -107,7 +109,7 @@ class Seconds:
             rounds.left = {
                 at: code
                 for at, code in enumerate(task.codes)
-                if code == codes.NODE_UNHEALTHY or (code == codes.ABSENT and at in rounds.nodes)
+                if code in _FAULTS or (code == codes.ABSENT and at in rounds.nodes)
             }
         # A second cannot promise for an owner that lacks the block. A full one may never take it,
         # and once that has stopped refilling, readers ask no further.

@@ -23,7 +23,9 @@ MAX_WRITES = 1 << 16  # that have shortcuts
 MAX_UNREAD = 64  # matches of one stretch whose choices wait for a read
 
 _NAME_IN_ID = f"4x{ID_BYTES - 4}s"
-_NOT_FOUND = bytes(code in (codes.ABSENT, codes.NODE_UNHEALTHY) for code in range(256))
+_NOT_FOUND = bytes(
+    code in (codes.ABSENT, codes.NODE_UNHEALTHY, codes.CHECKSUM) for code in range(256)
+)
 
 
 @dataclass(slots=True, eq=False)

@@ -17,7 +17,7 @@ from kvpact.node.copy.receiver import Receiver
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Lot, Write
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Answer, Check, Parcel
+from kvpact.protocol.messages import Answer, Check, Known, Parcel, Piece
 from kvpact.timing import DRIVE_S, HEARTBEAT_S, LONGEST_WAIT_S, TICK_S
 
 PARCEL_BYTES, PARCEL_SHARE = 16 << 20, 1 / 128  # at most, and of the giver's capacity
@@ -88,8 +88,7 @@ class Copier:
         elif not all(known.in_doubt and to.is_urgent for known in described):  # or they are new
             for known in described:
                 known.on_disk &= bool(manner.view)
-                if manner.place is not None:
-                    move_to(manner.place, known)
+                _address(known, to, manner)
             check = Check(0, manner.view, described, manner.is_use)
             _note(outcome, numbers, (yield to.ask(check)))
         if lacked := sorted(number for number in numbers if outcome[number] == codes.ABSENT):
@@ -131,12 +130,19 @@ class Copier:
         if not lot.pieces:
             (reply := Pending()).end()
             return reply
-        if manner.place is not None:
-            for piece in lot.pieces:
-                move_to(manner.place, piece)
+        for piece in lot.pieces:
+            _address(piece, to, manner)
         reply = to.send(Parcel(0, manner.view, lot.pieces, to.is_urgent), Cargo(lot.extents))
         reply.then(partial(self.shelf.take_back, lot))
         return reply
+
+
+def _address(blocks: Piece | Known, to: Sender, manner: Manner) -> None:
+    """Gives them the place and the date of expiry that they are to have at the taker."""
+    if manner.place is not None:
+        move_to(manner.place, blocks)
+    if to.lead_s and blocks.keeping:
+        blocks.keeping = blocks.keeping.for_clock(to.lead_s)
 
 
 def _note(outcome: bytearray, numbers: list[int], reply: object) -> None:

@@ -9,7 +9,7 @@ same terms.
 A node that has just started, inherited ranges or lost a drive may lack blocks that others hold for
 it. It is *refilling*, and says so in its answers, until those others have said that they owe it
 nothing. Readers meanwhile ask them too. Nearly every walk ends in a miss, so walks are sent on only
-for the ranges that are concerned.
+for the ranges that are concerned. A damaged block counts as a lost drive does.
 """
 
 from collections import defaultdict, deque
@@ -32,6 +32,7 @@ from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer, AskOwed
 from kvpact.timing import BRIEF_WAIT_S, RECOVERY_S, SWEEP_S
 
 PARTNERS_A_SWEEP = 8  # that are asked whether they are still there, and the same process
+MENDING_GAP_S = 60.0  # since a drive may go on decaying, and each mending has its partners scan
 
 
 class _Route(NamedTuple):
@@ -81,6 +82,8 @@ class Pairs:
         self._scanned: object = None  # the same, once it has ended
         self._restarts = 0  # and returns and losses of drives, of its partners
         self._losses = self._shelf.losses  # of its own drives, that it has acted on
+        self._damaged = self._mendings = 0  # blocks that it has acted on, and how often
+        self._next_mending_s = self._loop.now
         self._their_losses: dict[str, int] = {}
         self._processes: dict[str, bytes] = {}  # by address, like the next two
         self._heard_s = defaultdict[str, float](partial(float, self._loop.now))  # or its own start
@@ -95,12 +98,21 @@ class Pairs:
 
     @property
     def is_refilling(self) -> bool:
-        return bool(self._awaited) or self._shelf.has_lost_more(self._losses)
+        return bool(self._awaited) or self._has_lost_more
+
+    @property
+    def losses(self) -> int:
+        """How often it has asked its partners to offer all their blocks again."""
+        return self._losses + self._mendings
+
+    @property
+    def _has_lost_more(self) -> bool:
+        return self._damaged != self._shelf.damaged or self._shelf.has_lost_more(self._losses)
 
     def may_lack(self, block: bytes) -> bool:
         """Whether it is refilling the range of this placed block. One that it has owned since it
         was last full can gain only from a source that had no say then."""
-        if not (self._awaited and self._full_by) or self._shelf.has_lost_more(self._losses):
+        if not (self._awaited and self._full_by) or self._has_lost_more:
             return self.is_refilling
         layout = self.layout
         if layout.tenure(key := layout.key(block, 1)) != self._full_by.tenure(key):
@@ -242,8 +254,12 @@ class Pairs:
     def _watch(self) -> Chore[None]:
         turn = deque[str]()
         while True:
-            if self._losses != self._shelf.losses:
-                self._losses, self._full_by = self._shelf.losses, None
+            losses, self._losses = self.losses, self._shelf.losses
+            if self._damaged != self._shelf.damaged and self._loop.now >= self._next_mending_s:
+                self._damaged, self._mendings = self._shelf.damaged, self._mendings + 1
+                self._next_mending_s = self._loop.now + MENDING_GAP_S
+            if self.losses != losses:
+                self._full_by = None
                 self._quits.clear()
                 self._review()
             turn = turn or deque(sorted({t for r in self._routes.values() for t in r.takers}))
@@ -261,7 +277,7 @@ class Pairs:
 
     def _ask(self, address: str) -> Chore[None]:
         link, layout = (yield from self._open(address)), self.layout
-        answer, losses = None, self._losses
+        answer, losses = None, self.losses
         if link.takes_parcels:
             answer = yield link.ask(
                 AskOwed(0, layout.own, self._copier.ends.process, layout.version, losses)
@@ -273,7 +289,7 @@ class Pairs:
             self._fell_silent(address)
         elif answer.codes:
             self._owing.add(address)
-        elif layout is self.layout and losses == self._losses:
+        elif layout is self.layout and losses == self.losses:
             self._owing.discard(address)
             self._quits.add(address)
         self._review()

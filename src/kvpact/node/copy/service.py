@@ -100,7 +100,7 @@ class Copying:
             case AskOwed():
                 pairs = self.pairs_of(store)
                 owes = pairs is not None and pairs.owes(request)
-                losses = self.copier.shelf.losses.to_bytes(8)
+                losses = (pairs.losses if pairs else 0).to_bytes(8)
                 peer.send(Answer(request.id, codes.whole(codes.STAGED) * owes, losses))
 
     def _all_pairs(self) -> list[Pairs]:

@@ -82,6 +82,10 @@ class Shelf:
         self.capacity_bytes = index.arena.capacity_bytes
 
     @property
+    def date_s(self) -> float:
+        return self._clock()
+
+    @property
     def is_behind(self) -> bool:
         """Whether more blocks would leave memory again before a disk had them."""
         return self._tier is not None and self._tier.writer.is_behind_a_handover
@@ -95,6 +99,11 @@ class Shelf:
     def losses(self) -> int:
         """As `Tier.losses`."""
         return self._tier.losses if self._tier else 0
+
+    @property
+    def damaged(self) -> int:
+        """As `Damage.count`."""
+        return self._published.damage.count
 
     def has_lost_more(self, losses: int) -> bool:
         """Whether blocks have gone out of reach since there were so many."""
@@ -228,6 +237,9 @@ class Shelf:
             return codes.whole(codes.UNSUPPORTED) * len(blocks)
         index.clock_s = self._clock()
         outcome = bytearray(index.look_up(blocks, index.order, stamps)[0])
+        for at, stamp in enumerate(stamps) if self.damaged and codes.ABSENT in outcome else ():
+            if outcome[at] == codes.ABSENT and self._published.damage.shuns(stamp, index.clock_s):
+                outcome[at] = codes.OVERLOADED  # so the giver tries again
         if known.in_doubt:
             return bytes(outcome).replace(codes.whole(KEPT), codes.whole(IN_DOUBT))
         for at, segment, start, stop in index.find(blocks, index.order, stamps)[1]:

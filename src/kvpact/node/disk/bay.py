@@ -90,6 +90,7 @@ class Bay:
         self.label, self.index = label, DriveIndex(revoked, clock)
         self._clock, self._retained_share = clock, retained_share
         self.drive: Drive | None = None  # once it is open
+        self.on_damage: Callable[[Entry], None] = lambda _: None
         self.is_indexed = False
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
@@ -187,6 +188,7 @@ class Bay:
         """A block that could not be read. False if it has gone, or has moved meanwhile."""
         if is_there := [*self.index.find([entry.id], [entry.stamp])] == [(0, region, entry)]:
             self.index.discard(entry.id, entry.stamp)
+            self.on_damage(entry)
         return is_there
 
     def turn(self, now: float) -> bool:

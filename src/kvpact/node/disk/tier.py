@@ -60,6 +60,7 @@ class Tier:
         ]
         for bay in bays:
             bay.index.on_overwrite = partial(index.published.departures.add, cause=details.EVICTED)
+            bay.on_damage = self._note_damage
         self._stats.drives = len(bays)
         self._stats.disk_capacity_bytes = len(bays) * disks.capacity_bytes
         self._gains = Gains(self._stats.disk_capacity_bytes, index.stats)
@@ -69,6 +70,10 @@ class Tier:
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
         index.published.below = self
+
+    def _note_damage(self, entry: Entry) -> None:
+        if entry.pair:
+            self._index.published.damage.note(entry.stamp, self._index.clock_s)
 
     @property
     def is_starting(self) -> bool:

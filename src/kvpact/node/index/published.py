@@ -23,6 +23,7 @@ from kvpact.node.eviction.tenants import Tenants
 from kvpact.node.index import costs
 from kvpact.node.index.below import Below, OnDisk
 from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHARE
+from kvpact.node.index.damage import Damage
 from kvpact.node.index.evictor import TURN_WORK, Evictor
 from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
@@ -85,6 +86,7 @@ class Published:
         self.expiries = Expiries(self.revoked)
         self.clock_s = 0.0  # as in `Index`
         self.departures = Departures(capacity_bytes)
+        self.damage = Damage()
         self.loans = Loans(arena)
         self.below: Below | None = None  # on a node with disks
         self.on_use: Callable[[list[Segment]], None] | None = None  # or their publication

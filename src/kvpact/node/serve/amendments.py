@@ -114,7 +114,9 @@ def _log_expiry(
     in_force, horizon_s = published.expiries, published.revoked.horizon_s
     covers = {write: in_force.entry_for(write.stamp, clock_s + expire_s) for write in writes}
     uncovered = [write for write, entry in covers.items() if not entry]
-    new = expiries(uncovered, clock_s + with_lead(min(expire_s, MAX_TERM_S)), horizon_s)
+    # A time that has come is written as 0, which has come by every node's clock.
+    time_s = expire_s and clock_s + with_lead(min(expire_s, MAX_TERM_S))
+    new = expiries(uncovered, time_s, horizon_s)
     entries = [*dict.fromkeys(filter(None, covers.values())), *new]
     if entries and channel.store_id and in_force.has_room_for(new):
         logs.add(channel.store_id, entries)

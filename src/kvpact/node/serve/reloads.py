@@ -151,6 +151,8 @@ class Reloads:
         if (found := published.exactly(*write)) and (own := self._slices(drop.part, found)):
             own.mix_checksums()
             if own.sums[0] != drop.salt:
+                if found[0][1].origin.pair:
+                    published.damage.note(drop.stamp, published.clock_s)
                 published.drop(*write)
 
     def release(self, receipt: int) -> None:
