@@ -7,13 +7,9 @@ import resource
 import struct
 import time
 from contextlib import suppress
-from functools import cache
-from pathlib import Path
 
 _MFD_CLOEXEC, _F_GET_SEALS = 1, 1034
 _FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x80086601, 0x40086602, 0x800000
-_AT_FDCWD, _AT_SYMLINK_NOFOLLOW, _STATX_BTIME = -100, 0x100, 0x800
-_STATX = struct.Struct("=I76xqI164x")  # of a struct statx: what is filled in, and the birth time
 _TIMER = struct.Struct("4l")  # a struct itimerspec: the interval, and then the first expiry
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -46,22 +42,6 @@ def is_in_memory(fd: int) -> bool:
     with suppress(OSError):
         return fcntl.fcntl(fd, _F_GET_SEALS) >= 0
     return False
-
-
-def birth_time(path: Path) -> int:
-    """When the file was made, in nanoseconds. 0 where that is not recorded, or cannot be asked."""
-    status, statx = ctypes.create_string_buffer(_STATX.size), getattr(_libc, "statx", None)
-    if statx:
-        statx(_AT_FDCWD, os.fsencode(path), _AT_SYMLINK_NOFOLLOW, _STATX_BTIME, status)
-    filled, seconds, nanoseconds = _STATX.unpack(status.raw)
-    return int(seconds * 10**9 + nanoseconds) if filled & _STATX_BTIME else 0
-
-
-@cache
-def own_network() -> str:
-    """The same for processes that share their loopback addresses, and for no others."""
-    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-    return f"{boot_id} {os.stat('/proc/self/ns/net').st_ino}"
 
 
 def descriptor_limit() -> int:

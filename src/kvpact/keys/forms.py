@@ -30,11 +30,10 @@ NO_ORIGIN = bytes(ORIGIN_BYTES)
 """The origin in the keys of a match that was refused or failed. Calls with them are refused."""
 
 STAMP_FIELD = slice(len(MARK) + 1, len(MARK) + 1 + STAMP_BYTES)
-TENANT_FIELD = slice(STAMP_FIELD.stop, STAMP_FIELD.stop + TENANT_BYTES)
 PLACE_FIELD = slice(MAX_KEY_BYTES - 4, MAX_KEY_BYTES)
 
 _STARTS = tuple(MARK + form.to_bytes() for form in range(2 * OF_TENANT))
-_PLACED_STARTS, _TENANT_STARTS = _STARTS[::OF_TENANT], _STARTS[OF_TENANT:]
+_PLACED_STARTS = _STARTS[::OF_TENANT]
 
 
 def origin_of(generation: str, visit: int) -> bytes:
@@ -66,11 +65,6 @@ def stamp_of(key: bytes) -> int:
     """0 unless the key is exact."""
     stamp = key[STAMP_FIELD] if has_header(key) else b""
     return int.from_bytes(stamp, "little")
-
-
-def tenant_of(key: bytes) -> bytes:
-    """The id that a key carries. Empty for a plain key."""
-    return key[TENANT_FIELD] if has_header(key) and key.startswith(_TENANT_STARTS) else b""
 
 
 def place_of(key: bytes) -> int:

@@ -82,14 +82,6 @@ def numeric_address(socket_address: tuple[Any, ...]) -> str:
     return join_address(host.partition("%")[0], port)
 
 
-def is_loopback(numeric: str) -> bool:
-    """Whether the address leads somewhere else from each machine."""
-    with suppress(ValueError):
-        ip = ipaddress.ip_address(split_address(numeric)[0])
-        return ip.is_loopback or ip.is_unspecified
-    return False
-
-
 def is_local(numeric_host: str) -> bool:
     """Whether a process on this machine could listen there."""
     ipv6 = ipaddress.ip_address(numeric_host).version == 6

@@ -45,7 +45,6 @@ class EtcdError(ConnectionError):
 
 class ReplyHeader(Struct, frozen=True):
     revision: int
-    cluster_id: str = ""
 
 
 class Pair(Struct):
