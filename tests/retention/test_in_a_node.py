@@ -175,6 +175,25 @@ def test_an_earlier_time_ends_published_writes_and_those_in_doubt_before_any_swe
     assert held(index, blocks + doubted, stamps) == [True, False, False]
 
 
+@pytest.mark.parametrize("is_orphan", [False, True])
+def test_the_expiry_of_one_write_in_doubt_leaves_the_others_of_its_offload(is_orphan):
+    """K574. They were dropped with it, and then reported `stored`."""
+    index, blocks = Index(1 << 20), run_of(random.Random(0), 3)
+    tag, verdict = complete(index, blocks)
+    stamps = stamps_of(tag, 3)
+    index.revoke(expiries([Outlasting(stamps[1])], 5))
+    index.clock_s = 5
+    while index.tidy():
+        pass
+    assert held(index, blocks, stamps) == [True, False, True]
+    if is_orphan:
+        index.expire(EXPIRY_S)
+        assert [ids for ids, _ in index.orphaned()] == [blocks[::2]]
+    index.settle(tag, verdict)
+    assert index.snapshot().blocks == 2
+    assert held(index, blocks) == held(index, blocks, stamps) == [True, False, True]
+
+
 @pytest.mark.parametrize("short_of", ["memory", "unstaged memory", "cells"])
 def test_a_retained_write_outlasts_a_flood_while_its_verdict_cannot_come(short_of):
     """K512. It may have been reported `stored` and `retained`, behind a broken link."""

@@ -7,7 +7,7 @@ An exact key exists only for a `stored` write, so its holder is served one in do
 from array import array
 from collections import ChainMap, OrderedDict
 from collections.abc import Container, Iterator
-from itertools import chain
+from itertools import chain, compress
 from operator import itemgetter
 
 from kvpact.node.index.claims import Claims
@@ -139,7 +139,13 @@ class Finder:
         for orphan in self._orphans.by_tag.values():
             if self.published.ends_s(orphan.origin) <= self.published.clock_s:
                 continue
-            yield from ((w.ids, orphan.stamps_at(w.positions)) for w in orphan.distinct_writes())
+            for writes in orphan.distinct_writes():
+                ids, stamps = writes.ids, orphan.stamps_at(writes.positions)
+                if self.published.is_revoked(orphan.origin, stamps):
+                    left = [not self.published.revoked.is_withdrawn(stamp) for stamp in stamps]
+                    ids, stamps = list(compress(ids, left)), array("Q", compress(stamps, left))
+                if ids:
+                    yield ids, stamps
 
     def scan_doubts(self) -> Iterator[list[Segment]]:
         """As `Published.scan`, for the writes in doubt. Each holds only until the next step."""
@@ -163,6 +169,9 @@ class Finder:
         self, block: bytes, stamp: int, segments: dict[Writes, Segment]
     ) -> Segment | None:
         """An unlisted segment with that write. `segments` has those that were made so far."""
+        log = self.published.revoked
+        if log.has_withdrawals and log.is_withdrawn(stamp):
+            return None
         for writes in self._in_doubt[block]:
             if self.published.ends_s(self._by_tag[writes.tag].origin) <= self.published.clock_s:
                 continue

@@ -10,8 +10,9 @@ complete, and no timer drops it. It goes only when its room is needed, as `room.
 An orphan that another node hands over is in doubt here too. It is kept under a tag of its own, so
 that it is no part of what its offload may still be writing here. One verdict settles both.
 
-No revoked write is in doubt: a new entry of the log ends those that are, and no other becomes
-complete.
+No revoked write becomes complete, or is served or published. A new entry of the log ends the
+offloads that it revokes. But an expiry may name only some writes of one, whose ranks may have voted
+already. Those then stay in doubt with the rest.
 
 Every call takes a batch of blocks. When they are all in the same state, which is the usual case,
 it decides once for all of them.
@@ -376,6 +377,9 @@ class Index(Finder):
 
     def _settle(self, staging: Staging, verdict: bytes) -> None:
         verdict = verdict.ljust(staging.offload.count, _ABSENT)
+        if self.published.revoked.has_withdrawals and self._is_revoked(staging):
+            revoked = set(self._revoked_at(staging))
+            verdict = bytes([codes.ABSENT if at in revoked else c for at, c in enumerate(verdict)])
         all_stored = not verdict.strip(_STORED)
         stored, any_rival = [], False
         for writes in self._close(staging):
@@ -676,7 +680,13 @@ class Index(Finder):
 
     def _abandon_revoked(self) -> None:
         for staging in [each for each in self._by_tag.values() if self._is_revoked(each)]:
-            self.abandon(staging)
+            if not staging.any_complete or len(self._revoked_at(staging)) == len(staging.writes):
+                self.abandon(staging)
+
+    def _revoked_at(self, staging: Staging) -> list[int]:
+        """The positions of its revoked writes."""
+        is_revoked, origin = self.published.is_revoked, staging.origin
+        return [at for at in staging.writes if is_revoked(origin, staging.stamps_at([at]))]
 
     def _is_revoked(self, staging: Staging) -> bool:
         stamps = staging.stamps_at(list(staging.writes) or [0])
