@@ -50,6 +50,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Slow and lossy nodes: the node times its own link, and the replica compares](slow-nodes.md)
 - [Links to nodes: when to open them, and what to send first](node-links.md)
 - [A node with 15,000 links, and a rank among 1,000 nodes](many-links.md)
+- [Reloads on time past the loop's limit (K405)](full-loop.md)
 
 ## A node
 
@@ -75,6 +76,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Two copies](two-copies.md)
 - [One copier between nodes](node-copier.md)
 - [What a match's keys name](keys-name-homes.md)
+- [How long an offload waits for its second copy](waiting-for-a-second.md)
 
 ## Nodes that come and go
 
@@ -101,6 +103,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Who may connect, and how a name becomes a link](access.md)
 - [Authenticated slices](authenticated-slices.md)
 - [Encryption at the ranks](encryption.md)
+- [An expiry for writes that the offload cannot see](unseen-writes.md)
 
 ## Valkey
 
@@ -132,6 +135,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [The first finds' scripts, run again](finds.md)
 - [CI in one queue](ci-in-one-queue.md)
 - [Are the tests as strict after blocks stopped changing?](write-once-tests.md)
+- [Tests that failed by chance](failures-by-chance.md)
 - [Changed tests](changed-tests.md)
 - [Changed tests in 0.9](changed-tests-0.9.md)
 

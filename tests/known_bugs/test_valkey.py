@@ -1,4 +1,4 @@
-"""Open bugs and limits with Valkey as the store. The README describes each."""
+"""Open bugs and limits with Valkey as the store. See docs/known-issues.md."""
 
 import contextlib
 import json
@@ -31,7 +31,7 @@ def stored(cluster, url, label="kept", **options):
     return replica
 
 
-@open_bug("a limit: no copy of the log is left")
+@open_bug("K6")
 def test_a_retirement_outlasts_every_server_and_machine_that_knew_it(cluster, start):
     store = (server,) = start()
     retire_old(store)
@@ -41,7 +41,7 @@ def test_a_retirement_outlasts_every_server_and_machine_that_knew_it(cluster, st
     assert replica.run("offload", KEYS[:1], [0]).reasons == (Reason.RETIRED,)
 
 
-@open_bug("a limit: Valkey chooses what it evicts", strict=False)
+@open_bug("K15", strict=False)
 def test_a_full_server_evicts_no_new_block(cluster, start):
     store = start(capacity=32 << 20)
     replica = cluster.replica(ranks=1, store=store.url, slice_bytes=64 << 10)
@@ -52,7 +52,7 @@ def test_a_full_server_evicts_no_new_block(cluster, start):
         assert all(replica.run("lookup", earlier).ok)
 
 
-@open_bug("a limit: Valkey chooses what it evicts")
+@open_bug("K15")
 def test_a_chain_that_is_larger_than_the_server_keeps_its_head(cluster, start):
     replica = cluster.replica(ranks=1, store=start(capacity=16 << 20).url, slice_bytes=64 << 10)
     keys = replica.run("match", hashes := [b"%d" % n for n in range(768)]).keys

@@ -47,6 +47,8 @@ def parse_location(store: str) -> ValkeyLocation:
 
 def tags_mode() -> str:
     """See tags.py."""
+    # "required" rules out forgery. It is not the default, since it drops the untagged blocks of
+    # earlier releases. Choose it in a new store. See journal/bugs/K475-tags-can-be-removed.md.
     mode = os.environ.get(TAGS_VARIABLE, "").strip().lower() or "auto"
     if mode not in ("auto", "optional", "required"):
         raise ValueError(f"{TAGS_VARIABLE} is auto, optional or required, not {mode!r:.40}")
