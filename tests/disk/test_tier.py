@@ -67,7 +67,7 @@ def test_a_drive_takes_a_retained_block_though_the_date_is_before_1970(rng):
     """K573."""
     rig = Rig()
     rig.now = -100.0
-    rig.store(run_of(rng, 1), terms=Terms(retain_s=10))
+    rig.store(run_of(rng, 1), terms=Terms(b"t" * 12, retain_s=10))
     assert rig.stats.disk_blocks == 1
 
 

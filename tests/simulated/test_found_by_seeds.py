@@ -1,20 +1,27 @@
 """Bugs that long runs of seeds have found, each staged so that it needs no luck."""
 
+from unittest.mock import patch
+
 import pytest
 
 from kvpact import Kind, Reason
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.keys.identity import tenant_id
 from kvpact.node.copy.service import Copying
+from kvpact.node.index.index import Index
+from kvpact.protocol.revocations import quota
 from simulation.checks import Violation
 from simulation.clock import Clock
 from simulation.faults import Faults
+from simulation.places import moved_to
+from simulation.revocations import Operator
 from simulation.world import Setup, running
 
 
-def offload(world, keys, **terms):
+def offload(world, keys, tenant=None, **terms):
     """The last rank calls last, so its executor is the one to hear that the write is complete."""
     replica = world.replicas[0]
-    operation = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys, None)
+    operation = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys, tenant)
     operation.terms.update(terms)
     for rank in replica.ranks:
         world.clock.run(world.clock.now + 0.05)
@@ -86,3 +93,42 @@ def test_a_block_that_only_its_second_has_does_not_count_as_retained(refilling):
         match.chain, match.terms["retain_s"] = match.keys, 600
         replica.ranks[0].submit(match)
         assert world.finish(match).ok and not any(match.first.completion.retained)
+
+
+def come_back_empty(world, node, keys):
+    """A first call tells it of the other nodes, and then it has time to be filled again."""
+    Faults(world).restart_now(node, 1)
+    world.clock.run(world.clock.now + 10)
+    world.finish(world.start(world.replicas[0], Kind.LOOKUP, keys))
+    world.clock.run(world.clock.now + 20)
+
+
+@pytest.mark.xfail(reason="K576", strict=True, raises=Violation)
+def test_an_exact_key_finds_a_second_copy_that_never_heard_its_verdict():
+    with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
+        world.wait_healthy()
+        keys = world.keys_on(owner := world.nodes[0], 1)
+        with patch.object(Index, "settle"):  # as if the replica had died with its verdict unsent
+            stored = world.finish(offload(world, keys, copies=2))
+            clock.run(clock.now + 1)
+        assert stored.ok
+        come_back_empty(world, owner, keys)
+        read = world.start(world.replicas[0], Kind.RELOAD, stored.first.completion.exact_keys)
+        world.checks.require(world.finish(read).ok, "saved means readable", read.first.completion)
+
+
+@pytest.mark.xfail(reason="K577", strict=True, raises=Violation)
+def test_a_second_copy_that_a_quota_has_no_room_for_is_not_sent_for_ever():
+    with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
+        world.wait_healthy()
+        paired = world.finish(offload(world, keys := world.fresh_keys(1), "acme", copies=2))
+        [full] = [n for n in world.nodes if n.name not in world.history.deliveries.hosts_of(paired)]
+        match = world.match(world.replicas[0], world.fresh_keys(4), "acme")
+        retained = moved_to(full, match.first.completion.keys, match)
+        assert world.finish(offload(world, retained, "acme", retain_s=600)).ok
+        Operator(world, quota(tenant_id("acme"), 1, 4 * world.setup.block_bytes), lambda: None)
+        clock.run(clock.now + 1)
+        world.finish(offload(world, keys, "acme"))  # a use, of which the other node is told
+        clock.run(clock.now + 30)
+        sent = world.history.deliveries.copied_blocks(full.name, clock.now - 10, clock.now)
+        world.checks.require(sent <= 1, "bounded state", f"it is sent {sent} times in 10 s")
