@@ -6,9 +6,10 @@ from unittest.mock import patch
 import pytest
 from planted import assert_caught
 
-from kvpact import Kind
+from kvpact import Kind, Reason
 from kvpact.executor.transfer.owed_expiries import OwedExpiries
 from kvpact.node.index.keeper import Keeper
+from kvpact.timing import RECOVERY_S
 from simulation.bugs import _disable as disable
 from simulation.bugs import _edit as edit
 from simulation.clock import Clock
@@ -63,6 +64,28 @@ def simulate(seed, away):
 @pytest.mark.parametrize("away", ["restart", "power", "cut"])
 def test_the_earlier_time_holds_for_a_write_on_a_node_that_was_away(away, seed):
     simulate(seed, away)
+
+
+def test_no_read_overtakes_the_many_expiries_that_its_executor_owes_a_node(monkeypatch):
+    """K610. With a lower limit, fewer offloads make a backlog."""
+    monkeypatch.setattr("kvpact.executor.transfer.owed_expiries.MOST_OPEN", 2)
+    clock = Clock(0, given={"shape": "together"})
+    with running(clock, Setup(ranks=2, replicas=1, nodes=2, durable=True, drives=0)) as world:
+        (replica,) = world.replicas
+        world.wait_healthy()
+        last, earlier, untouched = (tuple(world.fresh_keys(20)) for _ in range(3))
+        first, kept = store(world, last, replica), store(world, untouched, replica)
+        clock.run(clock.now + 2)
+        Faults(world).restart_now(world.nodes[0], 10 * AWAY_S)
+        back_s = clock.now + 10 * AWAY_S
+        for chain in [earlier] * 200 + [last]:
+            store(world, chain, replica, expire_s=1 if chain is last else 600)
+        assert clock.now + 1 < back_s
+        clock.run(back_s)
+        reasons = ()
+        while reasons != (Reason.ABSENT,) * len(first) + (None,) * len(kept):
+            reasons = call(world, Kind.LOOKUP, first + kept).first.completion.reasons
+            assert None not in reasons[: len(first)] and clock.now < back_s + RECOVERY_S
 
 
 BUGS = {

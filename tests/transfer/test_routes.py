@@ -11,6 +11,7 @@ from kvpact.executor.matching.answers import PartialReach
 from kvpact.executor.transfer import transfers
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD
+from kvpact.protocol.revocations import HAS_PAIRS
 from kvpact.timing import NODE_SILENCE_S, RECOVERY_S, STILL_S
 
 STORED = {block_id(place, name): 100 * name + place for place in range(8) for name in range(1, 4)}
@@ -252,6 +253,20 @@ def test_a_silent_holder_costs_only_its_own_blocks_and_they_are_not_called_absen
     store.run(0.2)
     assert answers[0].held == b"\1\0" and isinstance(answers[0], PartialReach)
     assert rank.finish(rank.start(CLAIM, [block_id(0, 3)])).codes == bytes([codes.STORED])
+
+
+def test_what_both_seconds_of_a_silent_owner_lack_is_not_called_absent():
+    """K611."""
+    store, blocks = Store("abcd"), [block_id(0, name) for name in (1, 2, 3)]
+    store.nodes["b"].blocks[blocks[0]], store.nodes["c"].blocks[blocks[1]] = 1, 2
+    rank = Rank(store)
+    rank.backend.racks, rank.backend.succession = {}, lambda place: "abcd"
+    rank.transfers.nodes.revocations.learn([HAS_PAIRS])
+    store.run(0.2)
+    store.nodes["a"].is_silent = True
+    answers = rank.walk(blocks)
+    store.run(2)
+    assert answers[0].held == b"\1\1\0" and isinstance(answers[0], PartialReach)
 
 
 def test_work_for_a_giver_that_leaves_the_map_goes_to_the_taker():

@@ -422,6 +422,8 @@ class Nodes:
         node.heard_s = now
         if not self.revocations.is_informed(address):  # the probe lasts until it is
             return self.revocations.compare(address, node.client, partial(self.answered, address))
+        if not node.linked and self.owed_expiries.catch_up(address, node.client, self.answered):
+            return  # likewise
         node.probing, node.withdrawn = False, 0
         if node.contact.answered(now) and address not in self._exams.open:
             self._report(Healed(address))

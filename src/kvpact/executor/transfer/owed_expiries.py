@@ -69,8 +69,18 @@ class OwedExpiries:
                     for node in route(other):
                         self._owe(node, _Debt(blocks, expire_s, self._clock()))
 
-    def send(self, node: str, client: NodeClient) -> bool:
-        """The next few of what a linked node is owed. False if it sends none."""
+    def catch_up(self, node: str, client: NodeClient, ask_again: Callable[[str], None]) -> bool:
+        """For a link that has just opened. True if its first work must wait, since that would
+        overtake more than one `send` takes."""
+        later = islice(self.by_node.get(node, ()), MOST_OPEN, None)
+        if not all(debt.tries for debt in later):
+            self.send(node, client, ask_again)
+        return self._asked.get(node) is client
+
+    def send(
+        self, node: str, client: NodeClient, then: Callable[[str], None] = lambda _: None
+    ) -> bool:
+        """The next few of what the node is owed. False if it sends none."""
         if node not in self.by_node or self._asked.get(node) is client:
             return False
         if not (isinstance(client, Shortener) and client.shortens):
@@ -78,7 +88,7 @@ class OwedExpiries:
             return False
         self._asked[node], debts = client, list(islice(self.by_node[node], MOST_OPEN))
         for debt in debts:
-            answered = partial(self._answered, node, debt is debts[-1])
+            answered = partial(self._answered, node, then if debt is debts[-1] else None)
             client.shorten(debt.blocks, debt.expire_s, debt.since_s, answered)
         return True
 
@@ -96,15 +106,16 @@ class OwedExpiries:
             self._has_warned = True
             log.warning("store node %s is owed too many expiries, and gets no more of them", node)
 
-    def _answered(self, node: str, is_last: bool, is_done: bool) -> None:
-        """A node answers in the order of the requests."""
+    def _answered(self, node: str, then: Callable[[str], None] | None, is_done: bool) -> None:
+        """A node answers in the order of the requests. The last of them has a `then`."""
         debt = self.by_node[node].popleft()
         debt.tries += 1
         if is_done or debt.tries == MOST_TRIES:
             self._owed_bytes -= DEBT_BYTES + len(debt.blocks)
         else:
             self.by_node[node].append(debt)
-        if is_last:
-            del self._asked[node]
         if not self.by_node[node]:
             del self.by_node[node]
+        if then:
+            del self._asked[node]
+            then(node)

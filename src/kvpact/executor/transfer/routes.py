@@ -112,7 +112,8 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         for at in compress(range(len(held)), reach.held):
             held[at] = HELD[0] if at in stamps else PENDING[0]
     told = [reach.causes for reach in said if reach.causes is not None]
-    return (Reach if len(said) == len(reaches) else PartialReach)(
+    is_partial = any(reach is None or isinstance(reach, PartialReach) for reach in reaches)
+    return (PartialReach if is_partial else Reach)(
         last.id,
         bytes(held),
         forks=sorted({fork for reach in said for fork in reach.forks}),
