@@ -88,7 +88,9 @@ class Copier:
         elif not all(known.in_doubt and to.is_urgent for known in described):  # or they are new
             for known in described:
                 known.on_disk &= bool(manner.view)
-                _address(known, to, manner)
+                _convert_date(known, to)
+                if manner.place is not None:
+                    move_to(manner.place, known)
             check = Check(0, manner.view, described, manner.is_use)
             _note(outcome, numbers, (yield to.ask(check)))
         if lacked := sorted(number for number in numbers if outcome[number] == codes.ABSENT):
@@ -131,16 +133,16 @@ class Copier:
             (reply := Pending()).end()
             return reply
         for piece in lot.pieces:
-            _address(piece, to, manner)
+            _convert_date(piece, to)
+            if manner.place is not None:
+                move_to(manner.place, piece)
         reply = to.send(Parcel(0, manner.view, lot.pieces, to.is_urgent), Cargo(lot.extents))
         reply.then(partial(self.shelf.take_back, lot))
         return reply
 
 
-def _address(blocks: Piece | Known, to: Sender, manner: Manner) -> None:
-    """Gives them the place and the date of expiry that they are to have at the taker."""
-    if manner.place is not None:
-        move_to(manner.place, blocks)
+def _convert_date(blocks: Piece | Known, to: Sender) -> None:
+    """That of their expiry, to the taker's clock."""
     if to.lead_s and blocks.keeping:
         blocks.keeping = blocks.keeping.for_clock(to.lead_s)
 
