@@ -7,6 +7,9 @@ An exam has one rule. A node is unfit while it fails its trials (`node/serve/tri
 that other nodes pass a far harder one, to this same executor, in between. A busy node fails none.
 Where all links are slow or lossy, or the executor is, no other node passes. And at most half of a
 store is ever out of use on these grounds.
+
+The node itself is asked first, and again after each comparison. It gives one finding to a whole
+fleet, and most exams end with that. A comparison serves only the executor that asks for it.
 """
 
 from collections.abc import Callable, Sequence
@@ -49,7 +52,7 @@ class _Exam:
     due_s: float = 0.0
     asked: str = ""  # the node whose finding is awaited
     asked_s: float = 0.0
-    is_compared: bool = False  # since the node's last finding
+    is_nodes_turn: bool = True  # and not a comparison's
     comparisons: int = 0  # passed in a row, or if negative failed
     late_batches: int = 1
     findings_needed: int = 1  # good ones
@@ -106,7 +109,7 @@ class Exams:
     def _ask(self, exam: _Exam, now: float) -> None:
         if not (others := self._nodes.yardsticks(exam.node)):
             return self._end(exam)
-        if quick := not (exam.is_compared or exam.is_fair):
+        if quick := not (exam.is_nodes_turn or exam.is_fair):
             exam.asked = self._rng.choice([n for n in others if n not in self.open] or others)
             exam.due_s = now + NODE_SILENCE_S  # then another is asked
         else:
@@ -119,17 +122,17 @@ class Exams:
         if self.open.get(exam.node) is not exam or asked_s != exam.asked_s:
             return
         asked, exam.asked, exam.due_s = exam.asked, "", asked_s + HEARTBEAT_S
+        exam.is_nodes_turn = asked != exam.node
         if asked == exam.node:
             self._judge(exam, finding)
         elif finding is Finding.FAST:
-            exam.comparisons, exam.is_compared, exam.due_s = max(exam.comparisons, 0) + 1, True, 0.0
+            exam.comparisons, exam.due_s = max(exam.comparisons, 0) + 1, 0.0
         elif finding is Finding.SLOW:
             exam.comparisons, exam.large = min(exam.comparisons, 0) - 1, False
             if exam.comparisons <= -COMPARISONS:
                 self._end(exam)
 
     def _judge(self, exam: _Exam, finding: Finding) -> None:
-        exam.is_compared = False
         if finding is Finding.SLOW and exam.is_fair:
             exam.findings_needed, exam.due_s = GOOD_FINDINGS, self._now() + OVERDUE_S
             if exam.late_batches >= LATE_BATCHES:

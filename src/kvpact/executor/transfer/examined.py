@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from heapq import nlargest
+from itertools import chain, islice
 
 from kvpact.backends.base import TrialRunner
 from kvpact.executor.transfer.node_state import NodeState
@@ -16,6 +17,7 @@ MAX_YARDSTICKS = 32  # those last heard from, since only their work can have bee
 @dataclass(frozen=True)
 class ExaminedNodes:
     in_use: Mapping[str, NodeState]
+    lately_used: Collection[str]  # some may be in use no more
     troubled: Collection[str]
     count: Callable[[], int]  # of the store's nodes
     report: Callable[[Trouble], None]
@@ -32,11 +34,10 @@ class ExaminedNodes:
         out_of_use = len(self.troubled) + (address not in self.troubled)
         if 2 * out_of_use > self.count() or not _runs_trials(self.in_use[address]):
             return []
-        others = (
-            other
-            for other, node in self.in_use.items()
-            if other != address and other not in self.troubled and _runs_trials(node)
-        )
+        # Going through all of a large store would take most of an executor's time.
+        some = dict.fromkeys(chain(islice(self.in_use, MAX_YARDSTICKS + 1), self.lately_used))
+        healthy = (other for other in some if other != address and other not in self.troubled)
+        others = (n for n in healthy if n in self.in_use and _runs_trials(self.in_use[n]))
         return nlargest(MAX_YARDSTICKS, others, key=lambda other: self.in_use[other].heard_s)
 
     def found_unfit(self, address: str) -> None:

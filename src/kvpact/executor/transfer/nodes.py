@@ -21,7 +21,7 @@ from typing import NamedTuple, Protocol
 from kvpact.backends.base import Backend, Context, Notice
 from kvpact.backends.serials import Serials
 from kvpact.backends.task import CLAIM, Batch, Task
-from kvpact.executor.transfer.examined import ExaminedNodes
+from kvpact.executor.transfer.examined import MAX_YARDSTICKS, ExaminedNodes
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.executor.transfer.owed_expiries import OwedExpiries
@@ -124,7 +124,10 @@ class Nodes:
         self.revocations = LogExchange(
             log_copy, lambda: self._loop.now, self.written_to, self._call_others
         )
-        examined = ExaminedNodes(self.in_use, self.shares, lambda: len(self.members), report)
+        self._lately_used = deque[str](maxlen=2 * MAX_YARDSTICKS)  # one for each batch
+        examined = ExaminedNodes(
+            self.in_use, self._lately_used, self.shares, lambda: len(self.members), report
+        )
         self._exams = Exams(examined, lambda: self._loop.now, network.rng)
         self._block_bytes = len(ranks) * slice_bytes
         serials = Serials(scheduler, network.clock)
@@ -176,6 +179,7 @@ class Nodes:
 
     def submit(self, batch: Batch) -> None:
         node = self._use(batch.node)
+        self._lately_used.append(batch.node)
         batch.queued_s = batch.moved_s = self._loop.now
         line = node.line_for[batch.step]
         if node.linked and not line.queued and self._has_room(node, line):
