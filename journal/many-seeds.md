@@ -1,0 +1,94 @@
+# Many seeds for release 0.10
+
+**The question.** What fails in 100,000 default seeds? Before this, under 500 had run tenants, retention, expiry and two copies together.
+
+We ran 31,981, on 10 to 22 cores of a machine that also had to be quiet for other runs. 100,000 would have taken about 33 core-hours.
+Each batch ran on a copy of the newest commit, so that fixes were tested as they came. [The manual](../docs/verification.md#seeds-run-for-release-010) has the totals.
+
+## Making seeds cheaper
+
+Each figure is the CPU time of seeds 1000 to 1011, from runs that were made side by side.
+
+| Tried | Before | After | |
+|---|---|---|---|
+| Debian's Python 3.11, in place of a build without profile-guided optimization | 11.9 s | 10.2 s | Used. The traces are the same |
+| conda-forge's 3.11, in place of Debian's | 10.0 s | 10.4 s | |
+| mimalloc as Python's allocator | 14.1 s | 15.8 s | |
+
+We expected a hot spot in the checks, and found none: no function has 2% of the time, and the collector is already off during a run.
+Two thirds go to the turns of nodes and executors. `mixed` has a third of the seeds and over half of the time. So no code was changed for speed.
+
+## Causes
+
+Seeds in bold were traced. The others are sorted by their message, so a few may have another cause.
+A seed fails only at [its batch's commit](#batches), and perhaps near it: any change to what is sent shifts all later draws.
+
+| Id | State | Cause | Count | Seeds |
+|---|---|---|---|---|
+| K565 | Fixed | **A loss.** [A failed commit](bugs/K565-failed-commit-of-a-second-copy.md) cost blocks that a drive had saved before | 1 | **136** |
+| K574 | Fixed | **A loss.** When one write of an offload expired before the verdict, the node dropped all its others. They were reported `stored` | 2 | **17028**, **18656** |
+| K570 | Fixed | **A false `retained`.** A second copy answered for an owner that had just evicted the block | 4 | **7482**, **9391**, **10863**, **11940** |
+| K575 | Fixed | **A node that hung for good.** A reload kept giving up on a hung drive, while its block was listed on another | 2 | **10939**, **20139** |
+| K532 | Fixed | An offload with an expiry failed a hit that was evicted during the call | 26 | 150, 876, 1102, 1178, 1218, 1376, 1384, 1457, 1492, 1667, 2162, 2186, 2222, 2819, 2831, 3055, 3671, 3999, 4431, 4497, 5196, 5229, 5610, 5653, 5675, 5823 |
+| K568 | Fixed | A tenant stayed over its quota once its retention had ended | 1 | **755** |
+| K569 | Fixed | A node spun while its drive was opening | 1 | **1563** |
+| K573 | Fixed | A date before 1970, which a frozen simulated clock can reach, crashed a write to a drive | 1 | **13058** |
+| K576 | Open | **A loss.** A second copy that never heard its verdict is not given back to an owner that returns empty | 1 | **20294** |
+| K572 | Open | A retained block on a drive misses for a while, since memory has no room to read it into | 4 | **12104**, 16823, **21499**, 24201 |
+| K566 | Open | A sick drive fails an offload that shortens an expiry | 33 | **184**, **561**, **636**, 1326, 1856, 2622, 4154, **4530**, 7628, 7869, 8577, 9574, 11023, 14384, **14496**, 15768, 18112, 18534, 19644, **20173**, 21386, 22954, 24161, 24185, 24823, 25243, 26626, 27958, 28038, 30154, 30513, 31484, 31720 |
+| K393 | Open | A call takes just over 2 s. These include K531 and K546 | 15 | 1015, 1292, 2671, 5472, **5905**, 6330, 9321, 9527, 13853, 14859, 14969, 16846, 21547, 22095, 29073 |
+| K377 | Open | An offload fails as `rival_write` with no fault. These include K526 | 4 | 4370, 12282, 23607, 23648 |
+| K567 | Open | A second that stood in for another never hears the verdict | 3 | **423**, **6447**, 7901 |
+| K577 | Open | A second copy is sent again and again to a node at its quota | 2 | **17265**, **19129** |
+| K571 | Open | A refilling node's miss waits for lossy seconds | 2 | **10818**, 14901 |
+| K270 | Open | A node that is short of a core is taken for sick | 1 | 21631 |
+|  | Check corrected | The block had rightly expired | 2 | **4675**, **18769** |
+|  | Check corrected | In etcd: the scaled-down store counted its regulars as a crowd | 3 | **211**, **378**, **388** |
+|  | Check left as it is | The manual allows what happened (see below) | 2 | **19076**, **28421** |
+
+## What we decided
+
+- **K574.** We first looked for an eviction, and found that the write had never been published. The node kept the rule that no revoked write is in doubt by ending the whole offload, which
+  was right while only whole offloads were revoked. Taking single writes out would have meant splitting saved ones. So they now stay, and reads and the verdict pass over them.
+- **K570.** A second still answers `retained` while the owner is away. It no longer does for an owner that has said that it lacks the block.
+- **K575** showed as a seed that never ended, so a long run needs a limit on each seed's CPU time. K565's fix may be what let the block move to the other drive.
+- **K576 stays open.** It needs a replica's death between two messages, and the loss of a node. The second would have to hand over writes in doubt, and the owner could not tell
+  those from failed ones that it has already dropped. That was too large a change for the last hours before a release.
+- **K566 stays open.** On a fixed list a sick drive may be all that a reboot leaves, and would bring the block back without its earlier time. A visible failure is the lesser evil.
+- **K567** could be fixed by sending such verdicts to all nodes, at the moment when a rack has just been lost. One stray copy costs less.
+
+## Changes to the checks
+
+| Check | Change | Why |
+|---|---|---|
+| Quotas | New: at rest, each tenant's blocks are counted in memory and on drives. It draws nothing. The stories in etcd do not have it | It showed K568 in 15 of 120 seeds with small quotas and much retention |
+| A match finds the whole prefix | A write whose node has died may still explain a short match, if it had two copies and expired or was erased afterwards | Seed 4675. Its second copy had come back |
+| Retained blocks hit | An expiry of under 10 ms no longer counts as earlier than its own call | Seed 18769 |
+| A large store in etcd | It is a crowd from 8 records on, and not from 7 | Up to 7 nodes are regulars there. In a real store 16 regulars are far from a crowd of 65. A crowd's records last 8 s and not 2, so failovers were late |
+
+Two checks are stricter than the manual, and we left them so. In seed 28421 a second node promised a retention and was then put back to a backup, which the
+check excuses only for the first. In seed 19076 a drive was over a quota for under a second, between a write and the next sweep.
+
+## Batches
+
+| Commit | Seeds | Count | Failed |
+|---|---|---|---|
+| 3ad1a6f | 0-1999 | 2,000 | 136, 150, 184, 423, 561, 636, 755, 876, 1015, 1102, 1178, 1218, 1292, 1326, 1376, 1384, 1457, 1492, 1563, 1667, 1856 |
+| 000f370 | 0-199 in etcd | 200 |  |
+| aa73295 | 2000-3999 | 2,000 | 2162, 2186, 2222, 2622, 2671, 2819, 2831, 3055, 3671, 3999 |
+| 34814ca | 4000-5999 | 2,000 | 4154, 4370, 4431, 4497, 4530, 4675, 5196, 5229, 5472, 5610, 5653, 5675, 5823, 5905 |
+| 665643f | 6000-7999 | 2,000 | 6330, 6447, 7482, 7628, 7869, 7901 |
+| aa44e04 | 200-499 in etcd | 300 | 211, 378, 388 |
+| 2d8c9fd | 8000-9999 | 2,000 | 8577, 9321, 9391, 9527, 9574 |
+| e6e0f4f | 10000-11999 | 2,000 | 10818, 10863, 10939, 11023, 11940 |
+| 09ffde7 | 12000-13999 | 2,000 | 12104, 12282, 13058, 13853 |
+| baa9141 | 14000-15999 | 2,000 | 14384, 14496, 14859, 14901, 14969, 15768 |
+| 4db61c8 | 500-799 in etcd | 300 |  |
+| 45cadd6 | 16000-17999 | 2,000 | 16823, 16846, 17028, 17265 |
+| 45cadd6 | 18000-19999 | 2,000 | 18112, 18534, 18656, 18769, 19076, 19129, 19644 |
+| 45cadd6 | 20000-21999 | 2,000 | 20139, 20173, 20294, 21386, 21499, 21547, 21631 |
+| 87dd630 | 22000-23999 | 2,000 | 22095, 22954, 23607, 23648 |
+| b00e17e | 24000-25999 | 2,000 | 24161, 24185, 24201, 24823, 25243 |
+| 1a28fc9 | 26000-27999 | 2,000 | 26626, 27958 |
+| 1a28fc9 | 28000-29999 | 2,000 | 28038, 28421, 29073 |
+| 1a28fc9 | 30000-31999, but for 31810, 31880, 31888, 31914, 31946, 31950, 31963, 31964, 31965, 31968, 31972, 31977, 31986, 31987, 31990, 31993, 31996, 31997, 31998 | 1,981 | 30154, 30513, 31484, 31720 |
