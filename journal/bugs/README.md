@@ -332,4 +332,6 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K546](K546-a-distant-rival.md) | Open | An offload waits over 2 s behind a rival whose round trips are slow |
 | [K551](K551-one-copy-is-damaged.md) | Fixed | A block missed if one of its two copies was damaged |
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |
+| [K576](K576-a-second-copy-in-doubt.md) | Open | A second copy that never heard its verdict is not given back to an empty owner |
 | [K582](K582-a-node-outlives-its-drive.md) | Fixed | Two copies in a handover (K581), and on a failed drive. |
+| [K610](K610-reads-overtake-owed-expiries.md) | Fixed | Reads overtook the expiries that a node was owed, and a walk forgot a silent owner (K611) |

@@ -1,11 +1,14 @@
 """A slice that fails its checksum at a reader costs its block only if the node's copy is bad."""
 
+import time
+
 import pytest
 from cluster import eventually
 from durable import durable_node, flip
 from proxy import Proxy
 
 from kvpact import Reason
+from kvpact.node.index.damage import SHUNNED_S
 
 
 @pytest.mark.parametrize("slice_bytes", [4096, 100_000])
@@ -63,7 +66,9 @@ def test_a_block_that_is_damaged_on_its_owner_is_read_from_its_second_and_restor
         return reason is None and replica.holds(1, "x")
 
     damage(replica, files[owner])
+    damaged_s = time.monotonic()
     eventually(lambda: is_read() and owner.stats().copied_in_bytes, 60)
+    assert time.monotonic() - damaged_s > SHUNNED_S / 2
     second.kill()
     eventually(is_read, 60)
 
