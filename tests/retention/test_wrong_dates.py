@@ -77,23 +77,24 @@ def test_once_all_dates_are_set_right_new_blocks_last_for_just_their_time(cluste
 
 
 def with_two_copies(cluster, tmp_path, **terms):
-    """Half of the prompt is copied each way. Returns it, the node that is ahead, and the other."""
-    wrong, _ = start_node(cluster, tmp_path / "wrong" / "sitecustomize.py", AHEAD)
+    """Half of the prompt is copied each way. Returns it, and the node whose date is right."""
+    start_node(cluster, tmp_path / "wrong" / "sitecustomize.py", AHEAD)
     right, _ = start_node(cluster, tmp_path / "right" / "sitecustomize.py", "")
-    prompt = Prompt(replica_of(cluster, machines=1), 32, **terms)
-    eventually(lambda: all(prompt.offload(copies=2).ok), 30)
-    return prompt, wrong, right
+    first = Prompt(replica_of(cluster, machines=1), 32)
+    eventually(lambda: all(first.offload(copies=2).ok), 30)  # so that the nodes are linked
+    return Prompt(first.replica, 32, copies=2, **terms), right
 
 
 def test_a_node_whose_date_is_past_the_owners_expiry_takes_a_second_copy(cluster, tmp_path):
     """K545."""
-    prompt, _, right = with_two_copies(cluster, tmp_path, expire_s=3000)
+    prompt, right = with_two_copies(cluster, tmp_path, expire_s=3000)
     right.kill()
     eventually(lambda: all(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok), 30)
 
 
 def test_an_expiry_of_zero_at_a_node_whose_date_is_ahead_ends_the_other_copy(cluster, tmp_path):
     """K545."""
-    prompt, _, right = with_two_copies(cluster, tmp_path)
+    prompt, right = with_two_copies(cluster, tmp_path)
+    eventually(lambda: right.stats().blocks == 64, 30)
     eventually(lambda: all(prompt.offload(expire_s=0).ok), 30)
-    eventually(lambda: not right.stats().blocks, 30)
+    eventually(lambda: right.stats().blocks == 32, 30)

@@ -15,7 +15,6 @@ from kvpact.keys.seconds import pair_of
 from kvpact.net.links import ProtocolError
 from kvpact.node.copy.pieces import Cargo
 from kvpact.node.index.damage import SHUNNED_S
-from kvpact.node.index.pins import retained_until
 from kvpact.node.link.spare import LONGEST_GAP_S, SpareTurns
 from kvpact.node.link.turns import Transfer, Turns
 from kvpact.protocol.expiries import Outlasting, expiries, with_lead
@@ -66,10 +65,7 @@ def test_a_block_that_has_ended_at_the_taker_does_not_return(how):
     if how == "erased":
         revoke(taker.index, erasure(TENANT, 1))
     else:
-        link = giver.copying.copier.sender(STORE, "b:1")
-        giver.step(taker)
-        assert link.opened.result and not any(held(taker.index, blocks))
-        taker.date = 91  # as if the giver's messages were held up from now on
+        taker.date = 91
     giver.give(taker)
     assert giver.giver.is_idle and not any(held(taker.index, blocks))
 
@@ -241,14 +237,3 @@ def test_a_damaged_write_is_taken_back_only_once_its_reader_can_have_tried_the_o
     taker.date = giver.date = SHUNNED_S
     giver.give(taker)
     assert all(held(taker.index, blocks))
-
-
-@pytest.mark.parametrize("lead_s", [-900, -1, 1, 3600])
-def test_a_copy_has_the_same_time_left_on_a_node_with_another_date(lead_s):
-    """K545."""
-    (giver, taker), blocks = pair(), run_of(Random(0), 2)
-    stamps = store(giver.index, blocks, terms=Terms(retain_s=1050, expire_s=3000))
-    giver.date, taker.date = 1000, 1000 + lead_s
-    giver.give(taker)
-    expected = Keeping(with_lead(3000) + lead_s, retained_until(0, 1050) + lead_s)
-    assert keepings(taker, blocks, stamps) == [expected] * 2

@@ -17,7 +17,7 @@ from kvpact.node.copy.receiver import Receiver
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Lot, Write
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Answer, Check, Known, Parcel, Piece
+from kvpact.protocol.messages import Answer, Check, Parcel
 from kvpact.timing import DRIVE_S, HEARTBEAT_S, LONGEST_WAIT_S, TICK_S
 
 PARCEL_BYTES, PARCEL_SHARE = 16 << 20, 1 / 128  # at most, and of the giver's capacity
@@ -88,7 +88,6 @@ class Copier:
         elif not all(known.in_doubt and to.is_urgent for known in described):  # or they are new
             for known in described:
                 known.on_disk &= bool(manner.view)
-                _convert_date(known, to)
                 if manner.place is not None:
                     move_to(manner.place, known)
             check = Check(0, manner.view, described, manner.is_use)
@@ -133,18 +132,15 @@ class Copier:
             (reply := Pending()).end()
             return reply
         for piece in lot.pieces:
-            _convert_date(piece, to)
+            # Only a running offload's date is sure to be of this clock. One that has been set back
+            # since would give expired blocks a new life on other nodes.
+            if to.lead_s and to.is_urgent and piece.unsettled and piece.keeping:
+                piece.keeping = piece.keeping.for_clock(to.lead_s)
             if manner.place is not None:
                 move_to(manner.place, piece)
         reply = to.send(Parcel(0, manner.view, lot.pieces, to.is_urgent), Cargo(lot.extents))
         reply.then(partial(self.shelf.take_back, lot))
         return reply
-
-
-def _convert_date(blocks: Piece | Known, to: Sender) -> None:
-    """That of their expiry, to the taker's clock."""
-    if to.lead_s and blocks.keeping:
-        blocks.keeping = blocks.keeping.for_clock(to.lead_s)
 
 
 def _note(outcome: bytearray, numbers: list[int], reply: object) -> None:
