@@ -47,6 +47,7 @@ class Load(NamedTuple):
 SIZES = {
     "brief": Size(240, 8, 48, 3, 256),
     "target": Size(960, 8, 192, 12, 1024),
+    "quarter": Size(240, 8, 48, 12, 1024),
     "thousand": Size(960, 2, 1000, 25, 2048, capped=False),
     "small": Size(12, 8, 12, 6, 1024),
 }

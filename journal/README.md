@@ -143,6 +143,9 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [Measuring against the peers](peers.md)
 - [The plan for the large runs](fleet-plan.md)
+- [The large runs of release 0.10](fleet-0.10.md)
+- [Limits that only a fleet showed](limits-at-scale.md)
+- [Why short reloads are late in a fleet](paced-turns.md)
 - [Running the whole fleet](fleet.md)
 - [Figures of release 0.1.0](figures-0.1.md)
 - [Targets and figures of release 0.2.0](figures-0.2.md)

@@ -7,7 +7,8 @@ import pytest
 
 from kvpact.executor.transfer import examined
 from kvpact.health.exams import Exams
-from kvpact.protocol.messages import Finding
+from kvpact.node.serve.trials import Trials
+from kvpact.protocol.messages import Finding, Trial
 from kvpact.timing import TICK_S
 
 
@@ -46,3 +47,18 @@ def test_yardsticks_are_found_without_going_through_all_nodes(monkeypatch):
     others = nodes.yardsticks("n0")
     assert others[0] == "n900" and len(others) == examined.MAX_YARDSTICKS and "n0" not in others
     assert len(looked_at) < 100
+
+
+FULL_LINK = pytest.param(0.02, marks=pytest.mark.xfail(reason="K604", raises=AssertionError))
+
+
+@pytest.mark.parametrize("round_trip_s", [0.002, FULL_LINK])
+def test_a_healthy_node_passes_a_comparison(round_trip_s):
+    now, echoes, answers = 0.0, [], []
+    link = SimpleNamespace(closed=False, send=len)
+    channel = SimpleNamespace(link=link, echo=echoes.append, send=answers.append)
+    Trials(lambda: now, None, SimpleNamespace(trials=0)).ask(channel, Trial(1, False, True, False))
+    while echoes:
+        now += round_trip_s
+        echoes.pop()()
+    assert [answer.finding for answer in answers] == [Finding.FAST]
