@@ -25,7 +25,7 @@ The model then took 78 s.
 
 ## CI's time
 
-A run takes about 1,100 s on 32 cores, and the target is 900. It was not reached.
+A run took 1,084-1,135 s on 32 cores, and the target is 900. With the changes below, and about 300 more tests, it took 1,173 s on a machine that had some other work.
 
 | Option | Result |
 |---|---|

@@ -2,7 +2,7 @@
 
 **Open.** It was first taken for a part of K531, but needs no second copy.
 
-**How it shows.** One replica's round trips take 0.4 s or more. Another offloads some of the same blocks, and its completion comes after more than 2 s.
+**How it shows.** One replica's round trips take 0.3 s or more. Another offloads some of the same blocks, and its completion comes after more than 2 s.
 
 **Cause.** Slices that have been on their way for 0.5 s count as a long transfer, for which rivals wait without the usual bound. A slow round trip looks the same as a full link.
 
