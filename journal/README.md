@@ -51,6 +51,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Links to nodes: when to open them, and what to send first](node-links.md)
 - [A node with 15,000 links, and a rank among 1,000 nodes](many-links.md)
 - [Reloads on time past the loop's limit (K405)](full-loop.md)
+- [Why short reloads are late in a fleet, and a pace that did not help](paced-turns.md)
 
 ## A node
 
@@ -136,6 +137,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [CI in one queue](ci-in-one-queue.md)
 - [Are the tests as strict after blocks stopped changing?](write-once-tests.md)
 - [Tests that failed by chance](failures-by-chance.md)
+- [Many seeds for release 0.10](many-seeds.md)
 - [Changed tests](changed-tests.md)
 - [Changed tests in 0.9](changed-tests-0.9.md)
 
@@ -143,10 +145,9 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [Measuring against the peers](peers.md)
 - [The plan for the large runs](fleet-plan.md)
+- [Running the whole fleet](fleet.md)
 - [The large runs of release 0.10](fleet-0.10.md)
 - [Limits that only a fleet showed](limits-at-scale.md)
-- [Why short reloads are late in a fleet](paced-turns.md)
-- [Running the whole fleet](fleet.md)
 - [Figures of release 0.1.0](figures-0.1.md)
 - [Targets and figures of release 0.2.0](figures-0.2.md)
 - [Targets and figures of release 0.3.0](figures-0.3.md)
