@@ -12,7 +12,7 @@ FIGURES = ("blocks_per_s", "reload_p99_ms", "cpu_s_per_gb", "idle_cores", "hit_r
 BARE = ["--stores 16", "--stores 16 --chunk-bytes 256KiB --socket-bytes 256KiB"]
 LARGE = {
     "kvpact": ["--depth 2", "--depth 3", "--depth 4", "--depth 2 --replicas 4"],
-    "valkey": ["--stores 16 --depth 1", "--stores 16 --depth 2"],
+    "valkey": ["--stores 16 --depth 1", "--stores 16 --depth 2", "--stores 32 --depth 1"],
     "bare": BARE,
 }
 SHAPES = {
@@ -24,11 +24,11 @@ SHAPES = {
             "--stores 6 --depth 20",
             "--depth 14 --replicas 4",
         ],
-        "valkey": ["--stores 8 --depth 4", "--stores 16 --depth 4"],
+        "valkey": ["--stores 8 --depth 4", "--stores 16 --depth 4", "--stores 16 --depth 8"],
         "bare": BARE[:1],
     },
     "4KiB": {
-        "kvpact": ["--depth 16", "--depth 24 --replicas 4", "--depth 16 --replicas 6"],
+        "kvpact": ["--depth 16", "--depth 24 --replicas 6", "--depth 16 --replicas 6"],
         "valkey": ["--stores 8 --depth 48", "--stores 8 --depth 24 --replicas 4"],
         "bare": BARE[:1],
     },

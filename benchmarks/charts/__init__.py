@@ -1,0 +1,1 @@
+"""The charts of docs/performance.md, and the runs that they show."""
