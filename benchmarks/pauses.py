@@ -26,7 +26,7 @@ from itertools import count
 from kvpact import Executor, HostPool, Namespace
 from kvpact.cli import main as kvpact_main
 from kvpact.net.query import ask_nodes
-from kvpact.protocol.messages import AskStats
+from kvpact.protocol.queries import AskStats
 
 HOST = "127.0.0.1"
 TARGET_S = 0.010

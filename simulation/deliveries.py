@@ -11,7 +11,8 @@ from msgspec import msgpack
 from kvpact.keys.forms import hash_of
 from kvpact.keys.identity import ID_BYTES
 from kvpact.protocol import codes
-from kvpact.protocol.messages import PURPOSE, Answer, Claim, Hold, Load, Parcel, Put, Settle, Shed
+from kvpact.protocol.copies import Load, Parcel
+from kvpact.protocol.messages import PURPOSE, Answer, Claim, Hold, Put, Settle, Shed
 from kvpact.protocol.stamps import first_stamp
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))

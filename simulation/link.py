@@ -15,7 +15,6 @@ from msgspec import Struct, msgpack
 from kvpact.agreement.messages import NO_ID
 from kvpact.net._pump import decode, decrypt, encode, encrypt, gather, scatter
 from kvpact.net.links import ProtocolError
-from kvpact.protocol import messages as store_messages
 from kvpact.protocol.messages import PURPOSE
 from kvpact.sizes import ALL_PLAIN
 from simulation.checks import Violation
@@ -339,6 +338,6 @@ def _message_names(of_store):
     for kind in found:
         found += kind.__subclasses__()
         module = kind.__module__
-        if (module == store_messages.__name__) == of_store and not module.startswith("kvpact.ipc"):
+        if module.startswith("kvpact.protocol") == of_store and not module.startswith("kvpact.ipc"):
             names[kind.__struct_config__.tag] = kind.__name__
     return names

@@ -2,7 +2,7 @@
 
 from kvpact.keys.forms import stamp_of
 from kvpact.keys.identity import tenant_id
-from kvpact.protocol.messages import AskWiped
+from kvpact.protocol.queries import AskWiped
 from kvpact.protocol.revocations import erasure
 from kvpact.timing import EXPIRY_S, RECOVERY_S
 from simulation.checks import Violation

@@ -9,7 +9,8 @@ from disk.tiers import Rig
 from indexes import complete, hand_over, run_of, walk
 
 from kvpact.node.disk.bay import MOST_CALLS, MOST_READS
-from kvpact.protocol.messages import HELD, SAVING
+from kvpact.protocol.copies import SAVING
+from kvpact.protocol.messages import HELD
 from kvpact.protocol.revocations import retirement, withdrawal
 from kvpact.protocol.terms import Terms
 from kvpact.timing import COMMIT_S, DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S

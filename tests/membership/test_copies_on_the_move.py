@@ -4,7 +4,7 @@ import pytest
 
 from kvpact.node.copy import pairs
 from kvpact.node.copy.service import Copying
-from kvpact.protocol.messages import AskOwed
+from kvpact.protocol.copies import AskOwed
 from kvpact.timing import RECOVERY_S
 from simulation.membership import simulate
 from simulation.membership.stories import form

@@ -12,7 +12,7 @@ from membership.blocks import COUNT, Chain, all_stored, real, stop, store_all
 from proxy import Proxy
 
 from kvpact.cluster.map.shares import RAMP_STEPS
-from kvpact.protocol.messages import PIECE_BYTES
+from kvpact.protocol.copies import PIECE_BYTES
 from kvpact.sizes import MIN_RANGES as RANGES
 
 

@@ -9,13 +9,8 @@ from raw import RawClient
 from kvpact import Namespace
 from kvpact.cli import main, retire
 from kvpact.keys.identity import digest
-from kvpact.protocol.messages import (
-    MAX_DESCRIPTION_CHARACTERS,
-    MAX_LISTED_IDENTITIES,
-    AskStats,
-    Identify,
-    NodeStats,
-)
+from kvpact.protocol.messages import MAX_DESCRIPTION_CHARACTERS, Identify
+from kvpact.protocol.queries import MAX_LISTED_IDENTITIES, AskStats, NodeStats
 
 KEYS = [b"%d" % number for number in range(16)]
 

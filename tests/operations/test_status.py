@@ -10,7 +10,7 @@ from cluster import eventually
 from kvpact.cli import main
 from kvpact.cli.status import _table
 from kvpact.cli.survey import NodeStatus, StoreStatus, Survey, _measured
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 
 KEYS = [b"%d" % number for number in range(16)]
 

@@ -10,7 +10,8 @@ from raw import PREFIX, RawClient, RawLink, encode_frame
 
 from kvpact.net.proofs import FRAME_MAC_BYTES, Challenge, Hello, Proof
 from kvpact.net.query import node_stats
-from kvpact.protocol.messages import Answer, AskStats, NodeStats, Ping
+from kvpact.protocol.messages import Answer, Ping
+from kvpact.protocol.queries import AskStats, NodeStats
 
 SECRET = "secret"
 

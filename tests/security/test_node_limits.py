@@ -27,9 +27,9 @@ from kvpact.protocol.messages import (
     Ping,
     Put,
     Release,
-    Request,
     Revoke,
 )
+from kvpact.protocol.requests import Request
 from kvpact.protocol.revocations import retirement, store_id, withdrawal
 from kvpact.protocol.stamps import first_stamp
 from kvpact.protocol.version import PROTOCOL_VERSION

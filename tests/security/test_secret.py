@@ -16,7 +16,7 @@ from kvpact.cli import store
 from kvpact.net.links import Refusal
 from kvpact.net.proofs import Challenge, Hello, Proof, prove
 from kvpact.net.query import node_stats
-from kvpact.protocol.messages import AskStats
+from kvpact.protocol.queries import AskStats
 from kvpact.protocol.version import PROTOCOL_VERSION
 
 SECRET = "correct-horse-battery"

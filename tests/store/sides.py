@@ -16,7 +16,9 @@ from kvpact.node.copy.ends import Ends, Way
 from kvpact.node.copy.service import Copying
 from kvpact.node.copy.shelf import Shelf
 from kvpact.node.link.turns import Turns
-from kvpact.protocol.messages import Answer, Hand, Load, NodeGreeting, Ping, decode_request
+from kvpact.protocol.copies import Hand, Load
+from kvpact.protocol.messages import Answer, NodeGreeting, Ping
+from kvpact.protocol.requests import decode_request
 from kvpact.protocol.version import LEVEL
 from kvpact.timing import TICK_S
 

@@ -17,9 +17,10 @@ from kvpact.node.copy.pieces import Cargo
 from kvpact.node.index.damage import SHUNNED_S
 from kvpact.node.link.spare import LONGEST_GAP_S, SpareTurns
 from kvpact.node.link.turns import Transfer, Turns
+from kvpact.protocol.copies import AskOwed, Check, Copy, Parcel, Roster
 from kvpact.protocol.expiries import Outlasting, expiries, with_lead
 from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.messages import AskOwed, Check, Copy, Job, Parcel, Roster
+from kvpact.protocol.messages import Job
 from kvpact.protocol.revocations import HAS_PAIRS, erasure, withdrawal
 from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import OLDEST_LEVEL

@@ -11,10 +11,8 @@ from kvpact.protocol import codes
 from kvpact.protocol.messages import (
     SUCCESSOR_BYTES,
     Answer,
-    AskIdentities,
     Echo,
     Identify,
-    Identities,
     Lookup,
     Offload,
     Part,
@@ -25,6 +23,7 @@ from kvpact.protocol.messages import (
     Walk,
     Working,
 )
+from kvpact.protocol.queries import AskIdentities, Identities
 from kvpact.protocol.stamps import first_stamp
 from kvpact.timing import NODE_SILENCE_S, QUIET_S
 

@@ -15,7 +15,8 @@ from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.memory.extents import stored_extents
 from kvpact.node.serve.frames import arrival_extents
 from kvpact.protocol import codes
-from kvpact.protocol.messages import PIECE_BYTES, Offload, Part
+from kvpact.protocol.copies import PIECE_BYTES
+from kvpact.protocol.messages import Offload, Part
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import EXPIRY_S

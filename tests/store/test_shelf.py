@@ -22,7 +22,8 @@ from store.sides import CAPACITY_BYTES, STORE, Side, giving_all_to
 from kvpact.net.links import ProtocolError
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.protocol import codes
-from kvpact.protocol.messages import PIECE_BYTES, Offload
+from kvpact.protocol.copies import PIECE_BYTES
+from kvpact.protocol.messages import Offload
 from kvpact.protocol.revocations import withdrawal
 from kvpact.protocol.version import LEVEL, OLDEST_LEVEL
 from kvpact.timing import EXPIRY_S

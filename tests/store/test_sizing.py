@@ -7,7 +7,7 @@ from indexes import held, offer, run_of
 from reuse import agents, chat, passing_fashions, read_twice
 
 from kvpact.node.index.index import Index
-from kvpact.protocol.messages import HIT_RATIOS
+from kvpact.protocol.queries import HIT_RATIOS
 
 SIZE = 4096
 

@@ -7,7 +7,8 @@ import pytest
 
 from kvpact.node.serve.stalls import Stalls
 from kvpact.node.serve.trials import ACCUSERS, FAILURES, Trials
-from kvpact.protocol.messages import Finding, NodeStats, Trial
+from kvpact.protocol.messages import Finding, Trial
+from kvpact.protocol.queries import NodeStats
 from kvpact.timing import TICK_S
 
 FAST, SLOW, BUSY, UNSURE = Finding

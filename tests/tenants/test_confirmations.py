@@ -10,7 +10,7 @@ from indexes import run_of
 from kvpact.cli.tenants import number_after
 from kvpact.keys.identity import tenant_id
 from kvpact.node.serve.erasures import Erasures
-from kvpact.protocol.messages import AskWiped
+from kvpact.protocol.queries import AskWiped
 from kvpact.protocol.revocations import MAX_ERA, erasure
 from kvpact.protocol.terms import Terms
 from kvpact.timing import COMMIT_S, TICK_S

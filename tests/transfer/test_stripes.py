@@ -21,6 +21,7 @@ from kvpact.health.pace import TRICKLE, SlowFrames
 from kvpact.net.links import REFUSED, ProtocolError
 from kvpact.protocol import codes, messages
 from kvpact.protocol.messages import Answer, Get, Job, NodeGreeting, Offload, Part, Ping, Shed
+from kvpact.protocol.requests import decode_request
 from kvpact.timing import IDLE_STRIPE_S, OVERDUE_S, TICK_S, VERDICT_S
 
 ID, RANKS, LARGE = b"i" * 16, 4, 2 << 20
@@ -47,7 +48,7 @@ class Link:
         self.opened(self, msgpack.encode(NodeGreeting(ID, process)))
 
     def send(self, message, payload=None):
-        self.sent.append(messages.decode_request(message))
+        self.sent.append(decode_request(message))
 
     def say(self, reply, slices=0):
         self.received += 10

@@ -31,12 +31,11 @@ from kvpact.protocol.messages import (
     Ping,
     Put,
     Reach,
-    Request,
     Revoke,
     Shorten,
     Unsupported,
-    decode_request,
 )
+from kvpact.protocol.requests import Request, decode_request
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES, retirement, withdrawal
 from kvpact.protocol.stamps import first_stamp, stamps_from
 from kvpact.sizes import MAX_KEYS, MAX_RANKS

@@ -27,7 +27,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.cluster.operator.admin import Admin
     from kvpact.net.address import join_address, split_address
     from kvpact.net.query import ask_nodes
-    from kvpact.protocol.messages import AskStats, NodeStats
+    from kvpact.protocol.queries import AskStats, NodeStats
     from kvpact.store_option.locator import EtcdStore, parse_store
 
     location, node = parse_store(arguments.store), arguments.node.lower()

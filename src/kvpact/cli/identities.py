@@ -8,12 +8,7 @@ from msgspec import Struct
 
 from kvpact.keys.layout_parts import unpack
 from kvpact.net.query import ask_nodes
-from kvpact.protocol.messages import (
-    MAX_COMPARED_IDENTITIES,
-    AskIdentities,
-    HeldIdentity,
-    Identities,
-)
+from kvpact.protocol.queries import MAX_COMPARED_IDENTITIES, AskIdentities, HeldIdentity, Identities
 from kvpact.store_option.locator import EtcdStore, FixedStore
 
 # As `executor/operations/tasks.py` describes an identity.

@@ -75,7 +75,7 @@ def _entry_for(store: "Store", generation: str, model: str) -> bytes:
     from kvpact.cli.identities import nodes_of
     from kvpact.keys.identity import generation_id
     from kvpact.net.query import ask_nodes
-    from kvpact.protocol.messages import AskStats, NodeStats
+    from kvpact.protocol.queries import AskStats, NodeStats
     from kvpact.protocol.revocations import MAX_MODEL_CHARS, described_model, model_retirement
     from kvpact.protocol.version import TERMS_LEVEL
     from kvpact.store_option.locator import ValkeyStore

@@ -9,14 +9,13 @@ from kvpact.cluster.map.storemap import names
 from kvpact.cluster.operator.admin import Admin, described
 from kvpact.cluster.operator.confirmations import who_must_confirm
 from kvpact.net.query import ask_nodes
-from kvpact.protocol.messages import (
-    Answer,
+from kvpact.protocol.messages import Answer, Revoke
+from kvpact.protocol.queries import (
     AskStats,
     AskTenants,
     AskWiped,
     HeldTenant,
     NodeStats,
-    Revoke,
     Tenants,
     Wiped,
 )

@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING
 from msgspec import Struct, structs
 
 from kvpact.net.query import ask_nodes
-from kvpact.protocol.messages import HIT_RATIOS, WITHOUT_ETCD, AskStats, NodeStats
+from kvpact.protocol.messages import WITHOUT_ETCD
+from kvpact.protocol.queries import HIT_RATIOS, AskStats, NodeStats
 from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
 
 if TYPE_CHECKING:

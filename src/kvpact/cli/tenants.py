@@ -9,7 +9,7 @@ from kvpact.cli.identities import nodes_of
 from kvpact.cli.tables import aligned, printable
 from kvpact.keys.identity import TENANT_BYTES
 from kvpact.net.query import ask_nodes
-from kvpact.protocol.messages import MAX_LISTED_TENANTS, AskTenants, HeldTenant, Tenants
+from kvpact.protocol.queries import MAX_LISTED_TENANTS, AskTenants, HeldTenant, Tenants
 from kvpact.protocol.revocations import MAX_ERA
 from kvpact.sizes import format_size
 from kvpact.store_option.locator import EtcdStore, FixedStore

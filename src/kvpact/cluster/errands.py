@@ -17,7 +17,8 @@ from msgspec import Struct, msgpack
 from kvpact.cluster.map.storemap import MAX_NEWS_BYTES
 from kvpact.cluster.timing import CALL_TIMEOUT_S
 from kvpact.net.links import Attempt, Link, Network, ProtocolError, Refusal
-from kvpact.protocol.messages import PURPOSE, Answer, Handed, LogPage, MapNews
+from kvpact.protocol.copies import Handed
+from kvpact.protocol.messages import PURPOSE, Answer, LogPage, MapNews
 
 _decode = msgpack.Decoder(Answer | Handed | LogPage | MapNews).decode
 

@@ -7,7 +7,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from kvpact.node.serve.node import Node
-from kvpact.protocol.messages import HIT_RATIOS
+from kvpact.protocol.queries import HIT_RATIOS
 from kvpact.timing import NODE_SILENCE_S
 
 _GAUGES = {

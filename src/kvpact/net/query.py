@@ -10,17 +10,9 @@ from kvpact.net.links import Link, Network, Refusal
 from kvpact.net.loop import Loop
 from kvpact.net.pump import Pump
 from kvpact.net.tcp import TcpNetwork
-from kvpact.protocol.messages import (
-    PURPOSE,
-    Answer,
-    AskStats,
-    Identities,
-    NodeStats,
-    Request,
-    Tenants,
-    Unsupported,
-    Wiped,
-)
+from kvpact.protocol.messages import PURPOSE, Answer, Unsupported
+from kvpact.protocol.queries import AskStats, Identities, NodeStats, Tenants, Wiped
+from kvpact.protocol.requests import Request
 
 MAX_REPLY_BYTES = 8 << 20  # twice a page of identities with the longest descriptions
 

@@ -1,13 +1,14 @@
 """What executors and store nodes say to each other. A reply repeats its request's id.
+`copies.py` has the messages between nodes, and `queries.py` has an operator's.
 
 A later release may append fields to any message, which this one ignores. It may add requests, each
 with its id as the first field, which this one answers with `Unsupported`.
 """
 
 from enum import IntEnum
-from typing import Annotated, get_args
+from typing import Annotated
 
-from msgspec import Meta, Struct, ValidationError, msgpack
+from msgspec import Meta, Struct, msgpack
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.keys.layout_parts import MAX_PACKED_BYTES
@@ -29,14 +30,9 @@ MAX_OPEN_REQUESTS = 1024  # on a link: those that wait, and answers that are not
 SUCCESSOR_BYTES = 4
 MAX_INVENTORY_BLOCKS = 1 << 14
 TICKETS = 1 << 12
-PIECE_BYTES = 256 << 10  # of blocks, in one `Hand`
-MAX_PIECES = 32  # in one message, which keeps each node busy for a few milliseconds
 MAX_HOLD_TAGS = 1024
 SMALL_TRIAL_BYTES, LARGE_TRIAL_BYTES = 1 << 20, 4 << 20
 MAX_DESCRIPTION_CHARACTERS = 1024
-MAX_LISTED_IDENTITIES = 1024  # in one answer; each answer costs the node a pass over them all
-MAX_LISTED_TENANTS = 1024  # likewise
-MAX_COMPARED_IDENTITIES = 16  # whose layouts' parts one answer holds
 
 Id = Annotated[bytes, Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
 # What a message has for each block is packed end to end, so that no side makes an object for each.
@@ -342,10 +338,6 @@ class Unsupported(Tagged, tag=37):
     reason: str
 
 
-class AskStats(Tagged, tag=8):
-    id: int
-
-
 class Hold(Tagged, tag=9):
     """These offloads are still open, so their writes must not expire. The answer has one code a
     tag: STAGED if the node has kept all that it was sent, and otherwise a negative one."""
@@ -448,76 +440,6 @@ class Identify(Tagged, tag=18):
     layout_parts: Annotated[bytes, Meta(max_length=MAX_PACKED_BYTES)] = b""  # only from rank 0
 
 
-class AskIdentities(Tagged, tag=19):
-    id: int
-    generation: Id | None = None  # only those of this generation
-    skip: Annotated[int, Meta(ge=0)] = 0
-    # If any are given, only these identities are listed, and with their `layout_parts`.
-    compared: Annotated[tuple[Id, ...], Meta(max_length=MAX_COMPARED_IDENTITIES)] = ()
-
-
-class HeldIdentity(Plain):
-    identity: Id  # zeros for blocks whose writer named none
-    generation: Id
-    description: str  # empty from a restart until an executor names it again
-    blocks: int
-    stored_bytes: int
-    links: int  # open ones that use it
-    idle_s: float | None  # since its last request; None if there was none since the node started
-    layout_parts: bytes = b""
-
-
-class Identities(Tagged, tag=20):
-    """Up to MAX_LISTED_IDENTITIES, the most recently used first."""
-
-    id: int
-    identities: list[HeldIdentity]
-    total: int
-
-
-class AskWiped(Tagged, tag=75):
-    """Are the writes that this entry of the log names overwritten? The answer is `Wiped`."""
-
-    id: int
-    entry: Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
-
-
-class Wiped(Tagged, tag=76):
-    id: int
-    is_done: bool
-    progress: int = 0  # changes for as long as the node gets further
-    trouble: str = ""  # what it is waiting for
-    is_of_another_list: bool = False  # than the caller's, by all executors that it has met
-
-
-class AskTenants(Tagged, tag=77):
-    id: int
-    first: Tenant = b""  # only those with this id or a higher one
-    most: Annotated[int, Meta(ge=1, le=MAX_LISTED_TENANTS)] = MAX_LISTED_TENANTS
-
-
-class HeldTenant(Plain):
-    """The counts are of blocks, since the node started."""
-
-    tenant: Tenant
-    name: str = ""  # empty from a restart until a call names it again
-    era: int = 0
-    quota_version: int = 0
-    quota_bytes: int | None = None  # the node's part
-    blocks: int = 0
-    used_bytes: int = 0
-    disk_bytes: int = 0
-    hits: int = 0
-    stored: int = 0
-    evicted: int = 0
-    floods: bool = False
-
-
-class Tenants(Tagged, tag=78):
-    id: int
-    tenants: list[HeldTenant]  # in the order of their ids
-
-
 class AskMap(Tagged, tag=40):
     """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
 
@@ -535,129 +457,6 @@ class MapNews(Tagged, tag=41):
     difference: bytes = b""  # from the known map, in place of `packed_map`
 
 
-class Unsettled(Plain):
-    """What a verdict needs, to find writes in doubt."""
-
-    tag: Id
-    count: Annotated[int, Meta(ge=1, le=MAX_KEYS)]  # as in `Offload`
-    positions: Positions
-
-
-class Piece(Plain):
-    """Some whole blocks of one offload, or a part of one."""
-
-    generation: Id
-    identity: Id
-    block_bytes: Annotated[int, Meta(ge=1, le=MAX_RANKS * MAX_SLICE_BYTES)]
-    ranks: Annotated[int, Meta(ge=1, le=MAX_RANKS)]
-    depth: Annotated[int, Meta(ge=0)]  # in their chain, as eviction counts it
-    age_s: Age
-    ids: Blocks
-    stamps: Stamps
-    sums: bytes  # array("Q"), with one for each rank of each block
-    forks: bytes  # for each block, whether it is a fork point
-    offset: Annotated[int, Meta(ge=0)]
-    data: bytes
-    unsettled: Unsettled | None = None  # unless they are known to be `stored`
-    sizes: bytes = b""  # array("I"): the stored bytes of each slice. Empty if all are plain
-    on_disk: bool = False  # at the giver
-    tenant: Annotated[bytes, Meta(max_length=12)] = b""
-    era: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
-    keeping: Amendment | None = None
-
-
-class Known(Plain):
-    """Some writes that a node holds, and what may have changed about them."""
-
-    ids: Blocks
-    stamps: Stamps
-    keeping: Amendment | None = None
-    ends_in_fork: bool = False
-    on_disk: bool = False  # so the other node confirms them only once they are on one too
-    in_doubt: bool = False
-
-
-class Check(Tagged, tag=55):
-    """From a node: which of these writes are here? `node/copy/outcomes.py` has the codes."""
-
-    id: int
-    # Empty, or what makes this node the one to keep them. If it disagrees, all are MOVED.
-    view: bytes
-    writes: Annotated[list[Known], Meta(max_length=MAX_BATCH_BLOCKS)]
-    is_use: bool = False  # they count as used
-
-
-class Parcel(Tagged, tag=56):
-    """From a node: pieces without their data. Leads to `Grant`s for that, or to `Shed`, and is then
-    answered like a `Check`."""
-
-    id: int
-    view: bytes
-    pieces: Annotated[list[Piece], Meta(min_length=1, max_length=MAX_PIECES)]
-    is_urgent: bool  # a replica waits for it
-
-
-class Load(Tagged, tag=57):
-    """The frame's one slice has the bytes of that parcel's next turn. Answered by a `Release`."""
-
-    id: int
-
-
-class Copy(Tagged, tag=58):
-    """From an executor: give these writes to the node at that address. HIT once that one has it.
-    Meanwhile an answer with no code says that the copy is getting further."""
-
-    id: int  # answered, unless 0
-    blocks: Blocks
-    stamps: Stamps
-    address: str
-    # That the copies are to have. Without one they are second copies, so the racks must differ.
-    place: Annotated[int, Meta(ge=0, lt=1 << 32)] | None = None
-    pair: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0  # for writes that had one copy so far
-    silence_s: Annotated[float, Meta(ge=0, le=1e12)] = 1e12  # of that node, after which it fails
-
-
-class Roster(Tagged, tag=59):
-    """The fixed list that is the link's store, and the node's index in it. Not answered."""
-
-    id: int
-    nodes: list[str]
-    own: Annotated[int, Meta(ge=0)]
-
-
-class AskOwed(Tagged, tag=60):
-    """From a node. The answer has a code if this one may hold second copies that the asker should
-    have by its map, and may lack. In place of stamps it has the answerer's `losses`, big-endian."""
-
-    id: int
-    address: str  # the asker's, like the rest
-    process: Id
-    map_version: int
-    losses: int = 0  # of drives, since it started
-
-
-class Hand(Tagged, tag=42):
-    """From a node: has this one that map? Only release 0.9 sends, or is sent, blocks in it. The
-    answer is `Handed`."""
-
-    map_id: bytes
-    pieces: Annotated[list[Piece], Meta(max_length=MAX_PIECES)]
-    # In place of pieces: the ids and stamps of writes that were SAVING.
-    saving: Annotated[
-        list[tuple[Id, Annotated[int, Meta(ge=1)]]], Meta(max_length=MAX_BATCH_BLOCKS)
-    ] = []
-
-
-SAVING = 2  # the taker has the block, but not yet safe on a disk
-
-
-class Handed(Tagged, tag=43):
-    map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
-    kept: bytes = b""  # for each block, whether the giver is done with it, or SAVING
-    offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
-    wait: bool = False  # the node's disks are behind, or another giver has the turn
-
-
 class Answer(Tagged, tag=10):
     id: int
     codes: bytes = b""
@@ -671,134 +470,3 @@ class Answer(Tagged, tag=10):
     map_version: int = 0  # the node's, by which it said MOVED
     is_refilling: bool = False  # so the seconds may have blocks that it lacks
     cause: Annotated[int, Meta(ge=0, le=255)] = 0  # of a read's first miss, as in `details.py`
-
-
-class NodeStats(Struct, tag=11, array_like=True):
-    capacity_bytes: int = 0
-    used_bytes: int = 0
-    staged_bytes: int = 0
-    blocks: int = 0
-    staged_writes: int = 0
-    connections: int = 0
-    eviction_age_s: float | None = None  # how long the last evicted blocks had been stored
-    requests: int = 0
-    slices_in: int = 0
-    slices_out: int = 0
-    bytes_in: int = 0
-    bytes_out: int = 0
-    hits: int = 0
-    misses: int = 0
-    published: int = 0
-    aborted: int = 0
-    expired: int = 0
-    evicted: int = 0
-    started_s: float = 0.0  # Unix time
-    uptime_s: float = 0.0
-    # Blocks that had to be written: those that the node remembers evicting, and those it never saw.
-    missed_evicted: int = 0
-    missed_new: int = 0
-    # Of the bytes lately used or written, those that it held; and estimates for other capacities.
-    hit_ratio: float | None = None
-    hit_ratio_at_half: float | None = None
-    hit_ratio_at_twice: float | None = None
-    hit_ratio_at_four_times: float | None = None
-    obstacle: str = ""  # why it does not serve, or cannot follow its map
-    # The link: "in" carries offloads, and "out" reloads.
-    busy_in_s: float = 0.0  # in all: the time with a turn in flight
-    busy_out_s: float = 0.0
-    wait_in_s: float = 0.0  # how long the link needs for all that is queued now
-    wait_out_s: float = 0.0
-    shed_in: int = 0  # jobs
-    shed_out: int = 0
-    stalled_s: float = 0.0  # in all: the time in which the node could not have answered
-    stalled_share: float = 0.0  # the same, as a share of the last ten seconds or so
-    plain_bytes_in: int = 0  # what `bytes_in` would be if no slice were coded
-    stored_bytes: int = 0  # that published blocks took, in all
-    # The disk tier, summed over its drives.
-    drives: int = 0
-    drives_well: int = 0
-    disk_trouble: str = ""  # with the others
-    disk_capacity_bytes: int = 0
-    disk_used_bytes: int = 0
-    disk_blocks: int = 0
-    disk_hits: int = 0  # those of `hits` that had to be read from a disk
-    disk_bytes_read: int = 0
-    disk_bytes_written: int = 0
-    disk_lifetime_bytes: int = 0  # written by earlier processes too
-    disk_spare_bytes: int | None = None  # that the budget would allow now, if there is one
-    disk_evicted: int = 0  # blocks that were overwritten
-    disk_declined: int = 0  # blocks that were not written, to keep within the budget
-    disk_skipped: int = 0  # or because they had left memory before a drive got to them
-    disk_damaged: int = 0  # blocks
-    disk_errors: int = 0  # calls
-    disk_late: int = 0  # requests that gave up on a drive
-    # Estimates of the blocks that had to be stored again, and would have hit
-    missed_for_space: int = 0  # with disks of twice the size
-    missed_for_budget: int = 0  # with no limit on their writes
-    release: str = "0.9"
-    level: int = OLDEST_LEVEL  # as in `NodeGreeting`
-    level_in_force: int = OLDEST_LEVEL
-    older_links: int = 0  # open ones, from executors that speak only a lower level than the node
-    rack: str = ""
-    wrong_tags: int = 0  # frames of offloads whose slices were not those that had been sent
-    tenants: int = 0  # that have blocks in memory
-    flooding_tenants: int = 0
-    evicted_for_flooding: int = 0  # blocks of those
-    evicted_for_quota: int = 0
-    unwiped: int = 0  # erasures and retirements whose writes may not all be overwritten yet
-    trials: int = 0
-    failed_trials: int = 0  # not counting `quick` ones
-    shed_walks: int = 0
-    lapsed: int = 0  # blocks that have left memory because their `expire_s` was over
-    retentions: int = 0  # blocks, each time that it was asked for
-    retentions_refused: int = 0
-    retained_bytes: int = 0
-    retainable_bytes: int = 0
-    disk_retained_bytes: int = 0
-    disk_retainable_bytes: int = 0
-    copied_in_bytes: int = 0  # from other nodes
-    copied_out_bytes: int = 0
-    short_blocks: int = 0  # that it holds, and whose other copy is missing or not yet confirmed
-
-
-HIT_RATIOS = {
-    0.5: "hit_ratio_at_half",
-    1: "hit_ratio",
-    2: "hit_ratio_at_twice",
-    4: "hit_ratio_at_four_times",
-}
-"""The field of `NodeStats` for each multiple of the capacity."""
-
-
-WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
-BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
-NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
-LogRequest = Revoke | AskLog | Shorten
-TenantRequest = AskWiped | AskTenants
-CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed
-Request = BlockRequest | Watch | NodeRequest | LogRequest | CopyRequest | TenantRequest
-
-_REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}
-_decode_request = msgpack.Decoder(Request).decode
-
-
-class _AnyRequest(Plain):
-    """Every request that a later release adds begins like this."""
-
-    tag: int
-    id: int
-
-
-def decode_request(message: bytes) -> Request | Unsupported:
-    """A request, or the reply to one that this release does not know. Raises DecodeError."""
-    try:
-        request: Request = _decode_request(message)
-    except ValidationError as error:
-        try:
-            unknown = msgpack.decode(message, type=_AnyRequest)
-        except ValidationError:
-            raise error from None
-        if unknown.tag in _REQUEST_TAGS:
-            raise
-        return Unsupported(unknown.id, f"this node knows no request {unknown.tag}; upgrade it")
-    return request

@@ -12,12 +12,12 @@ from kvpact.backends.native.stripes import Stripes, is_large
 from kvpact.backends.task import GET, OFFER, PUT, Batch, Task
 from kvpact.net.links import ProtocolError, Refusal
 from kvpact.protocol import codes
+from kvpact.protocol.copies import Copy, Roster
 from kvpact.protocol.messages import (
     MAX_HOLD_TAGS,
     Abstain,
     Answer,
     AskLog,
-    Copy,
     Finding,
     Hold,
     LogPage,
@@ -26,7 +26,6 @@ from kvpact.protocol.messages import (
     Ping,
     Prefetch,
     Revoke,
-    Roster,
     Settle,
     Shorten,
     Trial,

@@ -38,13 +38,13 @@ from kvpact.protocol.messages import (
     Ping,
     Reach,
     Release,
-    Request,
     Shed,
     Tried,
     Unsupported,
     Withdraw,
     Working,
 )
+from kvpact.protocol.requests import Request
 from kvpact.protocol.revocations import ENTRY, level_after, split_entries
 from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S

@@ -8,12 +8,12 @@ from kvpact.backends.task import COPY, GET, WALK, Batch, Task
 from kvpact.keys.chains import PLACES
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.protocol.copies import Copy
 from kvpact.protocol.messages import (
     MAX_BATCH_BLOCKS,
     TICKETS,
     Ask,
     Claim,
-    Copy,
     Get,
     Job,
     Lookup,

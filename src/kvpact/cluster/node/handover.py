@@ -39,7 +39,8 @@ from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNWANTED
 from kvpact.node.copy.service import Copying
 from kvpact.node.copy.shelf import RETAINED, Write
 from kvpact.protocol import codes
-from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Hand, Handed
+from kvpact.protocol.copies import Hand, Handed
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.stamps import first_stamp
 from kvpact.timing import COMMIT_S, TICK_S
 

@@ -36,12 +36,12 @@ from kvpact.net.links import REFUSED, Network, ProtocolError, Refusal
 from kvpact.node.copy.service import Copying
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Asker
+from kvpact.protocol.copies import Hand
 from kvpact.protocol.messages import (
     OF_ANOTHER_STORE,
     WITHOUT_ETCD,
     AskLog,
     AskMap,
-    Hand,
     LogPage,
     MapNews,
 )

@@ -4,7 +4,7 @@ import sys
 
 from kvpact.harness.cluster.process import Context, Process
 from kvpact.net.query import node_stats
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 
 
 class Node(Process):

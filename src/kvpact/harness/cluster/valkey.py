@@ -14,7 +14,7 @@ from kvpact.harness.cluster.node import Node
 from kvpact.harness.cluster.process import Context, reserve_port
 from kvpact.harness.errors import HarnessError
 from kvpact.net.address import split_address
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 from kvpact.sizes import parse_size
 
 

@@ -17,7 +17,8 @@ from kvpact.node.copy.receiver import Receiver
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Lot, Write
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Answer, Check, Parcel
+from kvpact.protocol.copies import Check, Parcel
+from kvpact.protocol.messages import Answer
 from kvpact.timing import DRIVE_S, HEARTBEAT_S, LONGEST_WAIT_S, TICK_S
 
 PARCEL_BYTES, PARCEL_SHARE = 16 << 20, 1 / 128  # at most, and of the giver's capacity

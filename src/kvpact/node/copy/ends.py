@@ -7,7 +7,7 @@ from kvpact.net.links import Network
 from kvpact.node.copy.shelf import Shelf
 from kvpact.node.link.spare import SpareTurns
 from kvpact.node.link.turns import Turns
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 
 
 class Way(NamedTuple):

@@ -28,7 +28,8 @@ from kvpact.node.copy.outcomes import GONE, KEPT, SAVING, UNWANTED
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Write
 from kvpact.protocol import codes
-from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer, AskOwed
+from kvpact.protocol.copies import AskOwed
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer
 from kvpact.timing import BRIEF_WAIT_S, RECOVERY_S, SWEEP_S
 
 PARTNERS_A_SWEEP = 8  # that are asked whether they are still there, and the same process

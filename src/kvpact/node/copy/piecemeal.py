@@ -13,12 +13,12 @@ from kvpact.node.copy.outcomes import GONE, IN_DOUBT, KEPT, SAVING, UNWANTED
 from kvpact.node.copy.pieces import Cargo, has_terms, stored_sizes
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Berth, Lot, Write
-from kvpact.protocol import codes, messages
-from kvpact.protocol.messages import PIECE_BYTES, Hand, Handed, Known, Piece
+from kvpact.protocol import codes, copies
+from kvpact.protocol.copies import PIECE_BYTES, Hand, Handed, Known, Piece
 from kvpact.timing import TICK_S
 
 _AS_KEPT = bytes(
-    {KEPT: 1, IN_DOUBT: 1, UNWANTED: 1, SAVING: messages.SAVING}.get(code, 0) for code in range(256)
+    {KEPT: 1, IN_DOUBT: 1, UNWANTED: 1, SAVING: copies.SAVING}.get(code, 0) for code in range(256)
 )
 _FROM_KEPT = bytes([codes.STORE_FULL, KEPT, SAVING]).ljust(256, codes.whole(codes.STORE_FULL))
 

@@ -10,8 +10,8 @@ from kvpact.keys.identity import ID_BYTES, TENANT_BYTES
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import DISCARD
 from kvpact.node.memory.segment import block_sizes
+from kvpact.protocol.copies import Known, Piece
 from kvpact.protocol.keeping import Amendment
-from kvpact.protocol.messages import Known, Piece
 from kvpact.sizes import Extent
 
 SUM_BYTES, SIZE_BYTES = 8, 4

@@ -23,17 +23,8 @@ from kvpact.node.copy.shelf import Berth
 from kvpact.node.link.turns import Rank, Transfer, Turn, Turns
 from kvpact.node.memory.arena import Numbers
 from kvpact.protocol import codes
-from kvpact.protocol.messages import (
-    MAX_OPEN_REQUESTS,
-    Answer,
-    Check,
-    Grant,
-    Job,
-    Load,
-    Parcel,
-    Release,
-    Shed,
-)
+from kvpact.protocol.copies import Check, Load, Parcel
+from kvpact.protocol.messages import MAX_OPEN_REQUESTS, Answer, Grant, Job, Release, Shed
 
 MOST_LET_IN = 8  # parcels that nobody waits for
 LET_IN_SHARE = 1 / 16  # of the capacity; with so much reserved, no further one is let in

@@ -20,20 +20,15 @@ from kvpact.node.copy.chores import Pending
 from kvpact.node.copy.ends import Ends
 from kvpact.node.copy.pieces import MAX_FRAME_UNITS, UNIT_BYTES, Cargo
 from kvpact.node.link.turns import Rank, Transfer, Turn
+from kvpact.protocol.copies import AskOwed, Check, Hand, Handed, Load, Parcel
 from kvpact.protocol.messages import (
     MAX_MESSAGE_BYTES,
     PURPOSE,
     Answer,
-    AskOwed,
-    Check,
     Echo,
     Grant,
-    Hand,
-    Handed,
     Job,
-    Load,
     NodeGreeting,
-    Parcel,
     Ping,
     Release,
     Shed,

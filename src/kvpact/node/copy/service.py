@@ -18,7 +18,8 @@ from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Write
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Answer, AskOwed, Check, Copy, Parcel, Roster
+from kvpact.protocol.copies import AskOwed, Check, Copy, Parcel, Roster
+from kvpact.protocol.messages import Answer
 from kvpact.protocol.revocations import Log, store_id
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, TICK_S
 

@@ -24,8 +24,8 @@ from kvpact.node.index.staging import Staging
 from kvpact.node.memory.arena import Numbers, footprint
 from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol import codes
+from kvpact.protocol.copies import MAX_PIECES, Known, Piece
 from kvpact.protocol.keeping import Amendment, Keeping
-from kvpact.protocol.messages import MAX_PIECES, Known, Piece
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.sizes import Extent
 from kvpact.timing import TICK_S

@@ -24,7 +24,7 @@ from kvpact.node.disk.seam import Device, Port, Record
 from kvpact.node.disk.wipe import DriveWipe
 from kvpact.node.memory.arena import Numbers
 from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.revocations import Log
 from kvpact.timing import DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
 

@@ -7,7 +7,7 @@ shows whether either would have kept it.
 from collections import OrderedDict
 
 from kvpact.keys.identity import ID_BYTES
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 
 MOST_SAMPLED = 1 << 12  # under a megabyte
 _LOTS = 1 << 64

@@ -25,9 +25,9 @@ from kvpact.node.index.published import Holding
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import details
+from kvpact.protocol.copies import SAVING
 from kvpact.protocol.horizons import add_records
 from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.messages import SAVING
 from kvpact.timing import SWEEP_S
 
 

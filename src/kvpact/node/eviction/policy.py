@@ -27,7 +27,7 @@ from kvpact.node.eviction.sizing import Sizing
 from kvpact.node.eviction.tenants import Tenants
 from kvpact.node.eviction.worths import HORIZON_STEPS, STEPS_PER_TURNOVER, Worths, tier_after
 from kvpact.node.memory.segment import Segment
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 
 FLOOR_SHARE = 0.1
 FLOOD_COST_SHARE = 0.01  # of the other tenants' hits

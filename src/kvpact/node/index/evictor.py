@@ -14,7 +14,7 @@ from kvpact.node.memory.arena import Arena, footprint
 from kvpact.node.memory.forks import AbsentBranches
 from kvpact.node.memory.segment import Persistence, Segment
 from kvpact.protocol import details
-from kvpact.protocol.messages import NodeStats
+from kvpact.protocol.queries import NodeStats
 
 AGE_SMOOTHING = 0.02
 LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each

@@ -18,7 +18,8 @@ from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import codes
-from kvpact.protocol.messages import HELD, PENDING, Unsettled
+from kvpact.protocol.copies import Unsettled
+from kvpact.protocol.messages import HELD, PENDING
 from kvpact.protocol.revocations import Write
 
 _HOLDINGS = b"".join(

@@ -37,8 +37,10 @@ from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.extents import rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.protocol import codes
+from kvpact.protocol.copies import Unsettled
 from kvpact.protocol.expiries import Outlasting
-from kvpact.protocol.messages import HIT_RATIOS, NodeStats, Offload, Part, Unsettled
+from kvpact.protocol.messages import Offload, Part
+from kvpact.protocol.queries import HIT_RATIOS, NodeStats
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import ALL_PLAIN, MAX_KEYS
 from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S

@@ -37,7 +37,8 @@ from kvpact.protocol import details
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
 from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.messages import HELD, PENDING, NodeStats, Reach
+from kvpact.protocol.messages import HELD, PENDING, Reach
+from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.revocations import Log, Write
 from kvpact.sizes import MAX_KEYS
 

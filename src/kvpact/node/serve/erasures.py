@@ -12,7 +12,7 @@ from math import inf
 from kvpact.node.index.wipe import MemoryWipe
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.serve.context import Context
-from kvpact.protocol.messages import AskWiped, Wiped
+from kvpact.protocol.queries import AskWiped, Wiped
 from kvpact.timing import SWEEP_S, TICK_S
 
 log = logging.getLogger(__name__)

@@ -6,13 +6,8 @@ from dataclasses import dataclass
 from math import inf
 
 from kvpact.node.index.published import Holding
-from kvpact.protocol.messages import (
-    MAX_LISTED_IDENTITIES,
-    AskIdentities,
-    HeldIdentity,
-    Identify,
-    Identities,
-)
+from kvpact.protocol.messages import Identify
+from kvpact.protocol.queries import MAX_LISTED_IDENTITIES, AskIdentities, HeldIdentity, Identities
 from kvpact.protocol.revocations import MODEL_RETIREMENT, Log, identity_retirement, model_retirement
 
 MAX_REMEMBERED = 1024

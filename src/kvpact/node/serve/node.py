@@ -36,8 +36,8 @@ from kvpact.protocol.messages import (
     ExecutorGreeting,
     LogPage,
     NodeGreeting,
-    NodeStats,
 )
+from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, RELEASE
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 

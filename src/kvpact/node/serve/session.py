@@ -24,35 +24,25 @@ from kvpact.node.serve.reloads import Reloads
 from kvpact.node.serve.tenants import report_tenants
 from kvpact.node.serve.trials import Trials
 from kvpact.protocol import codes
+from kvpact.protocol.copies import AskOwed, Check, Copy, Load, Parcel, Roster
 from kvpact.protocol.messages import (
     Abstain,
     Answer,
     Ask,
-    AskIdentities,
     AskLog,
-    AskOwed,
-    AskStats,
-    AskTenants,
-    AskWiped,
-    Check,
     Claim,
-    Copy,
     Drop,
     Echo,
     Get,
     Hold,
     Identify,
-    Load,
     Lookup,
     Mark,
-    NodeStats,
-    Parcel,
     Ping,
     Prefetch,
     Put,
     Release,
     Revoke,
-    Roster,
     Settle,
     Shorten,
     Trial,
@@ -60,8 +50,9 @@ from kvpact.protocol.messages import (
     Walk,
     Watch,
     Withdraw,
-    decode_request,
 )
+from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped, NodeStats
+from kvpact.protocol.requests import decode_request
 from kvpact.protocol.revocations import split_entries
 from kvpact.timing import RECOVERY_S, SWEEP_S
 

@@ -4,7 +4,7 @@ from heapq import nsmallest
 
 from kvpact.node.eviction.tenants import Account
 from kvpact.node.serve.context import Context
-from kvpact.protocol.messages import AskTenants, HeldTenant, Tenants
+from kvpact.protocol.queries import AskTenants, HeldTenant, Tenants
 
 
 def report_tenants(request: AskTenants, node: Context) -> Tenants:

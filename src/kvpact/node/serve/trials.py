@@ -21,7 +21,8 @@ from msgspec import msgpack
 
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.stalls import Stalls
-from kvpact.protocol.messages import Filler, Finding, NodeStats, Trial, Tried
+from kvpact.protocol.messages import Filler, Finding, Trial, Tried
+from kvpact.protocol.queries import NodeStats
 from kvpact.timing import (
     NODE_SILENCE_S,
     OVERDUE_S,
