@@ -11,7 +11,7 @@ from disk.tiers import SIZE, Rig
 from indexes import Disk, complete, hand_over, held, retire, run_of, stamps_of, store, walk
 
 from kvpact.node.disk.budget import Allowance
-from kvpact.node.index import published
+from kvpact.node.index import listing
 from kvpact.node.index.index import Index
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory.segment import NO_IDENTITY, Origin
@@ -142,7 +142,7 @@ def test_an_entry_whose_time_has_come_takes_no_more_memory():
 
 def test_erased_blocks_go_though_earlier_times_keep_coming(monkeypatch):
     """K511. The wipe waits for them."""
-    monkeypatch.setattr(published, "BLOCKS_A_WORK", 1)  # as with 32 times the blocks
+    monkeypatch.setattr(listing, "BLOCKS_A_WORK", 1)  # as with 32 times the blocks
     index, rng, tenant = Index(1 << 24), random.Random(0), b"t" * 12
     for number in range(2000):
         store(index, run_of(rng, 1), terms=None if number % 100 else Terms(tenant))
@@ -155,7 +155,7 @@ def test_erased_blocks_go_though_earlier_times_keep_coming(monkeypatch):
 
 def test_no_part_of_a_revoked_segment_escapes_by_being_split_off_during_the_sweep(monkeypatch):
     """K514. A read splits the earlier of two writes, to serve it in place of the later."""
-    monkeypatch.setattr(published, "TURN_WORK", 0)
+    monkeypatch.setattr(listing, "TURN_WORK", 0)
     index, blocks = Index(1 << 20), run_of(random.Random(0), 3)
     hand_over(index, blocks, [1, 2, 3]), hand_over(index, blocks, [11, 12, 13], written_s=1)
     retire(index, b"g" * 16)

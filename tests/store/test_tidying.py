@@ -14,9 +14,9 @@ from msgspec import msgpack
 from raw import RawClient, block_id
 from raw import retire as retire_at
 
-from kvpact.node.index import evictor, published
+from kvpact.node.index import evictor, listing
 from kvpact.node.index.index import Index
-from kvpact.node.index.published import TURN_WORK
+from kvpact.node.index.listing import TURN_WORK
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.serve.node import Node
 from kvpact.protocol import codes
@@ -115,9 +115,9 @@ def test_a_resumed_node_serves_and_stores_before_it_has_read_its_records():
 
 @pytest.mark.parametrize("seed", range(12))
 def test_unfinished_jobs_never_change_an_answer(seed, monkeypatch):
-    monkeypatch.setattr(published, "TURN_WORK", 1)
+    monkeypatch.setattr(listing, "TURN_WORK", 1)
     monkeypatch.setattr(evictor, "TURN_WORK", 1)
-    monkeypatch.setattr(published, "SWEEP_WORK", 1)
+    monkeypatch.setattr(listing, "SWEEP_WORK", 1)
     rng, disk, roomy = random.Random(seed), Disk(cells=3000), seed % 2
     capacity_bytes = (5000 if roomy else 250) * GRAIN_BYTES
     index, generation = disk.open(capacity_bytes), OLD

@@ -19,7 +19,7 @@ from kvpact.node.copy.pieces import has_terms, stored_sizes
 from kvpact.node.disk.layout import Entry
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
-from kvpact.node.index.published import Stretch
+from kvpact.node.index.listing import Stretch
 from kvpact.node.index.staging import Staging
 from kvpact.node.memory.arena import Numbers, footprint
 from kvpact.node.memory.segment import Origin, Segment

@@ -15,7 +15,7 @@ from itertools import islice
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.disk.layout import ENTRY, HOLDING, NEVER, WRITE, Change, Entry, Region, any_amended
-from kvpact.node.index.published import Holding
+from kvpact.node.index.listing import Holding
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory._native import IdTable
 from kvpact.protocol.keeping import Keeping

@@ -12,7 +12,7 @@ from kvpact.node.disk.budget import Allowance, Budget
 from kvpact.node.disk.drive import Drive
 from kvpact.node.disk.layout import Wear
 from kvpact.node.index.index import Index
-from kvpact.node.index.published import PLACE_BYTES
+from kvpact.node.index.listing import PLACE_BYTES
 from kvpact.node.memory.segment import Segment
 
 # Of blocks that were passed over before, have come back once, and were on another node's disk.

@@ -21,7 +21,7 @@ from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.shares import Shares
 from kvpact.node.disk.writer import Writer
 from kvpact.node.index.index import Index
-from kvpact.node.index.published import Holding
+from kvpact.node.index.listing import Holding
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import details
@@ -135,7 +135,7 @@ class Tier:
         stats.disk_lifetime_bytes = sum(bay.drive.lifetime_bytes for bay in bays if bay.drive)
 
     def holdings(self) -> dict[tuple[bytes, bytes], Holding]:
-        """As `Published.holdings`. The tiers overlap, so each counts where it has the most."""
+        """As `Listing.holdings`. The tiers overlap, so each counts where it has the most."""
         published, on_disks = (
             self._index.published,
             defaultdict[tuple[bytes, bytes], Holding](Holding),

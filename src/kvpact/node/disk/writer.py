@@ -36,7 +36,7 @@ from kvpact.node.disk.merit import (
 )
 from kvpact.node.disk.shares import Shares
 from kvpact.node.index.index import Index
-from kvpact.node.index.published import PLACE_BYTES, Loan
+from kvpact.node.index.listing import PLACE_BYTES, Loan
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment, shared_ids
 from kvpact.timing import COMMIT_S, SWEEP_S

@@ -41,7 +41,7 @@ class Stream(Protocol):
 
 
 class Below(Protocol):
-    """Stamps are as in `Published.exactly`. Revoked and expired blocks are absent, and so are
+    """Stamps are as in `Listing.exactly`. Revoked and expired blocks are absent, and so are
     those of sick drives."""
 
     def holds_any(self, blocks: list[bytes]) -> bool:

@@ -24,7 +24,7 @@ TURN_WORK = 128  # in one turn, for each job that can wait
 
 
 class Held(Protocol):
-    """As in `Published`."""
+    """As in `Listing`."""
 
     policy: Policy
     pins: Pins

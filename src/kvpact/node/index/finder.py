@@ -11,8 +11,9 @@ from itertools import chain, compress
 from operator import itemgetter
 
 from kvpact.node.index.claims import Claims
+from kvpact.node.index.listing import Stretch, stamps_in
 from kvpact.node.index.orphans import Orphans
-from kvpact.node.index.published import Published, Stretch, stamps_in
+from kvpact.node.index.published import Published
 from kvpact.node.index.staging import Staging
 from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers
@@ -149,7 +150,7 @@ class Finder:
                     yield ids, stamps
 
     def scan_doubts(self) -> Iterator[list[Segment]]:
-        """As `Published.scan`, for the writes in doubt. Each holds only until the next step."""
+        """As `Listing.scan`, for the writes in doubt. Each holds only until the next step."""
         for writes in dict.fromkeys(chain.from_iterable(self._in_doubt.values())):
             if writes.ids and writes in self._in_doubt.get(writes.ids[0], ()):
                 yield [self._by_tag[writes.tag].segment(writes)]

@@ -28,8 +28,9 @@ from kvpact.keys.identity import digest
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.finder import Finder
 from kvpact.node.index.keeper import Keeper
+from kvpact.node.index.listing import PLACE_BYTES
 from kvpact.node.index.pins import retained_until
-from kvpact.node.index.published import PLACE_BYTES, Published
+from kvpact.node.index.published import Published
 from kvpact.node.index.room import Room
 from kvpact.node.index.staging import STAGING_POSITIONS, Abstentions, Arrival, Staging, origin_of
 from kvpact.node.index.writes import Writes, shares_of

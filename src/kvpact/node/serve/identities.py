@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
-from kvpact.node.index.published import Holding
+from kvpact.node.index.listing import Holding
 from kvpact.protocol.messages import Identify
 from kvpact.protocol.queries import MAX_LISTED_IDENTITIES, AskIdentities, HeldIdentity, Identities
 from kvpact.protocol.revocations import MODEL_RETIREMENT, Log, identity_retirement, model_retirement

@@ -11,8 +11,8 @@ from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.node.index.causes import causes_of
+from kvpact.node.index.listing import Loan, Stretch, stamps_in
 from kvpact.node.index.peeks import peek
-from kvpact.node.index.published import Loan, Stretch, stamps_in
 from kvpact.node.link.turns import Rank, Transfer, Turn
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.extents import lies_within, of_part, stored_extents

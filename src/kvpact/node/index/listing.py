@@ -1,0 +1,528 @@
+"""The blocks that a node holds, by id and by run. Pure: no I/O and no clock.
+
+A block never changes. If two writes of one are both `stored`, the node keeps both. The one that
+began later is listed by its id, and the other, which is *superseded*, only by its id and stamp.
+
+Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
+segments of the saved records after a restart, and removing the blocks that are revoked or expired.
+No reader can tell, since each search does either job first for the blocks that it is asked about.
+"""
+
+from array import array
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import compress, groupby
+from math import inf
+from operator import attrgetter, itemgetter
+
+from kvpact.keys.identity import ID_BYTES
+from kvpact.node.eviction.policy import Policy
+from kvpact.node.eviction.tenants import Tenants
+from kvpact.node.index import costs
+from kvpact.node.index.below import Below, OnDisk
+from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHARE
+from kvpact.node.index.damage import Damage
+from kvpact.node.index.evictor import TURN_WORK, Evictor
+from kvpact.node.index.pins import Pins
+from kvpact.node.index.unread import Unread
+from kvpact.node.memory._native import IdTable, locate, untrack
+from kvpact.node.memory.arena import Arena, Numbers
+from kvpact.node.memory.departures import Departures
+from kvpact.node.memory.forks import AbsentBranches
+from kvpact.node.memory.loans import Loans
+from kvpact.node.memory.segment import Origin, Persistence, Saved, Segment
+from kvpact.protocol import details
+from kvpact.protocol.expiries import Expiries
+from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
+from kvpact.protocol.queries import NodeStats
+from kvpact.protocol.revocations import Log, Write
+from kvpact.sizes import MAX_KEYS
+
+PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
+
+# A large sweep's last segments cost ten times more, since each frees a megabyte of Python's heap.
+SWEEP_WORK = 16
+BLOCKS_A_WORK = 32  # blocks that cost one more unit of work; so do this many segments looked at
+REQUEUED_A_WORK = 4  # and this many that are queued again
+# A sweep for expired blocks begins only so long after the last, and takes about 1% of the time.
+EXPIRY_SWEEP_S, EXPIRY_SWEEP_S_A_SEGMENT = 1.0, 50e-6
+
+_LATEST, _EARLIER, _REPEATED = range(3)  # what a new write is, beside those that the node holds
+
+Stretch = tuple[int, Segment, int, int]
+"""Where in a request some blocks begin, their segment, and their start and stop in it."""
+Loan = Numbers
+"""Where the blocks of one answer start in the arena."""
+
+
+@dataclass(slots=True)
+class Holding:
+    blocks: int = 0
+    stored_bytes: int = 0
+
+
+def stamps_in(stretches: list[Stretch], count: int) -> Numbers:
+    """For each of a request's blocks. It is 0 for those in no stretch."""
+    stamps = array("Q", bytes(8 * count))
+    for at, segment, start, stop in stretches:
+        stamps[at : at + stop - start] = segment.stamps[start:stop]
+    return stamps
+
+
+def _place(block: bytes) -> bytes:
+    return block[:PLACE_BYTES].ljust(ID_BYTES)
+
+
+class Listing:
+    def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
+        capacity_bytes = arena.capacity_bytes
+        self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
+        self.revoked = Log()  # all that is in force on the node
+        self.expiries = Expiries(self.revoked)
+        self.clock_s = 0.0  # as in `Index`
+        self.departures = Departures(capacity_bytes)
+        self.damage = Damage()
+        self.loans = Loans(arena)
+        self.below: Below | None = None  # on a node with disks
+        self.on_listed: Callable[[Segment], None] | None = None  # it can be found from now on
+        self.work = 0  # so far
+        self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
+        memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
+        self.tenants = Tenants(capacity_bytes, self.revoked)
+        self.policy = Policy(capacity_bytes, int(memory_bytes * GHOSTS_SHARE), stats, self.tenants)
+        cost_bytes = partial(costs.worst_cost_bytes, capacity_bytes=capacity_bytes)
+        self.pins = Pins(capacity_bytes, self.policy, cost_bytes)
+        self.pins.reserved.quota_bytes = self.tenants.quota_bytes
+        self._arena = arena
+        self._stats = stats
+        self._persistence = persistence
+        self._runs: IdTable[list[Segment]] = IdTable()  # by place; each follows those it extends
+        self._unread: Unread | None = None
+        self._unread_bytes = self._unread_blocks = 0
+        self._sweep_cursor: int | None = None  # among the runs, while some may be revoked
+        self._stale: list[Segment] = []  # with revoked blocks, that the sweep has found
+        self._first_expiry_s = inf  # of the listed segments that no sweep is about to look at
+        self._swept_s = -inf  # for expired blocks
+        self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
+        self.absent = AbsentBranches()
+        self._listed_blocks = self._sums = 0
+        self.evictor = Evictor(self, arena, stats, persistence, memory_bytes)
+
+    @property
+    def blocks(self) -> int:
+        return self._listed_blocks + self._unread_blocks
+
+    def restore(self, saved: Saved) -> None:
+        assert self._persistence
+        free_bytes = self._arena.free_bytes
+        self._unread = Unread(saved, self._persistence, self._arena)
+        self._unread_blocks = saved.blocks
+        self._unread_bytes = free_bytes - self._arena.free_bytes
+        self.policy.resume(self._unread_bytes)
+        self._tidy_for(TURN_WORK)
+
+    def tidy(self, clock_s: float) -> bool:
+        """One turn's part of the long jobs. True if more may be left."""
+        if self._first_expiry_s <= clock_s and self._sweep_cursor is None:
+            rest_s = EXPIRY_SWEEP_S + EXPIRY_SWEEP_S_A_SEGMENT * self.policy.held_segments
+            if clock_s - self._swept_s >= rest_s:
+                self._sweep_cursor, self._first_expiry_s, self._swept_s = 0, inf, clock_s
+        is_more = self.pins.lapse(clock_s) | self.evictor.trim(clock_s)
+        if self._unread or self._stale or self._sweep_cursor is not None:
+            is_more |= self._tidy_for(TURN_WORK if self._unread else SWEEP_WORK)
+        return is_more
+
+    def holds_any(self, blocks: list[bytes]) -> bool:
+        """Those on disks count, and revoked ones may."""
+        if self.below and self.below.holds_any(blocks):
+            return True
+        if self._unread:
+            self._read_early(self._unread, blocks)
+        if self._superseded and self._any_superseded(blocks):
+            return True
+        return self.segments.first(blocks) is not None
+
+    def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
+        """The latest write of each held one. The caller may split or remove each as it comes."""
+        if self._unread:
+            self._read_early(self._unread, blocks)
+        if self._superseded:
+            self._promote(blocks)
+        at = 0
+        while found := self.segments.first(blocks, at):
+            at, segment = found
+            is_suspect = self._sweep_cursor is not None or self._first_expiry_s <= self.clock_s
+            if is_suspect and self._drop_revoked(segment):
+                self._promote(blocks)
+            else:
+                start, stop = locate(segment.packed_ids, blocks, at)
+                yield at, segment, start, stop
+                at += stop - start
+
+    def exactly(self, blocks: list[bytes], stamps: Numbers) -> list[Stretch]:
+        """The held ones among these writes. A stamp of 0 stands for the block's latest."""
+        found: list[Stretch] = []
+        for at, segment, start, stop in self.stretches(blocks):
+            wanted, held = stamps[at : at + stop - start], segment.stamps[start:stop]
+            if wanted == held or not any(wanted):
+                found.append((at, segment, start, stop))
+            else:
+                same = [n for n, stamp in enumerate(wanted) if stamp in (0, held[n])]
+                found += [(at + n, segment, start + n, start + n + 1) for n in same]
+        if self._any_superseded(blocks):
+            found += self._superseded_among(blocks, stamps)
+            found.sort(key=itemgetter(0))
+        return found
+
+    def all_with(self, blocks: list[bytes]) -> Iterable[Segment]:
+        """The segments with any write of any of these."""
+        latest = [segment for _, segment, _, _ in self.stretches(blocks)]
+        others = [each for block in blocks for each in self._superseded.get(block, {}).values()]
+        return dict.fromkeys(latest + others)
+
+    def gaps(self, blocks: list[bytes], stamps: "Numbers | None" = None) -> list[range]:
+        """Where those of these writes are that are not in memory."""
+        gaps, end = [], 0
+        for at, _, start, stop in (
+            self.exactly(blocks, stamps) if stamps else self.stretches(blocks)
+        ):
+            gaps.append(range(end, at))
+            end = at + stop - start
+        return list(filter(None, [*gaps, range(end, len(blocks))]))
+
+    def only_on_disk(
+        self, blocks: list[bytes], stamps: "Numbers | None" = None
+    ) -> list[tuple[int, OnDisk]]:
+        """As `Below.find`."""
+        if not (below := self.below):
+            return []
+        return [
+            each for gap in self.gaps(blocks, stamps) for each in below.find(blocks, stamps, gap)
+        ]
+
+    def has(self, blocks: list[bytes], stamps: Numbers) -> list[bool]:
+        """For each of these writes."""
+        held = [False] * len(blocks)
+        for at, _, start, stop in self.exactly(blocks, stamps):
+            held[at : at + stop - start] = [True] * (stop - start)
+        return held
+
+    def is_revoked(self, origin: Write, stamps: Numbers) -> bool:
+        """Whether any of these writes is."""
+        log = self.revoked
+        if (is_erased := log.erases(origin)) or not log.has_withdrawals:
+            return is_erased
+        first, last = min(stamps), max(stamps)
+        if last - first < MAX_KEYS and not log.withdraws_any(first, last):
+            return False
+        return any(map(log.is_withdrawn, stamps))
+
+    def scan(self) -> Iterator[list[Segment]]:
+        """All that stay meanwhile, a few at a time. None while it still reads saved records."""
+        while self._unread:
+            self._tidy_for(TURN_WORK)
+            yield []
+        runs, cursor = self._runs.some(0)
+        while runs:
+            yield [segment for run in runs for segment in run]
+            runs, cursor = self._runs.some(cursor)
+
+    def revoke(self, entries: list[bytes]) -> None:
+        self.expiries.add(new := self.revoked.merge(entries))
+        if horizon_s := horizon_of(new):
+            self.expiries.follow_horizon()
+        if horizon_s > self.clock_s or any(entry[0] not in (EXPIRY, HORIZON) for entry in new):
+            self.tenants.review_quotas()
+            self._sweep_cursor = 0
+            self._tidy_for(TURN_WORK)
+
+    def lapse(self) -> bool:
+        """Withdraws the writes whose shortened time has come. False if there are none.
+
+        Clients may cause many a second, so they wait for the next sweep for expired blocks. If each
+        began a sweep anew, none would end."""
+        if any_due := self.expiries.lapse(self.clock_s):
+            self._first_expiry_s = -inf
+        return any_due
+
+    def ends_s(self, origin: Origin) -> float:
+        """A write's own expiry, unless the horizon has revoked it."""
+        return origin.expires_s if origin.expires_s > self.revoked.horizon_s else -inf
+
+    def lend(self, stretches: list[Stretch]) -> Loan:
+        """Keep these blocks' space as it is, until `take_back`."""
+        loan = array("Q")
+        for _, segment, start, stop in stretches:
+            loan += segment.starts[start:stop]
+        self.loans.lend(loan)
+        return loan
+
+    def take_back(self, loan: Loan) -> None:
+        self.loans.take_back(loan)
+
+    def _chain_at(self, places: bytes) -> list[Segment]:
+        """The segments of these runs, in order. Branches that a run's last walk left aside were
+        used before it, and are no part of the chain. A landmark's segments have no branches."""
+        chain = []
+        starts = range(0, len(places), PLACE_BYTES)
+        for place in dict.fromkeys([_place(places[at : at + PLACE_BYTES]) for at in starts]):
+            if (run := self._runs.get(place)) and _place(run[0].last_id) != place:
+                chain += run
+            elif run:
+                last_used_at = max([segment.used_at for segment in run])
+                chain += [segment for segment in run if segment.used_at == last_used_at]
+        return sorted(chain, key=attrgetter("published_at")) if len(starts) > 1 else chain
+
+    def _any_superseded(self, blocks: list[bytes]) -> bool:
+        return bool(self._superseded) and not self._superseded.keys().isdisjoint(blocks)
+
+    def _superseded_among(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Stretch]:
+        for at, (block, stamp) in enumerate(zip(blocks, stamps, strict=True)):
+            if segment := self._superseded.get(block, {}).get(stamp):
+                self._drop_revoked(segment)
+            if segment := self._superseded.get(block, {}).get(stamp):
+                start = segment.ids.index(block)
+                yield at, segment, start, start + 1
+
+    def _promote(self, blocks: list[bytes]) -> None:
+        """Where a block's latest write has gone, the one before takes its place."""
+        for block in filter(self._superseded.__contains__, blocks):
+            if block not in self.segments:
+                segment = max(self._superseded[block].values(), key=lambda s: s.origin.written_s)
+                start = segment.ids.index(block)
+                self._rename(self._narrow(segment, start, start + 1), superseded=False)
+
+    def _make_way(self, new: Segment) -> list[Segment]:
+        """The parts of it that are to be listed. Of two writes of a block the earlier becomes
+        superseded, and a write that is here already is freed."""
+        if self.segments.first(new.ids) is None and not self._any_superseded(new.ids):
+            return [new]
+        fates = [self._fate(write, new.origin.written_s) for write in new.writes]
+        outdated, at = list(compress(new.ids, [fate == _LATEST for fate in fates])), 0
+        while found := self.segments.first(outdated, at):
+            at, held = found
+            self._rename(self._narrow(held, *locate(held.packed_ids, outdated, at)), True)
+        parts: list[Segment] = []
+        for fate, same in groupby(reversed(fates)):
+            at = new.count - len(list(same))
+            part = new.split(at) if at else new
+            if fate == _REPEATED:
+                self._free(part)
+            else:
+                part.superseded = fate == _EARLIER
+                parts.insert(0, part)
+        return parts
+
+    def _fate(self, write: tuple[bytes, int], written_s: float) -> int:
+        block, stamp = write
+        held = self.segments.get(block)
+        is_latest = held and held.stamps[held.ids.index(block)] == stamp
+        if is_latest or stamp in self._superseded.get(block, ()):
+            return _REPEATED
+        return _EARLIER if held and held.origin.written_s > written_s else _LATEST
+
+    def _drop_revoked(self, segment: Segment) -> bool:
+        """Or expired. False if it has no such block."""
+        if self.ends_s(segment.origin) <= self.clock_s:
+            self._stats.lapsed += segment.count
+            self.remove(segment, details.EXPIRED)
+            return True
+        if not self.is_revoked(segment.origin, segment.stamps):
+            return False
+        if self.revoked.erases(segment.origin):
+            self.remove(segment, details.REVOKED)
+            return True
+        stop = segment.count
+        for withdrawn, same in groupby(map(self.revoked.is_withdrawn, segment.stamps[::-1])):
+            start = stop - len(list(same))
+            if withdrawn:
+                has_expired = self.expiries.of(segment.stamps[start]) <= self.clock_s
+                self._stats.lapsed += (stop - start) * has_expired
+                cause = details.EXPIRED if has_expired else details.REVOKED
+                self.remove(self._narrow(segment, start, stop), cause)
+            stop = start
+        return True
+
+    def _tidy_for(self, work: int) -> bool:
+        enough = self.work + work
+        while self.tidy_a_little():
+            if self.work >= enough:
+                return True
+        return False
+
+    def tidy_for_room(self) -> bool:
+        """Revoked blocks go before any other. True if one has gone, or has been found."""
+        free_bytes, work = self._arena.free_bytes, self.work
+        while self.tidy_a_little() and self.work == work:
+            pass
+        return bool(self._stale) or self._arena.free_bytes > free_bytes
+
+    def tidy_a_little(self) -> bool:
+        """False if there was nothing to do."""
+        if self._stale:
+            if (segment := self._stale.pop()).published:
+                self._drop_revoked(segment)
+        elif self._unread:
+            if (record := self._unread.take_oldest()) is None:
+                self._unread = None
+            else:
+                self._read([record], in_order=True)
+        elif self._sweep_cursor is not None:
+            runs, self._sweep_cursor = self._runs.some(self._sweep_cursor)
+            segments = [segment for run in runs for segment in run]
+            self._stale = list(filter(self._is_stale, segments))
+            self.work += len(segments) // BLOCKS_A_WORK
+            if not runs:
+                self._sweep_cursor = None
+        else:
+            return False
+        return True
+
+    def _is_stale(self, segment: Segment) -> bool:
+        """For a sweep, which also finds out when the next is due."""
+        if (expires_s := self.ends_s(segment.origin)) <= self.clock_s:
+            return True
+        self._first_expiry_s = min(self._first_expiry_s, expires_s)
+        return self.is_revoked(segment.origin, segment.stamps)
+
+    def _pin(self, segment: Segment) -> None:
+        self.pins.pin(segment)
+        if self.below:
+            self.below.retain(segment)
+
+    def _read_early(self, unread: Unread, blocks: list[bytes]) -> None:
+        self._read(unread.take_holding(blocks), in_order=False)
+
+    def _read(self, records: Iterable[int], in_order: bool) -> None:
+        """Records that are read in order keep their age, so new blocks are spared as before the
+        restart. Others are about to be used, and count as the newest."""
+        assert self._persistence
+        places = {}
+        for record in records:
+            for saved in self._persistence.read(record, self._arena):
+                self._unread_blocks -= saved.count
+                rest_bytes = self._unread_bytes - saved.total_bytes
+                for segment in self._make_way(saved):
+                    self._unread_bytes -= segment.total_bytes
+                    self._list(segment)
+                    self.policy.restore(segment, self._unread_bytes if in_order else 0)
+                    self.work += 1
+                    places[segment.place] = segment.used_at
+                    if segment.retained_s > self.clock_s:
+                        self._pin(segment)
+                    self._drop_revoked(segment)
+                self.policy.held_bytes -= self._unread_bytes - rest_bytes  # repeated writes
+                self._unread_bytes = rest_bytes
+        for place, used_at in places.items():
+            earlier = (self._runs.get(place) or [])[:-1]
+            self.policy.keep_longer(earlier, used_at)
+            self.work += len(earlier) // REQUEUED_A_WORK
+
+    def _isolate(self, blocks: list[bytes]) -> Iterator[Segment]:
+        """Segments that hold these blocks and no others."""
+        for _, segment, start, stop in self.stretches(blocks):
+            yield self._narrow(segment, start, stop)
+
+    def isolate_exactly(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Segment]:
+        """The same for these writes, the last first."""
+        found = sorted(self.exactly(blocks, stamps), key=itemgetter(2, 0), reverse=True)
+        for _, segment, start, stop in found:
+            yield self._narrow(segment, start, stop)
+
+    def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
+        if stop < segment.count:
+            self.split(segment, stop)
+        return self.split(segment, start) if start else segment
+
+    def split(self, head: Segment, at: int) -> Segment:
+        tail = head.split(at)
+        head.untrack()
+        tail.untrack()
+        self._name(tail)
+        self.policy.split(head, tail)
+        if tail.pinned:
+            self.pins.split_off(tail)
+        if self._stale and self._is_stale(tail):  # the sweep may have noted only the head
+            self._stale.append(tail)
+        run = self._runs[head.place]
+        run.insert(run.index(head) + 1, tail)
+        return tail
+
+    def _name(self, segment: Segment) -> None:
+        if segment.superseded:
+            for block, stamp in segment.writes:
+                self._superseded.setdefault(block, {})[stamp] = segment
+        else:
+            self.segments.put(segment.packed_ids, segment)
+
+    def _unname(self, segment: Segment) -> None:
+        if not segment.superseded:
+            return self.segments.remove(segment.packed_ids)
+        for block, stamp in segment.writes:
+            del self._superseded[block][stamp]
+            if not self._superseded[block]:
+                del self._superseded[block]
+
+    def _rename(self, segment: Segment, superseded: bool) -> None:
+        self._unname(segment)
+        segment.superseded = superseded
+        self._name(segment)
+
+    def _list(self, segment: Segment) -> None:
+        origin, count = segment.origin, segment.count
+        self._name(segment)
+        segment.place = _place(segment.place or segment.last_id)
+        if run := self._runs.get(segment.place):
+            run.append(segment)
+        else:
+            self._runs.put(segment.place, run := [segment])
+            untrack(run)
+        segment.untrack()
+        self.work += 1 + count // BLOCKS_A_WORK
+        self._listed_blocks += count
+        if self.on_listed:
+            self.on_listed(segment)
+        if origin.tenant:
+            self.tenants.count_held(segment, 1)
+        if origin.expires_s < inf:
+            self._first_expiry_s = min(self._first_expiry_s, self.ends_s(origin))
+        self._sums += len(segment.sums) + len(segment.sizes)
+        holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
+        holding.blocks += count
+        holding.stored_bytes += segment.stored_bytes
+
+    def remove(self, segment: Segment, cause: int = 0) -> None:
+        if cause and not segment.superseded:
+            self.departures.add(segment.packed_ids, cause)
+        origin, count = segment.origin, segment.count
+        if segment.pinned:
+            self.pins.unpin(segment)
+        self.policy.remove(segment, remember=cause == details.EVICTED and not segment.superseded)
+        self._unname(segment)
+        run = self._runs[segment.place]
+        run.remove(segment)
+        if not run:
+            self._runs.remove(segment.place)
+        self.work += 1 + count // BLOCKS_A_WORK
+        self._listed_blocks -= count
+        if origin.tenant:
+            self.tenants.count_held(segment, -1)
+        self._sums -= len(segment.sums) + len(segment.sizes)
+        holding = self.holdings[origin[:2]]
+        holding.blocks -= count
+        holding.stored_bytes -= segment.stored_bytes
+        if not holding.blocks:
+            del self.holdings[origin[:2]]
+        segment.published = False
+        self._free(segment)
+
+    def _free(self, segment: Segment) -> None:
+        if self._persistence:
+            self._persistence.remove(segment.entries)
+        self.loans.free(segment.starts, segment.lengths)
+
+    @property
+    def listing_bytes(self) -> int:
+        blocks = self._listed_blocks + self._unread_blocks
+        return costs.listing_bytes(blocks, self._sums, self.policy.held_segments)
