@@ -46,6 +46,16 @@ One 2 s run of each shape, at 3ad1a6f on a quiet VM, chose those shapes. The sha
 | 64 KiB | 14,4,4: 31373 (95%). 10,4,4: 27954. 12,4,6: 25751. 8,6,4: 31366. 16,3,4: 32567 | 12,2,6: 19347. 20,2,6: 20283. 32,1,6: 18305. 8,4,6: 17192 | 4,2,16: 21993. 8,2,16: 24406. 4,2,8: 19500. 8,1,8: 21671 | 1,1,4: 6510. 1,1,8: 6500. 1,2,4: 5104 | 66110; 58194 |
 | 4 KiB | 16,6,4: 83952. 24,6,4: 99046. 24,6,6: 91942. 16,8,4: 86464. 32,5,4: 72305 (78%) | 24,2,4: 42082. 32,2,4: 38933 (73%). 48,1,4: 32602. 12,4,4: 32987 (93%) | 48,2,8: 150214. 80,2,8: 144691. 48,2,6: 112234 | 1,1,4: 7409. 1,2,4: 6407 | 338569 |
 
+The first working version, 18f3856, took turns with 4872393 at 2 MiB on another, quiet VM. It makes no match. The gain is 1.14 times in the same shape.
+A depth of 3, which 0.7 had above, was 1 to 10% faster than 2 here, but once fell under 99% on time.
+
+| Commit | D, R, S | Blocks a second | Hit on time | Reload p99, ms | CPU-s a GB |
+|---|---|---|---|---|---|
+| 4872393 | 2, 2, 4 | 1,033; 1,000; 1,327 | 100% each | 69; 71; 64 | 0.82; 0.85; 0.65 |
+| | 3, 2, 4 | 1,076; 1,096; 1,337 | 98.7%; 99.1%; 100% | 98; 81; 71 | 0.83; 0.82; 0.67 |
+| 18f3856 | 2, 2, 4 | 888; 908; 1,008 | 100% each | 90; 78; 74 | 0.92; 0.88; 0.79 |
+| | 3, 1, 4 | 788; 836; 1,040 | 100% each | 64; 66; 70 | 0.99; 0.93; 0.74 |
+
 | kvpact's submits | p99, ms | Longest, ms | Over 1 ms |
 |---|---|---|---|
 | 2 MiB | 0.27; 0.41; 0.37 | 2.5 | 7 of 6,744 |
