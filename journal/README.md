@@ -124,6 +124,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Checking
 
+- [The independent check of 0.10](independent-check.md)
 - [Simulating the code that ships](simulation.md)
 - [A load generator with no coordinator](load-generator.md)
 - [Checking ten million blocks](history-checker.md)
