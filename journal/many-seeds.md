@@ -2,7 +2,7 @@
 
 **The question.** What fails in 100,000 default seeds? Before this, under 500 had run tenants, retention, expiry and two copies together.
 
-We ran 31,981, on 10 to 22 cores of a machine that also had to be quiet for other runs. 100,000 would have taken about 33 core-hours.
+We ran 46,507, on 10 to 22 cores of a machine that also had to be quiet for other runs. 100,000 would have taken about 33 core-hours.
 Each batch ran on a copy of the newest commit, so that fixes were tested as they came. [The manual](../docs/verification.md#seeds-run-for-release-010) has the totals.
 
 ## Making seeds cheaper
@@ -20,7 +20,7 @@ Two thirds go to the turns of nodes and executors. `mixed` has a third of the se
 
 ## Causes
 
-Seeds in bold were traced. The others are sorted by their message, so a few may have another cause.
+Seeds in bold were traced. The others are sorted by their message, and for K566 by a drive's fault, so a few may have another cause.
 A seed fails only at [its batch's commit](#batches), and perhaps near it: any change to what is sent shifts all later draws.
 
 | Id | State | Cause | Count | Seeds |
@@ -34,17 +34,19 @@ A seed fails only at [its batch's commit](#batches), and perhaps near it: any ch
 | K569 | Fixed | A node spun while its drive was opening | 1 | **1563** |
 | K573 | Fixed | A date before 1970, which a frozen simulated clock can reach, crashed a write to a drive | 1 | **13058** |
 | K576 | Open | **A loss.** A second copy that never heard its verdict is not given back to an owner that returns empty | 1 | **20294** |
-| K572 | Open | A retained block on a drive misses for a while, since memory has no room to read it into | 4 | **12104**, 16823, **21499**, 24201 |
-| K566 | Open | A sick drive fails an offload that shortens an expiry | 33 | **184**, **561**, **636**, 1326, 1856, 2622, 4154, **4530**, 7628, 7869, 8577, 9574, 11023, 14384, **14496**, 15768, 18112, 18534, 19644, **20173**, 21386, 22954, 24161, 24185, 24823, 25243, 26626, 27958, 28038, 30154, 30513, 31484, 31720 |
-| K393 | Open | A call takes just over 2 s. These include K531 and K546 | 15 | 1015, 1292, 2671, 5472, **5905**, 6330, 9321, 9527, 13853, 14859, 14969, 16846, 21547, 22095, 29073 |
-| K377 | Open | An offload fails as `rival_write` with no fault. These include K526 | 4 | 4370, 12282, 23607, 23648 |
+| K572 | Open | A retained block on a drive misses for a while, since memory has no room to read it into | 7 | **12104**, 16823, **21499**, 24201, 32657, 45290, 45459 |
+| K566 | Open | A sick drive fails an offload that shortens an expiry | 44 | **184**, **561**, **636**, 1326, 1856, 2622, 4154, **4530**, 7628, 7869, 8577, 9574, 11023, 14384, **14496**, 15768, 18112, 18534, 19644, **20173**, 21386, 22954, 24161, 24185, 24823, 25243, 26626, 27958, 28038, 30154, 30513, 31484, 31720, 33373, 33557, 34335, 35928, 36163, 36709, 37370, 41175, 42667, 42980, 43446 |
+| K393 | Open | A call takes just over 2 s. These include K531 and K546 | 20 | 1015, 1292, 2671, 5472, **5905**, 6330, 9321, 9527, 13853, 14859, 14969, 16846, 21547, 22095, 29073, 32175, 42487, 43307, 44250, 45358 |
+| K377 | Open | An offload fails as `rival_write` with no fault. These include K526 | 5 | 4370, 12282, 23607, 23648, 42410 |
 | K567 | Open | A second that stood in for another never hears the verdict | 3 | **423**, **6447**, 7901 |
-| K577 | Open | A second copy is sent again and again to a node at its quota | 2 | **17265**, **19129** |
+| K577 | Open | A second copy is sent again and again to a node at its quota | 3 | **17265**, **19129**, 41643 |
 | K571 | Open | A refilling node's miss waits for lossy seconds | 2 | **10818**, 14901 |
-| K270 | Open | A node that is short of a core is taken for sick | 1 | 21631 |
+| K270 | Open | A node that is short of a core is taken for sick | 2 | **21631**, **40008** |
 |  | Check corrected | The block had rightly expired | 2 | **4675**, **18769** |
 |  | Check corrected | In etcd: the scaled-down store counted its regulars as a crowd | 3 | **211**, **378**, **388** |
-|  | Check left as it is | The manual allows what happened (see below) | 2 | **19076**, **28421** |
+|  | Check left as it is | A flaw of the simulation ([see below](#changes-to-the-checks)) | 5 | **28421**, **33159**, **39608**, **39966**, **44932** |
+|  | Open, with no test | A tenant is a little over its quota on a drive for about 1 s in every 10. Seemingly blocks that only memory can retain are written again and again | 6 | **19076**, **32688**, **35775**, **38997**, **42468**, **43593** |
+|  | Open, with no test | An offload of two copies with an expiry ends 23 ms after its deadline | 1 | 45767 |
 
 ## What we decided
 
@@ -55,6 +57,8 @@ A seed fails only at [its batch's commit](#batches), and perhaps near it: any ch
 - **K576 stays open.** It needs a replica's death between two messages, and the loss of a node. The second would have to hand over writes in doubt, and the owner could not tell
   those from failed ones that it has already dropped. That was too large a change for the last hours before a release.
 - **K566 stays open.** On a fixed list a sick drive may be all that a reboot leaves, and would bring the block back without its earlier time. A visible failure is the lesser evil.
+- **K270 has a new form.** In both seeds the starved node was judged far slower than the others, by the trials that 0.10 added. Its test stages only the old form.
+- **K526 and K531 are rarer, but not gone.** At 4872393, seeds 150 and 23648 fail an offload of two copies as `rival_write` in a run with no fault. Seed 14969 waits 2.09 s.
 - **K567** could be fixed by sending such verdicts to all nodes, at the moment when a rack has just been lost. One stray copy costs less.
 
 ## Changes to the checks
@@ -66,10 +70,16 @@ A seed fails only at [its batch's commit](#batches), and perhaps near it: any ch
 | Retained blocks hit | An expiry of under 10 ms no longer counts as earlier than its own call | Seed 18769 |
 | A large store in etcd | It is a crowd from 8 records on, and not from 7 | Up to 7 nodes are regulars there. In a real store 16 regulars are far from a crowd of 65. A crowd's records last 8 s and not 2, so failovers were late |
 
-Two checks are stricter than the manual, and we left them so. In seed 28421 a second node promised a retention and was then put back to a backup, which the
-check excuses only for the first. In seed 19076 a drive was over a quota for under a second, between a write and the next sweep.
+These seeds fail by a flaw of the simulation, which we left as it is:
+
+- 28421: a second node promised a retention and was then put back to a backup. The check excuses that only for the first.
+- 39966, 44932: a block had rightly expired. The check lost track of that, since the write had two different exact keys.
+- 39608: a replica had just opened, and the one node that it was using died. It refused a call while it was not ready.
+- 33159: freezes took a node's date to before 1970, where every write counts as retained. Simulated dates should begin later.
 
 ## Batches
+
+The last fix is in 026ce1f. After it, two source files were only split. Of the 107 seeds that had failed before it, 37 still do, each in a way that is listed above.
 
 | Commit | Seeds | Count | Failed |
 |---|---|---|---|
@@ -91,4 +101,15 @@ check excuses only for the first. In seed 19076 a drive was over a quota for und
 | b00e17e | 24000-25999 | 2,000 | 24161, 24185, 24201, 24823, 25243 |
 | 1a28fc9 | 26000-27999 | 2,000 | 26626, 27958 |
 | 1a28fc9 | 28000-29999 | 2,000 | 28038, 28421, 29073 |
-| 1a28fc9 | 30000-31999, but for 31810, 31880, 31888, 31914, 31946, 31950, 31963, 31964, 31965, 31968, 31972, 31977, 31986, 31987, 31990, 31993, 31996, 31997, 31998 | 1,981 | 30154, 30513, 31484, 31720 |
+| 1a28fc9 | 30000-31999 | 2,000 | 30154, 30513, 31484, 31720 |
+| 026ce1f | 32000-33999 | 2,000 | 32175, 32657, 32688, 33159, 33373, 33557 |
+| 026ce1f | 34000-35999 | 2,000 | 34335, 35775, 35928 |
+| 4872393 | Those that had failed | 107 | 150, 184, 561, 1326, 1856, 4154, 4530, 5905, 7869, 8577, 9574, 11023, 13853, 14384, 14969, 15768, 18112, 18534, 19076, 19644, 20173, 21499, 22095, 23607, 23648, 24161, 24185, 24823, 26626, 27958, 28038, 28421, 29073, 30154, 30513, 31484, 31720 |
+| 4872393 | Those that had failed in etcd | 3 |  |
+| 4872393 | 800-1099 in etcd | 300 |  |
+| 4872393 | 36000-37999 | 2,000 | 36163, 36709, 37370 |
+| a8b08f3 | 38000-39999 | 2,000 | 38997, 39608, 39966 |
+| a8b08f3 | 40000-41999 | 2,000 | 40008, 41175, 41643 |
+| 9309312 | 42000-43999 | 2,000 | 42410, 42468, 42487, 42667, 42980, 43307, 43446, 43593 |
+| 9309312 | 44000-45999 | 2,000 | 44250, 44932, 45290, 45358, 45459, 45767 |
+| 00322e1 | 46000-46506 | 507 |  |
