@@ -76,6 +76,8 @@ Each had three cores of a busy machine. Arguments are those of `python -m audit.
 | 208, 209 | Slow calls, on cores that all ranks shared. Seeds 210 and 211 had none |
 | 213 | Reloads that met damaged blocks over 10 s after the damage. No block with two copies was flagged as lost |
 
+Two later commits only moved code between files, as a comparison of their syntax trees showed. On the second, 43c1227, `etcd disks --seed 214 --seconds 45 --steps drain,lose` had 5,299 operations, 2 faults and no flag.
+
 ### The engines
 
 Two real vLLM 0.31.0 servers, of one rank and of two, ran pythia-70m on CPUs with tiny caches of their own. Requests had tenants and terms, and some were aborted or handed from one server to the other.
