@@ -260,7 +260,7 @@ def test_what_both_seconds_of_a_silent_owner_lack_is_not_called_absent():
     store, blocks = Store("abcd"), [block_id(0, name) for name in (1, 2, 3)]
     store.nodes["b"].blocks[blocks[0]], store.nodes["c"].blocks[blocks[1]] = 1, 2
     rank = Rank(store)
-    rank.backend.racks, rank.backend.succession = {}, lambda place: "abcd"
+    rank.backend.racks, rank.backend.succession = {}, lambda *_: "abcd"
     rank.transfers.nodes.revocations.learn([HAS_PAIRS])
     store.run(0.2)
     store.nodes["a"].is_silent = True

@@ -35,8 +35,8 @@ class Maps(Protocol):
         """The earlier owners that may still have blocks of this place, oldest first. All are among
         `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""
 
-    def succession(self, place: int) -> Iterable[str]:
-        """As in `keys/seconds.py`."""
+    def succession(self, place: int, with_draining: bool) -> Iterable[str]:
+        """As in `keys/seconds.py`. Nodes that are being drained take no new copies."""
 
     def awaits(self, version: int, node: str = "") -> bool:
         """Whether that map is later than this one, and may be known in a moment. It is fetched,

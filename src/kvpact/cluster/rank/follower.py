@@ -64,7 +64,7 @@ class Follower:
         self.owners: Sequence[str] = ()  # one node a range; replaced, never changed in place
         self.since: Sequence[int] = ()  # the version that assigned each range
         self.racks: dict[str, str] = {}
-        self._succession: tuple[StoreMap, Succession] | None = None  # once one is needed
+        self._succession: tuple[StoreMap, list[Succession]] | None = None  # once needed
         self.current: StoreMap | None = None
         self.origin, self.version, self.is_moving, self.has_absent = 0, 0, False, False
         self.obstacle = f"{location} has not answered yet"
@@ -88,12 +88,12 @@ class Follower:
     def holders(self, place: int) -> Sequence[str]:
         return self._holders.get(place % len(self.owners), ())
 
-    def succession(self, place: int) -> Iterable[str]:
+    def succession(self, place: int, with_draining: bool) -> Iterable[str]:
         if not (current := self.current):
             return ()
         if not self._succession or self._succession[0] is not current:
-            self._succession = current, succession_of(current)
-        return self._succession[1](place)
+            self._succession = current, [succession_of(current, each) for each in (False, True)]
+        return self._succession[1][with_draining](place)
 
     def awaits(self, version: int, node: str = "") -> bool:
         if not 0 < self.version < version:

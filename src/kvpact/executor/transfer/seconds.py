@@ -72,9 +72,11 @@ class Seconds:
         if not (owners := self._backend.owners):
             return []
         first = owner(owners, place)
-        others = (node for node in self._living(place) if node != first)
-        apart_from = () if has_owner_answered else (first,)
-        return list(islice(one_a_rack(others, self._backend.racks, apart_from), 2))
+        apart_from, seconds = () if has_owner_answered else (first,), list[str]()
+        for with_draining in (True, False):  # the order in which a copy is at them
+            others = (node for node in self._living(place, with_draining) if node != first)
+            seconds += islice(one_a_rack(others, self._backend.racks, apart_from), 2)
+        return list(dict.fromkeys(seconds))
 
     def begin_offload(self, task: Task) -> None:
         """Every executor owes the verdict to the likely seconds, since the one that has the copy
@@ -183,9 +185,9 @@ class Seconds:
                 return second
         return ""
 
-    def _living(self, place: int) -> Iterable[str]:
-        backend = self._backend
-        nodes = backend.maps.succession(place) if backend.maps else listed(backend.nodes, place)
+    def _living(self, place: int, with_draining: bool = False) -> Iterable[str]:
+        backend, maps = self._backend, self._backend.maps
+        nodes = maps.succession(place, with_draining) if maps else listed(backend.nodes, place)
         return filter(self._nodes.is_up, nodes)
 
     def _places(self, task: Task) -> Sequence[int]:
