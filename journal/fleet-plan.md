@@ -1,6 +1,6 @@
 # The plan for the large runs
 
-None of these runs has been made. [fleet.md](fleet.md) has the earlier ones, and [shrunk-histories.md](shrunk-histories.md)
+This was written before the runs, and [fleet-0.10.md](fleet-0.10.md) has their results. [fleet.md](fleet.md) has the earlier ones, and [shrunk-histories.md](shrunk-histories.md)
 says how their histories are now collected. The machines' sizes are estimates, from the rehearsals below.
 
 ## The questions
@@ -101,7 +101,7 @@ We first tried 30 replicas on 6 nodes, while other work had the same cores. That
 | `--flood 1` | 62 | 78.8% | 72% | 34,048 |
 | `--flood 3` | 67 | 75.9% | 65% | 34,048 |
 
-Those offloads were shed about 20 ms after their call. [tenant-fairness.md](tenant-fairness.md) has the cause and the fix. nor repeat this on links of the model's own rate.
+Those offloads were shed about 20 ms after their call. [tenant-fairness.md](tenant-fairness.md) has the cause and the fix. We did not repeat this on links of the model's own rate.
 
 **An offload failed behind a healthy rival (K526),** once, in the first of those rows. That breaks promise 7. Both asked for two copies, and the rival took 5.4 s.
 A wait for a rival was not prolonged while its second copy was on a busy link. [It is now](waiting-for-a-second.md).

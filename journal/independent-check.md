@@ -35,7 +35,7 @@ Names in code type are rules of [the audit](../audit/README.md). A *case* is a s
 | K581 | Fixed | In every drain or join, about 0.1% of offloads with two copies failed |
 | K582 | Fixed | While a node outlived its drive, blocks with two copies missed, and were not copied again. With a damaged block it was K551, which is fixed too |
 | K584 | Open | Two matches ended at block 16 of 57 stored ones. A node was joining, and 2 s earlier their expired shared prompt had been stored again under another chat's old keys. Matches 4 s later found more. The cause was not traced |
-| K585 | Open | A rack was cut off while a node of another rack drained. Two reads of blocks with two copies missed as `node_unhealthy`, over 2 s into the cut. Probably readers do not ask a draining second |
+| K585 | Fixed after this check, which was not repeated | A rack was cut off while a node of another rack drained. Two reads of blocks with two copies missed as `node_unhealthy`, over 2 s into the cut. Readers did not ask a draining second, which is the likely cause |
 | K586 | Open | A much-read prompt got `copies=2` after the store had copied it. Matches gave two sets of keys, and one missed while a rack was paused. New matches hit. It showed in one run of three |
 
 Cases confirmed the fixes above, and those of K475, K490 and K516. No run showed K488 again. Three others hold only in part:

@@ -36,12 +36,12 @@ It now chooses among the nodes of its last 64 batches, and 33 others.
 
 An exam began with a comparison, and went on comparing until one had passed or three had failed. A comparison serves one executor, and a node runs one at a time.
 After a power cut, 960 executors each had 64 exams open. By our estimate, the 128 other nodes needed over a minute for those trials.
-The median executor was avoiding 36 nodes, in a run that ended 26 s after they were all back.
+The mean executor was still avoiding 40 nodes when the run ended, 26 s after they were all back.
 
 The node under exam is now asked first, and again after each comparison. It gives one finding to the whole fleet, and a good one ends the exam.
 What makes a node unfit has not changed.
 
-After a power cut to 16 of 48 nodes, all were then in full use within 7 s of their return.
+After the same power cut, all were then in full use within 6 s of the last one's return.
 K602 and K603 were timed only together. Among 1,000 nodes, an executor went from 0.095 cores to 0.049. The second run also had half as many cores again.
 
 ## Open: on full links, no node passes a comparison (K604)
