@@ -53,6 +53,7 @@ class Evictor:
         self._held: Held = proxy(held)  # which owns this
         self._policy, self._pins, self._tenants = held.policy, held.pins, held.tenants
         self._arena, self._stats, self._persistence = arena, stats, persistence
+        self.staged_bytes: dict[bytes, int] = {}  # by tenant; see `Staging.quota_cost_bytes`
         self._least_eviction_bytes = int(arena.capacity_bytes * LEAST_EVICTION_SHARE)
         self._limit_listing(int(memory_bytes * (1 - GHOSTS_SHARE)))
 
@@ -62,9 +63,15 @@ class Evictor:
         self._limit_listing(min(self._listing_limit_bytes, int(listing_bytes)))
         self._policy.ghosts.limit_bytes = min(self._policy.ghosts.limit_bytes, int(ghost_bytes))
 
+    def count_staged(self, tenant: bytes, more_bytes: int) -> None:
+        if total_bytes := self.staged_bytes.pop(tenant, 0) + more_bytes:
+            self.staged_bytes[tenant] = total_bytes
+
     def evict(self, incoming_bytes: int, clock_s: float) -> bool:
         """One step towards room for so many bytes. False if nothing may go."""
         if self._held.tidy_for_room() or self._pins.lapse(clock_s):
+            return True
+        if self._evict_for_staged(incoming_bytes - self._arena.free_bytes, clock_s):
             return True
         victim = self._policy.victim(incoming_bytes)
         if not victim and self._held.tidy_a_little():  # older blocks may be unread, or revoked
@@ -106,7 +113,7 @@ class Evictor:
         arena, policy, enough = self._arena, self._policy, self._held.work + TURN_WORK
         coming_bytes = min(coming_bytes, int(arena.capacity_bytes * MOST_AHEAD_SHARE))
         while (missing_bytes := coming_bytes - arena.free_bytes) > 0:
-            if not self._held.tidy_for_room():
+            if not (self._held.tidy_for_room() or self._evict_for_staged(missing_bytes, clock_s)):
                 if not (victim := policy.victim()):
                     break
                 usual_bytes = min(victim.total_bytes, policy.held_bytes // policy.held_segments)
@@ -127,18 +134,17 @@ class Evictor:
             and self._held.work < enough
             and (victim := self._policy.victim())
         ):
-            self._evict_tail(victim, wanted_bytes, clock_s)
+            if not self._evict_for_staged(wanted_bytes, clock_s):
+                self._evict_tail(victim, wanted_bytes, clock_s)
 
     def trim(self, clock_s: float) -> bool:
         """Very small blocks use up the node's own memory before they fill the arena, and a
         tenant may use up its quota. True if it stopped short of a limit, to keep the turn short."""
         if not self._tenants.quotas and self._held.listing_bytes <= self._listing_limit_bytes:
             return False
-        enough, stats = self._held.work + TURN_WORK // 4, self._stats
+        enough = self._held.work + TURN_WORK // 4
         while self._tenants.quotas and (excess := self._tenants.excess()):
-            evicted = stats.evicted
-            self._evict_tail(*excess, clock_s, is_exact=True)
-            stats.evicted_for_quota += stats.evicted - evicted
+            self._evict_for_quota(*excess, clock_s)
             if self._held.work >= enough:
                 return True
         while self._held.listing_bytes > self._listing_limit_bytes and (
@@ -148,6 +154,24 @@ class Evictor:
             if self._held.work >= enough:
                 return True
         return False
+
+    def _evict_for_staged(self, wanted_bytes: int, clock_s: float) -> bool:
+        """One step, from a tenant whose open offloads take it over its quota. Their verdicts would
+        cost it these blocks anyway, and until then the room would come from other tenants."""
+        tenants = self._tenants
+        for tenant in filter(tenants.quotas.__contains__, self.staged_bytes):
+            if (quota_bytes := tenants.quota_bytes(tenant)) is not None:
+                account = tenants.account(tenant)
+                over_bytes = account.used_bytes + self.staged_bytes[tenant] - quota_bytes
+                for victim in account.oldest() if over_bytes > 0 else ():
+                    self._evict_for_quota(victim, min(wanted_bytes, over_bytes), clock_s)
+                    return True
+        return False
+
+    def _evict_for_quota(self, victim: Segment, wanted_bytes: int, clock_s: float) -> None:
+        evicted = self._stats.evicted
+        self._evict_tail(victim, wanted_bytes, clock_s, is_exact=True)
+        self._stats.evicted_for_quota += self._stats.evicted - evicted
 
     def _limit_listing(self, limit_bytes: int) -> None:
         self._listing_limit_bytes = limit_bytes

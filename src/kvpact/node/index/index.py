@@ -588,10 +588,14 @@ class Index(Finder):
         self._begin_doubt(staging, writes)
 
     def _count_in(self, staging: Staging, writes: Writes) -> None:
-        count = len(writes.ids)
         staging.writes.update(dict.fromkeys(writes.positions, writes))
-        self.stats.staged_writes += count
-        self.stats.staged_bytes += count * staging.origin.size
+        self._count_staged(staging, len(writes.ids))
+
+    def _count_staged(self, staging: Staging, more: int) -> None:
+        self.stats.staged_writes += more
+        self.stats.staged_bytes += more * staging.origin.size
+        if cost_bytes := staging.quota_cost_bytes:
+            self.published.evictor.count_staged(staging.origin.tenant, more * cost_bytes)
 
     def _orphan(self, staging: Staging) -> None:
         for writes in staging.distinct_writes():
@@ -620,8 +624,7 @@ class Index(Finder):
         """As `_give_up`, for the first `count` of them. The others can still be published."""
         gone = staging.evict(writes, count)
         self._claims.release(staging, gone.ids)
-        self.stats.staged_writes -= count
-        self.stats.staged_bytes -= count * staging.origin.size
+        self._count_staged(staging, -count)
         self._give_up(staging, writes, gone)
 
     def _let_go(self, arrival: Arrival, at: int) -> Writes:
@@ -711,8 +714,7 @@ class Index(Finder):
         del self._stagings[staging.offload.tag]
         staging.closed = True
         self._open_positions -= len(staging.answers)
-        self.stats.staged_writes -= len(staging.writes)
-        self.stats.staged_bytes -= len(staging.writes) * staging.origin.size
+        self._count_staged(staging, -len(staging.writes))
         self._claims.release(staging, staging.claimed)
         return staging.distinct_writes()
 

@@ -19,7 +19,7 @@ from kvpact.node.index.writes import Share, Writes
 from kvpact.node.memory.arena import Arena, Numbers, footprint, footprints
 from kvpact.node.memory.segment import Doubt, Persistence, block_sizes
 from kvpact.sizes import ALL_PLAIN
-from kvpact.timing import ORPHANED_S, TICK_S, VERDICT_S
+from kvpact.timing import DOUBT_S, ORPHANED_S, TICK_S, VERDICT_S
 
 
 class Room:
@@ -60,7 +60,7 @@ class Room:
             count = next(at for at, position in enumerate(positions) if position in staging.writes)
         if count > 1 and min(len(set(blocks)), len(set(positions))) < len(blocks):
             count = 1
-        if staging.offload.terms and not (count := self._within_quota(staging, count)):
+        if staging.offload.terms and not (count := self._within_quota(staging, count, now)):
             return None
         lengths = ALL_PLAIN
         if sizes is None:
@@ -133,13 +133,20 @@ class Room:
                 self._published.loans.free(starts, lengths)
             self._published.policy.taken_bytes -= writes.total_bytes(size)
 
-    def _within_quota(self, staging: Staging, count: int) -> int:
-        """How many of so many further blocks of an offload are."""
-        if (room_bytes := self._published.tenants.room_bytes(staging.origin.tenant)) is None:
+    def _within_quota(self, staging: Staging, count: int, now: float) -> int:
+        """How many of so many further blocks of an offload are, beside its tenant's other open
+        offloads. Silent ones do not count, or a dead replica would keep its tenant out."""
+        tenant, size = staging.origin.tenant, footprint(staging.origin.size)
+        if (room_bytes := self._published.tenants.room_bytes(tenant)) is None:
             return count
-        return max(
-            min(count, room_bytes // footprint(staging.origin.size) - len(staging.writes)), 0
-        )
+        room_bytes -= self._published.evictor.staged_bytes.get(tenant, 0)
+        room_bytes += len(staging.writes) * (staging.quota_cost_bytes - size)
+        if room_bytes < count * size:
+            silent = takewhile(lambda other: now - other.heard_s >= DOUBT_S, self._stagings)
+            for other in chain(silent, self._orphans.by_tag.values()):
+                if other.origin.tenant == tenant and other is not staging:
+                    room_bytes += len(other.writes) * other.quota_cost_bytes
+        return max(min(count, room_bytes // size), 0)
 
     def _take_each(
         self, staging: Staging, lengths: Numbers, each: int, now: float, clock_s: float

@@ -9,7 +9,7 @@ from msgspec import Struct, field
 
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.writes import Writes
-from kvpact.node.memory.arena import Numbers
+from kvpact.node.memory.arena import Numbers, footprint
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
 from kvpact.protocol.expiries import SKEW_S, Outlasting, with_lead
@@ -139,6 +139,14 @@ class Staging(Struct, eq=False, gc=False):
         writes.entries, writes.retained_s = saved.entries, saved.retained_s
         writes.sizes, writes.footprints = saved.sizes, saved.footprints
         return writes
+
+    @property
+    def quota_cost_bytes(self) -> int:
+        """What each of its writes counts for against its tenant's quota, until the verdict. One
+        that is to be copied stands for the second copy that some other node sends here. So such a
+        copy, like a block that is handed over, counts for nothing and is never refused."""
+        terms = self.offload.terms
+        return footprint(self.origin.size) * terms.copies if terms and terms.tenant else 0
 
     @property
     def positions(self) -> int:
