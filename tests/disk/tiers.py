@@ -11,7 +11,8 @@ from kvpact.node.disk.seam import Disks, Port
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
-from kvpact.timing import TICK_S
+from kvpact.protocol.keeping import Keeping
+from kvpact.timing import COMMIT_S, TICK_S
 
 SIZE = 4000
 UNLIMITED = Allowance()
@@ -69,6 +70,19 @@ class Rig:
         while self.step():
             pass
         self.tier.count()
+
+    def rest(self, for_s=6.0):
+        """Long enough for all that waits for a time."""
+        for _ in range(int(2 * for_s / COMMIT_S)):
+            self.settle(COMMIT_S / 2)
+
+    def renew(self, writes, until_s):
+        stamps = array("Q", writes.values())
+        self.index.keeper.amend(list(writes), stamps, Keeping(retained_s=until_s))
+
+    def retained_s(self, writes):
+        keepings = self.index.keeper.keepings(list(writes), array("Q", writes.values()))
+        return [each and each.retained_s for each in keepings]
 
     def store(self, blocks, size=SIZE, settle=True, **names):
         """Returns the stamp of each block that it wrote."""

@@ -17,9 +17,10 @@ from math import inf
 from operator import itemgetter
 from typing import Any, NamedTuple, TypeVar
 
-from kvpact.node.disk.drive import Block, Drive
+from kvpact.node.disk.drive import Block, Drive, Reading
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
+from kvpact.node.disk.retries import Retries
 from kvpact.node.disk.seam import Device, Port, Record
 from kvpact.node.disk.wipe import DriveWipe
 from kvpact.node.memory.arena import Numbers
@@ -35,6 +36,7 @@ UNMARKED_SHARE = (
     0.25  # of the ring. So early a use earns no second round: most of the first is left
 )
 LEAST_RETAINING_CELLS = 16  # a smaller ring has no room to carry retained blocks forward
+RETRIED_BLOCKS, RETRIED_BYTES = 256, 32 << 20  # in one call, unless one block is larger
 TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
 
 _Result = TypeVar("_Result")
@@ -104,6 +106,7 @@ class Bay:
         self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
         self._logging = _Lane("writes of its log", VERDICT_S)
         self._opening = _Lane("attempts to open it", RECOVERY_S)
+        self._retrying, self._retries = _Lane("repeated reads", VERDICT_S), Retries()
         self._device: Device | None = None
         self._told = deque[Change]()  # by the drive, on the thread of a call
         self._applying: Iterator[None] | None = None
@@ -116,7 +119,7 @@ class Bay:
 
     @property
     def trouble(self) -> str:
-        lanes = self._opening, self._reads, self._writes, self._logging
+        lanes = self._opening, self._reads, self._writes, self._logging, self._retrying
         troubles = ", ".join(filter(None, [lane.trouble(self._now) for lane in lanes]))
         return troubles and f"{self._port.name}: {troubles}"
 
@@ -131,8 +134,14 @@ class Bay:
         return self._now - self._read_well_s > RECOVERY_S
 
     @property
+    def is_failing(self) -> bool:
+        """Whether some of its blocks cannot be read, and do not count as lost yet."""
+        return self._retries.is_hopeful(self._now) or not (self.is_readable or self.is_lost)
+
+    @property
     def takes_blocks(self) -> bool:
-        return self.is_indexed and self.is_readable and self._writes.is_well(self._now)
+        is_well = self._writes.is_well(self._now) and self._retrying.is_well(self._now)
+        return self.is_indexed and self.is_readable and is_well
 
     @property
     def may_take_blocks(self) -> bool:
@@ -142,7 +151,7 @@ class Bay:
     @property
     def is_writing(self) -> bool:
         """Or it has yet to list what it wrote."""
-        return bool(self._writes.calls or self._applying or self._told)
+        return bool(self._writes.calls or self._retrying.calls or self._applying or self._told)
 
     @property
     def can_read_more(self) -> bool:
@@ -184,12 +193,24 @@ class Bay:
         is_committed = self.drive is not None and self.drive.has_committed(region, entry)
         return is_committed and entry[:2] not in self.index.notes
 
-    def forget(self, region: Region, entry: Entry) -> bool:
-        """A block that could not be read. False if it has gone, or has moved meanwhile."""
-        if is_there := [*self.index.find([entry.id], [entry.stamp])] == [(0, region, entry)]:
-            self.index.discard(entry.id, entry.stamp)
+    def note_reading(self, region: Region, entry: Entry, reading: Reading) -> None:
+        """A block that was not read well must miss, or no offload would mend it."""
+        index, write = self.index, entry[:2]
+        if not index.lists(region, entry):
+            return
+        was_unread = index.unread.pop(write, None) is not None
+        if isinstance(reading, Trailer):
+            index.relisted += was_unread
+            return
+        if reading is None:
+            index.discard(*write)
+        else:
+            index.unread[write] = region, entry
+        if not was_unread:
+            self._stats.disk_damaged += 1
             self.on_damage(entry)
-        return is_there
+            if reading:
+                self._retries.begin(self._now)
 
     def turn(self, now: float) -> bool:
         """True if the next should follow at once."""
@@ -219,8 +240,11 @@ class Bay:
         )
         if self._device and self.unsaved:
             self._save_log(self._device)
+        if now >= self._retries.due_s and self.is_readable and not self.is_writing:
+            self._retry()
         # The log comes first, or a reboot could list blocks that have been zeroed.
         is_due = self.wiped < len(self._revoked.erasing) and not self.lacks_records
+        is_due &= not (self.drive and self.drive.unread)  # whose blocks it could not tell apart
         if is_due and self.takes_blocks and not self.is_writing:
             if self._has_just_wiped:
                 self._has_just_wiped = False
@@ -238,7 +262,7 @@ class Bay:
         self,
         region: Region,
         blocks: list[tuple[Entry, list[memoryview]]],
-        done: Callable[[list[Trailer | None] | Exception], None],
+        done: Callable[[list[Reading] | Exception], None],
     ) -> None:
         assert self.drive
         self._run(self._reads, partial(self.drive.read, region, blocks), done)
@@ -252,16 +276,55 @@ class Bay:
         done: Callable[[Exception | None], None],
     ) -> None:
         """One call at a time. The `old` blocks are copied from the drive itself."""
-        drive = self.drive
+        drive, failed = self.drive, list[tuple[Region, Entry, Reading]]()
         assert drive and not self._writes.calls
 
         def call() -> None:
-            drive.wear = wear
-            drive.append([block for each in old.items() for block in drive.load(*each)] + new)
+            drive.wear, carried = wear, list[Block]()
+            for region, entries in old.items():
+                for entry, reading, data in drive.load(region, entries):
+                    if isinstance(reading, Trailer):
+                        carried.append((entry, reading, data))
+                    else:
+                        failed.append((region, entry, reading))
+            drive.append(carried + new)
             if commits:
                 drive.commit()
 
-        self._run(self._writes, call, done)
+        def written(error: Exception | None) -> None:
+            for each in failed:
+                self.note_reading(*each)
+            done(error)
+
+        self._run(self._writes, call, written)
+
+    def _retry(self) -> None:
+        """Reads the unread lists, and those of the unread blocks that have waited longest."""
+        drive, index, retries = self.drive, self.index, self._retries
+        assert drive
+        blocks = list(islice(index.unread.values(), RETRIED_BLOCKS))
+        del blocks[RETRIED_BYTES // max([e.size for _, e in blocks], default=1) + 1 :]
+        gives_up = retries.is_lasting and self.wiped < len(self._revoked.erasing)
+        readings, lists = list[tuple[Region, Entry, Reading]](), len(drive.unread)
+
+        def call() -> bool:
+            try:
+                drive.list_unread(gives_up)
+                readings.extend((r, entry, drive.load(r, [entry])[0][1]) for r, entry in blocks)
+            except OSError:
+                return False
+            return True
+
+        def tried(drive_reads: bool | Exception) -> None:
+            before = len(index.unread)
+            for each in readings:
+                self.note_reading(*each)
+            if not (index.unread or drive.unread or lists):  # a new list has yet to be applied
+                retries.due_s = inf
+            elif (len(index.unread), len(drive.unread)) == (before, lists):
+                retries.go_on(self._now, drive_reads is True)
+
+        self._run(self._retrying, call, tried)
 
     def _run(
         self, lane: _Lane, call: Callable[[], _Result], done: Callable[[_Result | Exception], None]
@@ -288,6 +351,9 @@ class Bay:
             self._learn(outcome[2])
             self._device, self.drive, self.label = outcome[0], outcome[1], outcome[1].label
             self.drive.spared, label = self.index.retaining, self.label
+            self.drive.listed = self.index.entries_in
+            if self.drive.unread:
+                self._retries.begin(self._now)
             self.index.least_cost_bytes = label.cell_bytes // self.drive.cell_entries
             if label.cells >= LEAST_RETAINING_CELLS:
                 self.index.reserved.limit_bytes = (
@@ -296,18 +362,21 @@ class Bay:
 
     def _apply(self) -> Iterator[None]:
         while self._told:
-            region, entries, _ = change = self._told.popleft()
+            region, entries, *_ = change = self._told.popleft()
+            is_late = bool(entries) and region < self._newest and region not in self._regions
             size_bytes = (region.stop - region.first) * self.label.cell_bytes
             if entries is not None and region not in self._regions:
                 self._regions.add(region)
-                self._newest, self.used_bytes = region, self.used_bytes + size_bytes
+                self._newest = max(self._newest, region)
+                self.used_bytes += size_bytes
                 regions = self.label.capacity_bytes / size_bytes
-                self.index.last_markable = region.number - UNMARKED_SHARE * regions
+                self.index.last_markable = self._newest.number - UNMARKED_SHARE * regions
             elif entries is None and region in self._regions:
                 self._regions.remove(region)
                 self._overwritten = max(self._overwritten, region.number)
                 self.used_bytes -= size_bytes
             yield from self.index.apply(change)
+            self.index.relisted += is_late
 
     def _wipe_some(self) -> None:
         def stepped(outcome: bool | Exception) -> None:

@@ -6,6 +6,9 @@ Why a power cut is safe:
 - Cells are reused only once their headers are void, and that is synced.
 Whatever else happens to the bytes, a read checks them against the entry that it was asked for.
 
+Only bytes that were read and fail their check are damaged. A read that fails says nothing of them.
+So cells whose list is *unread* are left as they are, and are listed once it can be read.
+
 The ring passes over *spared* regions, which the loop may add at any time. The loop first adds one
 and then asks `will_keep`, and the ring first announces its next cells and then looks. So at least
 one of them sees the other.
@@ -43,6 +46,8 @@ BYTES_AN_ENTRY, LEAST_ENTRIES = 32 << 10, 1 << 19
 HEADERS_A_READ = 256
 
 Block = tuple[Entry, Trailer, Sequence[memoryview]]
+Reading = Trailer | OSError | None
+"""What came of reading a block. None if it has gone or is damaged."""
 
 log = logging.getLogger(__name__)
 
@@ -74,10 +79,15 @@ class Drive:
         self.written_bytes = 0  # by this process, with all overheads
         self.wear = Wear()  # as it was found, or is to be saved
         self.spared: Container[Region] = ()
+        self.listed: Callable[[Region], bytes] = lambda _: b""  # a region's entries, by the index
+        self.unread: dict[int, range] = {}  # by a header's cell: those that its region may have
+        self._notes = b""  # that the start found, and that may be for the blocks of those
         self._earlier_bytes = 0
         self._device, self._tell = device, tell
         self._regions: dict[int, Region] = {}  # by each of their cells
         self._committed: dict[Region, int] = {}  # where the blocks end that outlast a power cut
+        self._summaries: dict[Region, tuple[int, int]] = {}  # the length and check of each
+        self._doubted: dict[Region, int] = {}  # the lengths of those whose commit may have landed
         self._last = Region(0, 0, 0)  # the newest
         self._next = self._last  # as last announced
         self._end: int | None = None  # of its blocks; None if it takes no more
@@ -139,48 +149,70 @@ class Drive:
             self._write(self.label.header_at(region.first), [memoryview(header)])
             self._device.sync()
         except OSError:
+            self._doubted[region] = len(summary)
             self._tell(Change(region, new, are_lost=True))
             raise
         self._end, self._summary, self._committed[region] = end, summary, end or 0
+        self._summaries[region] = len(summary), layout.summary_check(self.label, summary)
 
     def read(
         self, region: Region, blocks: Sequence[tuple[Entry, Sequence[memoryview]]]
-    ) -> list[Trailer | None]:
-        """Blocks that lie in a row, in one read. None for each that has gone or is damaged, and
-        then its buffers may hold anything."""
-        if self._regions.get(region.first) != region:
-            return [None] * len(blocks)
-        buffers, trailers = _interleaved(blocks)
-        at = self.label.cell_at(region.first) + blocks[0][0].sector * SECTOR_BYTES
+    ) -> list[Reading]:
+        """Blocks that lie in a row, in one read if that succeeds. The buffers of a block without
+        a trailer may hold anything. Raises OSError if the whole drive fails."""
         try:
-            self._device.read(at, buffers)
+            return self._read_row(region, blocks)
         except OSError:
-            self.probe()  # so it is only these that are damaged
-            return [None] * len(blocks)
-        return [
-            layout.parse_trailer(self.label, entry, bytes(packed), into)
-            for (entry, into), packed in zip(blocks, trailers, strict=True)
-        ]
+            self.probe()
+        readings: list[Reading] = []
+        for block in blocks:
+            try:
+                readings += self._read_row(region, [block])
+            except OSError as error:
+                self.probe()
+                readings.append(error)
+        return readings
 
     def probe(self) -> None:
-        """Raises OSError unless both its ends can be read."""
-        for at in (0, self.label.capacity_bytes - PAGE_BYTES):
-            _read(self._device, at, PAGE_BYTES)
+        """Raises OSError if the drive fails as a whole."""
+        if self._device.size() < self.label.capacity_bytes:
+            raise OSError(errno.EIO, f"{self._device.name} ends too soon")
+        read_label(self._device)
 
-    def load(self, region: Region, entries: Sequence[Entry]) -> list[Block]:
-        """Those that can be read, in buffers of their own, to be appended again."""
+    def load(
+        self, region: Region, entries: Sequence[Entry]
+    ) -> list[tuple[Entry, Reading, Sequence[memoryview]]]:
+        """As `read`, of any blocks, and into buffers of their own."""
         room, at = _aligned(sum([entry.size for entry in entries])), 0
         rows: list[list[tuple[Entry, list[memoryview]]]] = []
         for entry in entries:
             if not rows or rows[-1][-1][0].end != entry.sector * SECTOR_BYTES:
                 rows.append([])
             rows[-1].append((entry, [room[at : (at := at + entry.size)]]))
-        blocks: list[Block] = []
-        for row in rows:
-            with suppress(*[OSError] * (region not in self.spared)):  # those must be tried again
-                read = zip(row, self.read(region, row), strict=True)
-                blocks += [(entry, trailer, data) for (entry, data), trailer in read if trailer]
-        return blocks
+        return [
+            (entry, reading, data)
+            for row in rows
+            for (entry, data), reading in zip(row, self.read(region, row), strict=True)
+        ]
+
+    def list_unread(self, gives_up: bool) -> None:
+        """Those that can be read by now. It takes turns with `append` and `commit`."""
+        for cell in list(self.unread):
+            try:
+                for header in self._read_headers(cell, cell + 1):
+                    region = header.region
+                    owners = set(map(self._regions.get, range(region.first, region.stop)))
+                    if owners <= {None, region}:  # or a later one has taken its place
+                        self._list(header, self._notes)
+            except OSError:
+                self.probe()
+                if not gives_up:
+                    continue
+                log.warning("giving up the blocks at cell %d of %s", cell, self._device.name)
+                with suppress(OSError):  # if this fails too, the next start tries the list again
+                    self._write(self.label.header_at(cell), [_aligned(PAGE_BYTES)])
+            del self.unread[cell]
+        self._notes = self._notes if self.unread else b""
 
     # For `wipe.py`, which takes turns with `append` and `commit`.
 
@@ -189,20 +221,20 @@ class Drive:
         region = self._regions.get(cell)
         return (region, len(self._summary), len(self._pending)) if region == self._last else region
 
-    def entries_at(self, cell: int) -> tuple[Region, bytes, bytes]:
-        """The cell's region, its summary, and the entries that await their commit. A region whose
-        summary has been damaged is given up."""
+    def entries_at(self, cell: int) -> tuple[Region, bytes, int]:
+        """The cell's region, the entries of its blocks, and the length of its summary. If that
+        cannot be read or is damaged, the index still knows which blocks are wanted."""
         if (region := self._regions.get(cell)) is None:
-            return Region(0, cell, cell + 1), b"", b""
-        headers = [h for h in self._headers(region.first, region.first + 1) if h.region == region]
-        summary, end = self._read_summary(*headers[0][:3]) if headers else (b"", None)
-        if end is None and region in self._committed:
-            self.probe()
-            del self._committed[region]
-            self._tell(Change(region, None))
-            if region == self._last:
-                self._end, self._pending = None, []
-        return region, summary, b"".join(self._pending) if region == self._last else b""
+            return Region(0, cell, cell + 1), b"", 0
+        length, check = self._summaries.get(region, (0, 0))
+        kept_bytes = self._doubted.get(region, length)
+        if region == self._last:
+            return region, self._summary + b"".join(self._pending), kept_bytes
+        with suppress(OSError):
+            if length and (summary := self._read_summary(region, length, check)[0]):
+                return region, summary, kept_bytes
+        self.commit()  # the index has dropped the copies that those blocks replace
+        return region, self.listed(region), kept_bytes
 
     def next_data(self, at: int) -> int:
         return self._device.next_data(at)
@@ -272,37 +304,81 @@ class Drive:
             self._device.sync()  # also of all that a killed process has left in the cache
 
     def _scan(self) -> None:
-        label, device = self.label, self._device
-        for region, length, check, lifetime_bytes, wear in sorted(self._headers(0, label.cells)):
-            self._claim(region)
-            self._last, self._earlier_bytes, self.wear = region, lifetime_bytes, wear
-            self._summary, self._end = self._read_summary(region, length, check)
-            if self._end is None:
-                log.warning("region %d of %s is damaged", region.number, device.name)
-            else:
-                self._committed[region] = self._end
-                self._tell(Change(region, self._summary))
+        cells = self.label.cells
+        headers = sorted(self._headers(0, cells))
+        for cell in self.unread:
+            stop = min(cell + max(int(cells * MOST_REGION_SHARE), 1), cells)
+            starts = [each.region.first for each in headers if each.region.first > cell]
+            self.unread[cell] = range(cell, min([stop, *starts]))
+        may_lack_newest = bool(self.unread)
+        for header in headers:
+            region, _, _, self._earlier_bytes, self.wear = header
+            try:
+                self._last, (self._summary, self._end) = region, self._list(header)
+            except OSError:
+                self.probe()
+                self.unread[region.first] = range(region.first, region.stop)
+                self._close(region._replace(first=region.stop))
+            if self.unread:
+                self._notes += layout.notes_in(self._summary)
+        if may_lack_newest:  # whose number must not be used again
+            self._close(self._last._replace(number=self._last.number + cells))
+        if self.unread:
+            log.warning("cannot read %d lists of %s yet", len(self.unread), self._device.name)
+
+    def _close(self, last: Region) -> None:
+        """The next block begins a region after this one."""
+        self._last, self._end, self._summary = last, None, b""
+
+    def _list(self, header: Header, notes: bytes = b"") -> tuple[bytes, int | None]:
+        """As `_read_summary`."""
+        self._claim(region := header.region)
+        summary, end = self._read_summary(*header[:3])
+        if end is None:
+            log.warning("region %d of %s is damaged", region.number, self._device.name)
+        else:
+            self._committed[region], self._summaries[region] = end, header[1:3]
+            self._tell(Change(region, summary, notes=notes))
+        return summary, end
 
     def _read_summary(self, region: Region, length: int, check: int) -> tuple[bytes, int | None]:
         """With where the region's blocks end. Nothing and None if it is damaged."""
         paged = round_up(length or 1, PAGE_BYTES)
-        with suppress(OSError):
-            pages = _read(self._device, self.label.cell_at(region.stop) - paged, paged)
-            summary = pages[paged - length :]
-            if (end := layout.parse_summary(self.label, region, summary, check)) is not None:
-                return summary, end
-        return b"", None
+        pages = _read(self._device, self.label.cell_at(region.stop) - paged, paged)
+        end = layout.parse_summary(self.label, region, summary := pages[paged - length :], check)
+        return (b"", None) if end is None else (summary, end)
 
     def _headers(self, first: int, stop: int) -> list[Header]:
-        """Of these cells, in few reads. A bad sector costs only its own."""
-        label, middle = self.label, (first + stop) // 2
+        """Of these cells, in few reads. A bad sector leaves only its own `unread`."""
+        middle = (first + stop) // 2
         if stop - first <= HEADERS_A_READ:
-            with suppress(OSError):
-                pages = _read(self._device, label.header_at(first), (stop - first) * PAGE_BYTES)
-                each = (pages[at : at + SECTOR_BYTES] for at in range(0, len(pages), PAGE_BYTES))
-                headers = map(partial(layout.parse_header, label), range(first, stop), each)
-                return list(filter(None, headers))
-        return self._headers(first, middle) + self._headers(middle, stop) if middle > first else []
+            try:
+                return self._read_headers(first, stop)
+            except OSError:
+                self.probe()
+        if middle == first:
+            self.unread[first] = range(first, stop)
+            return []
+        return self._headers(first, middle) + self._headers(middle, stop)
+
+    def _read_headers(self, first: int, stop: int) -> list[Header]:
+        pages = _read(self._device, self.label.header_at(first), (stop - first) * PAGE_BYTES)
+        each = (pages[at : at + SECTOR_BYTES] for at in range(0, len(pages), PAGE_BYTES))
+        headers = map(partial(layout.parse_header, self.label), range(first, stop), each)
+        return list(filter(None, headers))
+
+    def _read_row(
+        self, region: Region, blocks: Sequence[tuple[Entry, Sequence[memoryview]]]
+    ) -> list[Reading]:
+        if self._regions.get(region.first) != region:
+            return [None] * len(blocks)
+        buffers, trailers = _interleaved(blocks)
+        at = self.label.cell_at(region.first) + blocks[0][0].sector * SECTOR_BYTES
+        self._device.read(at, buffers)
+        return [
+            layout.parse_trailer(self.label, entry, bytes(packed), into)
+            for (entry, into), packed in zip(blocks, trailers, strict=True)
+        ]
 
     def _begin(self, block_bytes: int) -> None:
         cells, least = self.label.cells, self.label.cells_for(block_bytes)
@@ -311,8 +387,7 @@ class Drive:
         )
         region = self._next_region(least, max(least, wanted))
         first = region.first
-        # If these cells fail, the next region begins after them.
-        self._last, self._end, self._summary = region, None, b""
+        self._close(region)  # in case these cells fail
         void = memoryview(bytes((region.stop - first) * PAGE_BYTES))
         self._write(self.label.header_at(first), [void])
         self._device.sync()
@@ -322,11 +397,14 @@ class Drive:
     def _next_region(self, least: int, wanted: int) -> Region:
         """Of so many cells."""
         cells, first = self.label.cells, self._last.stop
+        unread = {cell for some in self.unread.values() for cell in some}
         for _ in range(cells):
             first = first if first + least <= cells else 0
             region = self._next = Region(self._last.number + 1, first, min(first + wanted, cells))
             spared = [
-                at for at in range(first, region.stop) if self._regions.get(at) in self.spared
+                at
+                for at in range(first, region.stop)
+                if at in unread or self._regions.get(at) in self.spared
             ]
             if (stop := min(spared, default=region.stop)) >= first + least:
                 self._next = region._replace(stop=stop)
@@ -337,10 +415,12 @@ class Drive:
 
     def _claim(self, region: Region) -> None:
         for cell in range(region.first, region.stop):
-            if old := self._regions.get(cell):
+            if (old := self._regions.get(cell)) and old != region:
                 for each in range(old.first, old.stop):
                     del self._regions[each]
-                self._committed.pop(old, None)
+                for known in (self._committed, self._summaries, self._doubted):
+                    known.pop(old, None)
+                self.unread.pop(old.first, None)
                 self._tell(Change(old, None))
             self._regions[cell] = region
 

@@ -6,6 +6,9 @@ Likewise it consults the clock.
 
 A write is listed once, where it came last. If the commit of that copy fails, the copy that it
 replaced is listed again. So a block that is on a disk is never lost by being written once more.
+
+A block whose read has failed is *unread*. No search finds it, so it can be stored again, but it
+keeps its place and its retention, and is found again once it has been read.
 """
 
 from collections import Counter
@@ -59,6 +62,7 @@ class DriveIndex:
         # By id and stamp: the copies that later ones have replaced, until those are committed.
         self.replaced: dict[tuple[bytes, int], list[tuple[DriveIndex, Region, Entry]]] = {}
         self.relisted = 0  # of this drive's copies, so far
+        self.unread: dict[tuple[bytes, int], tuple[Region, Entry]] = {}  # by id and stamp
         self._revoked, self._clock = revoked, clock
         self._groups: dict[Region, list[_Group]] = {}
         self.last_markable = 0.0  # of the regions' numbers
@@ -68,7 +72,7 @@ class DriveIndex:
 
     def apply(self, change: Change) -> Iterator[None]:
         """In the order in which the drive told of them. Each step deals with one group."""
-        region, entries, are_lost = change
+        region, entries, are_lost, notes = change
         if entries is None:
             for group in self._groups.pop(region, []):
                 self._empty(group)
@@ -93,6 +97,9 @@ class DriveIndex:
             )
             stop = start
             yield
+        for note in map(Entry._make, ENTRY.iter_unpack(notes)):
+            self.amend(note.id, note.stamp, note.keeping)
+            yield
 
     def holds_any(self, blocks: list[bytes]) -> bool:
         """Revoked ones count."""
@@ -112,7 +119,7 @@ class DriveIndex:
                 last_group, offset = group, next(group.offsets(block))
             for own, start in self._places(block) if block in self._earlier else [(group, offset)]:
                 entry = Entry._make(ENTRY.unpack_from(own.entries, start))
-                if stamp in (0, entry.stamp) and not self._is_revoked(entry):
+                if stamp in (0, entry.stamp) and self._can_serve(entry):
                     if mark and own.region.number <= self.last_markable:
                         own.marks[start // ENTRY.size] = mark
                         self.marked.setdefault(own.region, {})[own] = None
@@ -123,13 +130,24 @@ class DriveIndex:
         """Revoked ones too."""
         return [Entry._make(ENTRY.unpack_from(g.entries, at)) for g, at in self._places(block)]
 
+    def entries_in(self, region: Region) -> bytes:
+        """Packed. Any thread may call it."""
+        return b"".join([group.entries for group in self._groups.get(region, [])])
+
+    def lists(self, region: Region, entry: Entry) -> bool:
+        """Whether that write is still listed at that very place."""
+        return any(
+            group.region == region and ENTRY.unpack_from(group.entries, at)[-1] == entry.sector
+            for group, at in self._places(WRITE.pack(entry.id, entry.stamp))
+        )
+
     def take_marked(self, region: Region) -> Iterator[tuple[Entry, int]]:
         """Each with its mark, which it loses."""
         for group in filter(self.marked[region].__contains__, self._groups[region]):
             while (at := len(group.marks.rstrip(b"\0")) - 1) >= 0:
                 entry = Entry._make(ENTRY.unpack_from(group.entries, at * ENTRY.size))
                 mark, group.marks[at] = group.marks[at], 0
-                if not self._is_revoked(entry):
+                if self._can_serve(entry):
                     yield entry, mark
         del self.marked[region]
 
@@ -140,7 +158,7 @@ class DriveIndex:
             if live := [
                 e for e in entries if e.retained_s > self._clock() and not self._is_revoked(e)
             ]:
-                yield from reversed(live)
+                yield from (entry for entry in reversed(live) if entry[:2] not in self.unread)
             else:
                 del self.retaining[region][group]
         if not self.retaining[region]:
@@ -189,7 +207,7 @@ class DriveIndex:
                     seen = b""
                     while group.entries[: ENTRY.size] not in seen:  # it has gained some
                         entries = map(Entry._make, ENTRY.iter_unpack(seen := group.entries))
-                        yield [entry for entry in entries if not self._is_revoked(entry)][::-1]
+                        yield [entry for entry in entries if self._can_serve(entry)][::-1]
             number = max(regions).number
 
     def scan_tenants(self, tenants: set[bytes]) -> Iterator[list[Entry]]:
@@ -212,6 +230,9 @@ class DriveIndex:
                 list(holder.apply(Change(region, ENTRY.pack(*entry))))
                 holder.amend(block, stamp, lost[1].keeping)
                 holder.relisted += 1
+
+    def _can_serve(self, entry: Entry) -> bool:
+        return not (self._is_revoked(entry) or (self.unread and entry[:2] in self.unread))
 
     def _is_revoked(self, entry: Entry) -> bool:
         """Or expired."""
@@ -251,6 +272,9 @@ class DriveIndex:
         if sign < 0 and self.reserved.held_bytes and any_amended(entries):
             for fields in ENTRY.iter_unpack(entries):
                 self._release(Entry._make(fields))
+        if sign < 0 and self.unread:
+            for at in range(0, len(entries), ENTRY.size):
+                self.unread.pop(WRITE.unpack_from(entries, at), None)
         alike = Counter(HOLDING.iter_unpack(entries))
         for (generation, identity, size, tenant, era), count in alike.items():
             if any(tenant):

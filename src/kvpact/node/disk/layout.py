@@ -102,6 +102,7 @@ class Change(NamedTuple):
     region: Region
     entries: bytes | None  # that it has gained, the newest first; None if it has gone
     are_lost: bool = False  # it has lost those entries instead, since their commit failed
+    notes: bytes = b""  # for a region that is listed late: those that may have been overwritten
 
 
 class Entry(NamedTuple):
@@ -178,6 +179,11 @@ def any_amended(entries: bytes) -> bool:
     return any(entries[at :: ENTRY.size].strip(b"\0") for at in _AMENDED_BYTES)
 
 
+def notes_in(entries: bytes) -> bytes:
+    every = map(Entry._make, ENTRY.iter_unpack(entries))
+    return b"".join([ENTRY.pack(*entry) for entry in every if not entry.size])
+
+
 def round_up(count: int, grain: int) -> int:
     return count + -count % grain
 
@@ -215,10 +221,14 @@ def parse_label(page: bytes) -> Label | None:
     return label if is_sound else None
 
 
+def summary_check(label: Label, summary: bytes) -> int:
+    return xxh3_64_intdigest(summary, label.salt)
+
+
 def pack_header(
     label: Label, region: Region, summary: bytes, lifetime_bytes: int, wear: Wear
 ) -> bytes:
-    entries, check = len(summary) // ENTRY.size, xxh3_64_intdigest(summary, label.salt)
+    entries, check = len(summary) // ENTRY.size, summary_check(label, summary)
     return _seal(_HEADER.pack(*region, entries, check, lifetime_bytes, *wear), label.salt)
 
 
@@ -234,7 +244,7 @@ def parse_header(label: Label, cell: int, page: bytes) -> Header | None:
 
 def parse_summary(label: Label, region: Region, summary: bytes, check: int) -> int | None:
     """Where the region's blocks end. None if it is damaged."""
-    if len(summary) % ENTRY.size or xxh3_64_intdigest(summary, label.salt) != check:
+    if len(summary) % ENTRY.size or summary_check(label, summary) != check:
         return None
     extents = _EXTENT.iter_unpack(summary)
     end = max([at * SECTOR_BYTES + _footprint(size, ranks) for size, ranks, at in extents] or [0])

@@ -14,6 +14,7 @@ from itertools import groupby
 
 from kvpact.node.disk.bay import Bay, Spot, find
 from kvpact.node.disk.blocks import origin_of, segment_of, views
+from kvpact.node.disk.drive import Reading
 from kvpact.node.disk.layout import SECTOR_BYTES, Entry, Region, Trailer
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import Numbers
@@ -168,7 +169,7 @@ class Reader:
         fetch: _Fetch,
         starts: Numbers,
         began_s: float,
-        outcome: list[Trailer | None] | Exception,
+        outcome: list[Reading] | Exception,
     ) -> None:
         index, entries = self._index, list(fetch.entries.values())
         if fetch.bay.index.is_amended:
@@ -181,7 +182,12 @@ class Reader:
         else:
             line.window_bytes = max(line.window_bytes, line.open_bytes + fetch.size_bytes)
         line.open_bytes -= fetch.size_bytes
-        trailers = [None] * len(starts) if isinstance(outcome, Exception) else outcome
+        trailers: list[Trailer | None] = [None] * len(starts)
+        for at, reading in enumerate([] if isinstance(outcome, Exception) else outcome):
+            if isinstance(reading, Trailer):
+                trailers[at] = reading
+            else:
+                fetch.bay.note_reading(fetch.region, entries[at], reading)
         blocks = zip(entries, trailers, starts, strict=True)
         for kind, same in groupby(
             blocks, lambda b: b[1] and (origin_of(b[0], b[1]), not b[1].sizes, b[0].retained_s)
@@ -195,8 +201,6 @@ class Reader:
                 continue
             for entry, _, start in same:
                 index.arena.give(array("Q", [start]), entry.size)
-                if not isinstance(outcome, Exception):  # or offloads would never mend it
-                    index.stats.disk_damaged += fetch.bay.forget(fetch.region, entry)
         self._end(fetch)
 
     def _end(self, fetch: _Fetch) -> None:

@@ -91,8 +91,8 @@ class Tier:
 
     @property
     def is_failing(self) -> bool:
-        """Whether a drive cannot be read, and does not count as lost yet."""
-        return any(bay.returns and not (bay.is_readable or bay.is_lost) for bay in self._bays)
+        """As `Bay.is_failing`."""
+        return any(bay.returns and bay.is_failing for bay in self._bays)
 
     @property
     def trouble(self) -> str:

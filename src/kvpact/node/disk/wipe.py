@@ -46,11 +46,11 @@ class DriveWipe:
 
     def _gaps_at(self, cell: int) -> deque[tuple[int, int]]:
         """The last is empty, and lies at the region's end."""
-        region, committed, pending = self._drive.entries_at(cell)
+        region, packed, summary_bytes = self._drive.entries_at(cell)
         first, end = self._label.cell_at(region.first), self._label.cell_at(region.stop)
-        entries = map(Entry._make, ENTRY.iter_unpack(committed + pending))
+        entries = map(Entry._make, ENTRY.iter_unpack(packed))
         kept = sorted((e.sector * SECTOR_BYTES, e.end) for e in entries if not self._erases(e))
-        kept.append((end - first - round_up(len(committed), PAGE_BYTES), end - first))
+        kept.append((end - first - round_up(summary_bytes, PAGE_BYTES), end - first))
         gaps, at = deque[tuple[int, int]](), self.at
         for start, stop in kept:
             if at < first + start:

@@ -76,8 +76,6 @@ class _Line:
     spending: Spending
     queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
     commit_s: float = inf
-    carried: dict[Region, list[Entry]] = field(default_factory=dict)  # retained, by the last write
-    relisted: int = 0  # the index's count, at that write
 
     @property
     def has_work(self) -> bool:
@@ -248,11 +246,6 @@ class Writer:
     def _carry_retained(self, line: _Line, now: float) -> bool:
         """Those that the next write could come to. False if there are none."""
         bay, most_bytes = line.bay, min(BATCH_BYTES, line.bay.label.cell_bytes)
-        if line.relisted != bay.index.relisted:  # some may have moved, and come back
-            line.carried.clear()
-        while line.carried:  # those that have not moved could not be read
-            region, entries = line.carried.popitem()
-            self._stats.disk_damaged += sum([bay.forget(region, entry) for entry in entries])
         carried, count, size_bytes = dict[Region, list[Entry]](), 0, 0
         regions = sorted(bay.index.retaining)
         due = takewhile(lambda r: bay.goes_soon(r, (CARRIED_BATCHES + 1) * most_bytes), regions)
@@ -263,14 +256,9 @@ class Writer:
                 break
         if not carried:
             return False
-
-        def written(error: Exception | None) -> None:
-            line.carried, line.relisted = {} if error else carried, bay.index.relisted
-            self._written(line, _Batch(), error)
-
         line.spending.take(size_bytes, RETAINED_MERIT)
         line.commit_s = min(line.commit_s, now + COMMIT_S)
-        bay.write(carried, [], line.spending.wear, False, written)
+        bay.write(carried, [], line.spending.wear, False, partial(self._written, line, _Batch()))
         return True
 
     def _write(self, line: _Line, now: float, is_ending: bool) -> None:
