@@ -47,7 +47,7 @@ BUGS = {
         "volume.address in taken and not volume.has_directory", "True",
     ),
     "evicted node is owed nothing": (
-        stories.comeback, "steady map", shares.Draft, "evict", "index not in self._owed", "False",
+        stories.comeback, "steady map", shares.Draft, "evict", "is_owed=True", "False",
     ),
     "node that has only lost etcd is evicted": (
         stories.nuisance, "steady map", editor, "_running", "answered | ", "",

@@ -10,9 +10,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 
-from kvpact.cluster.map.editor import next_map
-from kvpact.cluster.map.registry import Record, Report
+from kvpact.cluster.map.editor import MapEditor, next_map
+from kvpact.cluster.map.registry import Record, Report, Snapshot
 from kvpact.cluster.map.shares import RAMP_STEPS, Draft, first_map, is_even
+from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import Volume, encode_map, names, unpack_map
 from kvpact.sizes import MIN_RANGES
 
@@ -184,3 +185,40 @@ def test_a_mangled_map_is_refused_or_can_be_used():
             mangled.holders(), mangled.id.pack()
             next_map(mangled, running(mangled, equal(3)), (), True, rng)
     assert 0 < refused < 400
+
+
+def rebooted(count, racks):
+    """A map, and the records of its nodes. Each has come back once with an empty directory."""
+
+    def records(prefix):
+        nodes = [Volume(f"{prefix}{n}", f"n{n}:1", 1) for n in range(count)]
+        return {
+            node.name: Record(node, "process", rack=f"rack{n % racks}" if racks else "")
+            for n, node in enumerate(nodes)
+        }
+
+    old, new = records("old"), records("new")
+    by_name = {name: record.rack for name, record in old.items()}
+    first = first_map([record.volume for record in old.values()], Random(0), by_name)
+    return next_map(first, new, (), False, Random(0)), new
+
+
+@pytest.mark.parametrize("racks", [0, 2])
+def test_a_node_that_once_rebooted_gets_its_ranges_back_too(racks):
+    """K664."""
+    first, records = rebooted(4, racks)
+    others = {name: record for name, record in records.items() if name != "new0"}
+    without = next_map(first, others, ["new0"], False, Random(0))
+    assert "new0" not in owners(without)
+    back = next_map(without, records, (), False, Random(0))
+    assert [name == "new0" for name in owners(back)] == [name == "new0" for name in owners(first)]
+
+
+def test_a_minority_that_once_rebooted_evicts_nobody():
+    """K718."""
+    current, records = rebooted(5, 0)
+    findings = {name: Finding() for name in ("new2", "new3", "new4")}
+    minority = {name: record for name, record in records.items() if name not in findings}
+    snapshot = Snapshot({}, current, b"", minority, {}, frozenset(), len(minority), b"")
+    editor = MapEditor(Random(0))
+    assert not any(editor.propose(snapshot, findings, now) for now in range(60))

@@ -11,7 +11,7 @@ from random import Random
 from kvpact.cluster.map.registry import Change, Record, Snapshot, publish
 from kvpact.cluster.map.shares import Draft, first_map
 from kvpact.cluster.map.silences import Finding, Silences
-from kvpact.cluster.map.storemap import StoreMap, names
+from kvpact.cluster.map.storemap import StoreMap, Volume, names
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ROUND_S
 
 # A handover needs one map on both sides, so each new map holds up those that are left. In a large
@@ -30,6 +30,7 @@ class MapEditor:
         self._step_s = self._seen_s = -inf  # the second is when it first saw the present map
         self._founders: set[str] = set()  # that it has seen while there was no map
         self._stepped_from: object = None
+        self._long_absent: Collection[Volume] | None = None  # since before most fell silent
         self._at_rest: object = None  # the last state that called for no change
 
     def propose(
@@ -54,7 +55,10 @@ class MapEditor:
         silent = [member.name for member in current.members if member.name not in records]
         unreached = {n for n in silent if n in findings and not findings[n].rules_out(n)}
         unreached -= snapshot.restarting | names(current.drained)
-        self.out_of_reach = len(unreached) * _is_outnumbered(current, records, unreached)
+        if self._long_absent is None or 2 * len(silent) <= len(current.members):
+            self._long_absent = current.absent
+        is_outnumbered = _is_outnumbered(current, records, unreached, self._long_absent)
+        self.out_of_reach = len(unreached) * is_outnumbered
         self._silences.note(silent, now, bool(self.out_of_reach))
         self._silences.note_vouched(snapshot.running)
         overdue = self._silences.overdue(findings, names(current.drained))
@@ -82,13 +86,16 @@ def _has_only_some_reports(old: StoreMap, new: StoreMap) -> bool:
     return is_shorter and rest_is_same and bool(new.holders())
 
 
-def _is_outnumbered(current: StoreMap, records: Records, unreached: Collection[str]) -> bool:
+def _is_outnumbered(
+    current: StoreMap, records: Records, unreached: Collection[str], long_absent: Collection[Volume]
+) -> bool:
     """Nodes that have never been handed a whole range are no part of a store that has split. They
-    have come to replace one that has died."""
+    have come to replace one that has died. But nobody still waits for the `long_absent`."""
     running = {n for n, member in enumerate(current.members) if member.name in records}
     if len(unreached) <= len(running):
         return False
-    awaited = {i for each in current.holdings if each.name not in records for i in each.ranges}
+    silent = names((*current.members, *current.absent)) - {*records, *names(long_absent)}
+    awaited = {i for each in current.holdings if each.name in silent for i in each.ranges}
     return any(owner in running and i not in awaited for i, owner in enumerate(current.owners))
 
 

@@ -103,10 +103,10 @@ class Draft:
         for holding in old.holdings:
             listed = dict.fromkeys(holding.ranges, _Listing(holding.version, holding.is_owed))
             self._holdings.setdefault(holding.name, {}).update(listed)
-        self._owed = {index for each in old.holdings if each.is_owed for index in each.ranges}
+        owed = {index for each in old.holdings if each.is_owed for index in each.ranges}
         self._owned: dict[str, list[int]] = {name: [] for name in self.members}
         # A node gives up the last of its list first, which holds the fewest blocks.
-        for index in sorted(range(len(old.since)), key=lambda i: (i in self._owed, old.since[i])):
+        for index in sorted(range(len(old.since)), key=lambda i: (i in owed, old.since[i])):
             self._owned[old.members[old.owners[index]].name].append(index)
 
     def knows(self, name: str) -> bool:
@@ -126,7 +126,8 @@ class Draft:
 
     def admit(self, volume: Volume) -> None:
         """A node that is new, has moved, or is back. The last gets its ranges back at once, since
-        it has their blocks. A new one owns nothing yet, so ranks can connect before it does."""
+        it has their blocks. Those who only inherited them from it are then owed them no more. A new
+        one owns nothing yet, so ranks can connect before it does."""
         name = volume.name
         self.members[name] = volume
         self._owned.setdefault(name, [])
@@ -134,13 +135,15 @@ class Draft:
             self.drained[name] = volume
         if self.absent.pop(name, None) is None:
             return
-        held = self._holdings.get(name, {})
-        owed = {index for index, listing in held.items() if listing.is_owed}
-        held.update({index: _Listing(held[index].version) for index in owed})
-        self._owed -= owed
+        owed = {i: at.version for i, at in self._holdings.get(name, {}).items() if at.is_owed}
+        for other, held in self._holdings.items():
+            for index in owed.keys() & held.keys():
+                is_heir = held[index].version >= owed[index] and name not in self.drained
+                if other == name or is_heir:
+                    held[index] = _Listing(held[index].version)
         if name not in self.drained:
             for heir, ranges in self._owned.items():
-                if heir != name and not owed.isdisjoint(ranges):
+                if heir != name and not owed.keys().isdisjoint(ranges):
                     self._owned[heir] = [index for index in ranges if index not in owed]
                     for index in filter(owed.__contains__, ranges):
                         self._pass(index, heir, name)
@@ -162,14 +165,13 @@ class Draft:
                 self.absent[name] = self.members.pop(name)
 
     def evict(self, name: str, heirs: Collection[str]) -> None:
-        """A range is owed to the first node that was evicted with it, which has most of it."""
+        """A range is owed to every node that was evicted with it, since any may never return."""
         staying = [volume for other, volume in self.members.items() if other != name]
         self._fair = _fair(capacities_of(staying), len(self._since))
         poorest = self._heap(heirs, 1)
         for index in self._owned.pop(name):
             heir = poorest[0][1]
-            self._pass(index, name, heir, is_owed=index not in self._owed)
-            self._owed.add(index)
+            self._pass(index, name, heir, is_owed=True)
             heapq.heapreplace(poorest, (self._surplus(heir), heir))
         self.absent[name] = self.members.pop(name)
 
@@ -273,7 +275,7 @@ class Draft:
             return self
         trial = copy.copy(self)
         trial.members, trial.absent = dict(self.members), {}
-        trial._since, trial._owed = list(self._since), set()
+        trial._since = list(self._since)
         trial._owned = {name: list(ranges) for name, ranges in self._owned.items()}
         trial._holdings = {}
         return trial
@@ -294,9 +296,7 @@ class Draft:
             for index, giver, taker in moves:
                 if (is_evicted := giver not in trial.members) or not must_wait:
                     self._owned[giver].remove(index)
-                    self._pass(index, giver, taker, is_evicted and index not in self._owed)
-                if is_evicted:
-                    self._owed.add(index)
+                    self._pass(index, giver, taker, is_evicted)
 
     def _take_for(self, taker: str, giver: str) -> int | None:
         """Not a range that the taker still holds. Two maps would then put the two nodes in opposite
@@ -315,7 +315,6 @@ class Draft:
     def _double(self) -> None:
         count = len(self._since)
         self._since *= 2
-        self._owed |= {index + count for index in self._owed}
         for name, ranges in self._owned.items():
             self._owned[name] = [half for index in ranges for half in (index, index + count)]
         for held in self._holdings.values():
