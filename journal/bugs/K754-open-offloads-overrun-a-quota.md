@@ -10,4 +10,4 @@ A write with two copies counts twice where it is first written, so that no secon
 
 **Test.** tests/tenants/test_open_offloads.py.
 
-**Cost.** What a tenant has open beyond its quota fails as `store_full`. It used to be stored, and evicted at once.
+**Cost.** What a tenant has open beyond its quota fails as `store_full`, unless its other offloads take under a sixteenth of the free room. It used to be stored, and evicted at once.

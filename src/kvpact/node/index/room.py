@@ -21,6 +21,8 @@ from kvpact.node.memory.segment import Doubt, Persistence, block_sizes
 from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import DOUBT_S, ORPHANED_S, TICK_S, VERDICT_S
 
+HARMLESS_SHARE = 1 / 16  # of the free room. Open offloads that take no more crowd nobody out
+
 
 class Room:
     def __init__(
@@ -139,13 +141,15 @@ class Room:
         tenant, size = staging.origin.tenant, footprint(staging.origin.size)
         if (room_bytes := self._published.tenants.room_bytes(tenant)) is None:
             return count
-        room_bytes -= self._published.evictor.staged_bytes.get(tenant, 0)
-        room_bytes += len(staging.writes) * (staging.quota_cost_bytes - size)
-        if room_bytes < count * size:
+        room_bytes -= len(staging.writes) * size
+        others_bytes = self._published.evictor.staged_bytes.get(tenant, 0)
+        others_bytes -= len(staging.writes) * staging.quota_cost_bytes
+        if others_bytes > max(room_bytes - count * size, self._arena.free_bytes * HARMLESS_SHARE):
             silent = takewhile(lambda other: now - other.heard_s >= DOUBT_S, self._stagings)
             for other in chain(silent, self._orphans.by_tag.values()):
                 if other.origin.tenant == tenant and other is not staging:
-                    room_bytes += len(other.writes) * other.quota_cost_bytes
+                    others_bytes -= len(other.writes) * other.quota_cost_bytes
+            room_bytes -= others_bytes
         return max(min(count, room_bytes // size), 0)
 
     def _take_each(
