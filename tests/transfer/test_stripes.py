@@ -232,3 +232,13 @@ def test_two_answers_for_one_block_cost_the_link():
     division.finished(part, codes.whole(codes.ABSENT), (), 0)
     with pytest.raises(ProtocolError):
         division.finished(part, codes.whole(codes.ABSENT), (), 0)
+
+
+@pytest.mark.parametrize("refilling", range(RANKS))
+def test_a_divided_reload_says_that_its_node_is_refilling(refilling):
+    """K662. The refill may begin or end between the answers to two parts."""
+    rig = Rig()
+    batch = rig.send(GET)
+    for n, link in enumerate(rig.links):
+        link.say(Answer(link.sent[0].id, codes.whole(codes.ABSENT), is_refilling=n == refilling))
+    assert len(rig.links) == RANKS and batch.is_refilling

@@ -43,6 +43,8 @@ class Division:
             known_stamps[some] = array("Q", stamps)
         whole = self._batch
         whole.map_version = max(whole.map_version, batch.map_version)
+        # A block's answer is passed on later than some part's, so what any part has heard stays.
+        whole.is_refilling |= batch.is_refilling
         told, self._told = self._told, min([each.find(0) for each, _ in self.parts.values()])
         if self._told == len(whole.positions):
             self._end(whole)
