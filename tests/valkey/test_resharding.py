@@ -13,7 +13,7 @@ import psutil
 import pytest
 from cluster import agreed, eventually, kill_paused_executor, pause_executor, resume_executor
 
-from kvpact import Executor, Verdict
+from kvpact import Executor, Reason, Verdict
 from tests.valkey.steps import (
     AT_ONCE,
     KEYS,
@@ -176,6 +176,22 @@ def test_the_documented_permissions_suffice_for_a_migration(cluster, start, rule
     assert_if_absent_ends_well(cluster, store)
     write(cluster.replica(store=store.url, slots=32), "afterwards", KEYS)
     assert [server.ask("ACL", "LOG") for server in store] == [[]] * 3
+
+
+@pytest.mark.parametrize("way", [Move.by_key, Move.atomic])
+def test_a_reader_waits_for_a_verdict_at_the_slots_new_server(cluster, start, way):
+    store = start(2)
+    reader = cluster.replica(ranks=2, store=store.url)
+    _, move, decide = undecided_write(cluster, store)
+    way(move)
+
+    def reason():
+        (why,) = reader.run("lookup", ONE).reasons
+        return why is not Reason.NODE_UNHEALTHY and why  # until it knows of the move
+
+    assert eventually(reason) is Reason.RIVAL_WRITE
+    decide()
+    assert reader.run("lookup", ONE).ok == (True,)
 
 
 def test_a_verdict_goes_along_with_an_atomic_migration(cluster, start):

@@ -162,7 +162,7 @@ function steps.put(block, ticket, arguments, number)
     call('HSET', write, 'expires', '')
     call('PEXPIRE', write, arguments[8])
   end
-  doubts.set(block, {ticket = ticket, since_ms = now_ms})
+  begin_doubt(block, ticket)
   return STORED
 end
 
@@ -170,6 +170,7 @@ end
 function steps.hold(block, ticket)
   local write, fate = block .. ticket, fates.get(ticket)
   if fate then fates.set(ticket, fate) end
+  renew_doubt(block, ticket)
   local exists = call('HEXISTS', write, 'stamp') == 1
     or call('EXPIRE', write, STAGING_LIFE_S) == 1
   if not exists and (fate == BEGUN or not fate) then return ABSENT end
@@ -177,7 +178,7 @@ end
 
 local function settle(block, ticket)
   step_aside(claims, block, ticket)
-  step_aside(doubts, block, ticket)
+  end_doubt(block, ticket)
   fates.set(ticket, SETTLED)
 end
 

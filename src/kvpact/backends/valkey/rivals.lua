@@ -44,10 +44,30 @@ local function is_stuck(writer)
   return age_ms(progress_ms, writer) >= STUCK_MS
 end
 
+-- `stored` may be reported before its verdict arrives, because readers wait for that. So in a cluster
+-- a doubt is also a key, which goes wherever the hash slot does. It lasts until its writer is stuck.
+local DOUBT = 'doubt'
+
+local function begin_doubt(block, ticket)
+  doubts.set(block, {ticket = ticket, since_ms = now_ms})
+  if not clustered then return end
+  call('HSET', block .. DOUBT, 'ticket', ticket)
+  call('PEXPIRE', block .. DOUBT, STUCK_MS)
+end
+
+-- Here and in `end_doubt` the key may have moved ahead of its write, and is then left to expire.
+local function renew_doubt(block, ticket)
+  local writer = clustered and doubts.get(block)
+  if writer and writer.ticket == ticket then
+    redis.pcall('PEXPIRE', block .. DOUBT, STUCK_MS - age_ms(progress_ms, writer))
+  end
+end
+
 -- Whether a reader of an absent block should wait for a verdict.
 local function is_awaited(block)
   local writer = doubts.get(block)
-  return writer and age_ms(heard_ms, writer) < AWAITED_MS and not is_stuck(writer)
+  if not writer then return clustered and call('EXISTS', block .. DOUBT) == 1 end
+  return age_ms(heard_ms, writer) < AWAITED_MS and not is_stuck(writer)
 end
 
 -- Why a write of an absent block may not begin, or become complete.
@@ -69,4 +89,11 @@ end
 local function step_aside(writers, block, ticket)
   local writer = writers.get(block)
   if writer and writer.ticket == ticket then writers.remove(block) end
+end
+
+local function end_doubt(block, ticket)
+  step_aside(doubts, block, ticket)
+  if clustered and redis.pcall('HGET', block .. DOUBT, 'ticket') == ticket then
+    call('DEL', block .. DOUBT)
+  end
 end
