@@ -23,8 +23,8 @@ from kvpact import Executor, HostPool, Namespace
 
 RELEASES = {"aed237f": 1, "d101ca9": 2, "10c6a28": 3, "3996df4": 4, "a72ce54": 5}  # and formats
 WITH_WITNESSES = list(RELEASES)
-RELEASES |= {"162b8f6": 6, "cb55796": 7}
-WITH_DRIVES = ["cb55796"]  # their nodes of a list also have a drive each
+RELEASES |= {"162b8f6": 6, "cb55796": 7, "451f76b": 8}
+WITH_DRIVES = ["cb55796", "451f76b"]  # their nodes of a list also have a drive each
 ROLLED_BACK = "80f26a1"  # release 0.5
 FORMATS = RELEASES | {ROLLED_BACK: 5}
 HOST, CAPACITY = "127.77.3.1", "1MiB"

@@ -11,7 +11,9 @@ from tempfile import TemporaryDirectory
 
 from kvpact.harness.cluster import LocalStore, reserve_rank_ports
 
-OLD = str(Path(__file__).parents[2] / ".venv-previous/bin/python")  # see scripts/install-previous
+# Releases 0.9 and 0.10, as scripts/install-previous builds them.
+OLD = str(Path(__file__).parents[2] / ".venv-previous/bin/python")
+LAST = str(Path(__file__).parents[2] / ".venv-0.10/bin/python")
 NEW = sys.executable
 PATIENCE_S = 90
 
@@ -49,14 +51,14 @@ class Chats:
 
 
 class Fleet(LocalStore):
-    def found(self, nodes, in_etcd, disks=False):
-        """With the previous release."""
+    def found(self, nodes, in_etcd, disks=False, python=OLD):
         self.root = root = Path(self.enter_context(TemporaryDirectory(dir="/dev/shm")))
         if in_etcd:
             self.add_etcd([self.address()], root)
         for number in range(nodes):
             disk = ["--disk", root / f"disk-{number}", "--disk-capacity", "64MiB"] * disks
-            self.add_node("256MiB", "--data-dir", root / f"node-{number}", *disk).command[0] = OLD
+            node = self.add_node("256MiB", "--data-dir", root / f"node-{number}", *disk)
+            node.command[0] = python
         self.start()
 
     def chats(self, python, seed):

@@ -297,8 +297,8 @@ def test_a_refusal_at_start_loses_nothing(node, data):
     node.kill()
     assert "TiB of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
     header = (data / "kvpact.json").read_bytes()
-    edit_header(data, kvpact_data_version=9)
-    assert "format version 9" in refusal("--data-dir", data)
+    edit_header(data, kvpact_data_version=10)
+    assert "format version 10" in refusal("--data-dir", data)
     (data / "kvpact.json").write_bytes(header)
     node.start()
     with RawClient(node.address) as client:
@@ -359,7 +359,7 @@ def test_format_version_8(data):
         f"kvpact.{name}": 0o600 for name in ("json", "blocks", "ledger", "digest", "log")
     }
     assert json.loads((data / "kvpact.json").read_text()) == {
-        "kvpact_data_version": 8,
+        "kvpact_data_version": 9,
         "id": volume.id.hex(),
         "capacity_bytes": 4096,
         "earlier_address": "",

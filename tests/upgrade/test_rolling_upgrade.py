@@ -1,4 +1,4 @@
-"""Nodes and replicas of the previous release and of this one, together and under load."""
+"""Nodes and replicas of the previous releases and of this one, together and under load."""
 
 import json
 import os
@@ -8,7 +8,7 @@ from itertools import count
 import pytest
 from cluster import Cluster, eventually
 
-from benchmarks.upgrade.rig import NEW, OLD, Fleet
+from benchmarks.upgrade.rig import LAST, NEW, OLD, Fleet
 from kvpact import Reason, Verdict
 from kvpact.protocol.version import RELEASE
 
@@ -46,16 +46,17 @@ def assert_shares_the_chats(fleet, python, seed):
 
 @in_both
 @pytest.mark.cores(2)
-def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch):
+@pytest.mark.parametrize(("release", "python"), [("0.9", OLD), ("0.10", LAST)], ids=["0.9", "0.10"])
+def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch, release, python):
     if in_etcd:
         monkeypatch.setenv("KVPACT_SECRET", "the same for both releases")
-    fleet.found(4, in_etcd, disks=True)
-    old, new = replicas = fleet.chats(OLD, "old"), fleet.chats(NEW, "new")
+    fleet.found(4, in_etcd, disks=True, python=python)
+    old, new = replicas = fleet.chats(python, "old"), fleet.chats(NEW, "new")
     for chats in replicas:
         chats.serve(100)
     for node in fleet.nodes:
         refused = fleet.command("upgrade")
-        assert refused.returncode == 2 and "still runs 0.9" in refused.stderr
+        assert refused.returncode == 2 and f"still runs {release}" in refused.stderr
         fleet.restart(node, NEW)
         for chats in replicas:
             chats.serve(30)
@@ -65,7 +66,42 @@ def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch):
         chats.serve(50)
     assert_sound(old, new)
     assert_shares_the_chats(fleet, NEW, "old")
-    assert_shares_the_chats(fleet, OLD, "new")
+    assert_shares_the_chats(fleet, python, "new")
+
+
+@in_both
+@pytest.mark.cores(2)
+def test_terms_hold_at_each_step_from_the_last_release_and_back(fleet, in_etcd):
+    fleet.found(3, in_etcd, disks=True, python=LAST)
+    numbers, stored = count(), []
+
+    def stores_more_and_has_all():
+        replica = fleet.replica(2, 16)
+        for terms in [*BINDING_TERMS, {"retain_s": 600}]:
+            label = next(numbers)
+            replica.fill(0, label)
+            keys = [b"%d %d" % (label, n) for n in range(16)]
+            done = replica.run("offload", keys, [0] * 16, **terms)
+            assert all(done.ok), (terms, done.reasons)
+            stored.append((label, done.exact_keys))
+        assert all(done.retained)
+        for label, keys in stored:
+            assert all(replica.run("reload", keys, range(16)).ok)
+            assert all(replica.holds(slot, label) for slot in range(16))
+        replica.close()
+
+    stores_more_and_has_all()
+    for python in (NEW, LAST, NEW):
+        for node in fleet.nodes:
+            fleet.restart(node, python)
+            stores_more_and_has_all()
+    assert "the upgrade is not finished" in fleet.command("status").stdout
+    assert fleet.command("upgrade").returncode == 0
+    stores_more_and_has_all()
+
+    (node := fleet.nodes[0]).kill()
+    back = subprocess.run([LAST, *node.command[1:]], capture_output=True, text=True, timeout=60)
+    assert back.returncode == 2 and "data format version 9" in back.stderr
 
 
 @in_both
@@ -115,7 +151,7 @@ def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in
 
     (node := fleet.nodes[0]).kill()
     back = subprocess.run([OLD, *node.command[1:]], capture_output=True, text=True, timeout=60)
-    assert back.returncode == 2 and "data format version 8" in back.stderr
+    assert back.returncode == 2 and "data format version 9" in back.stderr
     node.start()
     eventually(lambda: set(offload({"tenant": "acme"}).verdicts) == {Verdict.HIT}, 30)
     assert not node.stats().published

@@ -145,7 +145,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.net.loop import MAX_EVENTS, Loop, spare_the_collector
     from kvpact.net.pump import Pump
     from kvpact.net.tcp import TcpNetwork
-    from kvpact.node.disk.layout import PLAIN_VERSION, VERSION
+    from kvpact.node.disk.layout import VERSIONS
     from kvpact.node.disk.mounts import Mounts
     from kvpact.node.disk.seam import Disks
     from kvpact.node.disk.worker import run_once
@@ -203,7 +203,8 @@ def run(arguments: argparse.Namespace) -> None:
     volume: Volume
     upgrade(data_dir, name, old_store)
     # A member learns its store's level before it serves. Old drives have any upgrade in their logs.
-    level = OLDEST_LEVEL if location or mounts.versions == {PLAIN_VERSION} else LEVEL
+    labelled = [level for level, version in VERSIONS.items() if version in mounts.versions]
+    level = OLDEST_LEVEL if location else max(labelled, default=LEVEL)
     if data_dir:
         with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(
@@ -226,7 +227,7 @@ def run(arguments: argparse.Namespace) -> None:
     index.published.pins.reserved.limit_bytes = arguments.retained_share * capacity_bytes
     addresses = [arguments.advertise] if arguments.advertise else []
     own_store = store_id(location.scope) if location else b""
-    version = PLAIN_VERSION if level == OLDEST_LEVEL else VERSION
+    version = VERSIONS[level]
     disks = disk_options and Disks(volume.id, *disk_options, mounts.ports, mounts.records, version)
     node = Node(
         network, listener, region, index, network.clock, addresses, volume, own_store, disks, level

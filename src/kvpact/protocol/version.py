@@ -10,7 +10,7 @@ In an upgraded store that rises only with `kvpact upgrade`, so until then every 
 
 PROTOCOL_VERSION = 10
 
-RELEASE = "0.10.0"
+RELEASE = "0.11.0"
 OLDEST_LEVEL = 10  # of release 0.9, whose greetings name none
-TERMS_LEVEL = 11  # a write may have terms, such as a tenant or an expiry
-LEVEL = 11
+TERMS_LEVEL = 11  # of 0.10: a write may have terms, such as a tenant or an expiry
+LEVEL = 12

@@ -123,8 +123,10 @@ class Drive:
             _check_size(entry, data)
             if not self.label.fits(entry.footprint):
                 raise ValueError(f"a block of {entry.size} bytes is too large for the drive")
-        if self.label.version < layout.VERSION and any(entry.has_terms for entry, _, _ in blocks):
-            self._write_label(label := self.label._replace(version=layout.VERSION))
+        if self.label.version < layout.TERMS_VERSION and any(
+            entry.has_terms for entry, _, _ in blocks
+        ):
+            self._write_label(label := self.label._replace(version=layout.TERMS_VERSION))
             self.label = label
         while blocks:
             if not (count := self._append_in_a_row(blocks)):

@@ -16,8 +16,8 @@ with one of the slices.
 An entry of size 0 is a *note*: it amends the retention and the pair of an earlier entry of the same
 write, which the ring therefore overwrites first. A block's check takes those two fields for 0.
 
-A label has version 1 if it was made while its node could still go back to release 0.9, until the
-drive is to get an entry with terms. Otherwise it has 2, which 0.9 refuses. Nothing else differs.
+A label's version says which level was in force when it was made, so that releases of earlier levels
+refuse it. Version 1 becomes 2 before the drive gets an entry with terms. Nothing else differs.
 """
 
 import struct
@@ -30,9 +30,11 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.protocol.keeping import Keeping
+from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import MAX_RANKS, format_size
 
-MAGIC, PLAIN_VERSION, VERSION = b"kvpact.d", 1, 2
+MAGIC, PLAIN_VERSION, TERMS_VERSION, VERSION = b"kvpact.d", 1, 2, 3
+VERSIONS = {OLDEST_LEVEL: PLAIN_VERSION, TERMS_LEVEL: TERMS_VERSION, LEVEL: VERSION}
 SECTOR_BYTES, PAGE_BYTES = 512, 4096
 LEAST_CELL_BYTES, MOST_CELL_BYTES, WANTED_CELLS = 64 << 10, 1 << 30, 64
 PAGED_BYTES = 256 << 10  # blocks of this size and more take whole pages, and others whole sectors
@@ -214,7 +216,7 @@ def parse_label(page: bytes) -> Label | None:
     if not page.startswith(MAGIC) or not _is_sealed(page, 0):
         return None
     _, version, *fields = _LABEL.unpack_from(page)
-    if version not in (PLAIN_VERSION, VERSION):
+    if version not in VERSIONS.values():
         raise ValueError(f"its format version is {version}, and this kvpact reads 1 to {VERSION}")
     label = Label(*fields)._replace(version=version)
     is_sound = label.cell_bytes and not label.cell_bytes % PAGE_BYTES and label.cells > 0

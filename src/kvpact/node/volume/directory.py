@@ -51,7 +51,7 @@ from kvpact.node.volume.volume import only_id
 from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import format_size
 
-FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8}  # by the level in force
+FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8, LEVEL: 9}  # by the level in force
 FORMAT_VERSION = FORMATS[LEVEL]
 HEADER, BLOCKS, LEDGER, DIGEST, LOG = FILES = (
     "kvpact.json",
