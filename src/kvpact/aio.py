@@ -146,11 +146,21 @@ class AsyncExecutor:
         keys: Iterable[bytes],
         *,
         tenant: str | None = None,
+        retain_s: float | None = None,
+        expire_s: float | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Completion:
         return await self._result(
-            self.executor.lookup(None, keys, tenant=tenant, label=label, deadline_s=deadline_s)
+            self.executor.lookup(
+                None,
+                keys,
+                tenant=tenant,
+                retain_s=retain_s,
+                expire_s=expire_s,
+                label=label,
+                deadline_s=deadline_s,
+            )
         )
 
     def switch_generation(

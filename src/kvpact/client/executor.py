@@ -338,13 +338,15 @@ class Executor:
         keys: Iterable[bytes],
         *,
         tenant: str | None = None,
+        retain_s: float | None = None,
+        expire_s: float | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Submission:
-        """Ask which blocks the store holds. It reserves nothing."""
+        """Ask which blocks the store holds. The hits get any times as in an offload."""
         try:
             hold_collections()
-            terms = checked_terms(checked := checked_keys(keys), tenant)
+            terms = checked_terms(checked := checked_keys(keys), tenant, retain_s, expire_s)
             return self._submit(LOOKUP, op_id, label, deadline_s, checked, terms, ())
         finally:
             release_collections()

@@ -30,7 +30,7 @@ class Amending(Struct, gc=False):
 
     def ended_vote(self) -> Vote:
         vote, found = self.vote, self.task.codes
-        retained, own = bytearray(self.count), bytearray(vote.codes)
+        retained, own = bytearray(vote.details.ljust(self.count, b"\0")), bytearray(vote.codes)
         must_confirm = self.task.terms and self.task.terms.expire_s is not None
         for position in self.positions:
             retained[position] = details.RETAINED
@@ -46,14 +46,15 @@ class Amending(Struct, gc=False):
         return vote
 
 
-def of_offload(task: Task, vote: Vote, progress: Progress) -> Amending | None:
+def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amending | None:
+    """For an offload or a lookup."""
     positions = [at for at, code in enumerate(task.codes) if code in (codes.STORED, codes.HIT)]
     if not positions:
         return None
     ids, stamps = task.ids_at(positions), array("Q", pick(task.stamps, positions))
     places = [*chain(*[repeat(place, stop - start) for place, start, stop in task.stretches])]
     blocks = ids, _stretches(pick(places, positions) if places else ()), stamps, b"", task.identity
-    lookup = Task(task.handle, LOOKUP, *blocks, terms=task.terms, progress=progress)
+    lookup = Task(task.handle, LOOKUP, *blocks, terms=terms, progress=progress)
     return Amending(lookup, vote, positions, task.count)
 
 

@@ -46,7 +46,7 @@ from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.waiting import Wait, Waits
 from kvpact.executor.matching.walk import Walk
-from kvpact.executor.operations.amendments import Amending, of_match, of_offload
+from kvpact.executor.operations.amendments import Amending, of_keys, of_match
 from kvpact.executor.operations.backlog import BEGUN_A_TURN, BEGUN_IN_OVERLOAD, Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
@@ -402,8 +402,8 @@ class Operations:
             vote.checksums = tuple(
                 (shard, self._tasks.comparable(sums, task)) for shard, sums in operation.sums
             )
-        if task.offload and task.terms and task.terms.amendment:
-            operation.amending = of_offload(task, vote, self._progress_of(operation))
+        if (terms := operation.call.terms) and terms.amendment:
+            operation.amending = of_keys(task, terms, vote, self._progress_of(operation))
         self._amend_and_cast(operation, vote, task.stopped)
 
     def _walked(self, operation: _Operation, result: MatchResult) -> None:

@@ -106,6 +106,8 @@ class Tasks:
             step = CLAIM if slices else None
         elif call.kind == RELOAD:
             step, slices = GET, self._slices(pools, slots, layout.indexes)
+        elif terms and terms.amendment:  # the times go to the writes once those are found
+            terms = Terms(tenant, terms.tenant_name)
         flooded = transfers.is_flooded
         job = Job(tag, moved_bytes, 0.0, flooded=flooded, replica=operation[0], tenant=tenant)
         blocks = ids, stretches, wanted, chain, transfers.walks.identity
