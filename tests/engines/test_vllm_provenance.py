@@ -10,7 +10,7 @@ import torch
 from engines import vllm_rig as rig
 from engines.vllm_rig import BLOCK, SAMPLED
 from huggingface_hub import hf_hub_download
-from vllm.config import ModelConfig, VllmConfig
+from vllm.config import LoRAConfig, ModelConfig, VllmConfig
 from vllm.lora.request import LoRARequest
 from vllm.model_executor.models.utils import StageMissingLayer
 from vllm.v1.core.sched.request_queue import SchedulingPolicy
@@ -189,3 +189,25 @@ def test_a_layer_that_vllm_leaves_out_does_not_count():
     vars(unused).update(quant_method=object(), num_embeddings_per_partition=64, embedding_dim=64)
     model.append(StageMissingLayer("output", unused))
     assert fingerprint_rank(weights_of(model)) == plain
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_what_a_cpu_computes_beside_an_adapter_is_not_stored_as_the_base_models(start, overlap):
+    engine, reader = (start(engine={"lora": LoRAConfig()}, overlap=overlap) for _ in "ab")
+    engine.generate(PROMPT[: 5 * BLOCK + 1])
+    tuned = engine.add([5], new_tokens=2000, lora_request=LoRARequest("tuned", 1, "/tuned"))
+    engine.run(until=lambda: tuned.num_output_tokens)
+    spoiled = engine.add(PROMPT)
+    engine.run(until=spoiled.is_finished)
+    engine.scheduler.finish_requests(tuned.request_id, RequestStatus.FINISHED_ABORTED)
+    engine.run()
+    assert engine.generate(PROMPT) == PREFIX  # vLLM's own cache has them still
+    engine.generate(OTHER)
+    assert (reader.generate(PROMPT), reader.generate(OTHER)) == (5 * BLOCK, PREFIX)
+
+
+def test_what_a_release_stored_that_took_no_such_care_is_not_served(start):
+    with mock.patch.object(identity, "leaks_adapters", lambda _: False, create=True):
+        start(engine={"lora": LoRAConfig()}).generate(PROMPT), start().generate(PROMPT)
+    assert start(engine={"lora": LoRAConfig()}).generate(PROMPT) == 0
+    assert start().generate(PROMPT) == PREFIX

@@ -101,7 +101,14 @@ def kvpact_in(outer):
 
 @mock.patch.object(type(current_platform), "support_hybrid_kv_cache", lambda _: True)  # as a GPU
 def engine_config(
-    transfer, *, overlap=False, max_tokens=2048, step_tokens=256, speculation=None, **model
+    transfer,
+    *,
+    overlap=False,
+    max_tokens=2048,
+    step_tokens=256,
+    speculation=None,
+    lora=None,
+    **model,
 ):
     model = {"model": MODEL, "dtype": "bfloat16", "skip_tokenizer_init": True} | model
     model = ModelConfig(**model)
@@ -117,6 +124,7 @@ def engine_config(
             is_encoder_decoder=False,
             async_scheduling=overlap,
         ),
+        lora_config=lora,
         device_config=DeviceConfig("cpu"),
         kv_transfer_config=transfer and KVTransferConfig(**transfer),
     )

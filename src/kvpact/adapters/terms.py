@@ -41,16 +41,21 @@ class EngineTerms(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         return {name: getattr(self, name) for name in EngineTerms.__struct_fields__}
 
 
+def own_terms(arguments: Mapping[Any, object]) -> dict[str, object]:
+    """A request's `kvpact_` arguments, without that prefix."""
+    return {
+        name.removeprefix(PREFIX): value
+        for name, value in arguments.items()
+        if isinstance(name, str) and name.startswith(PREFIX)
+    }
+
+
 def terms_of_request(server: EngineTerms, arguments: Mapping[Any, object]) -> EngineTerms:
     """The server's terms, as the request's `kvpact_` arguments change them. Raises ValueError.
 
     A request cannot get around its server's tenant, nor make a block outlast its server's expiry.
     """
-    own = {
-        name.removeprefix(PREFIX): value
-        for name, value in arguments.items()
-        if isinstance(name, str) and name.startswith(PREFIX)
-    }
+    own = own_terms(arguments)
     if None in own.values():
         raise ValueError(f"a {PREFIX} argument is null: give a value, or leave it out")
     try:

@@ -172,7 +172,7 @@ class AwaitedReloads:
         if not late:  # late blocks are still in the store, which is better off without copies
             chain.fillers = reload.fillers()
             if not reload.spares:
-                chain.offloaded = chain.local + kept
+                chain.offloaded = min(chain.offloaded, chain.local + kept)
         self._counts["reloaded"] += kept
         self._counts["late" if late else "lost"] += len(reload.pages) - kept
         return [block_id for _, block_id in reload.pages.values()][kept:] if in_part else None

@@ -14,7 +14,7 @@ from vllm.v1.request import Request
 
 from kvpact import ChainEnd
 from kvpact.adapters.fingerprint import keys_under
-from kvpact.adapters.terms import RareWarning
+from kvpact.adapters.terms import EngineTerms, RareWarning
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import Generation, Outcome
 from kvpact.adapters.vllm.operations import OpenOperations
@@ -55,6 +55,11 @@ class Chain:
     offloaded: int = 0  # leading blocks that need no offload any more
     fillers: list[int] = field(default_factory=list)  # positions that need their spare key filled
     given_up: bool = False  # nothing more is offloaded
+
+
+def spare_of(block_hash: bytes) -> bytes:
+    """A plain key, for a block whose placed key is taken by a filler."""
+    return block_hash + b"s"
 
 
 class Chains:
@@ -136,6 +141,7 @@ class Chains:
         if usable and 0 < stop - start <= self._operations.match_room:
             hashes, go_on = self._hashes(chain, start, stop), partial(self.renew, chain, stop)
             self._operations.match(chain.generation, hashes, after, chain.order.match_terms, go_on)
+            self._retain_spares(chain, start, stop)
 
     def name_block(self, chain: Chain, position: int) -> str:
         """The same on two servers only if they can share that block, and so all before it."""
@@ -150,8 +156,7 @@ class Chains:
             chain.keys += keys
 
     def spare_key(self, chain: Chain, position: int) -> bytes:
-        """A plain key, for a block whose placed key is taken by a filler."""
-        return self._hashes(chain, position, position + 1)[0] + b"s"
+        return spare_of(self._hashes(chain, position, position + 1)[0])
 
     def _count_coming(self, chain: Chain) -> int:
         """The leading blocks that another server is storing for this request."""
@@ -188,11 +193,21 @@ class Chains:
         chain.keys += outcome.keys
         chain.end = outcome.end
         chain.hits += outcome.blocks
-        chain.offloaded = 0 if chain.order.amends_hits else chain.hits
+        if self.is_current(chain):
+            self._retain_spares(chain, chain.hits - outcome.blocks, chain.hits)
+        chain.offloaded = 0 if chain.order.copies_hits else chain.hits
         chain.matching = chain.hits == len(chain.keys) < chain.to_match
         if chain.matching:  # all of a long chain's first part was stored
             self._unmatched.append(chain)
             self.send_matches()
+
+    def _retain_spares(self, chain: Chain, start: int, stop: int) -> None:
+        """A match retains only the fillers that stand for them."""
+        if (terms := chain.order.match_terms).retain_s:
+            positions = filter(self._layout.has_window, range(start, stop))
+            if keys := [self.spare_key(chain, position) for position in positions]:
+                retention = EngineTerms(tenant=terms.tenant, retain_s=terms.retain_s)
+                self._operations.amend(chain.generation, keys, retention, lambda _: None)
 
     def _hashes(self, chain: Chain, start: int, stop: int) -> list[bytes]:
         return keys_under(

@@ -1,5 +1,6 @@
 """vLLM's connector interface. One instance lives in the scheduler and one in each worker."""
 
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -135,6 +136,9 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         counts = dict(+self._planner.counts)
         self._planner.counts.clear()
         return BlockCounts(counts) if counts else None
+
+    def bind_alarm(self, wake_engine: Callable[[], None]) -> None:
+        self._planner.amendments.wake_engine = wake_engine
 
     def note_pausing(self, pausing: bool) -> None:
         self._pausing = pausing

@@ -14,7 +14,8 @@ from vllm.model_executor.model_loader import get_model_architecture
 from vllm.utils.import_utils import resolve_obj_by_qualname
 from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.core.sched.scheduler import Scheduler
-from vllm.v1.engine.core import EngineCore
+from vllm.v1.engine import EngineCoreRequestType
+from vllm.v1.engine.core import EngineCore, EngineCoreProc
 from vllm.v1.request import Request, RequestStatus
 
 from kvpact.adapters.vllm.settings import has_divided_experts
@@ -140,6 +141,10 @@ def watch_engine() -> None:
     def on_adapter(engine: EngineCore, lora_request: LoRARequest) -> None:
         tell(engine.scheduler, "note_adapter", lora_request)
 
+    def on_listening(engine: EngineCoreProc, *_: object, **__: object) -> None:
+        wakeup = EngineCoreRequestType.WAKEUP, None
+        tell(engine.scheduler, "bind_alarm", lambda: engine.input_queue.put_nowait(wakeup))
+
     clear_caches = EngineCore._reset_caches
 
     @functools.wraps(clear_caches)
@@ -154,6 +159,7 @@ def watch_engine() -> None:
     # The engine asks for the connector before its first step.
     _before(Scheduler, "get_kv_connector", lambda it: tell(it, "bind_scheduler", it))
     _before(EngineCore, "collective_rpc", on_call)
+    _before(EngineCoreProc, "process_input_sockets", on_listening)
     _before(EngineCore, "add_lora", on_adapter)
     _before(EngineCore, "set_weight_version", on_version)
 

@@ -27,7 +27,7 @@ from kvpact.adapters.identity import (
 )
 from kvpact.adapters.vllm.settings import Settings, has_draft_model
 from kvpact.adapters.vllm.sizes import length_that_counts
-from kvpact.adapters.vllm.stages import steps_to_skip
+from kvpact.adapters.vllm.stages import leaks_adapters, steps_to_skip
 from kvpact.keys.identity import digest
 
 logger = logging.getLogger("vllm.kvpact")
@@ -119,6 +119,8 @@ def namespace_of(config: VllmConfig, settings: Settings, rank: object) -> Namesp
     }
     if steps := steps_to_skip(config):  # releases without this line stored such stages' mistakes
         everything["steps_to_skip"] = steps
+    if leaks_adapters(config):  # likewise
+        everything["leaks_adapters"] = True
     of_ranks = _OF_RANKS if settings.cuts_by_head else ()
     listed = list_settings(everything, [*_harmless_paths(), *of_ranks, *settings.harmless])
     if settings.share_across and "model_config.max_model_len" in listed:

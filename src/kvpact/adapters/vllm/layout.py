@@ -82,6 +82,11 @@ class ChainLayout:
         """Whether a request that ends now is likely to have all its blocks a step later."""
         return self._all_full and self._pool.get_usage() < ROOMY_USAGE
 
+    def has_window(self, position: int) -> bool:
+        """Whether that block of a chain may have left a window, and so have a spare key."""
+        group = self._period[position % self._width][0]
+        return type(self._managers[group]) is not FullAttentionManager
+
     def blocks_in(self, tokens: int) -> int:
         """The length of the chain of the whole periods in `tokens`."""
         return tokens // self.period_tokens * self._width

@@ -18,7 +18,7 @@ import msgspec
 import zmq
 from vllm.utils.network_utils import get_tcp_uri
 
-from kvpact.adapters.vllm.messages import Doubt, Match, Outcome, WorkerGreeting
+from kvpact.adapters.vllm.messages import Amend, Doubt, Match, Outcome, WorkerGreeting
 
 CHECK_S = 0.1  # between checks, while the scheduler waits for something
 QUEUED_FRAMES = 1 << 14  # more are dropped, and repeated after the next check
@@ -80,7 +80,7 @@ class _Link(Generic[Incoming]):
 
 class WorkerEnd:
     def __init__(self, host: str) -> None:
-        self._link = _Link[Match](Match)
+        self._link = _Link[Match | Amend](Match | Amend)
         self.key, secret = zmq.curve_keypair()
         self.socket = self._link.socket
         self.socket.ipv6 = ":" in host
@@ -91,11 +91,11 @@ class WorkerEnd:
     def send(self, message: Outcome | Doubt) -> None:
         self._link.send(message)
 
-    def receive(self) -> list[Match]:
-        matches, checked = self._link.receive()
+    def receive(self) -> list[Match | Amend]:
+        calls, checked = self._link.receive()
         if checked:
             self._link.check()
-        return matches
+        return calls
 
     def close(self) -> None:
         self.socket.close()
@@ -115,9 +115,9 @@ class SchedulerEnd:
         socket.connect(worker.address)
         self._links.append(link)
 
-    def send(self, match: Match) -> None:
+    def send(self, call: Match | Amend) -> None:
         for link in self._links:
-            link.send(match)
+            link.send(call)
 
     def receive(self) -> Iterator[Outcome | Doubt]:
         if checking := time.monotonic() >= self._check_at:

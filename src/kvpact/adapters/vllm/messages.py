@@ -1,7 +1,7 @@
 """What the scheduler and the workers tell each other.
 
-A `StepPlan` and a `StepReport` travel with one of vLLM's steps. A `Match`, an `Outcome` and a
-`Doubt` take the line in `line.py`, so that they wait for no step.
+A `StepPlan` and a `StepReport` travel with one of vLLM's steps. A `Match`, an `Amend`, an `Outcome`
+and a `Doubt` take the line in `line.py`, so that they wait for no step.
 """
 
 from collections.abc import Sequence
@@ -28,7 +28,7 @@ class Generation(NamedTuple):
     name: str
 
 
-class Match(Struct):
+class Match(Struct, tag=True):
     op_id: int
     generation: Generation
     hashes: Sequence[bytes]
@@ -38,6 +38,15 @@ class Match(Struct):
     tenant: str | None = None
     retain_s: float | None = None
     wait_s: float | None = None
+
+
+class Amend(Struct, tag=True):
+    """A lookup that gives its hits the times of `terms`."""
+
+    op_id: int
+    generation: Generation
+    keys: Sequence[bytes]
+    terms: EngineTerms
 
 
 class PlannedReload(NamedTuple):
@@ -98,6 +107,7 @@ class Outcome(Struct, tag=True):
     not_retained: int = 0  # of `blocks`, although that was asked for. Likewise only from rank 0
     miss_cause: str | None = None  # of a match
     took_s: float = 0.0  # a reload, with its wait for the pool
+    is_confirmed: bool = False  # of a match or an `Amend`: the store has answered for every block
 
 
 class Doubt(Struct, tag=True):

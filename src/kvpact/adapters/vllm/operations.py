@@ -17,6 +17,7 @@ from kvpact.adapters.terms import EngineTerms
 from kvpact.adapters.vllm.line import SchedulerEnd
 from kvpact.adapters.vllm.messages import (
     DROPPED,
+    Amend,
     Doubt,
     Generation,
     Match,
@@ -27,6 +28,7 @@ from kvpact.adapters.vllm.messages import (
     StepPlan,
     WorkerGreeting,
 )
+from kvpact.keys.forms import inexact
 from kvpact.sizes import MAX_KEYS
 
 MAX_MATCH_BLOCKS = 1 << 15  # open at once; further requests wait their turn
@@ -37,12 +39,13 @@ PIECE_BYTES = 16 << 20  # a long prefix moves in pieces, so that transfers and c
 STALL_S = 10.0
 STALL_STEPS = 16
 
+Operation = Match | Amend | PlannedReload | PlannedOffload
 OnAnswer = Callable[[Outcome], None]
 
 
 @dataclass(slots=True)
 class _Open:
-    operation: Match | PlannedReload | PlannedOffload
+    operation: Operation
     on_answer: OnAnswer | None  # None once it has been called
     ranks_left: int
     step: int
@@ -128,6 +131,14 @@ class OpenOperations:
         self._add_room(match, -len(hashes))
         self._add(match, len(hashes), on_answer)
         self._line.send(match)
+
+    def amend(
+        self, generation: Generation, keys: Sequence[bytes], terms: EngineTerms, on_answer: OnAnswer
+    ) -> None:
+        """It leaves at once too. Whichever write has a key by then is meant."""
+        amend = Amend(self._take_ids(1), generation, list(map(inexact, keys)), terms)
+        self._add(amend, len(keys), on_answer)
+        self._line.send(amend)
 
     def reload(
         self,
@@ -243,7 +254,7 @@ class OpenOperations:
 
     def _add(
         self,
-        operation: Match | PlannedReload | PlannedOffload,
+        operation: Operation,
         blocks: int,
         on_answer: OnAnswer | None,
     ) -> None:

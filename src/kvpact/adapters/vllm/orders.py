@@ -9,7 +9,14 @@ from typing import Annotated, Any
 import msgspec
 from vllm.v1.request import Request
 
-from kvpact.adapters.terms import PREFIX, EngineTerms, RareWarning, salt_for, terms_of_request
+from kvpact.adapters.terms import (
+    PREFIX,
+    EngineTerms,
+    RareWarning,
+    own_terms,
+    salt_for,
+    terms_of_request,
+)
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.settings import Settings
 
@@ -29,8 +36,7 @@ class TransferParams(msgspec.Struct, frozen=True):
 @dataclass(frozen=True, slots=True)
 class Order:
     terms: EngineTerms
-    # Its expiry or copies are not the server's, so the blocks that are stored need them too.
-    amends_hits: bool = False
+    named: frozenset[str] = frozenset()  # those of the terms that the request itself gives
     transfer: TransferParams | None = None  # None unless two servers share the request
     prompt_blocks: int = 0  # that pass between them
     wait_until: float = 0.0  # for those
@@ -40,6 +46,11 @@ class Order:
     @property
     def match_terms(self) -> EngineTerms:
         return self.transfer_terms or self.terms
+
+    @property
+    def copies_hits(self) -> bool:
+        """Whether stored blocks are offloaded again, which alone gives them a second copy."""
+        return "copies" in self.named and self.terms.copies > 1
 
     @property
     def sends(self) -> bool:
@@ -89,14 +100,14 @@ class Orders:
         if not arguments:
             return self._usual
         terms = terms_of_request(usual, arguments)
-        amends_hits = terms.expire_s != usual.expire_s or terms.copies > usual.copies
+        named = frozenset(own_terms(arguments))
         if (transfer := self._read_transfer(request.kv_transfer_params)) is None:
-            return Order(terms, amends_hits)
+            return Order(terms, named)
         retain_s = max(terms.retain_s or 0, self._settings.prefill_retain_s)
         retaining = msgspec.structs.replace(terms, retain_s=retain_s)
         return Order(
             retaining if transfer.do_remote_decode else terms,
-            amends_hits,
+            named,
             transfer,
             self._layout.filled_blocks(request, request.num_prompt_tokens),
             time.monotonic() + self._settings.prefill_wait_s,

@@ -18,6 +18,7 @@ from vllm.v1.request import Request
 from kvpact import MissCause
 from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.prospects import TOO_SLOW, Prospects
+from kvpact.adapters.vllm.amendments import Amendments
 from kvpact.adapters.vllm.awaited import AwaitedReloads
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.counts import miss
@@ -33,7 +34,7 @@ from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.remote import RemotePrefills, goes_to_decoder
 from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
-from kvpact.adapters.vllm.stages import TokensUnderWay
+from kvpact.adapters.vllm.stages import Miscomputed
 from kvpact.adapters.vllm.weights import Weights
 
 PAUSE_S = 2.0  # for this much of a pause, finished requests' blocks are still offloaded
@@ -58,7 +59,7 @@ class Planner:
         self._provenance = Provenance(
             scheduler.kv_cache_manager,
             self.inputs.sound_tokens,
-            TokensUnderWay(config, scheduler.requests),
+            Miscomputed(config, scheduler.requests),
         )
         self._waiting = WaitingRequests(scheduler, self.take_back_reloads, self._holds)
         self._pace = Pace(settings.deadline_margin_s)
@@ -69,6 +70,7 @@ class Planner:
             layout, weights, self._operations, self._pace, self._orders, reads=self._reads
         )
         self._remote = RemotePrefills(layout, self._chains, settings.prefill_retain_s, self.counts)
+        self.amendments = Amendments(layout, self._chains, weights, self._operations)
         self._prefill_wait_s = settings.prefill_wait_s
         self._offloads = OffloadPlanner(layout, self._chains, self._operations, self.counts)
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
@@ -89,7 +91,8 @@ class Planner:
     def has_work(self) -> bool:
         """Whether the engine should keep stepping although no request needs it to."""
         moving = len(self._operations) > 0 and not self._operations.stalled
-        return moving or bool(self._reloads) or self._offloads.has_tails()
+        amending = self.amendments.are_due() and not self._has_paused_long()
+        return moving or amending or bool(self._reloads) or self._offloads.has_tails()
 
     def close(self) -> None:
         self._operations.close()
@@ -98,6 +101,7 @@ class Planner:
         order = self._orders.arrive(request)
         self.counts["bad_arguments"] += bool(order.mistake)
         self._remote.arrive(request, order)
+        self.amendments.arrive(request, order)
         self.inputs.arrive(request)
         if self._operations.stalled:  # the engine may have slept through the end of that
             self._operations.collect()
@@ -182,7 +186,11 @@ class Planner:
         self._provenance.end_step(scheduled_tokens)
         self._reloads.plan(plan)
         self._remote.plan(scheduled_tokens)
-        usable = not (self._weights.mixed or self._pause_is_overdue(bool(scheduled_tokens)))
+        self._note_pause(computing=bool(scheduled_tokens))
+        self.amendments.note_step(scheduled_tokens)
+        if not self._has_paused_long():
+            self.amendments.send()
+        usable = not (self._weights.mixed or self._has_paused_long())
         self._offloads.plan_tails(usable=usable, held=True)  # first, since decoders wait for them
         if self._writes and not self._weights.mixed:
             self._plan_offloads(scheduled_tokens)
@@ -220,16 +228,21 @@ class Planner:
         self.inputs.forget(request_id)
         chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
         held = chain is not None and self._offloads.note_finished(chain, hold=sends)
-        if order.mistake and self._alone:
-            return held, {"kvpact_error": order.mistake}
-        return held, self._remote.params_for_decoder(chain) if sends else None
+        error = self.amendments.finish(request, order) or order.mistake
+        if order.copies_hits and not self._writes:
+            error = error or "a kv_consumer writes nothing, so it makes no second copy"
+        if sends:
+            return held, self._remote.params_for_decoder(chain)
+        return held, {"kvpact_error": error} if error and self._alone else None
 
-    def _pause_is_overdue(self, computing: bool) -> bool:
+    def _note_pause(self, *, computing: bool) -> None:
         """A pause ends only once the connector has no work, and tails may be the whole cache. The
         time does not count while the pause waits for running requests anyway."""
         now, waits_for_us = time.monotonic(), self._waiting.are_paused() and not computing
         self._paused_at = min(self._paused_at, now) if waits_for_us else math.inf
-        return now - self._paused_at > PAUSE_S
+
+    def _has_paused_long(self) -> bool:
+        return self._waiting.are_paused() and time.monotonic() - self._paused_at > PAUSE_S
 
     def _is_worth_waiting(self, chain: Chain, tokens: int) -> bool:
         """Whether the request should sit out this step for its match. The step never waits."""

@@ -4,7 +4,7 @@ vLLM gives a block its hash when it plans to fill it, and later requests take it
 is *sound* only if the connector saw it filled, by a planned step or by its own reload, for a
 request whose earlier blocks are sound too. Nothing is offloaded from the first other block on.
 Such a block may have been loaded by another connector, rewritten by streamed input, or
-computed with an adapter that was swapped, or from a token that a pipeline had not passed on yet.
+computed with an adapter that was swapped, or in a step that vLLM gets wrong (`stages.py`).
 """
 
 import functools
@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.request import Request
 
-from kvpact.adapters.vllm.stages import TokensUnderWay
+from kvpact.adapters.vllm.stages import Miscomputed
 
 
 @dataclass(slots=True)
@@ -24,6 +24,7 @@ class _Admission:
     request: Request
     local_tokens: int
     reload_tokens: int = 0
+    sound_tokens: float = math.inf  # at most
 
 
 class _Hashed(NamedTuple):
@@ -41,9 +42,9 @@ class Provenance:
         self,
         cache: KVCacheManager,
         sound_tokens: Callable[[Request], float],
-        under_way: TokensUnderWay,
+        miscomputed: Miscomputed,
     ) -> None:
-        self._under_way = under_way
+        self._miscomputed = miscomputed
         self._managers = cache.coordinator.single_type_managers
         self._pool = cache.block_pool
         self._sound_tokens = sound_tokens
@@ -69,7 +70,7 @@ class Provenance:
     def note_start(self, request: Request) -> None:
         """It may have been preempted, and then starts from other blocks."""
         self._sound_prefixes.pop(request.request_id, None)
-        self._under_way.note_start(request.request_id)
+        self._miscomputed.note_start(request.request_id)
 
     def note_question(self, request: Request, local_tokens: int) -> None:
         self._asked[request.request_id] = _Admission(request, local_tokens)
@@ -86,7 +87,9 @@ class Provenance:
 
     def end_step(self, scheduled_tokens: Mapping[str, int]) -> None:
         """In vLLM's order, since a request can hit the blocks of one just before it."""
-        for request in self._under_way.plan_step(scheduled_tokens):
+        for request in self._miscomputed.plan_step(scheduled_tokens):
+            if admission := self._admitted.get(request.request_id):
+                admission.sound_tokens = request.num_computed_tokens
             sound = min(self.sound_prefix(request.request_id), request.num_computed_tokens)
             self._sound_prefixes[request.request_id] = sound
         for request, hashed in self._unfilled:
@@ -140,7 +143,7 @@ class Provenance:
             for index, block in enumerate(manager.req_to_blocks.get(request_id, ()))
             if (index + 1) * manager.block_size <= local_tokens and not self._is_sound_block(block)
         )
-        self._sound_prefixes[request_id] = min(unsound, default=math.inf)
+        self._sound_prefixes[request_id] = min([admission.sound_tokens, *unsound])
 
     def _is_sound_block(self, block: Any) -> bool:
         """A null block stands for one that has left its window, and is not read."""

@@ -11,11 +11,12 @@ from collections.abc import Sequence
 import torch
 import zmq
 
-from kvpact import Completion, Executor, Kind, Pressure, Submission
+from kvpact import Completion, Executor, Kind, Pressure, Reason, Submission
 from kvpact.adapters.terms import UnkeptTerms
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.line import WorkerEnd
 from kvpact.adapters.vllm.messages import (
+    Amend,
     Doubt,
     Generation,
     Match,
@@ -31,6 +32,7 @@ logger = logging.getLogger("vllm.kvpact")
 
 OFFLOAD_SHARE = 0.75  # of the pool; the rest is for reloads
 SWITCH_WAIT_S = 0.25  # if the switch takes longer, the next operation tries again
+_ANSWERS = {None, Reason.ABSENT, Reason.RETIRED}
 
 
 class WorkerTransfers:
@@ -58,6 +60,7 @@ class WorkerTransfers:
         self._leaving: deque[tuple[PlannedOffload, Placement, int, Event]] = deque()
         self._declined: deque[int] = deque()
         self._retaining: set[int] = set()  # the open calls that have a `retain_s`
+        self._amends: dict[Submission, int] = {}  # with the scheduler's ids
         self._unkept_terms = UnkeptTerms(logger)
         self._closing = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -98,8 +101,8 @@ class WorkerTransfers:
         for source in (self._line.socket, self._bell, self._executor.fileno()):
             poller.register(source, zmq.POLLIN)
         while not self._closing:
-            for match in self._line.receive():
-                self._match(match)
+            for call in self._line.receive():
+                self._match(call) if isinstance(call, Match) else self._amend(call)
             for done in self._executor.poll():
                 self._complete(done)
             while self._declined:
@@ -143,6 +146,23 @@ class WorkerTransfers:
             deadline_s=match.deadline_s,
         )
         self._note_submission(submission, match.retain_s)
+
+    def _amend(self, amend: Amend) -> None:
+        """It has a label, since the lookups of a reload may come later with lower ids."""
+        if self._enter(amend.generation):
+            terms = amend.terms
+            submission = self._executor.lookup(
+                None,
+                amend.keys,
+                tenant=terms.tenant,
+                retain_s=terms.retain_s,
+                expire_s=terms.expire_s,
+                label=str(amend.op_id),
+            )
+            if submission.accepted:
+                self._amends[submission] = amend.op_id
+                return
+        self._line.send(Outcome(amend.op_id))
 
     def _offload(self, offload: PlannedOffload, placement: Placement, updates: int) -> None:
         if updates != self._updates.count_updates() or not self._enter(offload.generation):
@@ -188,6 +208,9 @@ class WorkerTransfers:
     def _complete(self, done: Completion) -> None:
         if done.kind is Kind.RELOAD:
             return self.reloads.note_completion(done)
+        is_confirmed = _ANSWERS.issuperset(done.reasons)
+        if op_id := self._amends.pop(done.submission, None):
+            return self._line.send(Outcome(op_id, is_confirmed=is_confirmed))
         if done.kind is Kind.LOOKUP:
             return self.reloads.note_lookup(done)
         assert done.op_id is not None
@@ -199,6 +222,7 @@ class WorkerTransfers:
             outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
         elif done.end.placed:
             outcome = Outcome(done.op_id, done.leading_hits, decisive=False)
+        outcome.is_confirmed = is_confirmed
         outcome.miss_cause = done.miss_cause and done.miss_cause.value
         if done.op_id in self._retaining:
             self._retaining.remove(done.op_id)

@@ -1,0 +1,132 @@
+"""A request's terms reach those of its blocks that were stored before it came."""
+
+import threading
+import time
+from functools import partial
+from unittest import mock
+
+import pytest
+from cluster import eventually
+from engines.vllm_rig import BLOCK, SAMPLED
+from vllm.v1.request import RequestStatus
+
+from kvpact import Kind
+from kvpact.client.calls import OpenCalls
+from kvpact.protocol import codes
+
+PREFIX = 20 * BLOCK
+PROMPT = list(range(100, 100 + PREFIX + 5))
+START = PROMPT[: 10 * BLOCK + 1]
+AT_ONCE = {"kvpact_expire_s": 0}
+
+
+def test_a_consumer_gives_the_prompt_and_the_answer_their_expiry(start, store):
+    start().generate(PROMPT, new_tokens=3 * BLOCK)
+    consumer = start(role="kv_consumer")
+    assert consumer.generate(PROMPT, new_tokens=3 * BLOCK, arguments=AT_ONCE) == PREFIX
+    start().generate(PROMPT)
+    assert start().generate([*PROMPT, *[SAMPLED] * 3 * BLOCK]) == PREFIX
+
+
+@pytest.mark.parametrize("arguments", [{"kvpact_expire_s": 0.3}, {"kvpact_expire_s": 600}, None])
+def test_a_servers_own_expiry_reaches_what_another_has_stored(start, arguments):
+    start().generate(PROMPT)
+    assert start(expire_s=0.3).generate(PROMPT, arguments=arguments) == PREFIX
+    time.sleep(0.3)
+    assert start().generate(PROMPT) == 0
+
+
+def test_an_expiry_is_not_shed_with_the_offloads(start):
+    engine = start()
+    engine.generate(PROMPT)
+    with mock.patch.object(engine.planner._operations, "sheds_offloads", lambda: True):
+        engine.generate(PROMPT, arguments=AT_ONCE)
+    assert start().generate(PROMPT) == 0
+
+
+def test_a_request_that_never_runs_still_gives_its_expiry(start):
+    engine = start()
+    engine.generate(PROMPT)
+    request = engine.add(PROMPT, arguments=AT_ONCE)
+    engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+    engine.run()
+    assert start().generate(PROMPT) == 0
+
+
+def failing(kind, code, after=0):
+    """Calls of that kind fail from that block on, whatever the store says."""
+    decide = OpenCalls._decide
+
+    def fail(calls, handle, verdict, *more):
+        if calls.undecided[handle].kind is kind:
+            verdict = verdict[:after].ljust(len(verdict), codes.whole(code))
+        decide(calls, handle, verdict, *more)
+
+    return mock.patch.object(OpenCalls, "_decide", fail)
+
+
+def test_the_blocks_of_a_partial_reload_get_the_expiry(start):
+    start().generate(PROMPT)
+    with failing(Kind.RELOAD, codes.ABSENT, after=10):
+        assert start().generate(PROMPT, arguments=AT_ONCE) == 10 * BLOCK
+    assert start().generate(PROMPT) == 0
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_the_blocks_of_a_partial_reload_get_a_second_copy(cluster, start, store, copies):
+    nodes = [store, cluster.node()]
+    start().generate(PROMPT)
+    with failing(Kind.RELOAD, codes.ABSENT, after=10):
+        start(copies=copies).generate(PROMPT, arguments={"kvpact_copies": 2})
+    assert sum(node.stats().blocks for node in nodes) == 2 * 20
+
+
+def test_a_consumer_says_that_it_makes_no_second_copy(start):
+    engine = start(role="kv_consumer")
+    engine.generate(PROMPT, arguments={"kvpact_copies": 2})
+    assert "second copy" in engine.answers["r0"]["kvpact_error"]
+
+
+def test_an_idle_engine_repeats_an_expiry_until_the_store_is_back(start, store):
+    engine, woken = start(deadline_margin_s=0.2), threading.Event()
+    engine.connector.bind_alarm(woken.set)
+    start().generate(PROMPT)
+    store.pause()
+    engine.generate(PROMPT, arguments=AT_ONCE)
+    store.resume()
+
+    def is_gone():
+        if woken.is_set():
+            woken.clear()
+            engine.run()
+        return not store.stats().blocks
+
+    eventually(is_gone, 30)
+
+
+@pytest.fixture
+def with_spares(start):
+    """Starts engines with windows. The end of START is stored under spare keys."""
+    start = partial(start, cache={"windows": [3 * BLOCK, None]}, engine={"step_tokens": 64})
+    engine = start()
+    with mock.patch.object(engine.planner._operations, "free_slots", lambda _: range(0)):
+        engine.run(until=engine.add(PROMPT).is_finished)
+    engine.run()
+    assert (start().generate(START), start().generate(START)) == (0, 10 * BLOCK)
+    return start
+
+
+def test_an_expiry_reaches_spare_keys(with_spares, store):
+    with_spares().generate(PROMPT, arguments=AT_ONCE)
+    eventually(lambda: not store.stats().blocks)
+
+
+@pytest.mark.parametrize("giver", ["request", "server"])
+def test_retention_reaches_spare_keys(with_spares, store, giver):
+    with_spares(retain_s=600).generate([1] * (BLOCK + 1))
+    block_bytes = store.stats().retained_bytes // 2
+    if giver == "server":
+        with_spares(retain_s=600).generate(START)
+    else:
+        with_spares().generate(START, arguments={"kvpact_retain_s": 600})
+    assert store.stats().retained_bytes == (2 + 2 * 10 + 3) * block_bytes
