@@ -128,3 +128,19 @@ def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(server, store
     assert store.stats().blocks == PAGES
     first.serve(3, extra_key="kvpact:[")
     assert store.stats().blocks == 2 * PAGES
+
+
+@pytest.mark.parametrize("arguments", [None, ACME])
+def test_no_extra_key_passes_the_base_models_pages_off_as_an_adapters(server, arguments):
+    first, reader, adapter = server(), server(), rig.LORA.lora_id
+    first.serve(1, arguments, extra_key=adapter), first.serve(2, arguments, lora_id=adapter)
+    for each in (first, reader):
+        assert found(each, 1, arguments, lora_id=adapter) == COLD
+        assert found(each, 2, arguments, extra_key=adapter) == COLD
+    assert found(reader, 2, arguments, lora_id=adapter) == STORED
+
+
+@pytest.mark.parametrize(("name", "value"), [("expire_s", 600), ("copies", 2)])
+def test_a_requests_term_counts_although_its_server_has_the_same(server, name, value):
+    server().serve(1)
+    assert found(server(**{name: value}), 1, {f"kvpact_{name}": value}) == COLD

@@ -112,6 +112,8 @@ def namespace(storage: HiCacheStorageConfig, host: Any) -> Namespace:
         kv_scales=Path(scales).read_text() if scales else None,
         device=_device_name(),
         pool=_describe_pool(host),
+        # Releases without this line let a client store the base model's pages as an adapter's.
+        **{"closes_extra_keys": True} if argument("enable_lora") or argument("lora_paths") else {},
     )
     digests, shown = zip(*gather((digest_settings(own), shown_settings(own))), strict=True)
     layout = digest(*(dict.fromkeys(digests) if sizes.heads() else digests)).hex()

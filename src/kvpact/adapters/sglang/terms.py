@@ -11,7 +11,7 @@ own, made when the request ends.
 import functools
 import logging
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import Any
 
 import msgspec
@@ -24,7 +24,14 @@ from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
 
 from kvpact.adapters.sglang.hooks import wrap
-from kvpact.adapters.terms import EngineTerms, RareWarning, read_salt, salt_for, terms_of_request
+from kvpact.adapters.terms import (
+    EngineTerms,
+    RareWarning,
+    own_terms,
+    read_salt,
+    salt_for,
+    terms_of_request,
+)
 
 _MISTAKEN = "mistaken"  # in the key of a request whose terms are wrong
 
@@ -41,6 +48,12 @@ def watch_requests() -> "RequestTerms":
     wrap(hybrid_cache_controller.StorageOperation, "__init__", terms.create_operation)
     wrap(hybrid_cache_controller, "_storage_trace_extra", terms.describe_operation)
     return terms
+
+
+def _has_own_pages(terms: EngineTerms, server: EngineTerms, named: Container[str]) -> bool:
+    """Even if it names this server's own terms, since other servers share the usual pages."""
+    wants_copies = "copies" in named and max(terms.copies, server.copies) > 1
+    return wants_copies or "expire_s" in named
 
 
 class RequestTerms:
@@ -60,7 +73,7 @@ class RequestTerms:
                 return self.of_server
             case [tenant]:
                 return msgspec.structs.replace(self.of_server, tenant=tenant)
-            case [tenant, expire_s, copies]:
+            case [tenant, expire_s, copies, *_adapter]:
                 own = {"tenant": tenant, "expire_s": expire_s, "copies": copies}
                 return msgspec.structs.replace(self.of_server, **own)
         return None
@@ -71,11 +84,16 @@ class RequestTerms:
         given = (
             dict(zip(("rid", "text", "tokens", "sampling_params"), args, strict=False)) | options
         )
-        arguments, server = getattr(given["sampling_params"], "custom_params", None), self.of_server
+        arguments = getattr(given["sampling_params"], "custom_params", None) or {}
+        server = self.of_server
         try:
-            terms = terms_of_request(server, arguments) if isinstance(arguments, dict) else server
-            own, usual = (terms.expire_s, terms.copies), (server.expire_s, server.copies)
-            key = salt_for(terms.tenant, options.get("extra_key"), *(own if own != usual else ()))
+            terms = terms_of_request(server, arguments)
+            more: list[object] = [terms.expire_s, terms.copies]
+            if (adapter := options.get("lora_id")) is not None:
+                more.append(adapter)  # SGLang only appends it, as a client can to its own key
+            elif not _has_own_pages(terms, server, own_terms(arguments)):
+                more = []
+            key = salt_for(terms.tenant, options.get("extra_key"), *more)
         except ValueError as mistake:
             self._warn(given["rid"], mistake)
             terms, key = EngineTerms(), salt_for(None, os.urandom(16).hex(), _MISTAKEN)
