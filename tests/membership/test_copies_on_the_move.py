@@ -4,6 +4,7 @@ import pytest
 
 from kvpact.node.copy import pairs
 from kvpact.node.copy.service import Copying
+from kvpact.node.index.index import Index
 from kvpact.protocol.copies import AskOwed
 from kvpact.timing import RECOVERY_S
 from simulation.membership import simulate
@@ -85,5 +86,47 @@ def test_a_node_that_outlives_its_drive_hides_no_block_and_is_filled_again(monke
         world.require_all_blocks()
         world.wait(RECOVERY_S + 5)
         assert node.index.published.blocks == len(held)
+
+    simulate(0, story=story)
+
+
+@pytest.mark.parametrize("verdict_comes", [True, False])
+def test_a_leaver_hands_over_the_second_copies_of_a_running_offload(monkeypatch, verdict_comes):
+    """K755. It owns none of that offload's blocks, so only those copies can hold it back."""
+
+    def story(world):
+        world.racks, world.copies, verdicts = 3, 2, []
+        nodes, writer = [world.join() for _ in range(3)], world.replica()
+        world.settle()
+        with monkeypatch.context() as patch:
+            patch.setattr(Index, "settle", lambda *verdict: verdicts.append(verdict))
+            world.finish(writer, world.traffic.write(writer, "plain", 1))
+            world.wait(0.5)
+        (leaver,) = [n for n in nodes if n.index.stats.staged_writes and not n.index.unsettled()]
+        world.drain(leaver)
+        world.wait(8)
+        for verdict in verdicts if verdict_comes else ():
+            assert leaver.alive
+            Index.settle(*verdict)
+        world.until(lambda: not leaver.alive, 30, "recovery", "the drain has not ended")
+        held = [n.index.published.blocks + n.index.stats.staged_writes for n in world.living()]
+        assert held == [1, 1]
+
+    simulate(0, story=story)
+
+
+def test_a_block_counts_as_short_while_its_missing_copy_is_on_the_way():
+    """K755."""
+
+    def story(world):
+        world.copies = 2
+        one, other = form(world, 2, durable=True, replicas=1)
+        world.wait(2)
+        while other.index.published.evictor.evict(other.capacity_bytes, 0.0):
+            pass
+        other.node.copying.receiver._has_room = lambda: False
+        one.index.published.touch([block for block, _ in one.writes()], 0.0)
+        world.wait(1)
+        assert one.node.stats().short_blocks == len(one.writes())
 
     simulate(0, story=story)

@@ -67,6 +67,10 @@ def test_a_block_that_has_ended_at_the_taker_does_not_return(how):
         revoke(taker.index, erasure(TENANT, 1))
     else:
         taker.date = 91
+        giver.give(taker)
+        assert all(held(giver.index, blocks)), "the taker's date may be wrong"
+        giver.date = giver.index.clock_s = 91
+        giver.index.tidy()
     giver.give(taker)
     assert giver.giver.is_idle and not any(held(taker.index, blocks))
 

@@ -282,11 +282,11 @@ def test_a_block_that_the_taker_knows_to_be_revoked_is_dropped_by_both(how):
     assert giver.giver.is_idle and not any(held(giver.index, blocks) + held(taker.index, blocks))
 
 
-def test_a_block_that_could_never_fit_holds_up_no_drain():
+def test_a_block_that_could_never_fit_stays_with_its_giver():
     (giver, taker), blocks = pair(capacity_bytes=PIECE_BYTES), run_of(Random(0), 1)
     giver.store(blocks, 2 * PIECE_BYTES)
     giver.give(taker)
-    assert giver.giver.is_idle
+    assert all(held(giver.index, blocks)) and not giver.giver.is_idle
 
 
 def test_a_long_block_that_the_giver_loses_half_way_arrives_whole():

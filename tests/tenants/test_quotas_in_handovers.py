@@ -18,7 +18,7 @@ class Node:
         self.index, self.rng, self.writes = Index(4 << 20), random.Random(0), []
         self.tenants = self.index.published.tenants
         self.index.revoke([quota(TENANT, 1, QUOTA_BLOCKS * SIZE)])
-        self.tenants.follow_share(share, is_handing_over=False)
+        self.tenants.follow_share(share, share, is_moving=False)
 
     @property
     def blocks(self):
@@ -38,7 +38,7 @@ class Node:
 
 def halved(blocks):
     (giver := Node(1.0)).store(blocks)
-    giver.tenants.follow_share(0.5, is_handing_over=True)
+    giver.tenants.follow_share(0.5, 0.5, is_moving=True)
     return giver, Node(0.5)
 
 
@@ -49,14 +49,14 @@ def test_the_two_nodes_together_keep_all_that_the_quota_allows_and_no_more(held,
     giver.give(given := min(given, held // 2), taker)
     for turn in range(1, 80):
         giver.store(1), taker.store(1)
-        giver.tenants.follow_share(0.5, is_handing_over=True)
+        giver.tenants.follow_share(0.5, 0.5, is_moving=True)
         assert giver.blocks + taker.blocks == min(held + 2 * turn, QUOTA_BLOCKS)
 
 
 def test_a_further_step_of_a_long_drain_evicts_nothing():
     giver, _ = halved(100)
     giver.store(300)
-    giver.tenants.follow_share(0.0, is_handing_over=True)
+    giver.tenants.follow_share(0.0, 0.0, is_moving=True)
     giver.index.published.evictor.trim(0.0)
     assert giver.blocks == QUOTA_BLOCKS / 2
 
@@ -64,9 +64,9 @@ def test_a_further_step_of_a_long_drain_evicts_nothing():
 def test_the_next_handover_begins_with_the_whole_part_again():
     giver, taker = halved(100)
     giver.give(50, taker)
-    giver.tenants.follow_share(1.0, is_handing_over=True)
+    giver.tenants.follow_share(1.0, 1.0, is_moving=True)
     giver.store(50)
-    giver.tenants.follow_share(0.0, is_handing_over=True)
+    giver.tenants.follow_share(0.0, 0.0, is_moving=True)
     giver.index.published.evictor.trim(0.0)
     assert giver.blocks == QUOTA_BLOCKS
     giver.store(1)

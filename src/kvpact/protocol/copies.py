@@ -82,6 +82,7 @@ class Parcel(Tagged, tag=56):
     view: bytes
     pieces: Annotated[list[Piece], Meta(min_length=1, max_length=MAX_PIECES)]
     is_urgent: bool  # a replica waits for it
+    map_version: int = 0  # to a node with an earlier map, all are MOVED
 
 
 class Load(Tagged, tag=57):

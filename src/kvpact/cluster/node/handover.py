@@ -35,7 +35,8 @@ from kvpact.node.copy.backlog import Backlog
 from kvpact.node.copy.chores import Chore, Pending
 from kvpact.node.copy.copier import Manner
 from kvpact.node.copy.ends import Ends
-from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNWANTED
+from kvpact.node.copy.moves import Outlets
+from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, PUT_OFF, SAVING, UNWANTED
 from kvpact.node.copy.service import Copying
 from kvpact.node.copy.shelf import RETAINED, Write
 from kvpact.protocol import codes
@@ -104,6 +105,7 @@ class Giver:
         self._copier, self._shelf, self._loop = copier, copier.shelf, copier.loop
         self._strays: dict[str, Backlog] = {}  # that it has yet to give, by their owners' addresses
         self._stray_ranges: set[int] = set()
+        self._listed_by: StoreMap | None = None  # the latest map that gave them those owners
         self._copied: set[Write] = set()  # in doubt, and confirmed since it last closed a range
         self._scanned: object = None  # the state that the last scan began in, unless it found some
         self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
@@ -114,6 +116,8 @@ class Giver:
         self._gave_s = -inf  # when it last got rid of a block
         # By `first_stamp`, which a copy's tag shares. An earlier process may have passed on any.
         self._passed_on = OrderedDict.fromkeys(map(first_stamp, self._shelf.awaited()))
+        copier.moves.sources.append(self._outlets)
+        copier.receiver.is_parting = lambda: ranges.is_drained and not ranges.owned and self.is_idle
 
     def has_passed_on(self, tag: bytes) -> bool:
         return first_stamp(tag) in self._passed_on
@@ -121,8 +125,7 @@ class Giver:
     @property
     def is_idle(self) -> bool:
         pairs = self._copying.pairs_of(self._store_id)
-        is_clean = self._clean_since == self._ranges.closed and not self._ranges.leaving
-        return is_clean and not (pairs and pairs.may_have_strays)
+        return not (self._outlets() or (pairs and pairs.may_have_strays))
 
     def report(self) -> Report:
         ranges = self._ranges
@@ -154,6 +157,22 @@ class Giver:
                         self._giving[address] = start(self._give(address))
             yield HURRIED_ROUND_S
 
+    def _outlets(self) -> Outlets:
+        ranges = self._ranges
+        if ranges.leaving or self._listed_in[0] != ranges.closed:
+            return [()]
+        if self._clean_since == ranges.closed:
+            return []
+        return [(address,) for address in list(self._strays)] or [()]
+
+    def _have_other_owners(self, current: StoreMap) -> bool:
+        """Those must not wait behind the strays for a node that puts them off."""
+        old, self._listed_by = self._listed_by, current
+        if old is None or old is current:
+            return False
+        ranges = sorted(self._stray_ranges)
+        return _by_owner(old, ranges) != _by_owner(current, ranges)
+
     def _is_listed(self, current: StoreMap) -> bool:
         return self._listed_in == (self._ranges.closed, len(current.owners))
 
@@ -172,7 +191,8 @@ class Giver:
         ranges, shelf, closed = self._ranges, self._shelf, self._ranges.closed
         if shelf.returns != self._returns:
             self._returns, self._scanned = shelf.returns, None
-        is_listed = self._is_listed(current)
+        if not (is_listed := self._is_listed(current) and not self._have_other_owners(current)):
+            self._listed_by, self._listed_in = current, (-1, 0)
         if is_listed and (self._strays or self._scanned == (closed, set(), [])):
             return
         unsettled = ranges.elsewhere(list(shelf.unsettled()))
@@ -212,7 +232,10 @@ class Giver:
             if unheard := [w for w, code in outcome.items() if code in _UNHEARD]:
                 left.add(unheard, RETAINED if codes.MOVED in outcome.values() else 0)
                 yield HURRIED_ROUND_S if codes.MOVED in outcome.values() else LONGEST_ROUND_S / 2
-            if saving and (not left or self._loop.now > saved_s + COMMIT_S):
+            if put_off := [write for write, code in outcome.items() if code == PUT_OFF]:
+                left.add(put_off, RETAINED)
+                yield HURRIED_ROUND_S if len(put_off) < len(outcome) else LONGEST_ROUND_S / 4
+            if saving and (put_off or not left or self._loop.now > saved_s + COMMIT_S):
                 yield from self._drop_when_saved(address, saving)
                 saved_s = self._loop.now
             yield 0.0

@@ -97,7 +97,7 @@ class Member:
         self._polled_s = -inf
         self._agreed_s: dict[Asker, float] = {}  # when each editor last knew what the node knows
         self._addresses: Collection[str] = ()  # of the members
-        self.share = 1.0
+        self._is_idle = False  # as of the last turn
         self._was_in = self._is_out = False  # by a map that was current; and as drained
         self._out_s = inf
         self._hear_map(packed_map)
@@ -137,7 +137,7 @@ class Member:
 
     @property
     def is_handing_over(self) -> bool:
-        return self._ranges.is_member and self._is_caught_up and not self._giver.is_idle
+        return self._ranges.is_member and self._is_caught_up and not self._is_idle
 
     @property
     def has_left(self) -> bool:
@@ -176,7 +176,8 @@ class Member:
     def turn(self, now: float) -> float:
         self._errands.turn()
         self._followers.turn(self._map_id, now)
-        return HEARTBEAT_S if self._giver.is_idle else TICK_S
+        self._is_idle = self._giver.is_idle
+        return HEARTBEAT_S if self._is_idle else TICK_S
 
     # For its rounds.
 
@@ -245,11 +246,7 @@ class Member:
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.rise(current.first_level)
         name = self._record.volume.name
-        is_in = name in names(current.members)
-        self._was_in |= is_in
-        if is_in:
-            number = [member.name for member in current.members].index(name)
-            self.share = current.owners.count(number) / len(current.owners)
+        self._was_in |= name in names(current.members)
         self._is_out = name in names(current.drained) - names((*current.members, *current.absent))
         self._out_s = min(self._out_s, self._loop.now) if self._is_out else inf
 

@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 from kvpact.node.copy.chores import Chore, Chores, Pending, Permits
 from kvpact.node.copy.ends import Ends
-from kvpact.node.copy.outcomes import GONE
+from kvpact.node.copy.moves import ENDLESS, Moves
+from kvpact.node.copy.outcomes import GONE, KEPT, PUT_OFF, SAVING, UNRETAINED, UNWANTED
 from kvpact.node.copy.pieces import Cargo, move_to
 from kvpact.node.copy.receiver import Receiver
 from kvpact.node.copy.sender import Sender
@@ -26,18 +27,21 @@ PARCELS_A_CALL = 3  # that are open, so that the link never waits for an answer
 SPARE_PARCELS, URGENT_PARCELS = 8, 256  # that are open on a node. They keep their blocks' space
 
 _FAILURES = (codes.NODE_UNHEALTHY, codes.OVERLOADED, codes.MOVED)  # that the next parcel would meet
+_LASTING = {codes.STORE_FULL, codes.UNSUPPORTED, codes.INCOMPLETE_WRITE, UNRETAINED, UNWANTED}
 
 
 class Manner(NamedTuple):
     view: bytes = b""  # as in `Check`. With one, the giver may delete what is KEPT
-    is_use: bool = False  # as in `Check`
+    is_use: bool = False  # as in `Check`. It then sends nothing, and puts off what the taker lacks
     place: int | None = None  # that the copies are to have, if not their own
+    map_version: int = 0  # as in `Parcel`
 
 
 class Copier:
     def __init__(self, ends: Ends) -> None:
         self.ends, self.shelf, self.loop = ends, ends.shelf, ends.network.loop
-        self.chores, self.receiver = Chores(), Receiver(ends)
+        self.chores, self.moves = Chores(), Moves()
+        self.receiver = Receiver(ends, self.moves)
         self._senders: dict[tuple[bytes, str, bool], Sender] = {}
         self._permits = Permits(SPARE_PARCELS), Permits(URGENT_PARCELS)
         self._tick_s = 0.0
@@ -93,8 +97,16 @@ class Copier:
                     move_to(manner.place, known)
             check = Check(0, manner.view, described, manner.is_use)
             _note(outcome, numbers, (yield to.ask(check)))
-        if lacked := sorted(number for number in numbers if outcome[number] == codes.ABSENT):
-            yield from self._carry(to, writes, lacked, manner, outcome, progress)
+        lacked, distance = sorted(n for n in numbers if outcome[n] == codes.ABSENT), 0
+        if manner.is_use:
+            _note(outcome, lacked, PUT_OFF)
+        elif lacked:
+            distance = yield from self._carry(to, writes, lacked, manner, outcome, progress)
+        if manner.view:
+            distance = distance or ENDLESS * (not _LASTING.isdisjoint(outcome))
+            self.moves.note(
+                to.address, distance * {KEPT, SAVING}.isdisjoint(outcome[n] for n in lacked)
+            )
         return bytes(outcome)
 
     def _carry(
@@ -105,8 +117,10 @@ class Copier:
         manner: Manner,
         outcome: bytearray,
         progress: Callable[[bytes], None],
-    ) -> Chore[None]:
-        """Sends the writes with the numbers that are `left`, and notes what becomes of them."""
+    ) -> Chore[int]:
+        """Sends the writes with the numbers that are `left`, and notes what becomes of them.
+        Returns the distance with which it was put off, if it was."""
+        distance = 0
         parcels, permits = deque[tuple[list[int], Pending]](), self._permits[to.is_urgent]
         most_bytes = min(PARCEL_BYTES, int(self.shelf.capacity_bytes * PARCEL_SHARE))
         patience_s, moved_s, failure = DRIVE_S if to.is_urgent else LONGEST_WAIT_S, None, 0
@@ -123,10 +137,13 @@ class Copier:
                     yield TICK_S / 25
             else:
                 numbers, reply = parcels.popleft()
-                _note(outcome, numbers, (yield reply))
+                _note(outcome, numbers, answer := (yield reply))
+                if isinstance(answer, Answer) and PUT_OFF in answer.codes:
+                    distance = int.from_bytes(answer.stamps)
                 progress(bytes(outcome[: numbers[-1] + 1]))
                 failure = outcome[numbers[0]] if outcome[numbers[0]] in _FAILURES else failure
         _note(outcome, left, failure)
+        return distance
 
     def _send(self, to: Sender, lot: Lot, manner: Manner) -> Pending:
         if not lot.pieces:
@@ -139,7 +156,8 @@ class Copier:
                 piece.keeping = piece.keeping.for_clock(to.lead_s)
             if manner.place is not None:
                 move_to(manner.place, piece)
-        reply = to.send(Parcel(0, manner.view, lot.pieces, to.is_urgent), Cargo(lot.extents))
+        parcel = Parcel(0, manner.view, lot.pieces, to.is_urgent, manner.map_version)
+        reply = to.send(parcel, Cargo(lot.extents))
         reply.then(partial(self.shelf.take_back, lot))
         return reply
 

@@ -20,6 +20,22 @@ class Layout(Protocol):
     def version(self) -> int:
         """Of the map, or 0."""
 
+    @property
+    def key_count(self) -> int:
+        """Keys count from 0, and each stands for as many blocks."""
+
+    @property
+    def share(self) -> float:
+        """Of the keys, that this node owns."""
+
+    @property
+    def quota_parts(self) -> int:
+        """A quota in the log is one of so many parts of the tenant's."""
+
+    @property
+    def is_leaving(self) -> bool:
+        """Whether the node is to end once it has nothing left."""
+
     def shape(self, gone: frozenset[str]) -> object:
         """It stays equal for as long as all keepers do. `gone` are those that are long silent."""
 
@@ -50,10 +66,11 @@ class Layout(Protocol):
 class Listed:
     """A fixed list has no eviction. So a node stands in for one that it finds long silent."""
 
-    version = 0
+    version, is_leaving = 0, False
 
     def __init__(self, store_id: bytes, nodes: Sequence[str], own: int, rack: str) -> None:
         self.nodes, self.own = nodes, nodes[own]
+        self.key_count, self.quota_parts, self.share = len(nodes), len(nodes), 1 / len(nodes)
         self._store_id, self._entry, self._racks = store_id, own, {self.own: rack}
 
     def shape(self, gone: frozenset[str]) -> object:

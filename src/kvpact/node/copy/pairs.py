@@ -24,15 +24,17 @@ from kvpact.node.copy.backlog import Backlog
 from kvpact.node.copy.chores import Chore
 from kvpact.node.copy.copier import Copier, Manner
 from kvpact.node.copy.layouts import Layout
-from kvpact.node.copy.outcomes import GONE, KEPT, SAVING, UNWANTED
+from kvpact.node.copy.moves import Outlets
+from kvpact.node.copy.outcomes import GONE, IN_DOUBT, KEPT, PUT_OFF, SAVING
 from kvpact.node.copy.sender import Sender
-from kvpact.node.copy.shelf import Write
+from kvpact.node.copy.shelf import RETAINED, Write
 from kvpact.protocol import codes
 from kvpact.protocol.copies import AskOwed
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer
 from kvpact.timing import BRIEF_WAIT_S, RECOVERY_S, SWEEP_S
 
 PARTNERS_A_SWEEP = 8  # that are asked whether they are still there, and the same process
+KEYS_A_TURN = 128  # whose keepers are worked out for the node's share
 MENDING_GAP_S = 60.0  # since a drive may go on decaying, and each mending has its partners scan
 
 
@@ -51,6 +53,7 @@ class _Line:
     under_way: int = 0
     given_up: int = 0  # since a taker is silent. Its return, or its eviction, leads to a scan
     has_failed: bool = False
+    is_put_off: bool = False
     has_second: bool = False  # that has answered
 
     @property
@@ -94,6 +97,9 @@ class Pairs:
         self._awaited = set(layout.sources(()))  # that owe it blocks, or have yet to say
         self._full_by: Layout | None = None  # when it was last not refilling
         self._quits_then = frozenset[str]()
+        self._share: tuple[object, float] = None, 0.0  # with the shape that it is for
+        self._orphans = set[Write]()  # in doubt, and in a line since the last scan
+        copier.chores.start(self._weigh())
         copier.chores.start(self._scan())
         copier.chores.start(self._watch())
 
@@ -129,7 +135,22 @@ class Pairs:
 
     @property
     def may_have_strays(self) -> bool:
-        return self._scanned != self._state or any(route.is_stray for route in self._lines)
+        """A second copy becomes one only with its verdict, so a leaver must wait for that."""
+        return bool(self.outlets()) or (
+            self.layout.is_leaving
+            and (self._shelf.has_unsettled_seconds or bool(self._new_orphans()))
+        )
+
+    @property
+    def share(self) -> float | None:
+        """Of all copies, that this node is to keep. It is worked out only once there is a quota."""
+        shape, share = self._share
+        return share if shape == self.layout.shape(self._gone) else None
+
+    def outlets(self) -> Outlets:
+        if self._scanned != self._state:
+            return [()]
+        return [route.takers for route in list(self._lines) if route.is_stray]
 
     @property
     def short_blocks(self) -> int:
@@ -170,13 +191,39 @@ class Pairs:
         while True:
             if (state := self._state) != self._scanned:
                 self._scanned, self._lines, self._routes = None, {}, {}
-                self._routed_in = state
+                self._routed_in, self._orphans = state, set()
                 for some in self._shelf.scan():
                     for blocks, stamps, pair, worth in some:
                         for route, writes in self._sort(blocks, stamps, pair).items():
                             self._line(route).scanned.add(writes, worth)
                     yield self._shelf.scan_rest_s
                 self._scanned = state
+            if self.layout.is_leaving:  # its orphans may have been reported `stored`
+                self._orphans.update(new := self._new_orphans())
+                for (block, stamp), terms in self._shelf.terms(new).items() if new else ():
+                    self.note([block], [stamp], terms.pair if terms else 0)
+            yield BRIEF_WAIT_S
+
+    def _new_orphans(self) -> list[Write]:
+        return [write for write in self._shelf.orphaned(set) if write not in self._orphans]
+
+    def _weigh(self) -> Chore[None]:
+        while True:
+            if self._shelf.tenants.quotas and self.share is None:
+                layout, gone, own, copies = self.layout, self._gone, 0, 0
+                shape = layout.shape(gone)
+                if not layout.version:  # only their greetings tell the racks of a fixed list
+                    self._ask_each(
+                        [n for n in layout.nodes if n not in (layout.own, *self._processes)]
+                    )
+                for key in range(layout.key_count):
+                    own += layout.own in (keepers := layout.keepers(key, gone))
+                    copies += len(keepers)
+                    if not (key + 1) % KEYS_A_TURN:
+                        yield 0.0
+                while not layout.version and self._asking - {*self._processes, *self._silent_s}:
+                    yield BRIEF_WAIT_S
+                self._share = shape, own / copies
             yield BRIEF_WAIT_S
 
     def _sort(
@@ -209,11 +256,19 @@ class Pairs:
                 left = yield from self._offer(route, line, batch)
             if self._lines.get(route) is not line:
                 return
+            if line.is_put_off and not route.is_news:
+                line.scanned.add(left, RETAINED)  # so that the best still go first
+                line.under_way, line.is_put_off = 0, False
+                yield 2 * BRIEF_WAIT_S
+                continue
             if self._silent_s.keys().isdisjoint(route.takers):
                 again = self._line(route._replace(is_news=False)) if line.has_failed else line
                 again.later.update(dict.fromkeys(left))
             elif not route.is_news:
                 line.given_up += len(left)
+            elif left:  # the scan has counted those that were only used, but not new ones
+                short = self._line(route._replace(is_news=False))
+                short.given_up += max(len(left) - short.count, 0)
             line.under_way = 0
             is_stuck = len(left) == len(batch) and not (line.scanned or line.given_up)
             if (line.scanned or len(line.later) >= MAX_BATCH_BLOCKS) and not is_stuck:
@@ -225,7 +280,7 @@ class Pairs:
         """Returns those that it is not done with."""
         layout, left, has_failed = self.layout, set[Write](), not route.takers
         terms, routed_in = self._shelf.terms(batch) if route.is_stray else {}, self._routed_in
-        unread = set[Write]()  # gone, or on a drive that is sick and may return
+        unread = set[Write]()  # gone, in doubt, or on a drive that is sick and may return
         for taker in route.takers:
             link = None if taker in self._silent_s else (yield from self._open(taker))
             if self._state != routed_in:  # the greeting may have shown that it is no keeper
@@ -233,12 +288,14 @@ class Pairs:
             outcome = codes.whole(codes.NODE_UNHEALTHY) * len(batch)
             if link:
                 line.has_second |= taker == route.takers[-1]
-                manner = Manner(layout.view(taker) if route.is_stray else b"", route.is_news)
+                view = layout.view(taker) if route.is_stray else b""
+                manner = Manner(view, route.is_news, map_version=layout.version)
                 outcome = yield from self._copier.give(link, batch, manner)
             pairs = list(zip(batch, outcome, strict=True))
-            unread.update([write for write, code in pairs if code == GONE])
-            left.update([write for write, code in pairs if code not in (KEPT, UNWANTED, GONE)])
-            has_failed |= not {KEPT, UNWANTED, GONE, SAVING}.issuperset(outcome)
+            unread.update([write for write, code in pairs if code in (GONE, IN_DOUBT)])
+            left.update([write for write, code in pairs if code not in (KEPT, IN_DOUBT, GONE)])
+            has_failed |= not {KEPT, IN_DOUBT, GONE, SAVING}.issuperset(outcome)
+            line.is_put_off |= PUT_OFF in outcome
         line.has_failed = has_failed
         if not route.takers:  # they count as short until another rack comes, or they go
             left.update(map(batch.__getitem__, self._shelf.describe(batch)[0]))

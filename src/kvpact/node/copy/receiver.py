@@ -2,6 +2,7 @@
 
 A parcel takes its room when it is let in, and only a few are let in at a time. So however many
 givers there are, they evict little ahead of their bytes, and none while the disks are behind.
+`moves.py` says when they may evict at all.
 """
 
 from collections import OrderedDict
@@ -18,6 +19,8 @@ from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import DISCARD, Payload
 from kvpact.node.copy.ends import Ends
+from kvpact.node.copy.moves import Moves
+from kvpact.node.copy.outcomes import PUT_OFF
 from kvpact.node.copy.pieces import MAX_FRAME_UNITS, UNIT_BYTES, Cargo, count_writes, stored_sizes
 from kvpact.node.copy.shelf import Berth
 from kvpact.node.link.turns import Rank, Transfer, Turn, Turns
@@ -59,11 +62,14 @@ class _Giver:
 
 
 class Receiver:
-    def __init__(self, ends: Ends) -> None:
+    def __init__(self, ends: Ends, moves: Moves) -> None:
+        self.map_version = 0
         self.views: set[bytes] = set()  # as in `Check`: those that the node shares now
         self.elsewhere: Callable[[list[bytes]], Collection[bytes]] = lambda _: ()  # as in `Member`
+        self.is_parting: Callable[[], bool] = bool  # it may have said that it has nothing left
         self.is_checking = False
         self._ends, self._shelf, self._loop = ends, ends.shelf, ends.network.loop
+        self._moves = moves
         self._givers: dict[Peer, _Giver] = {}
         self._line: OrderedDict[_Arriving, None] = OrderedDict()
         self._let_in: dict[_Arriving, None] = {}
@@ -148,6 +154,10 @@ class Receiver:
         """One of a pair may lie anywhere, since `pairs.py` then sees to it."""
         if parcel.view:
             return parcel.view in self.views
+        if parcel.map_version > self.map_version:  # so it cannot know what it has to give
+            return False
+        if self.is_parting():
+            return False
         singles = [piece for piece in parcel.pieces if not (piece.keeping and piece.keeping.pair)]
         return not any(self.elsewhere(split_ids(piece.ids)) for piece in singles)
 
@@ -155,6 +165,12 @@ class Receiver:
         parcel, size, now = arriving.parcel, arriving.size_bytes, self._loop.now
         if not self._belongs_here(parcel):
             return self._finish(arriving)
+        if not parcel.is_urgent and (
+            distance := self._moves.puts_off(self._shelf.free_share_with(parcel.pieces), now)
+        ):
+            self._end(arriving)
+            outcome = _for_all(parcel, PUT_OFF)
+            return arriving.peer.send(Answer(parcel.id, outcome, distance.to_bytes(8)))
         self._let_in[arriving] = None
         arriving.berths = berths = [
             self._shelf.reserve(piece, now, bool(parcel.view)) for piece in parcel.pieces
@@ -191,7 +207,7 @@ class Receiver:
 
     def _finish(self, arriving: _Arriving) -> None:
         parcel, now = arriving.parcel, self._loop.now
-        outcome = codes.whole(codes.MOVED) * sum([len(piece.forks) for piece in parcel.pieces])
+        outcome = _for_all(parcel, codes.MOVED)
         if self._belongs_here(parcel):
             berths, arriving.berths = arriving.berths, []
             outcome = b"".join([self._shelf.adopt(each, now, parcel.is_urgent) for each in berths])
@@ -207,3 +223,7 @@ class Receiver:
             arriving.transfer = None
         while arriving.berths:
             self._shelf.abandon(arriving.berths.pop())
+
+
+def _for_all(parcel: Parcel, code: int) -> bytes:
+    return codes.whole(code) * sum([len(piece.forks) for piece in parcel.pieces])

@@ -3,6 +3,7 @@
 from array import array
 from collections.abc import Callable, Sequence
 from functools import partial
+from math import inf
 
 from kvpact.keys.identity import split_ids
 from kvpact.net.links import ProtocolError
@@ -37,7 +38,7 @@ class Copying:
         self._rack, self._log = rack, log
         self._layouts: dict[bytes, Layout] = {}  # by store, like the next
         self._pairs: dict[bytes, Pairs] = {}  # only once the log says that there are any
-        self._orders = 0
+        self._orders, self._shared_s = 0, -inf
         self._hot: set[tuple[int | None, bytes]] = set()  # under way: their places and blocks
 
     @property
@@ -57,21 +58,39 @@ class Copying:
             self.copier.shelf.watch(self._used, self._changed)
             reach = partial(self._reach, store, is_urgent=False)
             self._pairs[store] = Pairs(self.copier, store, self._layouts[store], reach)
+            self.copier.moves.sources.append(self._pairs[store].outlets)
         return self._pairs.get(store)
 
     def follow(self, store: bytes, layout: Layout, has_inherited: bool) -> None:
         if earlier := self._layouts.get(store):
             self.receiver.views.discard(earlier.view(earlier.own))
+            if layout.shape(frozenset()) != earlier.shape(frozenset()):
+                self.copier.moves.begin(layout.share != earlier.share, self.copier.loop.now)
         if layout.own in layout.nodes:
             self.receiver.views.add(layout.view(layout.own))
-        self._layouts[store] = layout
+        self._layouts[store], self.receiver.map_version = layout, layout.version
         if pairs := self._pairs.get(store):
             pairs.follow(layout, has_inherited)
+        self._share_quotas(self.copier.loop.now)
 
     def turn(self, now: float) -> None:
         if self._log.has_pairs and len(self._pairs) < len(self._layouts):
             self._all_pairs()
+            self._shared_s = -inf
         self.copier.turn(now)
+        if now >= self._shared_s + TICK_S:
+            self._share_quotas(now)
+
+    def _share_quotas(self, now: float) -> None:
+        """A node of several lists has the largest of their parts."""
+        self._shared_s, shares, paired = now, list[float](), list[float]()
+        for store, layout in self._layouts.items():
+            shares.append(layout.share * layout.quota_parts)
+            own = self._pairs[store].share if store in self._pairs else layout.share
+            paired += [] if own is None else [own * layout.quota_parts]
+        paired_share = max(paired, default=1.0) if len(paired) == len(shares) else None
+        is_moving = self.copier.moves.are_under_way(now)
+        self.copier.shelf.tenants.follow_share(max(shares, default=1.0), paired_share, is_moving)
 
     def _used(self, segments: list[Segment]) -> None:
         """They were published, read or found."""

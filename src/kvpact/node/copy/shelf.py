@@ -21,7 +21,7 @@ from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import Stretch
 from kvpact.node.index.staging import Staging
-from kvpact.node.memory.arena import Numbers, footprint
+from kvpact.node.memory.arena import Numbers, footprint, footprints
 from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol import codes
 from kvpact.protocol.copies import MAX_PIECES, Known, Piece
@@ -79,7 +79,7 @@ class Shelf:
         """`clock` is as `Index.clock_s`, and `level` gives the one in force."""
         self._index, self._published, self._tier = index, index.published, tier
         self._clock, self._level = clock, level
-        self.capacity_bytes = index.arena.capacity_bytes
+        self.capacity_bytes, self.tenants = index.arena.capacity_bytes, index.published.tenants
 
     @property
     def date_s(self) -> float:
@@ -109,6 +109,11 @@ class Shelf:
         """Whether blocks have gone out of reach since there were so many."""
         return self._tier is not None and (self._tier.is_failing or self._tier.losses != losses)
 
+    def free_share_with(self, pieces: Sequence[Piece]) -> float:
+        """Of the capacity, if these came too. Below 0 they would evict."""
+        size_bytes = sum([sum(footprints(stored_sizes(piece))) for piece in pieces])
+        return (self._index.arena.free_bytes - size_bytes) / self.capacity_bytes
+
     # What it holds.
 
     @property
@@ -130,6 +135,11 @@ class Shelf:
     def unsettled(self) -> set[bytes]:
         """The blocks with a write whose verdict is still expected."""
         return self._index.unsettled()
+
+    @property
+    def has_unsettled_seconds(self) -> bool:
+        """Whether second copies are arriving, or await their verdicts."""
+        return self._index.has_unsettled_seconds
 
     def awaited(self) -> list[bytes]:
         """The tags of the offloads whose verdicts would add blocks, apart from orphans."""
@@ -173,9 +183,10 @@ class Shelf:
     def drop(self, writes: Sequence[Write], as_given: Mapping[Write, Keeping | None]) -> None:
         """But not those whose `terms` have changed since, which the taker may not have heard."""
         writes = [write for write, now in self.terms(writes).items() if now == as_given[write]]
-        if (tenants := self._published.tenants).quotas:
+        if self.tenants.quotas:
             for _, held, start, stop in self._published.exactly(*_apart(writes)):
-                tenants.pass_on(held.origin.tenant, held.total_bytes * (stop - start) // held.count)
+                size_bytes = held.total_bytes * (stop - start) // held.count
+                self.tenants.move_room(held.origin.tenant, -size_bytes)
         self._published.drop(*_apart(writes))
         if self._tier:
             self._tier.discard(*_apart(writes))
@@ -298,7 +309,11 @@ class Shelf:
         if berth.staging and piece.unsettled:
             index.adopt_in_doubt(berth.staging, piece.unsettled, now, is_awaited)
         elif berth.staging:
+            for writes in () if is_awaited else berth.staging.distinct_writes():
+                self.tenants.move_room(piece.tenant, writes.total_bytes(piece.block_bytes))
+            self.tenants.is_adopting = not is_awaited
             index.adopt(berth.staging, piece.depth)
+            self.tenants.is_adopting = False
         if refusal := self._refusal(piece):
             return codes.whole(refusal) * len(blocks)
         unretained = self._amend(blocks, stamps, piece.keeping)
@@ -324,12 +339,13 @@ class Shelf:
             self._index.abandon(berth.staging)
 
     def _refusal(self, piece: Piece) -> int:
+        """Never UNWANTED, since this node's date or size is no reason to delete another's copy."""
         if has_terms(piece) and self._level() < TERMS_LEVEL:
             return codes.UNSUPPORTED
         clock_s = self._index.clock_s
         if piece.keeping and piece.keeping.on_arrival(clock_s).expires_s <= clock_s:
-            return UNWANTED
-        return UNWANTED if footprint(max(stored_sizes(piece))) > self.capacity_bytes else 0
+            return codes.INCOMPLETE_WRITE
+        return codes.STORE_FULL if footprint(max(stored_sizes(piece))) > self.capacity_bytes else 0
 
     def _amend(self, blocks: list[bytes], stamps: Numbers, terms: Amendment | None) -> list[int]:
         """Returns the numbers of those that it holds, but cannot retain for so long."""

@@ -3,10 +3,13 @@
 All segments are ranked together, by their worth. Those of a tenant also stand in two queues of its
 own, in the order of their last use: one for blocks that have been wanted again, and one for the
 rest. A tenant that floods, or is over its quota, gives room from the front of those.
+
+A node's *part* of a quota is what it would hold of a tenant that has just reached it. Blocks with
+two copies are spread otherwise than those with one, so that depends on the tenant's mix of both.
+A block that changes nodes takes its room along, so until the moves end, only offloads evict.
 """
 
-from collections import Counter, OrderedDict
-from math import ceil
+from collections import OrderedDict
 from operator import attrgetter
 
 from msgspec import Struct, field
@@ -21,6 +24,7 @@ REVIEWS_A_CAPACITY = 16  # of bytes that are stored or hit
 # Bytes that other nodes are taken to store for each one here. A node that is left with next to no
 # share sees too few to tell.
 MOST_FOR_ONE = 2
+UNKNOWN_SHARE = 1024.0  # evicts nothing, even on a fixed list, whose quotas are given for one node
 
 _use_number = attrgetter("use_number")
 
@@ -54,6 +58,7 @@ class Account(Struct, gc=False):
     name: str = ""
     blocks: int = 0
     used_bytes: int = 0
+    paired_bytes: int = 0  # of blocks with two copies
     queued_bytes: int = 0  # the others are retained
     hits: int = 0
     stored: int = 0
@@ -80,9 +85,12 @@ class Tenants:
         self.accounts: dict[bytes, Account] = {}
         self.floods = Floods(capacity_bytes / REVIEWS_A_CAPACITY)
         self.quotas = log.quotas
-        self._share = 1.0  # of each quota, that is this node's
-        self._former_share = 1.0  # the same, before the handover that is under way
-        self._passed_on = Counter[bytes]()  # of each tenant's former part, in bytes
+        self.is_adopting = False  # what is stored now comes from another node
+        self._share = 1.0  # of the blocks with one copy
+        self._paired_share: float | None = 1.0  # of the copies of the others
+        self._is_moving = True
+        self._former_share = 1.0  # the most that it has had during the moves that are under way
+        self._moved_shares: dict[bytes, float] = {}  # the same, with the room that has moved
         self._idle: OrderedDict[bytes, None] = OrderedDict()
         self._suspects: dict[bytes, None] = {}  # that may be over their quotas
 
@@ -111,7 +119,8 @@ class Tenants:
         """It has been listed, or with a `sign` of -1 removed."""
         account = self.account(tenant := segment.origin.tenant)
         account.blocks += sign * segment.count
-        account.used_bytes += sign * segment.total_bytes
+        account.used_bytes += (size_bytes := sign * segment.total_bytes)
+        account.paired_bytes += size_bytes if segment.origin.pair else 0
         if not account.blocks:
             self._note_idle(tenant)
         elif sign > 0:
@@ -126,10 +135,11 @@ class Tenants:
             account = self.account(tenant)
             account.hits += is_hit * segment.count
             account.stored += (not is_hit) * segment.count
-            if not is_hit and (lost_share := self._former_share - self._share):
+            is_new = not (is_hit or self.is_adopting)
+            if self._is_moving and is_new and (lost_share := self._lost_share) > 0:
                 # The nodes that have the lost share have stored so much meanwhile.
-                for_one = lost_share / max(self._share, lost_share / MOST_FOR_ONE)
-                self.pass_on(tenant, int(size * for_one))
+                for_one = lost_share / max(self._most_share, lost_share / MOST_FOR_ONE)
+                self.move_room(tenant, -size * for_one, down_to=self._share)
 
     def enqueue(self, segment: Segment) -> None:
         account = self.account(segment.origin.tenant)
@@ -164,13 +174,18 @@ class Tenants:
 
     # Quotas
 
-    def quota_bytes(self, tenant: bytes) -> int | None:
-        """This node's part."""
+    def quota_bytes(self, tenant: bytes, paired: float | None = None) -> int | None:
+        """This node's part, if so much of what the tenant has here is `paired`. By default that is
+        as in memory."""
         quota = self.quotas.get(tenant)
         if quota is None or quota.size_bytes == NO_QUOTA:
             return None
-        former_bytes = quota.size_bytes * self._former_share - self._passed_on[tenant]
-        return int(max(quota.size_bytes * self._share, former_bytes))
+        if paired is None and (account := self.accounts.get(tenant)):
+            paired = account.paired_bytes / max(account.used_bytes, 1)
+        share = self._share_for(paired) if paired else self._share
+        if self._is_moving:
+            share = max(share, self._moved_shares.get(tenant, self._former_share))
+        return round(quota.size_bytes * share)
 
     def room_bytes(self, tenant: bytes) -> int | None:
         """The most that one offload may bring, since any more would evict its own blocks."""
@@ -178,21 +193,25 @@ class Tenants:
             return None
         return max(quota_bytes - self.account(tenant).retained_bytes, 0)
 
-    def follow_share(self, share: float, is_handing_over: bool) -> None:
-        """The node's, of its store. Blocks that are about to go to others must not be evicted. So
-        during a handover, its part of a quota shrinks only as those others come to use the room."""
-        former_share = max(share, self._former_share) if is_handing_over else share
-        if (share, former_share) != (self._share, self._former_share):
-            self._share, self._former_share = share, former_share
-            if share == former_share:
-                self._passed_on.clear()
-            self.review_quotas()
+    def follow_share(self, share: float, paired_share: float | None, is_moving: bool) -> None:
+        """The node's, of its store. `paired_share` is None while it is being worked out."""
+        if (share, paired_share, is_moving) == (self._share, self._paired_share, self._is_moving):
+            return
+        if not (self._is_moving and is_moving):
+            self._former_share, self._moved_shares = self._most_share, {}
+        elif self._most_share > self._former_share:
+            self._former_share = self._most_share
+        self._moved_shares = {
+            t: max(own, self._most_share) for t, own in self._moved_shares.items()
+        }
+        self._share, self._paired_share, self._is_moving = share, paired_share, is_moving
+        self.review_quotas()
 
-    def pass_on(self, tenant: bytes, size_bytes: int) -> None:
-        """Other nodes now use so much more of the room that was this one's."""
-        if self._share < self._former_share and (quota := self.quotas.get(tenant)):
-            most_bytes = ceil(quota.size_bytes * (self._former_share - self._share))
-            self._passed_on[tenant] = min(self._passed_on[tenant] + size_bytes, most_bytes)
+    def move_room(self, tenant: bytes, size_bytes: float, down_to: float = 0.0) -> None:
+        """So much has come from other nodes, or if it is negative has gone to them."""
+        if self._is_moving and (quota := self.quotas.get(tenant)) and quota.size_bytes:
+            own = self._moved_shares.get(tenant, self._former_share)
+            self._moved_shares[tenant] = max(own + size_bytes / quota.size_bytes, min(own, down_to))
 
     def review_quotas(self) -> None:
         self._suspects = dict.fromkeys(filter(self.accounts.__contains__, self.quotas))
@@ -207,6 +226,21 @@ class Tenants:
                     return segment, account.used_bytes - quota_bytes
             self._suspects.popitem()
         return None
+
+    @property
+    def _most_share(self) -> float:
+        return max(self._share, self._paired_share or 0.0)
+
+    @property
+    def _lost_share(self) -> float:
+        return 0.0 if self._paired_share is None else self._former_share - self._most_share
+
+    def _share_for(self, paired: float) -> float:
+        if self._paired_share is None:
+            return UNKNOWN_SHARE
+        if not (self._share and self._paired_share):
+            return paired * self._paired_share + (1 - paired) * self._share
+        return 1 / (paired / self._paired_share + (1 - paired) / self._share)
 
     def _note_idle(self, tenant: bytes) -> None:
         self._idle[tenant] = None

@@ -29,6 +29,10 @@ _HOLDINGS = b"".join(
 _HIT, _ABSENT = codes.whole(codes.HIT), codes.whole(codes.ABSENT)
 
 
+def _is_second(staging: Staging) -> bool:
+    return bool(staging.origin.pair and staging.originals)
+
+
 class Finder:
     def __init__(self, published: Published) -> None:
         self.published = published
@@ -132,9 +136,13 @@ class Finder:
     def unsettled(self) -> set[bytes]:
         """The blocks with a write that has been granted or has begun, and is neither an orphan's
         nor a second copy."""
-        stagings = [s for s in self._stagings.values() if not (s.origin.pair and s.originals)]
+        stagings = [s for s in self._stagings.values() if not _is_second(s)]
         begun = {block for each in stagings for w in each.distinct_writes() for block in w.ids}
         return begun.union(self._claims.lined_up)
+
+    @property
+    def has_unsettled_seconds(self) -> bool:
+        return any(map(_is_second, self._stagings.values()))
 
     def orphaned(self) -> Iterator[tuple[list[bytes], Numbers]]:
         """The ids and stamps of all orphans' writes that can still be found."""

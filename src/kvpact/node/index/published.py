@@ -214,6 +214,8 @@ class Published(Listing):
         if self._persistence and not self._persistence.amend(segment, self._arena):
             (segment.origin, segment.retained_s), pinned = old, was_pinned
         segment.untrack()
+        if segment.origin.tenant and segment.origin.pair and not old[0].pair:
+            self.tenants.account(segment.origin.tenant).paired_bytes += segment.total_bytes
         if pinned:
             (self.pins.pin if was_pinned else self._pin)(segment)
         if self.below and segment.origin.pair != old[0].pair:

@@ -32,11 +32,7 @@ class Member(Protocol):
 
     @property
     def is_handing_over(self) -> bool:
-        """Whether it may hold blocks that its map gives to others."""
-
-    @property
-    def share(self) -> float:
-        """Of the store's blocks, that the map gives it."""
+        """Whether it may hold blocks that its map gives to others. Another thread may ask."""
 
     def admits(self, origin: int) -> bool:
         """Whether an executor with a map of that origin is of this store, and not of a namesake."""

@@ -294,6 +294,4 @@ class Node:
         self.trials.sweep()
         self.logs.report_refusals()
         self.index.expire(now)
-        if member := self.context.member:
-            self.index.published.tenants.follow_share(member.share, member.is_handing_over)
         self.context.clients.begin_checks()

@@ -1,0 +1,142 @@
+"""Blocks change nodes in a simulated store that is nearly full, or whose tenant is."""
+
+import pytest
+
+from kvpact.keys.identity import tenant_id
+from kvpact.protocol.revocations import quota
+from simulation.membership import replica, simulate
+from simulation.membership.stories import FAILOVER_S
+
+pytestmark = pytest.mark.slow
+
+NODE_BLOCKS, SLICE_BYTES = 512, 4096
+
+
+@pytest.fixture(autouse=True)
+def _larger_slices(monkeypatch):
+    """So that it is bytes that fill a node, and not entries of its index."""
+    monkeypatch.setattr(replica, "SLICE_BYTES", SLICE_BYTES)
+
+
+def found(world, racks, blocks, quota_blocks=0):
+    """A node for each letter of `racks`, and so many stored blocks. A blank is no rack."""
+    writer, by_name = world.replica(), {}
+    world.capacity_bytes = NODE_BLOCKS * (block_bytes := SLICE_BYTES * len(writer.ranks))
+    letters = iter(racks)
+    world.rack_of = lambda name: by_name.setdefault(name, next(letters, "").strip())
+    nodes = [world.join() for _ in racks]
+    world.settle()
+    if quota_blocks:
+        writer.tenant = "acme"
+        assert world.revoke(quota(tenant_id("acme"), 1, quota_blocks * block_bytes))
+    for _ in range(blocks // 32):
+        world.finish(writer, world.traffic.write(writer, "plain", 32))
+    world.wait(2)
+    return nodes, by_name
+
+
+def require_all(world):
+    world.settle(60)
+    world.wait(5)
+    assert not any(node.index.stats.evicted for node in world.nodes)
+    world.require_all_blocks()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_the_last_rack_keeps_every_last_copy(seed):
+    """K663."""
+
+    def story(world):
+        world.copies = 2
+        nodes, _ = found(world, "aaaabbbb", 3 * NODE_BLOCKS)
+        world.disturb()
+        for node in nodes[:4]:
+            node.kill()
+        world.wait(FAILOVER_S)
+        require_all(world)
+
+    simulate(seed, story=story)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_nodes_that_are_given_racks_swap_their_blocks(seed):
+    """K666."""
+
+    def story(world):
+        nodes, racks = found(world, " " * 6, 5 * NODE_BLOCKS)
+        for node, rack in zip(nodes, "aabbcc", strict=True):
+            world.disturb()
+            node.stop()
+            racks[node.name] = rack
+            world.start(node)
+            world.wait(3)
+            world.settle(60)
+        require_all(world)
+
+    simulate(seed, story=story)
+
+
+def test_nodes_that_are_too_full_to_swap_do_not_wait_for_each_other():
+    def story(world):
+        nodes, racks = found(world, " " * 4, 5 * NODE_BLOCKS)
+        world.disturb()
+        for node, rack in zip(nodes, "aabb", strict=True):
+            node.stop()
+            racks[node.name] = rack
+            world.start(node)
+        world.wait(3)
+        world.settle(30)
+        assert sum(len(node.writes()) for node in world.living()) > 3 * NODE_BLOCKS
+
+    simulate(0, story=story)
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_tenant_under_its_quota_keeps_all_through_joins_and_drains(copies):
+    """K665."""
+
+    def story(world):
+        world.copies = copies
+        found(world, " " * 3, 1024 // copies, quota_blocks=1280)
+        for leaver in world.nodes[:2]:
+            world.join()
+            require_all(world)
+            world.drain(leaver)
+            require_all(world)
+
+    simulate(0, story=story)
+
+
+def test_a_nodes_part_of_a_quota_has_room_for_its_second_copies():
+    """K667. The parts still add up to the quota."""
+
+    def story(world):
+        world.copies = 2
+        nodes, _ = found(world, "aaaabb", 640, quota_blocks=1600)
+        require_all(world)
+        for _ in range(24):
+            world.finish(writer := world.replicas[0], world.traffic.write(writer, "plain", 32))
+        world.wait(2)
+        used_bytes = sum(node.index.snapshot().used_bytes for node in nodes)
+        assert 1550 < used_bytes / world.capacity_bytes * NODE_BLOCKS <= 1600
+
+    simulate(0, story=story)
+
+
+def test_a_leaver_that_restarts_without_etcd_keeps_its_tenants():
+    """K697."""
+
+    def story(world):
+        (leaver, *others), _ = found(world, " " * 3, 512, quota_blocks=1024)
+        world.disturb()
+        world.part([leaver.host], [node.host for node in others], 5)
+        world.drain(leaver)
+        world.wait(4)
+        assert not world.map.shares()[leaver.name] and leaver.writes()
+        world.etcd.down_until_s = world.clock.now + 8
+        leaver.kill()
+        world.start(leaver)
+        world.wait(8)
+        require_all(world)
+
+    simulate(0, story=story)
