@@ -56,6 +56,7 @@ class Task(Struct, frozen=True, eq=False, gc=False):
     job: Job | None = None  # as if it had only one block
     operation: tuple[int, int, int] = (0, 0, 0)  # its epoch, series and id
     terms: Terms | None = None
+    called_s: float = inf  # of a call's later tasks: when the call was taken
 
     # What becomes of it. `Transfers.start` gives each block a code and a stamp.
     codes: bytearray = field(default_factory=bytearray)

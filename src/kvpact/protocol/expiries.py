@@ -17,6 +17,8 @@ from typing import NamedTuple
 
 from kvpact.protocol.horizons import EXPIRY, FOR_EVER
 from kvpact.protocol.revocations import WINDOW_STAMPS, Log
+from kvpact.protocol.terms import MAX_TERM_S
+from kvpact.timing import OVERDUE_S
 
 # A time is set this much earlier than was asked. Calls that count down to one deadline then need no
 # entry, though each takes another while to reach the node.
@@ -38,6 +40,24 @@ class Outlasting(NamedTuple):
     stamp: int
     tenant: bytes = b""
     expires_s: float = inf
+
+
+class End(NamedTuple):
+    """When a call's blocks are to expire, by a node's clock."""
+
+    time_s: float  # that a write is given, if it needs one
+    latest_s: float  # it needs none if it ends by then
+
+    @classmethod
+    def of_call(cls, clock_s: float, age_s: float, expire_s: float | None) -> "End":
+        """The call's first OVERDUE_S count as one moment, so that no message of it shortens again
+        what another has."""
+        if expire_s is None:
+            return cls(inf, inf)
+        left_s = with_lead(min(expire_s, MAX_TERM_S)) - age_s
+        latest_s = clock_s + max(expire_s - max(age_s - OVERDUE_S, 0.0), 0.0)
+        # A time that has come is written as 0, which has come by every node's clock.
+        return cls(clock_s + left_s if left_s > 0 else 0.0, latest_s)
 
 
 class _Expiry(NamedTuple):

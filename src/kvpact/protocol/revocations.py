@@ -80,6 +80,12 @@ def erasure(tenant: bytes, era: int) -> bytes:
     return ENTRY.pack(ERASURE, _OF_TENANT.pack(tenant, era), 0)
 
 
+def erased_by(entries: Iterable[bytes]) -> list[bytes]:
+    """The tenants."""
+    found = map(ENTRY.unpack, entries)
+    return [subject[:TENANT_BYTES] for kind, subject, _ in found if kind == ERASURE]
+
+
 def quota(tenant: bytes, version: int, size_bytes: int) -> bytes:
     return ENTRY.pack(QUOTA, _OF_TENANT.pack(tenant, version), size_bytes)
 

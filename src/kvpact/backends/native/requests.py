@@ -3,6 +3,8 @@
 from array import array
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from kvpact.backends.positions import pick
 from kvpact.backends.task import COPY, GET, WALK, Batch, Task
 from kvpact.keys.chains import PLACES
@@ -54,6 +56,8 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
         return Walk(request_id, blocks, task.chain, task.terms)
     if task.offload is None:
         wanted, amendment = _wanted(task, positions), task.terms.amendment if task.terms else None
+        if amendment and now > task.called_s:
+            amendment = replace(amendment, age_s=now - task.called_s)
         return Lookup(request_id, blocks, task.progress.patient, wanted, amendment)
     if batch.step is COPY:
         stamps = array("Q", pick(task.stamps, positions)).tobytes()

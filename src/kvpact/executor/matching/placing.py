@@ -22,7 +22,7 @@ from kvpact.keys.chains import (
     lay_out,
     owner,
 )
-from kvpact.protocol import codes
+from kvpact.protocol import codes, details
 from kvpact.protocol.messages import HELD
 from kvpact.timing import ALIKE_WAITS_S, LINK_QUEUE_S, SHORT_WAIT_S
 
@@ -55,6 +55,12 @@ class MatchResult(Struct, array_like=True, gc=False):
     copies: list[Copy]
     shortcuts: list[Shortcut] = []
     unheard: list[int] = []  # places at its homes that may have blocks of it. The walker keeps them
+    sent_batches: int = 0  # by the walker, before this walk began
+
+    def drop_hits(self) -> None:
+        plan = self.plan
+        plan.hits, plan.stamps, plan.miss, plan.cause = 0, b"", codes.ABSENT, details.REVOKED
+        self.copies, self.shortcuts = [], []
 
 
 decode_match_result = msgpack.Decoder(MatchResult).decode

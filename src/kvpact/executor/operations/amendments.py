@@ -54,7 +54,8 @@ def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amendin
     ids, stamps = task.ids_at(positions), array("Q", pick(task.stamps, positions))
     places = [*chain(*[repeat(place, stop - start) for place, start, stop in task.stretches])]
     blocks = ids, _stretches(pick(places, positions) if places else ()), stamps, b"", task.identity
-    lookup = Task(task.handle, LOOKUP, *blocks, terms=terms, progress=progress)
+    called_s = task.progress.taken_s
+    lookup = Task(task.handle, LOOKUP, *blocks, terms=terms, called_s=called_s, progress=progress)
     return Amending(lookup, vote, positions, task.count)
 
 

@@ -62,7 +62,8 @@ from kvpact.ipc.records import MATCH, OFFLOAD, RELOAD, Config, Submit
 from kvpact.ipc.writes import RepeatCounts, Writes
 from kvpact.keys.chains import Plan
 from kvpact.net.links import EventLoop
-from kvpact.protocol import codes
+from kvpact.protocol import codes, details
+from kvpact.protocol.terms import NO_TERMS
 from kvpact.timing import (
     BRIEF_WAIT_S,
     HEARTBEAT_S,
@@ -111,6 +112,9 @@ class _Operation(Struct, gc=False):
     vote: Vote | None = None  # that waits for the id
     verdict: Decided | None = None
     amending: Amending | None = None
+    renews_until_s: float = inf  # if a fault has left it little time
+    identity: bytes = b""  # of the blocks, if its vote rests on reads
+    sent_batches: int = 0  # by the executor, before those
 
     @property
     def last_task(self) -> Task | None:
@@ -142,6 +146,7 @@ class Operations:
         )
         self._member = member
         self._transfers, self._verdicts = transfers, transfers.verdicts
+        self._revocations = transfers.nodes.revocations
         self._roll_call = roll_call
         self._loop = loop
         self._pools = pools
@@ -258,12 +263,13 @@ class Operations:
         call, member = operation.call, self._member
         if isinstance(call, Submit) and self.repeats.holds_up(operation.handle, call):
             return
-        operation.stage = WORKING
+        operation.stage, operation.sent_batches = WORKING, self._revocations.sent_batches
         if call.kind != RELOAD and operation.digest[0] % member.size not in member.ranks:
             assert isinstance(call, Submit)
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
-            self._cast(operation, Vote(operation.id, operation.digest, yes))
-        elif call.kind != MATCH:
+            return self._cast(operation, Vote(operation.id, operation.digest, yes))
+        operation.identity = self._tasks.scope(call.generation)
+        if call.kind != MATCH:
             self._transfers.start(self._build(operation, call.op_id))
         elif self._transfers.backend.owners:
             assert isinstance(call, Submit)
@@ -274,7 +280,11 @@ class Operations:
     def _walk(self, operation: _Operation, match: Submit) -> None:
         after, done = match.after.tail if match.after else None, partial(self._walked, operation)
         store, chain = self._transfers.walks, self._tasks.chain(match)
-        new_walk = partial(Walk, store, self._prompts, *chain, after, terms=match.terms)
+
+        def new_walk(then: Callable[[MatchResult], None]) -> Walk:
+            ended = partial(_dated, self._revocations.sent_batches, then)
+            return Walk(store, self._prompts, *chain, after, ended, match.terms)
+
         until_s = self._wait_ends_s.get(operation.handle)
         walk = new_walk(done) if until_s is None else Wait(self._waits, new_walk, until_s, done)
         self._walks[operation.handle] = walk
@@ -387,7 +397,7 @@ class Operations:
         if operation.verdict:
             return self._finish(operation, operation.verdict)
         if operation.amending:
-            return self._cast(operation, operation.amending.ended_vote())
+            return self._amended(operation, operation.amending)
         if task.stopped == codes.OVERLOADED or (task.offload and task.stopped == codes.DEADLINE):
             return self._cast(operation, Vote(_NO_ID, b"", codes.whole(task.stopped)))
         if task.handle in self._summing:
@@ -404,11 +414,14 @@ class Operations:
             )
         if (terms := operation.call.terms) and terms.amendment:
             operation.amending = of_keys(task, terms, vote, self._progress_of(operation))
+            if task.progress.troubled and terms.expire_s is None:
+                operation.renews_until_s = self._loop.now + OVERDUE_S
         self._amend_and_cast(operation, vote, task.stopped)
 
     def _walked(self, operation: _Operation, result: MatchResult) -> None:
         del self._walks[operation.handle]
         crashpoints.reach("transferred")
+        operation.sent_batches, result.sent_batches = result.sent_batches, 0
         if result.copies and isinstance(call := operation.call, Submit):
             names = self._tasks.chain(call)[1]
             result.copies = order_copies(self._transfers.nodes, result.copies, names)
@@ -420,6 +433,9 @@ class Operations:
             names, progress = self._tasks.chain(call)[1], self._progress_of(operation)
             found = result.plan, names, self._transfers.walks.identity
             operation.amending = of_match(operation.handle, call.terms, *found, vote, progress)
+            due_s = self._wait_ends_s.get(operation.handle, operation.moved_s)
+            if self._loop.now - due_s > NODE_SILENCE_S / 2:
+                operation.renews_until_s = self._loop.now + OVERDUE_S
         self._amend_and_cast(operation, vote, 0)
 
     def _progress_of(self, operation: _Operation) -> Progress:
@@ -430,9 +446,22 @@ class Operations:
             self._cast(operation, vote)
         elif stopped or operation.is_due:
             amending.task.codes[:] = codes.whole(stopped or codes.DEADLINE) * amending.task.count
-            self._cast(operation, amending.ended_vote())
+            self._amended(operation, amending)
         else:
             self._transfers.start(amending.task)
+
+    def _amended(self, operation: _Operation, amending: Amending) -> None:
+        self._cast(operation, amending.ended_vote())
+
+    def _is_banned(self, operation: _Operation) -> bool:
+        """Whether a retirement or an erasure may cover what it has read. A node checks each answer,
+        but the last may come long after the first."""
+        call, log = operation.call, self._revocations.log
+        return bool(log.erasing) and (
+            call.generation in log.retired
+            or operation.identity in log.retired_identities
+            or self._revocations.was_erased((call.terms or NO_TERMS).tenant, operation.sent_batches)
+        )
 
     def _cast(self, operation: _Operation, vote: Vote) -> None:
         operation.stage, operation.vote, vote.operation = VOTED, None, operation.id
@@ -441,6 +470,8 @@ class Operations:
         if operation.id == _NO_ID:
             operation.vote = vote
             return
+        if operation.identity and self._is_banned(operation):
+            _drop_hits(vote)
         if not self._outcomes.has_room:
             vote = Vote(operation.id, b"", codes.whole(codes.OVERLOADED))
         elif not self._member.is_sole and codes.any_yes(vote.codes):
@@ -493,6 +524,9 @@ class Operations:
             return
         self._review_s = now + HEARTBEAT_S / 2
         for operation in [op for op in self.open.values() if op.stage is not VOTED]:
+            if now > operation.renews_until_s:
+                self._give_up(operation, codes.NODE_UNHEALTHY)
+                continue
             moved_s = self._moved_s(operation)
             waits = operation.stage is WAITING or operation.handle in self._wait_ends_s
             if waits or self._transfers.claims.current(operation.task):
@@ -635,6 +669,21 @@ def match_result(verdict: Decided | messages.Entry) -> MatchResult:
     result = decode_match_result(verdict.plan)
     result.plan.visit = verdict.visit
     return result
+
+
+def _dated(sent_batches: int, then: Callable[[MatchResult], None], result: MatchResult) -> None:
+    result.sent_batches = sent_batches
+    then(result)
+
+
+def _drop_hits(vote: Vote) -> None:
+    if vote.plan:
+        if (result := decode_match_result(vote.plan)).plan.hits:
+            result.drop_hits()
+            vote.plan, vote.details = _encode(result), b""
+    elif codes.HIT in vote.codes:
+        vote.codes = vote.codes.replace(_YES, codes.whole(codes.ABSENT))
+        vote.details = bytes([details.REVOKED])
 
 
 def _digest(submit: Submit) -> bytes:

@@ -16,7 +16,14 @@ from typing import NamedTuple, Protocol
 
 from kvpact.backends.base import NodeClient
 from kvpact.protocol.messages import LogPage, Offload
-from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, split_entries, withdrawal
+from kvpact.protocol.revocations import (
+    MAX_ENTRIES,
+    PAGE_ENTRIES,
+    Log,
+    erased_by,
+    split_entries,
+    withdrawal,
+)
 from kvpact.protocol.stamps import first_stamp
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
@@ -59,6 +66,8 @@ class LogExchange:
         `call_others` dials the nodes whose logs a node's new link waits for, and says how long each
         may be silent."""
         self.log = Log(copy.load() if copy else ())
+        self.sent_batches = 0  # so far. Whoever sends them counts them
+        self._erased_at: dict[bytes, int] = {}  # by tenant: that count when its era last rose
         self._copy = copy
         self._now, self._written_to, self._call_others = now, written_to, call_others
         self._serials = count()
@@ -70,6 +79,10 @@ class LogExchange:
 
     def is_informed(self, node: str) -> bool:
         return node in self._read and node not in self._waits
+
+    def was_erased(self, tenant: bytes, sent_batches: int) -> bool:
+        """Whether a batch after so many may have been served writes that are erased by now."""
+        return self._erased_at.get(tenant, 0) > sent_batches
 
     def compare(self, node: str, client: NodeClient, then: Callable[[], None]) -> None:
         """`then` is called once the node is informed, which may be at once."""
@@ -104,6 +117,7 @@ class LogExchange:
 
     def learn(self, entries: Iterable[bytes], source: str = "") -> None:
         if new := self.log.merge(entries):
+            self._erased_at |= dict.fromkeys(erased_by(new), self.sent_batches)
             if self._copy:
                 self._copy.add_later(new)
             for node in [node for node in self._read if node != source]:

@@ -582,6 +582,7 @@ class Nodes:
             line.moved_s, line.progress = self._loop.now, None
         line.flying[batch] = None
         line.flying_blocks += len(batch.positions)
+        self.revocations.sent_batches += 1
         node.client.send(batch)
 
     def _has_room(self, node: NodeState, line: Line) -> bool:

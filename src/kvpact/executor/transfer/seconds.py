@@ -23,9 +23,11 @@ from kvpact.executor.transfer.routes import route
 from kvpact.keys.chains import owner
 from kvpact.keys.seconds import listed, one_a_rack, rack_of
 from kvpact.protocol import codes
+from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.keeping import RETAINED_HIT
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.revocations import HAS_PAIRS
+from kvpact.protocol.terms import NO_TERMS
 from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S
 
 # A second that has just fallen silent costs most of the time that an operation may take after a
@@ -149,9 +151,11 @@ class Seconds:
         rounds.began_s, is_late = self._now(), rounds.spare_s < HEARTBEAT_S
         groups, racks = defaultdict[tuple[str, str], list[int]](list), self._backend.racks
         known: dict[tuple[int, str, tuple[str, ...]], str] = {}
+        expire_s, age_s = (task.terms or NO_TERMS).expire_s, self._now() - task.progress.taken_s
+        has_expired = expire_s is not None and age_s >= with_lead(expire_s)  # so it needs no copy
         for at, code in list(rounds.left.items()):
             node, asked, answer = rounds.nodes[at], rounds.asked.get(at, ()), task.codes[at]
-            if asked and answer == codes.HIT:
+            if has_expired or (asked and answer == codes.HIT):
                 task.codes[at] = code
                 del rounds.left[at]
                 continue

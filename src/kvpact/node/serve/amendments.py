@@ -6,10 +6,9 @@ from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.logs import Logs
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import Outlasting, expiries, with_lead
+from kvpact.protocol.expiries import End, Outlasting, expiries
 from kvpact.protocol.keeping import RETAINED_HIT, Amendment, Keeping
 from kvpact.protocol.messages import Answer, Lookup, Shorten
-from kvpact.protocol.terms import MAX_TERM_S
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
 SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry or a renewal
@@ -26,10 +25,11 @@ class Amending:
             raise ProtocolError("an amendment of no write")
         self._stamps, clock_s = stamps, self._index.clock_s
         self._wanted = amendment.on_arrival(clock_s)
+        self._end = End.of_call(clock_s, amendment.age_s, amendment.expire_s)
         self._until_s = amendment.retain_s and retained_until(clock_s, amendment.retain_s)
         self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
         self._departed: dict[int, Outlasting] = {}  # by stamp
-        self._entries = [] if amendment.expire_s is None else self._shorten(amendment.expire_s)
+        self._entries = [] if amendment.expire_s is None else self._shorten()
         is_unsaved = logs.of(channel.store_id).lacks(self._entries)
         self._needs_entry = [*map(self._is_shortened, self._blocks, stamps)] if is_unsaved else []
 
@@ -61,13 +61,20 @@ class Amending:
         channel.answer(Answer(self._id, outcome, self._stamps.tobytes()))
         return True
 
-    def _shorten(self, expire_s: float) -> list[bytes]:
-        index, expires_s = self._index, self._wanted.expires_s
-        writes = index.keeper.outlasting(self._blocks, expires_s)
+    def _shorten(self) -> list[bytes]:
+        writes, expires_s = self._outlasting(self._blocks), self._end.latest_s
         if self._found.count(codes.HIT) < len(self._found):
             self._departed = {w.stamp: w for w in self._find_departed() if w.expires_s > expires_s}
             writes += self._departed.values()
-        return _log_expiry(self._channel, self._logs, writes, expire_s)
+        return _log_expiry(self._channel, self._logs, writes, self._end)
+
+    def _outlasting(self, blocks: list[bytes]) -> list[Outlasting]:
+        """A new write got its time when its offload reached this node."""
+        keeper, expires_s = self._index.keeper, self._wanted.expires_s
+        if not (writes := keeper.outlasting(blocks, self._end.latest_s)):
+            return []
+        new = {stamp for _, stamp in keeper.doubted(blocks)}
+        return [each for each in writes if each.stamp not in new or each.expires_s > expires_s]
 
     def _find_departed(self) -> list[Outlasting]:
         """Hits of the offload that have gone since. They stay hits, as with no expiry."""
@@ -78,11 +85,10 @@ class Amending:
         return writes
 
     def _is_shortened(self, block: bytes, stamp: int) -> bool:
-        outlasting = self._index.keeper.outlasting([block], self._wanted.expires_s)
-        return bool(outlasting) or stamp in self._departed
+        return bool(self._outlasting([block])) or stamp in self._departed
 
     def _code(self, found: int, held: Keeping | None, is_new: bool) -> int:
-        """A new write got its time a moment ago, when it became complete."""
+        """A new write got its room when it became complete, and its verdict renews its time."""
         if found != codes.HIT:
             return codes.ABSENT
         wanted_s = self._wanted.retained_s
@@ -97,7 +103,9 @@ def shorten_earlier_writes(channel: Channel, logs: Logs, request: Shorten) -> No
     offload_s = min(index.clock_s - request.age_s, request.date_s)
     expires_s = index.clock_s + (left_s := max(request.expire_s - request.age_s, 0.0))
     writes = index.keeper.outlasting_in_memory(blocks, expires_s, offload_s)
-    unsaved = logs.of(channel.store_id).lacks(_log_expiry(channel, logs, writes, left_s))
+    unsaved = logs.of(channel.store_id).lacks(
+        _log_expiry(channel, logs, writes, End.of_call(index.clock_s, 0, left_s))
+    )
     awaits_drives = tier is not None and (
         index.keeper.read_outlasting(blocks, expires_s)
         or tier.is_starting
@@ -106,17 +114,13 @@ def shorten_earlier_writes(channel: Channel, logs: Logs, request: Shorten) -> No
     channel.answer(Answer(request.id, codes.whole(codes.STAGED) * awaits_drives))
 
 
-def _log_expiry(
-    channel: Channel, logs: Logs, writes: list[Outlasting], expire_s: float
-) -> list[bytes]:
+def _log_expiry(channel: Channel, logs: Logs, writes: list[Outlasting], end: End) -> list[bytes]:
     """Returns the entries that must be saved for it to hold. Another call's count too."""
-    published, clock_s = channel.node.index.published, channel.node.index.clock_s
+    published = channel.node.index.published
     in_force, horizon_s = published.expiries, published.revoked.horizon_s
-    covers = {write: in_force.entry_for(write.stamp, clock_s + expire_s) for write in writes}
+    covers = {write: in_force.entry_for(write.stamp, end.latest_s) for write in writes}
     uncovered = [write for write, entry in covers.items() if not entry]
-    # A time that has come is written as 0, which has come by every node's clock.
-    time_s = expire_s and clock_s + with_lead(min(expire_s, MAX_TERM_S))
-    new = expiries(uncovered, time_s, horizon_s)
+    new = expiries(uncovered, end.time_s, horizon_s)
     entries = [*dict.fromkeys(filter(None, covers.values())), *new]
     if entries and channel.store_id and in_force.has_room_for(new):
         logs.add(channel.store_id, entries)

@@ -1,0 +1,105 @@
+"""A call that takes seconds rests its verdict on what is true at its end."""
+
+from contextlib import contextmanager
+from math import inf
+
+import pytest
+
+from kvpact import Kind, Verdict
+from kvpact.keys.identity import tenant_id
+from kvpact.protocol.revocations import erasure
+from kvpact.timing import VERDICT_S
+from simulation.clock import Clock
+from simulation.faults import Faults
+from simulation.retention import _call as call
+from simulation.revocations import Operator, retire
+from simulation.waits import start_waiting
+from simulation.world import Setup, running
+
+BLOCK_BYTES, BLOCKS_PER_S = 40_000, 10
+
+shapes = pytest.mark.parametrize("shape", ["apart", "together"])
+
+
+@contextmanager
+def slow_store(shape, **more):
+    setup = Setup(replicas=2, slice_sizes=(BLOCK_BYTES // 2,), **more)
+    setup.node_bytes_per_s = BLOCKS_PER_S * BLOCK_BYTES
+    with running(Clock(0, given={"shape": shape}), setup) as world:
+        world.wait_healthy()
+        world.checks.throttled_until_s = inf
+        yield world
+
+
+def wait(world, seconds):
+    world.clock.run(world.clock.now + seconds)
+
+
+def erase(world, tenant):
+    operator = Operator(world, erasure(tenant_id(tenant), 1))
+    world.wait(lambda: not operator.waiting, world.clock.now + 2, "erased", "unconfirmed")
+
+
+@shapes
+@pytest.mark.parametrize("ban", ["retire", "erase", "erase another"])
+def test_a_reload_has_no_hit_that_was_banned_while_it_ran(ban, shape):
+    """K752."""
+    with slow_store(shape) as world:
+        replica, keys = world.replicas[0], world.fresh_keys(40)
+        assert world.finish(world.start(replica, Kind.OFFLOAD, keys, tenant="acme")).ok
+        reload = world.start(replica, Kind.RELOAD, keys, tenant="acme")
+        wait(world, 1)
+        if ban == "retire":
+            retire(world, replica.ranks[0].generation)
+        else:
+            erase(world, "acme" if ban == "erase" else "other")
+        assert set(world.finish(reload).first.completion.ok) == {ban == "erase another"}
+
+
+@shapes
+def test_a_waiting_match_has_no_hit_that_was_retired_since_its_last_walk(shape):
+    """K659."""
+    with slow_store(shape) as world:
+        replica, chain = world.replicas[0], tuple(world.fresh_keys(4))
+        assert world.store_chain(replica, chain[:2]).ok
+        match = start_waiting(world, replica, chain, wait_s=5, deadline_s=0.8)
+        wait(world, 0.1)
+        retire(world, replica.ranks[0].generation)
+        assert not match.first
+        assert not world.finish(match).first.completion.leading_hits
+
+
+@shapes
+def test_an_earlier_expiry_counts_from_the_start_of_a_long_offload(shape):
+    """K753."""
+    with slow_store(shape) as world:
+        old, new = world.fresh_keys(2), world.fresh_keys(40)
+        assert call(world, Kind.OFFLOAD, old, expire_s=600).ok
+        offload = call(world, Kind.OFFLOAD, old + new, expire_s=6)
+        assert offload.first.completion.verdicts == (Verdict.HIT,) * 2 + (Verdict.STORED,) * 40
+        assert call(world, Kind.LOOKUP, old + new).ok
+        world.clock.run(offload.began_s + 6.1)
+        assert not any(call(world, Kind.LOOKUP, old + new).first.completion.ok)
+
+
+@shapes
+@pytest.mark.parametrize("expire_s", [0, 1])
+def test_blocks_that_expire_during_their_offload_need_no_second_copy(expire_s, shape):
+    """K761."""
+    with slow_store(shape, nodes=2) as world:
+        keys = world.fresh_keys(40)
+        assert call(world, Kind.OFFLOAD, keys, expire_s=expire_s, copies=2).ok
+        assert not any(call(world, Kind.LOOKUP, keys).first.completion.ok)
+
+
+@pytest.mark.parametrize("after_ms", range(1, 5))
+def test_a_match_that_renews_ends_in_time_if_the_whole_store_pauses(after_ms):
+    """K722."""
+    with running(Clock(0, given={"shape": "together"}), Setup(nodes=12)) as world:
+        world.wait_healthy()
+        chain = tuple(world.fresh_keys(100))
+        keys = call(world, Kind.MATCH, chain).first.completion.keys
+        assert call(world, Kind.OFFLOAD, keys[:60], copies=2).ok
+        world.clock.after(after_ms / 1000, Faults(world).lose_nodes, world.nodes, "pause", 9)
+        match = call(world, Kind.MATCH, chain, retain_s=60)
+        assert match.ended_s - match.began_s < VERDICT_S
