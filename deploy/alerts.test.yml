@@ -103,6 +103,29 @@ tests:
       - {alertname: KvpactDamagedSlices, eval_time: 15m}
       - {alertname: KvpactExecutorRestarted, eval_time: 15m}
 
+  - name: each count of damage on a node, until it is old
+    interval: 1m
+    input_series:
+      - {series: 'kvpact_node_disk_damaged_blocks_total{instance="a"}', values: 0 0 1x20}
+      - {series: 'kvpact_node_disk_errors_total{instance="b"}', values: 0 0 1x20}
+      - {series: 'kvpact_node_disk_errors_total{instance="c"}', values: 2x22}
+      - {series: 'kvpact_node_wrong_tags_total{instance="c"}', values: 0 0 1x20}
+    alert_rule_test:
+      - alertname: KvpactDriveErrors
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "A drive of store node a had an error or a damaged block."}
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "A drive of store node b had an error or a damaged block."}
+      - alertname: KvpactChangedFrames
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: c}
+            exp_annotations: {summary: "Slices were changed on their way to store node c."}
+      - {alertname: KvpactDriveErrors, eval_time: 15m}
+      - {alertname: KvpactChangedFrames, eval_time: 15m}
+
   - name: 5% of reloads slow, but not 0.5%
     interval: 1m
     input_series:

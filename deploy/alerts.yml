@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: "A drive of store node {{ $labels.instance }} is full, hangs or fails."
 
+      - alert: KvpactDriveErrors
+        expr: >-
+          increase(kvpact_node_disk_damaged_blocks_total[10m]) > 0
+          or increase(kvpact_node_disk_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A drive of store node {{ $labels.instance }} had an error or a damaged block."
+
+      - alert: KvpactChangedFrames
+        expr: increase(kvpact_node_wrong_tags_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Slices were changed on their way to store node {{ $labels.instance }}."
+
       - alert: KvpactNodeOverloaded
         expr: rate(kvpact_node_shed_jobs_total[2m]) > 0
         for: 5m

@@ -23,7 +23,10 @@ def contents(block, stamp, size):
 
 
 class Rig:
-    def __init__(self, memory_blocks=32, disk_bytes=2 << 20, allowance=UNLIMITED, drives=1):
+    def __init__(
+        self, memory_blocks=32, disk_bytes=2 << 20, allowance=UNLIMITED, drives=1, ledger=None
+    ):
+        self._new_index = ledger.open if ledger else Index
         self.devices, self.now = [FakeDevice() for _ in range(drives)], 0.0
         self.hung = set()  # numbers of drives
         ports = [
@@ -36,7 +39,7 @@ class Rig:
 
     def restart(self):
         """As after a kill."""
-        self.calls, self.index = [], Index(self.memory_blocks * 4096)
+        self.calls, self.index = [], self._new_index(self.memory_blocks * 4096)
         self.memory = memoryview(bytearray(self.index.arena.capacity_bytes))
         self.stats, self.published = self.index.stats, self.index.published
 
@@ -75,6 +78,8 @@ class Rig:
         """Long enough for all that waits for a time."""
         for _ in range(int(2 * for_s / COMMIT_S)):
             self.settle(COMMIT_S / 2)
+            while self.index.tidy():
+                pass
 
     def renew(self, writes, until_s):
         stamps = array("Q", writes.values())

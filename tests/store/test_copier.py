@@ -138,13 +138,13 @@ def test_a_use_of_one_copy_counts_for_the_other_and_is_not_passed_back():
 def test_a_copy_that_cannot_be_retained_leaves_its_block_short():
     """K485."""
     (second, owner), rng = pair(), Random(0)
-    second.index.published.pins._most_bytes = 0
+    second.index.published.pins.reserved.most_bytes = 0
     revoke(owner.index, HAS_PAIRS)
     stamps = store(owner.index, blocks := run_of(rng, 4), terms=Terms(retain_s=500))
     owner.shelf.pair_up(list(zip(blocks, stamps, strict=True)), pair_of(STORE, is_placed=True))
     owner.give(second)
     assert all(held(second.index, blocks)) and owner.copying.short_blocks == 4
-    second.index.published.pins._most_bytes = CAPACITY_BYTES
+    second.index.published.pins.reserved.most_bytes = CAPACITY_BYTES
     owner.give(second)
     assert not owner.copying.short_blocks
     assert keepings(second, blocks, stamps) == keepings(owner, blocks, stamps)
@@ -153,7 +153,7 @@ def test_a_copy_that_cannot_be_retained_leaves_its_block_short():
 def test_a_retained_block_stays_if_its_taker_has_meanwhile_got_a_copy_that_is_not():
     """K485."""
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
-    taker.index.published.pins._most_bytes = 0
+    taker.index.published.pins.reserved.most_bytes = 0
     stamps = store(giver.index, blocks, terms=Terms(retain_s=500))
     check = taker.shelf.check
 

@@ -263,8 +263,11 @@ class Shelf:
         if is_use:
             self._published.claimed(blocks, index.clock_s)
         if self._tier and known.on_disk:
+            wanted = known.keeping.on_arrival(index.clock_s) if known.keeping else Keeping()
+            unsaved = self._tier.take_over(blocks, stamps, wanted) if wanted.retained_s else ()
             for at, state in enumerate(self._tier.secure(blocks, stamps)):
-                outcome[at] = SAVING if state > 1 and outcome[at] == KEPT else outcome[at]
+                if outcome[at] == KEPT:
+                    outcome[at] = SAVING if state > 1 else UNRETAINED if at in unsaved else KEPT
         return bytes(outcome)
 
     def reserve(self, piece: Piece, now: float, is_last_copy: bool = True) -> Berth:

@@ -10,19 +10,22 @@ have revoked any of them, and the drive starts empty.
 import logging
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from heapq import merge
-from itertools import islice, repeat
+from itertools import chain, islice, repeat
 from math import inf
 from operator import itemgetter
 from typing import Any, NamedTuple, TypeVar
 
 from kvpact.node.disk.drive import Block, Drive, Reading
 from kvpact.node.disk.index import DriveIndex
-from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
+from kvpact.node.disk.layout import ENTRY, SECTOR_BYTES, Change, Entry, Label, Region, Trailer, Wear
 from kvpact.node.disk.retries import Retries
+from kvpact.node.disk.ring import Ring
 from kvpact.node.disk.seam import Device, Port, Record
 from kvpact.node.disk.wipe import DriveWipe
+from kvpact.node.index.pins import MOST_SHARE
 from kvpact.node.memory.arena import Numbers
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.queries import NodeStats
@@ -30,11 +33,10 @@ from kvpact.protocol.revocations import Log
 from kvpact.timing import DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
 
 MOST_READS = 8  # at once
-MOST_CALLS = MOST_READS + 2  # with a write, and one of the log
+MOST_CALLS = MOST_READS + 3  # with a write, a check, and one of the log
 MOST_FAILURES = 3  # in a row, before that kind of call rests
-UNMARKED_SHARE = (
-    0.25  # of the ring. So early a use earns no second round: most of the first is left
-)
+# A drive's share for retention, over that of memory. Its ring copies those blocks at every round.
+DRIVES_PART = 0.5
 LEAST_RETAINING_CELLS = 16  # a smaller ring has no room to carry retained blocks forward
 RETRIED_BLOCKS, RETRIED_BYTES = 256, 32 << 20  # in one call, unless one block is larger
 TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
@@ -52,6 +54,10 @@ class _Lane:
         self._name, self._patience_s = name, patience_s
         self._moved_s = self._rests_until_s = -inf
         self._failures, self._error = 0, ""
+
+    @property
+    def has_failed(self) -> bool:
+        return self._failures > 0
 
     def is_well(self, now: float) -> bool:
         return now >= self._rests_until_s and not self._hangs(now)
@@ -88,7 +94,7 @@ class Bay:
         retained_share: float,
     ) -> None:
         """`label` is for a new drive. `learn` puts a drive's records in force. `clock` gives the
-        Unix time."""
+        Unix time, and `retained_share` is that of memory."""
         self.label, self.index = label, DriveIndex(revoked, clock)
         self._clock, self._retained_share = clock, retained_share
         self.drive: Drive | None = None  # once it is open
@@ -96,7 +102,7 @@ class Bay:
         self.is_indexed = False
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
-        self.used_bytes = 0
+        self.ring = Ring(label)
         self.unsaved: dict[Record, None] = {}  # of the node's log
         self.wiped = 0  # of the log's `erasing` entries
         self._revoked = revoked
@@ -107,13 +113,13 @@ class Bay:
         self._logging = _Lane("writes of its log", VERDICT_S)
         self._opening = _Lane("attempts to open it", RECOVERY_S)
         self._retrying, self._retries = _Lane("repeated reads", VERDICT_S), Retries()
+        self._checks, self._is_doubted = _Lane("checks", inf), False
         self._device: Device | None = None
         self._told = deque[Change]()  # by the drive, on the thread of a call
         self._applying: Iterator[None] | None = None
-        self._regions: set[Region] = set()
-        self._newest = Region(0, 0, 0)
-        self._overwritten = 0  # the highest number of a region that has gone
-        self._now = self._read_well_s = 0.0
+        self._late_pairs: dict[tuple[bytes, int], Keeping] = {}  # for what is being written
+        self._can_spare_more = True  # or it has found otherwise in this turn
+        self._now = self._read_well_s = self._checked_s = 0.0
         self._took_blocks_s = inf  # until its first turn
         self._said = ""
 
@@ -129,9 +135,23 @@ class Bay:
         return not self.is_indexed and not self._opening.trouble(self._now)
 
     @property
+    def knows_terms(self) -> bool:
+        """Whether the index has every renewal that can be hoped for."""
+        awaits_lists = self.drive and self.drive.unread and not self._retries.is_lasting
+        return self.is_indexed and not awaits_lists
+
+    @property
+    def can_retain(self) -> bool:
+        return self.label.cells >= LEAST_RETAINING_CELLS
+
+    @property
+    def unreadable_s(self) -> float:
+        return self._now - self._read_well_s
+
+    @property
     def is_lost(self) -> bool:
         """Whether it has long been unable to read."""
-        return self._now - self._read_well_s > RECOVERY_S
+        return self.unreadable_s > RECOVERY_S
 
     @property
     def is_failing(self) -> bool:
@@ -167,26 +187,25 @@ class Bay:
     def wipe_progress(self) -> int:
         return self.wiped * self.label.capacity_bytes + (self._wipe[0].at if self._wipe else 0)
 
-    def goes_soon(self, region: Region, coming_bytes: int) -> bool:
-        """Whether it will be among the next two to be overwritten, after so much more, or
-        the ring has passed over it."""
-        newest, label = self._newest, self.label
-        cells = (region.first - newest.stop) % label.cells - coming_bytes / label.cell_bytes
-        return cells < 2 * (newest.stop - newest.first) or region.number < self._overwritten
-
-    def amend(self, region: Region, entry: Entry, keeping: Keeping) -> bool:
+    def amend(
+        self, region: Region, entry: Entry, keeping: Keeping, is_promised: bool = False
+    ) -> bool:
         """False if the block, which has just been found there, cannot be retained as long."""
         index, is_kept, held = self.index, True, entry.keeping
         if held.amended(keeping).retained_s > held.retained_s:
-            index.retaining.setdefault(region, {})
             has_room = held.retained_s > self._clock() or index.room_for(
-                entry.tenant, entry.footprint
+                entry.tenant, entry.footprint, is_promised
             )
-            is_kept = bool(
-                has_room and self.takes_blocks and self.drive and self.drive.will_keep(region)
-            )
+            is_kept = bool(has_room and self.takes_blocks and self._spare(region))
         index.amend(entry.id, entry.stamp, keeping if is_kept else Keeping(pair=keeping.pair))
         return is_kept
+
+    def pair_up(self, writes: list[tuple[bytes, int]], pair: int) -> None:
+        """Those that it has, can be read or not, and those that it is about to list."""
+        for write in writes:
+            self.index.amend(*write, keeping := Keeping(pair=pair))
+            if write in self._late_pairs:
+                self._late_pairs[write] = self._late_pairs[write].amended(keeping)
 
     def has_saved(self, region: Region, entry: Entry) -> bool:
         """Whether the block, which has just been found there, and its terms outlast a power cut."""
@@ -209,12 +228,13 @@ class Bay:
         if not was_unread:
             self._stats.disk_damaged += 1
             self.on_damage(entry)
+            index.on_loss(entry)
             if reading:
                 self._retries.begin(self._now)
 
     def turn(self, now: float) -> bool:
         """True if the next should follow at once."""
-        self._now = now
+        self._now, self._can_spare_more = now, True
         if not self._device:
             if not self._opening.calls and self._opening.is_well(now):
                 self._told.clear()
@@ -223,6 +243,10 @@ class Bay:
             self._applying = self._applying or self._apply()
             if len(list(islice(self._applying, TURN_GROUPS))) < TURN_GROUPS:
                 self._applying = None
+        while self._late_pairs and not self.is_writing:
+            write, keeping = self._late_pairs.popitem()
+            if keeping.pair:
+                self.index.amend(*write, keeping)
         if self.drive and not (self.is_writing or self.drive.awaits_commit):
             self.index.replaced.clear()
         could_scan = self.is_indexed and not self.is_lost
@@ -231,8 +255,8 @@ class Bay:
         if self.is_readable:
             self._read_well_s = now
             self.returns += self.is_indexed and not could_scan
-        elif self.drive and not self._reads.calls and self._reads.is_well(now):
-            self._run(self._reads, self.drive.probe, lambda _: None)
+        if self.drive:
+            self._watch(self.drive)
         self._took_blocks_s = (
             now
             if self.takes_blocks and not self._writes.trouble(now)
@@ -296,7 +320,36 @@ class Bay:
                 self.note_reading(*each)
             done(error)
 
+        coming = chain(*old.values(), (entry for entry, _, _ in new))
+        self._late_pairs = dict.fromkeys([entry[:2] for entry in coming], Keeping())
         self._run(self._writes, call, written)
+
+    def _watch(self, drive: Drive) -> None:
+        """Promises and copies count on a drive, so it must not die unnoticed while it is idle."""
+
+        def checked(error: Exception | None) -> None:
+            self._is_doubted = error is not None
+
+        if self._reads.calls or not self.index.blocks:
+            self._checked_s = self._now
+        elif self._now - self._checked_s >= DRIVE_REST_S:
+            self._checked_s, self._is_doubted = self._now, self._checks.calls > 0
+            if not self._checks.calls:
+                self._run(self._checks, drive.probe, checked)
+        is_doubted = self._is_doubted or self._reads.has_failed
+        if is_doubted and not self._reads.calls and self._reads.is_well(self._now):
+            self._is_doubted = False
+            self._run(self._reads, drive.probe, lambda _: None)
+
+    def _spare(self, region: Region) -> bool:
+        """Whether the ring will pass over it from now on."""
+        assert self.drive
+        if region not in (retaining := self.index.retaining):
+            if not (self._can_spare_more and self.ring.can_spare([region, *retaining])):
+                self._can_spare_more = False
+                return False
+            retaining[region] = {}
+        return self.drive.will_keep(region)
 
     def _retry(self) -> None:
         """Reads the unread lists, and those of the unread blocks that have waited longest."""
@@ -344,6 +397,8 @@ class Bay:
         drive = Drive(device, self.label, self._told.append, keeps_blocks=is_whole)
         if not is_whole:
             device.mend_log()
+        with suppress(OSError):  # a drive that takes no writes still gives its blocks
+            device.add_to_log([])
         return device, drive, records
 
     def _opened(self, outcome: tuple[Device, Drive, list[Record]] | Exception) -> None:
@@ -354,27 +409,16 @@ class Bay:
             self.drive.listed = self.index.entries_in
             if self.drive.unread:
                 self._retries.begin(self._now)
-            self.index.least_cost_bytes = label.cell_bytes // self.drive.cell_entries
-            if label.cells >= LEAST_RETAINING_CELLS:
-                self.index.reserved.limit_bytes = (
-                    label.cells * label.cell_bytes * self._retained_share
-                )
+            self.index.cost_bytes, reserved = self.drive.cost_bytes, self.index.reserved
+            self.ring = Ring(label, self.drive.cost_bytes(SECTOR_BYTES + ENTRY.size))
+            part_bytes = self.can_retain * DRIVES_PART * label.cells * label.cell_bytes
+            reserved.limit_bytes = part_bytes * self._retained_share
+            reserved.most_bytes = part_bytes * MOST_SHARE
 
     def _apply(self) -> Iterator[None]:
         while self._told:
-            region, entries, *_ = change = self._told.popleft()
-            is_late = bool(entries) and region < self._newest and region not in self._regions
-            size_bytes = (region.stop - region.first) * self.label.cell_bytes
-            if entries is not None and region not in self._regions:
-                self._regions.add(region)
-                self._newest = max(self._newest, region)
-                self.used_bytes += size_bytes
-                regions = self.label.capacity_bytes / size_bytes
-                self.index.last_markable = self._newest.number - UNMARKED_SHARE * regions
-            elif entries is None and region in self._regions:
-                self._regions.remove(region)
-                self._overwritten = max(self._overwritten, region.number)
-                self.used_bytes -= size_bytes
+            is_late = self.ring.follow(change := self._told.popleft())
+            self.index.last_markable = self.ring.last_markable
             yield from self.index.apply(change)
             self.index.relisted += is_late
 
@@ -426,6 +470,12 @@ class Spot(NamedTuple):
         return self.entry.keeping
 
 
+def note_use(bays: list[Bay], blocks: list[bytes]) -> None:
+    for bay in bays:
+        if bay.is_indexed:
+            bay.index.note_use(blocks)
+
+
 def find(
     bays: list[Bay], blocks: list[bytes], stamps: "Numbers | None", among: range, mark: int = 0
 ) -> Iterator[tuple[int, Spot]]:
@@ -433,7 +483,9 @@ def find(
     first, last = among.start, -1
     blocks, stamps = blocks[first : among.stop], stamps and stamps[first : among.stop]
     each = [
-        zip(bay.index.find(blocks, stamps, mark), repeat(bay)) for bay in bays if bay.is_readable
+        zip(bay.index.find(blocks, stamps, mark), repeat(bay))
+        for bay in bays
+        if bay.is_readable and bay.is_indexed
     ]
     for (at, region, entry), bay in each[0] if len(each) == 1 else merge(*each, key=itemgetter(0)):
         if at > last:

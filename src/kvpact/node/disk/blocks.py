@@ -38,6 +38,12 @@ def blocks_of(
     return blocks
 
 
+def footprint_of(segment: Segment) -> int:
+    """Of its largest block, on a drive."""
+    size = footprint(max(segment.stored_sizes(0, segment.count)))
+    return Entry(b"", 0, b"", b"", size, segment.origin.ranks).footprint
+
+
 def block_of_note(note: Entry) -> Block:
     return note, Trailer(0.0, 0, 0, bytes(8 * note.ranks), b""), []
 
@@ -69,5 +75,6 @@ def segment_of(
         segment.sizes = array("I", b"".join([trailer.sizes for trailer in trailers]))
         segment.footprints = array("Q", [entry.size for entry in entries])
     segment.depth, segment.retained_s = trailers[0].depth, entries[0].retained_s
+    segment.is_passed_on = segment.retained_s > 0
     segment.on_disk = segment.from_disk = segment.unserved = True
     return segment

@@ -117,6 +117,16 @@ class Drive:
         is_next = number > region.number and first < region.stop and region.first < stop
         return not is_next and self._regions.get(region.first) == region
 
+    def cost_bytes(self, footprint: int) -> int:
+        """The room that such a block takes. A cell holds only so many entries, and a region of few
+        blocks may leave much unused. It makes no call."""
+        label = self.label
+        if REGION_BLOCKS * footprint <= label.cell_bytes:
+            return max(footprint, label.cell_bytes // self.cell_entries)
+        size_bytes = self._region_cells(footprint) * label.cell_bytes
+        count = (size_bytes - PAGE_BYTES) // footprint
+        return size_bytes // count if count < REGION_BLOCKS else footprint
+
     def append(self, blocks: Sequence[Block]) -> None:
         """They can be read at once, and outlast a power cut from the next `commit` on."""
         for entry, _, data in blocks:
@@ -281,7 +291,9 @@ class Drive:
 
     def _take_over(self, label: Label, keeps_blocks: bool) -> Label:
         device, found = self._device, read_label(self._device)
-        if found and found.node_id != label.node_id:
+        if found and found.node_id == layout.NO_ID:
+            found = found._replace(node_id=label.node_id)
+        if found and label.node_id not in (found.node_id, layout.NO_ID):
             raise ValueError(
                 f"{device.name} belongs to node {found.node_id.hex()}, and this is node "
                 f"{label.node_id.hex()}; give it to that node, or remove it"
@@ -340,7 +352,7 @@ class Drive:
             log.warning("region %d of %s is damaged", region.number, self._device.name)
         else:
             self._committed[region], self._summaries[region] = end, header[1:3]
-            self._tell(Change(region, summary, notes=notes))
+            self._tell(Change(region, summary, notes=notes, committed_s=header.wear.saved_s))
         return summary, end
 
     def _read_summary(self, region: Region, length: int, check: int) -> tuple[bytes, int | None]:
@@ -382,12 +394,15 @@ class Drive:
             for (entry, into), packed in zip(blocks, trailers, strict=True)
         ]
 
+    def _region_cells(self, block_bytes: int) -> int:
+        label = self.label
+        wanted = label.cells_for(REGION_BLOCKS * block_bytes)
+        return max(min(wanted, int(label.cells * MOST_REGION_SHARE)), label.cells_for(block_bytes))
+
     def _begin(self, block_bytes: int) -> None:
-        cells, least = self.label.cells, self.label.cells_for(block_bytes)
-        wanted = min(
-            self.label.cells_for(REGION_BLOCKS * block_bytes), int(cells * MOST_REGION_SHARE)
+        region = self._next_region(
+            self.label.cells_for(block_bytes), self._region_cells(block_bytes)
         )
-        region = self._next_region(least, max(least, wanted))
         first = region.first
         self._close(region)  # in case these cells fail
         void = memoryview(bytes((region.stop - first) * PAGE_BYTES))

@@ -1,4 +1,4 @@
-"""The two files that a node has on a drive, as a `Device`. Any call may raise OSError, or hang."""
+"""The files that a node has on a drive, as a `Device`. Any call may raise OSError, or hang."""
 
 import errno
 import fcntl
@@ -8,8 +8,9 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from kvpact.linux import write_in_place
+from kvpact.node.disk.log import DriveLog
 from kvpact.node.disk.seam import Record
-from kvpact.node.volume.saved_logs import LogFile, sync_folder
+from kvpact.node.volume.saved_logs import sync_folder
 
 NAME, LOG_NAME = "kvpact.disk", "kvpact.disk-log"
 MOST_BUFFERS = 1024  # that Linux takes in one call
@@ -26,7 +27,7 @@ class DriveFile(ExitStack):
         super().__init__()
         self.name = str(folder / NAME)
         self._log_path = folder / LOG_NAME
-        self._log: LogFile
+        self._log: DriveLog
         self._is_cached = False  # some call has gone through the page cache
         folder.mkdir(0o700, parents=True, exist_ok=True)
         with ExitStack() as on_failure:
@@ -76,11 +77,11 @@ class DriveFile(ExitStack):
         return os.lseek(self._cached, at, os.SEEK_DATA)  # a label ends the file, so there is some
 
     def read_log(self) -> tuple[list[Record], bool]:
-        self._log = LogFile(self._log_path)
+        self._log = DriveLog(self._log_path)
         return list(self._log.records), self._log.is_whole
 
     def mend_log(self) -> None:
-        self._log.rewrite()
+        self._log.mend()
 
     def add_to_log(self, records: list[Record]) -> None:
         self._log.add(records)

@@ -12,34 +12,27 @@ keeps its place and its retention, and is found again once it has been read.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import islice
+from typing import NamedTuple
 
 from kvpact.keys.identity import ID_BYTES
+from kvpact.node.disk.groups import GROUP_BYTES, Group
 from kvpact.node.disk.layout import ENTRY, HOLDING, NEVER, WRITE, Change, Entry, Region, any_amended
-from kvpact.node.index.listing import Holding
+from kvpact.node.index.listing import PLACE_BYTES, Holding
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory._native import IdTable
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.revocations import Log
 
-GROUP_BYTES = 128 * ENTRY.size  # a search goes through one group
+INSTANT_S = 1e-6  # keeps apart what happens in one turn
 _TENANT = Entry._fields.index("padded_tenant")
 
 
-@dataclass(slots=True, eq=False)
-class _Group:
-    region: Region
-    entries: bytes = b""  # the newest first
-    marks: bytearray = field(default_factory=bytearray)  # one for each, as in `DriveIndex.find`
-
-    def offsets(self, prefix: bytes) -> Iterator[int]:
-        """Of the entries that begin so."""
-        at = -1
-        while (at := self.entries.find(prefix, at + 1)) >= 0:
-            if not at % ENTRY.size:
-                yield at
+class Aged(NamedTuple):
+    entry: Entry
+    used_s: float  # as in `Group`, like the next
+    written_s: float
 
 
 def _ids(entries: bytes) -> list[bytes]:
@@ -54,9 +47,10 @@ class DriveIndex:
         self.tenant_bytes = Counter[tuple[bytes, int]]()  # by tenant and era
         self.on_overwrite: Callable[[bytes], None] = lambda _: None  # gets the packed ids
         self.reserved = Reserved()
-        self.least_cost_bytes = 0  # of a retained block, since a cell holds only so many entries
+        self.on_loss: Callable[[Entry], None] = lambda _: None  # by a fault
+        self.cost_bytes: Callable[[int], int] = int  # as `Drive.cost_bytes`
         # Those that may have a retained block. The ring passes over these regions.
-        self.retaining: dict[Region, dict[_Group, None]] = {}
+        self.retaining: dict[Region, dict[Group, None]] = {}
         self.notes: dict[tuple[bytes, int], Entry] = {}  # that the drive has yet to commit
         self.is_amended = False  # so an entry that was found a while ago may be out of date
         # By id and stamp: the copies that later ones have replaced, until those are committed.
@@ -64,15 +58,21 @@ class DriveIndex:
         self.relisted = 0  # of this drive's copies, so far
         self.unread: dict[tuple[bytes, int], tuple[Region, Entry]] = {}  # by id and stamp
         self._revoked, self._clock = revoked, clock
-        self._groups: dict[Region, list[_Group]] = {}
+        self._latest_s = 0.0  # when a block was last written or used
+        self._last_place = b""  # a run's tail must not count as used after its head
+        self._groups: dict[Region, list[Group]] = {}
         self.last_markable = 0.0  # of the regions' numbers
-        self.marked: dict[Region, dict[_Group, None]] = {}  # those that may have a mark
-        self._newest: IdTable[_Group] = IdTable()
-        self._earlier: dict[bytes, list[_Group]] = {}  # an item for each further write of a block
+        self.marked: dict[Region, dict[Group, None]] = {}  # those that may have a mark
+        self._newest: IdTable[Group] = IdTable()
+        self._earlier: dict[bytes, list[Group]] = {}  # an item for each further write of a block
+
+    @property
+    def regions(self) -> Collection[Region]:
+        return self._groups.keys()
 
     def apply(self, change: Change) -> Iterator[None]:
         """In the order in which the drive told of them. Each step deals with one group."""
-        region, entries, are_lost, notes = change
+        region, entries, are_lost, notes, committed_s = change
         if entries is None:
             for group in self._groups.pop(region, []):
                 self._empty(group)
@@ -87,14 +87,20 @@ class DriveIndex:
                 yield
             return
         groups, stop = self._groups.setdefault(region, []), len(entries)
+        # A start knows only when each region was ended, so it spreads the blocks since the last.
+        first_s, is_live = self._latest_s, committed_s is None
+        span_s = max(min(committed_s or 0, self._clock()) - first_s, 0)
+        if is_live and entries[-ENTRY.size :][:PLACE_BYTES] != self._last_place:
+            self._tick()
+        self._last_place = entries[:PLACE_BYTES]
         while stop:
             if not groups or len(groups[-1].entries) >= GROUP_BYTES:
-                groups.append(_Group(region))
+                groups.append(Group(region))
             start = max(stop - GROUP_BYTES + len(groups[-1].entries), 0)
             some = entries[start:stop]
-            (self._fill_each if self.is_amended or any_amended(some) else self._fill)(
-                groups[-1], some
-            )
+            step_s = 0.0 if is_live else max(span_s * ENTRY.size / len(entries), INSTANT_S)
+            fill = self._fill_each if self.is_amended or any_amended(some) else self._fill
+            fill(groups[-1], some, step_s)
             stop = start
             yield
         for note in map(Entry._make, ENTRY.iter_unpack(notes)):
@@ -114,17 +120,29 @@ class DriveIndex:
         while found := self._newest.first(blocks, at + 1):
             at, group = found
             block, stamp = blocks[at], stamps[at] if stamps else 0
-            offset -= ENTRY.size  # a chain's blocks mostly lie in a row
-            if group is not last_group or offset < 0 or not group.entries.startswith(block, offset):
-                last_group, offset = group, next(group.offsets(block))
+            offset = group.find_after(block, offset if group is last_group else 0)
+            last_group = group
             for own, start in self._places(block) if block in self._earlier else [(group, offset)]:
                 entry = Entry._make(ENTRY.unpack_from(own.entries, start))
                 if stamp in (0, entry.stamp) and self._can_serve(entry):
                     if mark and own.region.number <= self.last_markable:
-                        own.marks[start // ENTRY.size] = mark
+                        own.mark(start // ENTRY.size, mark)
                         self.marked.setdefault(own.region, {})[own] = None
                     yield at, own.region, entry
                     break
+
+    def note_use(self, blocks: list[bytes]) -> None:
+        """Only a tenant's blocks go by their use."""
+        at, used_s, last_group, offset = -1, self._tick(), None, 0
+        while self.tenant_bytes and (found := self._newest.first(blocks, at + 1)):
+            at, group = found
+            offset = group.find_after(blocks[at], offset if group is last_group else 0)
+            (last_group := group).use(offset // ENTRY.size, used_s)
+
+    def save_use(self, entry: Entry) -> None:
+        """A start takes a note for a use. A note needs a retention, if only one that is over."""
+        note = entry._replace(size=0, retained_s=entry.retained_s or 1)
+        self.notes.setdefault(entry[:2], note)
 
     def all_writes(self, block: bytes) -> list[Entry]:
         """Revoked ones too."""
@@ -164,10 +182,18 @@ class DriveIndex:
         if not self.retaining[region]:
             del self.retaining[region]
 
-    def room_for(self, tenant: bytes, footprint: int) -> int:
-        """How many more such blocks may be retained."""
+    def served_in(self, region: Region) -> Iterator[Entry]:
+        """As `retained_in`, but all of its blocks."""
+        if region in self.retaining:
+            next(self.retained_in(region), None)
+        for group in self._groups[region]:
+            entries = map(Entry._make, ENTRY.iter_unpack(group.entries))
+            yield from reversed([*filter(self._can_serve, entries)])
+
+    def room_for(self, tenant: bytes, footprint: int, is_promised: bool = False) -> int:
+        """How many more such blocks may be retained. Another node may have `is_promised`."""
         self.reserved.lapse(self._clock())
-        return int(self.reserved.room_bytes(tenant) // max(footprint, self.least_cost_bytes))
+        return int(self.reserved.room_bytes(tenant, is_promised) // self.cost_bytes(footprint))
 
     def amend(self, block: bytes, stamp: int, keeping: Keeping, is_saved: bool = False) -> None:
         """That write, if it is listed."""
@@ -187,8 +213,7 @@ class DriveIndex:
             return None
         group, at = place
         self._count(packed := group.entries[at : at + ENTRY.size], -1)
-        group.entries = group.entries[:at] + group.entries[at + ENTRY.size :]
-        del group.marks[at // ENTRY.size]
+        group.remove(at, at + ENTRY.size)
         self._unlist(block, group)
         return group.region, Entry._make(ENTRY.unpack(packed))
 
@@ -210,13 +235,25 @@ class DriveIndex:
                         yield [entry for entry in entries if self._can_serve(entry)][::-1]
             number = max(regions).number
 
-    def scan_tenants(self, tenants: set[bytes]) -> Iterator[list[Entry]]:
-        """Their entries, revoked ones too. The oldest come first, a group at a time."""
-        for group in [group for groups in self._groups.values() for group in groups]:
-            rows = [row for row in ENTRY.iter_unpack(group.entries) if row[_TENANT] in tenants]
-            yield list(map(Entry._make, reversed(rows)))
+    def scan_tenants(self, tenants: Collection[bytes]) -> Iterator[list[Aged]]:
+        """Their entries, revoked ones too. The newest come first, a group at a time."""
+        for group in reversed([group for groups in self._groups.values() for group in groups]):
+            rows = zip(ENTRY.iter_unpack(group.entries), group.used_s, group.written_s, strict=True)
+            yield [
+                Aged(Entry._make(row), *times) for row, *times in rows if row[_TENANT] in tenants
+            ]
 
-    def _places(self, prefix: bytes) -> Iterator[tuple[_Group, int]]:
+    def scan_retained(self) -> Iterator[list[Entry]]:
+        """Revoked ones too, a group at a time."""
+        for group in [group for groups in self.retaining.values() for group in groups]:
+            entries = map(Entry._make, ENTRY.iter_unpack(group.entries))
+            yield [entry for entry in entries if entry.retained_s > self._clock()]
+
+    def discard_if_revoked(self, entry: Entry) -> bool:
+        """Or expired."""
+        return self._is_revoked(entry) and self.discard(*entry[:2]) is not None
+
+    def _places(self, prefix: bytes) -> Iterator[tuple[Group, int]]:
         """Of the entries that begin with an id and more, the newest first."""
         block = prefix[:ID_BYTES]
         if newest := self._newest.get(block):
@@ -230,6 +267,8 @@ class DriveIndex:
                 list(holder.apply(Change(region, ENTRY.pack(*entry))))
                 holder.amend(block, stamp, lost[1].keeping)
                 holder.relisted += 1
+        if lost:
+            self.on_loss(lost[1])
 
     def _can_serve(self, entry: Entry) -> bool:
         return not (self._is_revoked(entry) or (self.unread and entry[:2] in self.unread))
@@ -243,27 +282,28 @@ class DriveIndex:
             return True
         return log.has_withdrawals and log.is_withdrawn(entry.stamp)
 
-    def _reserve(self, group: _Group, entry: Entry) -> None:
+    def _reserve(self, group: Group, entry: Entry) -> None:
         if entry.retained_s > self._clock():
-            cost_bytes = max(entry.footprint, self.least_cost_bytes)
-            self.reserved.add(entry.tenant, entry.retained_s, cost_bytes)
+            self.reserved.add(entry.tenant, entry.retained_s, self.cost_bytes(entry.footprint))
             self.retaining.setdefault(group.region, {})[group] = None
 
     def _release(self, entry: Entry) -> None:
-        cost_bytes = max(entry.footprint, self.least_cost_bytes)
-        self.reserved.take_back(entry.tenant, entry.retained_s, cost_bytes)
+        self.reserved.take_back(entry.tenant, entry.retained_s, self.cost_bytes(entry.footprint))
 
-    def _fill_each(self, group: _Group, entries: bytes) -> None:
+    def _fill_each(self, group: Group, entries: bytes, step_s: float) -> None:
         """As `_fill`, with notes. A write that comes again loses none of its terms."""
         if not any_amended(entries) and not self.holds_any(_ids(entries)):
-            return self._fill(group, entries)
+            return self._fill(group, entries, step_s)
         self.is_amended = True
         for entry in reversed([*map(Entry._make, ENTRY.iter_unpack(entries))]):
             if not entry.size:
                 self.amend(entry.id, entry.stamp, entry.keeping, is_saved=True)
+                self._latest_s += step_s
+                for own, at in self._places(WRITE.pack(entry.id, entry.stamp)):
+                    own.note_written(at // ENTRY.size, self._latest_s, is_use=step_s > 0)
                 continue
             earlier = [each for each in self.all_writes(entry.id) if each.stamp == entry.stamp]
-            self._fill(group, ENTRY.pack(*entry))
+            self._fill(group, ENTRY.pack(*entry), step_s)
             self._reserve(group, entry)
             for each in earlier:
                 self.amend(entry.id, entry.stamp, each.keeping)
@@ -288,26 +328,29 @@ class DriveIndex:
             if not holding.blocks:
                 del self.holdings[generation, identity]
 
-    def _fill(self, group: _Group, entries: bytes) -> None:
+    def _tick(self) -> float:
+        self._latest_s = max(self._latest_s + INSTANT_S, self._clock())
+        return self._latest_s
+
+    def _fill(self, group: Group, entries: bytes, step_s: float) -> None:
+        """Each counts as written `step_s` after the one before."""
         ids = _ids(entries)
         self._count(entries, 1)
         if not self.holds_any(ids) and len(set(ids)) == len(ids):  # the usual case, at less cost
-            group.entries = entries + group.entries
-            group.marks = bytearray(len(ids)) + group.marks
+            self._latest_s = group.add(entries, self._latest_s, step_s)
             return self._newest.put(b"".join(ids), group)
         for at in reversed(range(0, len(entries), ENTRY.size)):
             block, stamp = WRITE.unpack_from(entries, at)
             self.replace(self, block, stamp)
-            group.entries = entries[at : at + ENTRY.size] + group.entries
-            group.marks.insert(0, 0)
+            self._latest_s = group.add(entries[at : at + ENTRY.size], self._latest_s, step_s)
             if held := self._newest.get(block):
                 self._earlier.setdefault(block, []).append(held)
             self._newest.put(block, group)
 
-    def _empty(self, group: _Group) -> None:
+    def _empty(self, group: Group) -> None:
         self._count(group.entries, -1)
-        ids, group.entries = _ids(group.entries), b""
-        group.marks.clear()
+        ids = _ids(group.entries)
+        group.remove(0, len(group.entries))
         self.evicted += len(ids)
         self.on_overwrite(b"".join(ids))
         if self._earlier.keys().isdisjoint(ids):
@@ -315,7 +358,7 @@ class DriveIndex:
         for block in ids:
             self._unlist(block, group)
 
-    def _unlist(self, block: bytes, group: _Group) -> None:
+    def _unlist(self, block: bytes, group: Group) -> None:
         groups = [*self._earlier.pop(block, []), self._newest[block]]
         groups.remove(group)
         if groups:

@@ -35,6 +35,7 @@ from kvpact.sizes import MAX_RANKS, format_size
 
 MAGIC, PLAIN_VERSION, TERMS_VERSION, VERSION = b"kvpact.d", 1, 2, 3
 VERSIONS = {OLDEST_LEVEL: PLAIN_VERSION, TERMS_LEVEL: TERMS_VERSION, LEVEL: VERSION}
+NO_ID = bytes(ID_BYTES)  # in the label of a node that only guesses its id
 SECTOR_BYTES, PAGE_BYTES = 512, 4096
 LEAST_CELL_BYTES, MOST_CELL_BYTES, WANTED_CELLS = 64 << 10, 1 << 30, 64
 PAGED_BYTES = 256 << 10  # blocks of this size and more take whole pages, and others whole sectors
@@ -105,6 +106,7 @@ class Change(NamedTuple):
     entries: bytes | None  # that it has gained, the newest first; None if it has gone
     are_lost: bool = False  # it has lost those entries instead, since their commit failed
     notes: bytes = b""  # for a region that is listed late: those that may have been overwritten
+    committed_s: float | None = None  # the Unix time of its header, if a start has found it
 
 
 class Entry(NamedTuple):
@@ -182,8 +184,8 @@ def any_amended(entries: bytes) -> bool:
 
 
 def notes_in(entries: bytes) -> bytes:
-    every = map(Entry._make, ENTRY.iter_unpack(entries))
-    return b"".join([ENTRY.pack(*entry) for entry in every if not entry.size])
+    sizes = zip(range(0, len(entries), ENTRY.size), _EXTENT.iter_unpack(entries), strict=True)
+    return b"".join([entries[at : at + ENTRY.size] for at, (size, _, _) in sizes if not size])
 
 
 def round_up(count: int, grain: int) -> int:

@@ -11,8 +11,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby
+from math import inf
 
-from kvpact.node.disk.bay import Bay, Spot, find
+from kvpact.node.disk.bay import Bay, Spot, find, note_use
 from kvpact.node.disk.blocks import origin_of, segment_of, views
 from kvpact.node.disk.drive import Reading
 from kvpact.node.disk.layout import SECTOR_BYTES, Entry, Region, Trailer
@@ -42,8 +43,12 @@ class _Fetch:
     end: int = 0  # of the last, in the region
     size_bytes: int = 0
     is_urgent: bool = False
-    has_begun: bool = False
+    began_s: float = inf
     is_over: bool = False
+
+    @property
+    def has_begun(self) -> bool:
+        return self.began_s < inf
 
 
 @dataclass(slots=True)
@@ -51,6 +56,7 @@ class _Line:
     urgent: deque[_Fetch] = field(default_factory=deque)
     ahead: deque[_Fetch] = field(default_factory=deque)  # it has the urgent ones too
     open_bytes: int = 0
+    arrived_s: float = -inf  # when a read last ended
     window_bytes: int = READ_BYTES  # that may be open, and still all end in time
 
 
@@ -75,6 +81,7 @@ class Reader:
         return self._fetches.get(entry[:2])
 
     def prefetch(self, blocks: list[bytes], stamps: "Numbers | None") -> None:
+        note_use(self.bays, blocks)
         self.want(self.bays, blocks, stamps, True, self.prefetch_bytes)
 
     def want(
@@ -102,6 +109,11 @@ class Reader:
             fetch.is_urgent, fetch.due_s = True, self._now + DRIVE_S
             self._lines[fetch.bay].urgent.append(fetch)
         return fetch
+
+    def wait_for(self, fetch: _Fetch) -> float:
+        """It keeps its place in line. Returns when it last came closer to its end."""
+        fetch.due_s = self._now + DRIVE_S
+        return fetch.began_s if fetch.has_begun else self._lines[fetch.bay].arrived_s
 
     def turn(self, now: float) -> None:
         self._now = now
@@ -156,19 +168,18 @@ class Reader:
         starts = array("Q")
         for size, same in groupby([entry.size for entry in entries]):
             starts += index.arena.take(len(list(same)), size)
-        fetch.has_begun, line.open_bytes = True, open_bytes
+        fetch.began_s, line.open_bytes = self._now, open_bytes
         blocks = [
             (entry, views(self._memory, index.arena, start, entry.size))
             for entry, start in zip(entries, starts, strict=True)
         ]
-        bay.read(fetch.region, blocks, partial(self._arrived, fetch, starts, self._now))
+        bay.read(fetch.region, blocks, partial(self._arrived, fetch, starts))
         return True
 
     def _arrived(
         self,
         fetch: _Fetch,
         starts: Numbers,
-        began_s: float,
         outcome: list[Reading] | Exception,
     ) -> None:
         index, entries = self._index, list(fetch.entries.values())
@@ -177,11 +188,11 @@ class Reader:
             for at, _, current in fetch.bay.index.find(list(fetch.entries), stamps):
                 entries[at] = entries[at].kept(current.keeping)
         line = self._lines[fetch.bay]
-        if self._now - began_s > SLOW_READ_S:
+        if self._now - fetch.began_s > SLOW_READ_S:
             line.window_bytes = line.open_bytes // 2
         else:
             line.window_bytes = max(line.window_bytes, line.open_bytes + fetch.size_bytes)
-        line.open_bytes -= fetch.size_bytes
+        line.open_bytes, line.arrived_s = line.open_bytes - fetch.size_bytes, self._now
         trailers: list[Trailer | None] = [None] * len(starts)
         for at, reading in enumerate([] if isinstance(outcome, Exception) else outcome):
             if isinstance(reading, Trailer):
@@ -218,6 +229,8 @@ class Stream:
         self, reader: Reader, blocks: list[bytes], stamps: "Numbers | None", is_use: bool
     ) -> None:
         self._reader, self._blocks, self._stamps, self._is_use = reader, blocks, stamps, is_use
+        self.moved_s = -inf
+        self._is_first_try = True  # for the awaited block. Others could follow each other for ever
         self._awaited: tuple[int, _Fetch, Bay] | None = None  # a block, and where it is listed
         self._wanted = len(blocks)  # the blocks before this have been lined up, if need be
         self._bays = reader.bays  # that it has not given up on
@@ -225,10 +238,11 @@ class Stream:
 
     def ready(self, first: int, most: int) -> int:
         reader = self._reader
-        if self._awaited and self._awaited[0] == first:
-            fetch = self._awaited[1]
-            if not fetch.is_over and fetch.bay.is_readable:
-                return 0
+        fetch = self._awaited[1] if self._awaited and self._awaited[0] == first else None
+        if fetch and not fetch.is_over and fetch.bay.is_readable:
+            if self._is_first_try:
+                self.moved_s = reader.wait_for(fetch)
+            return 0
         at, spot = self._first_on_disk(first, first + most)
         if spot:
             if not (self._window and reader.fetch_of(spot.entry)):
@@ -242,6 +256,7 @@ class Stream:
             )
             self._wanted = stop
         if spot and at == first:
+            self._is_first_try = fetch is None
             self._awaited = first, reader.hurry(spot, self._is_use), spot.bay
         return at - first
 

@@ -1,7 +1,8 @@
 """Passes the promise of retention from memory to the drives. Pure: no I/O and no clock.
 
 A segment stays pinned until drives have committed all its blocks with its time. So whatever goes
-wrong on the way, memory still keeps the promise.
+wrong on the way, memory still keeps the promise. If a drive then loses them, or cannot be read,
+memory takes the promise back for those that it still has.
 """
 
 from heapq import heappop, heappush
@@ -12,7 +13,7 @@ from kvpact.node.disk.writer import Writer
 from kvpact.node.index.published import Published
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment, shared_ids
-from kvpact.timing import COMMIT_S, RECOVERY_S
+from kvpact.timing import COMMIT_S, DRIVE_REST_S, RECOVERY_S
 
 # A drive's share for retention, over that of memory. Its ring copies those blocks at every round.
 DRIVES_PART = 0.5
@@ -25,6 +26,7 @@ class Retainer:
     def __init__(self, bays: list[Bay], published: Published, writer: Writer) -> None:
         self._bays, self._published, self._writer = bays, published, writer
         self._now, self._serials = 0.0, count()
+        self._unreadable: set[Bay] = set()
         # A heap: when to look at some writes, and how long it will have waited for that.
         self._due: list[tuple[float, int, float, bytes, Numbers]] = []
         for segment in published.pins.segments:  # that the ledger has given
@@ -32,27 +34,24 @@ class Retainer:
 
     def add(self, segment: Segment) -> None:
         if not segment.on_disk:
-            self._offer(segment)
+            self._writer.offer_retained(segment)
         self._look_later(segment, 0.0 if segment.on_disk else FIRST_GAP_S)
 
     def turn(self, now: float) -> bool:
         """True if the next should follow at once."""
         self._now, blocks = now, 0
+        unreadable = {bay for bay in self._bays if bay.unreadable_s > DRIVE_REST_S}
+        self._published.pins.may_lack_some |= bool(unreadable - self._unreadable)
+        self._unreadable = unreadable
         while self._due and self._due[0][0] <= now and blocks < TURN_BLOCKS:
             _, _, gap_s, packed_ids, stamps = heappop(self._due)
             blocks += len(stamps)
             for segment in self._published.isolate_exactly(shared_ids(packed_ids), stamps):
                 if segment.pinned and self._is_taken_over(segment, is_overdue=gap_s > COMMIT_S):
-                    self._published.pins.unpin(segment)
+                    self._published.pass_on(segment)
                 elif segment.pinned:
                     self._look_later(segment, min(max(GAP_GROWTH * gap_s, FIRST_GAP_S), RECOVERY_S))
         return blocks >= TURN_BLOCKS
-
-    def _offer(self, segment: Segment) -> None:
-        """Only a block that a drive can retain is worth exceeding the budget for."""
-        origin = segment.origin
-        if any(bay.index.room_for(origin.tenant, origin.size) for bay in self._bays):
-            self._writer.offer_retained(segment)
 
     def _look_later(self, segment: Segment, gap_s: float) -> None:
         writes = segment.packed_ids, segment.stamps
@@ -63,7 +62,7 @@ class Retainer:
         spots = [spot for _, spot in found]
         if len(spots) < segment.count:
             if is_overdue or segment.on_disk:
-                self._offer(segment)
+                self._writer.offer_retained(segment)
             return False
         keeping = segment.keeping
         is_kept = all(bay.amend(region, entry, keeping) for bay, region, entry in spots)

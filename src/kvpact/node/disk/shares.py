@@ -2,18 +2,30 @@
 
 A drive overwrites its oldest blocks, so every write shortens the stay of all others. A tenant that
 floods the node therefore gets no more writes once it has what it is owed. A quota does not stop
-writes, or the tenant would be left with its oldest blocks. Those are forgotten instead.
+writes, or the tenant would be left with its oldest blocks. The drives forget some instead: first
+those that can never be served, then by their last use on any drive, and last those that memory has.
+Of blocks that were used together the tails go first, since a block is of no use without its head.
+
+A start lists forgotten blocks again, and knows only the order of writing. So a block that stays
+because it was used gets a note.
 """
 
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from math import inf
 
 from kvpact.node.disk.bay import Bay
+from kvpact.node.disk.index import Aged, DriveIndex
 from kvpact.node.disk.layout import Entry
+from kvpact.node.index.causes import cause_of_ban
 from kvpact.node.index.index import Index
 from kvpact.timing import SWEEP_S
 
 LEAST_OWED_SHARE = 0.03
+REST_S_A_GROUP = 0.02  # between two searches for revoked retained blocks: about 1% of the time
+
+_Rank = tuple[bool, float]
+"""Whether memory has a block, and when it was last used. The lowest goes first."""
 
 
 class Shares:
@@ -22,8 +34,10 @@ class Shares:
         self._tenants, self._log = index.published.tenants, index.published.revoked
         for bay in bays:
             bay.index.reserved.quota_bytes = self._tenants.quota_bytes
+            bay.index.reserved.under_one_quota = [each.index.reserved for each in bays]
         self._trimming: Iterator[None] | None = None
-        self._trimmed_s = -inf
+        self._now, self._trimmed_s = 0.0, -inf
+        self._release_s, self._erasing = -inf, 0  # when the next search is due, and for which log
 
     def tenants(self) -> set[bytes]:
         return {tenant for bay in self._bays for tenant, _ in bay.index.tenant_bytes}
@@ -42,31 +56,90 @@ class Shares:
 
     def turn(self, now: float) -> bool:
         """True if the next should follow at once."""
+        self._now = now
         if self._trimming:
             if next(self._trimming, self) is self:
                 self._trimming, self._trimmed_s = None, now
-        elif (self._log.quotas or self._log.eras) and now - self._trimmed_s >= SWEEP_S:
+        elif now - self._trimmed_s >= SWEEP_S and self._may_have_work:
             self._trimming = self._trim()
         return self._trimming is not None
 
+    @property
+    def _may_have_work(self) -> bool:
+        log, floods = self._log, self._tenants.floods
+        return bool(log.quotas or log.erasing or log.has_withdrawals or floods.is_contested)
+
     def _trim(self) -> Iterator[None]:
-        """It forgets erased blocks too, which gives back the room that they had for retention."""
+        indexes, erasing = [bay.index for bay in self._bays if bay.knows_terms], self._log.erasing
+        tenants = set(filter(self._is_over_quota, self._log.quotas))
+        if self._now >= self._release_s or self._erasing < len(erasing):
+            self._release_s, self._erasing = self._now, len(erasing)
+            yield from self._release(indexes)
+        if not tenants:
+            return
+        sizes = defaultdict[bytes, Counter[_Rank]](Counter)
+        for _, ranked in self._scan(indexes, tenants):
+            for rank, (entry, _, _) in ranked:
+                sizes[entry.tenant][rank] += entry.size
+            yield
+        cuts = {tenant: self._cut(tenant, own) for tenant, own in sizes.items()}
+        for index, ranked in self._scan(indexes, set(filter(self._is_over_quota, cuts))):
+            for rank, (entry, used_s, written_s) in ranked:
+                cut, left_bytes = cuts[tenant := entry.tenant]
+                if (rank < cut or (rank == cut and left_bytes > 0)) and self._is_over_quota(tenant):
+                    index.discard(entry.id, entry.stamp)
+                    cuts[tenant] = cut, left_bytes - entry.size * (rank == cut)
+                    for segment in self._index.published.all_with([entry.id] * rank[0]):
+                        segment.checked_at = -1  # so its next use writes it again
+                elif self._would_seem_old(written_s, used_s, cut[1]):
+                    index.save_use(entry)
+            yield
+
+    def _release(self, indexes: list[DriveIndex]) -> Iterator[None]:
+        """Forgets the revoked blocks that take room from others, or count for an erased tenant."""
         eras = self._log.eras
-        for index in [bay.index for bay in self._bays]:
-            if keys := [
-                key
-                for key in index.tenant_bytes
-                if key[1] < eras.get(key[0], 0) or self._is_over_quota(key[0])
-            ]:
-                for entries in index.scan_tenants({tenant for tenant, _ in keys}):
-                    for entry in filter(self._must_go, entries):
-                        index.discard(entry.id, entry.stamp)
-                    yield
+        for index in indexes:
+            tenants = {t for t, era in index.tenant_bytes if era < eras.get(t, 0)}
+            tenants.update([t for t in self._tenants.floods.flooding if not self.admits(t)])
+            for _ in self._scan([index], tenants):
+                self._release_s += REST_S_A_GROUP
+                yield
+            for entries in index.scan_retained():
+                for entry in entries:
+                    self._discard_if_revoked(index, entry)
+                self._release_s += REST_S_A_GROUP
+                yield
+
+    def _scan(
+        self, indexes: list[DriveIndex], tenants: set[bytes]
+    ) -> Iterator[tuple[DriveIndex, list[tuple[_Rank, Aged]]]]:
+        """Their blocks that are not retained, a group at a time. It forgets the revoked ones."""
+        in_memory = self._index.published.segments
+        for index in indexes if tenants else ():
+            for some in index.scan_tenants(tenants):
+                some = [each for each in some if not self._discard_if_revoked(index, each.entry)]
+                some = [each for each in some if each.entry.retained_s <= self._index.clock_s]
+                yield index, [((each.entry.id in in_memory, each.used_s), each) for each in some]
+
+    def _cut(self, tenant: bytes, sizes: Counter[_Rank]) -> tuple[_Rank, int]:
+        """The highest rank of the blocks that must go, and how many bytes of that rank."""
+        left_bytes = self.used_bytes(tenant) - (self._tenants.quota_bytes(tenant) or 0)
+        for rank in sorted(sizes)[:-1]:
+            if left_bytes <= sizes[rank]:
+                return rank, left_bytes
+            left_bytes -= sizes[rank]
+        return max(sizes), left_bytes
+
+    def _would_seem_old(self, written_s: float, used_s: float, cut_s: float) -> bool:
+        """To a start, whose times are rough. So a block in use keeps well clear of the cut."""
+        middle_s = (cut_s + self._index.clock_s) / 2
+        return written_s <= cut_s < used_s or written_s <= middle_s < used_s
+
+    def _discard_if_revoked(self, index: DriveIndex, entry: Entry) -> bool:
+        if is_revoked := index.discard_if_revoked(entry):
+            self._index.published.departures.add(entry.id, cause_of_ban(self._index, entry))
+        return is_revoked
 
     def _is_over_quota(self, tenant: bytes) -> bool:
         quota_bytes = self._tenants.quota_bytes(tenant)
         return quota_bytes is not None and self.used_bytes(tenant) > quota_bytes
-
-    def _must_go(self, entry: Entry) -> bool:
-        is_retained = entry.retained_s > self._index.clock_s
-        return self._log.erases(entry) or (not is_retained and self._is_over_quota(entry.tenant))

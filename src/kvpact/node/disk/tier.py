@@ -5,6 +5,7 @@ change, so such a copy is right unless it is damaged or revoked. A read checks t
 search the second. Whatever else befalls a drive, it can only hold too little.
 """
 
+from array import array
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -12,11 +13,11 @@ from math import inf
 from operator import attrgetter
 from random import Random
 
-from kvpact.node.disk.bay import Bay, Spot, find
+from kvpact.node.disk.bay import Bay, Spot, find, note_use
 from kvpact.node.disk.gains import Gains
 from kvpact.node.disk.layout import PAGE_BYTES, Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
-from kvpact.node.disk.retainer import DRIVES_PART, Retainer
+from kvpact.node.disk.retainer import Retainer
 from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.shares import Shares
 from kvpact.node.disk.writer import Writer
@@ -54,13 +55,13 @@ class Tier:
                 ),
                 *(index.published.revoked, learn, index.stats),
                 lambda: index.clock_s,
-                retained_share * DRIVES_PART,
+                retained_share,
             )
             for port in disks.ports
         ]
         for bay in bays:
             bay.index.on_overwrite = partial(index.published.departures.add, cause=details.EVICTED)
-            bay.on_damage = self._note_damage
+            bay.on_damage, bay.index.on_loss = self._note_damage, self._note_loss
         self._stats.drives = len(bays)
         self._stats.disk_capacity_bytes = len(bays) * disks.capacity_bytes
         self._gains = Gains(self._stats.disk_capacity_bytes, index.stats)
@@ -70,6 +71,16 @@ class Tier:
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
         index.published.below = self
+
+    def _note_loss(self, entry: Entry) -> None:
+        """If memory still has the block, it is written again, and pinned if need be."""
+        published = self._index.published
+        for _, segment, _, _ in published.exactly([entry.id], array("Q", [entry.stamp])):
+            published.pins.may_lack_some |= segment.is_passed_on
+            if segment.on_disk:
+                published.policy.note_on_disk(segment, is_there=False)
+                segment.checked_at = -1
+                self.writer.offer([segment])
 
     def _note_damage(self, entry: Entry) -> None:
         if entry.pair:
@@ -127,7 +138,7 @@ class Tier:
         stats, bays = self._stats, self._bays
         stats.drives_well = sum(bay.is_indexed and not bay.trouble for bay in bays)
         stats.disk_trouble = self.trouble
-        stats.disk_used_bytes = sum(bay.used_bytes for bay in bays)
+        stats.disk_used_bytes = sum(bay.ring.used_bytes for bay in bays)
         stats.disk_blocks = sum(bay.index.blocks for bay in bays)
         stats.disk_retained_bytes = sum(bay.index.reserved.held_bytes for bay in bays)
         stats.disk_retainable_bytes = int(sum(bay.index.reserved.limit_bytes for bay in bays))
@@ -171,11 +182,19 @@ class Tier:
             kept[at : at + stop - start] = [SAVING if hopeful and fits else True] * (stop - start)
         spots = dict(self.find(blocks, stamps, range(len(blocks))))
         for at, (bay, region, entry) in spots.items():
-            is_safe = bay.drive and bay.drive.has_committed(region, entry)
-            kept[at] = True if is_safe or not bay.may_take_blocks else SAVING
+            kept[at] = True if bay.has_saved(region, entry) or not bay.may_take_blocks else SAVING
         if SAVING in kept:
             self.writer.hurry(b"".join(blocks), stamps)
         return bytes(kept)
+
+    def take_over(self, blocks: list[bytes], stamps: Numbers, keeping: Keeping) -> set[int]:
+        """A retention that another node has on a drive. Returns the numbers of the writes for which
+        no drive here has saved it yet."""
+        unsaved = set(range(len(blocks) * self._bays[0].can_retain))
+        for at, (bay, region, entry) in [*self.find(blocks, stamps, range(len(unsaved)))]:
+            if bay.amend(region, entry, keeping, True) and bay.has_saved(region, entry):
+                unsaved.remove(at)
+        return unsaved
 
     def scan(self) -> Iterator[list[Entry]]:
         """All that stay meanwhile, a few at a time. None while a drive is starting."""
@@ -201,11 +220,19 @@ class Tier:
     def retain(self, segment: Segment) -> None:
         self._retainer.add(segment)
 
-    def amend(self, blocks: list[bytes], stamps: Numbers, among: range, keeping: Keeping) -> bool:
+    def amend(
+        self,
+        blocks: list[bytes],
+        stamps: Numbers,
+        among: range,
+        keeping: Keeping,
+        is_promised: bool = False,
+    ) -> bool:
+        for bay in self._bays if keeping.pair else ():
+            bay.pair_up([(blocks[at], stamps[at]) for at in among], keeping.pair)
         spots = [spot for _, spot in self.find(blocks, stamps, among)]
-        return sum([bay.amend(region, entry, keeping) for bay, region, entry in spots]) == len(
-            among
-        )
+        kept = [bay.amend(region, entry, keeping, is_promised) for bay, region, entry in spots]
+        return sum(kept) == len(among)
 
     def save_terms(self, blocks: list[bytes], stamps: Numbers, among: set[int]) -> list[int]:
         unsaved = []
@@ -221,6 +248,10 @@ class Tier:
         return Stream(self.reader, blocks, stamps, is_use)
 
     def offer(self, segments: list[Segment]) -> None:
+        if used := [
+            b for each in segments if each.origin.tenant and each.on_disk for b in each.ids
+        ]:
+            note_use(self._bays, used)
         self.writer.offer(segments)
 
     def count_new(self, segments: list[Segment]) -> None:
@@ -228,6 +259,7 @@ class Tier:
             self._gains.count_new(segment.packed_ids)
 
     def keep(self, blocks: list[bytes]) -> None:
+        note_use(self._bays, blocks)
         self.writer.keep(blocks)
 
     def discard(self, blocks: list[bytes], stamps: Numbers) -> None:

@@ -5,7 +5,8 @@ waste the budget, since most of that never returns. `merit.py` says which offers
 
 A drive overwrites its oldest blocks. Those that were offered again meanwhile are *carried*: copied
 forward just before. So it keeps about what an LRU would. Retained blocks are always carried, and
-new blocks wait for that.
+new blocks wait for that, though for one round at most. Where renewals have filled most of the ring
+with notes, all blocks are carried in that way, since the drive is not full.
 
 Nothing waits for a write, and a block that leaves memory before its turn is skipped.
 """
@@ -21,7 +22,7 @@ from math import inf
 from typing import NamedTuple
 
 from kvpact.node.disk.bay import Bay, find
-from kvpact.node.disk.blocks import block_of_note, blocks_of
+from kvpact.node.disk.blocks import block_of_note, blocks_of, footprint_of
 from kvpact.node.disk.budget import Allowance
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
@@ -76,6 +77,7 @@ class _Line:
     spending: Spending
     queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
     commit_s: float = inf
+    carries_up_to: Region | None = None  # the newest, when new blocks began to wait for carrying
 
     @property
     def has_work(self) -> bool:
@@ -135,7 +137,10 @@ class Writer:
         self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT))
 
     def offer_retained(self, segment: Segment) -> None:
-        self._line_up(_Offer(segment.packed_ids, segment.stamps, RETAINED_MERIT))
+        """Only blocks that their drive can retain are worth exceeding the budget for."""
+        bay, tenant = self._bay_for(segment.packed_ids), segment.origin.tenant
+        if bay and bay.index.room_for(tenant, footprint_of(segment)) >= segment.count:
+            self._line_up(_Offer(segment.packed_ids, segment.stamps, RETAINED_MERIT))
 
     def hurry(self, packed_ids: bytes, stamps: Numbers) -> None:
         """Another node waits for these to be committed. A first attempt may have failed."""
@@ -176,13 +181,16 @@ class Writer:
         losses = stats.disk_errors + stats.disk_damaged
         return stats.disk_bytes_written * CHECKS_A_ROUND // stats.disk_capacity_bytes + losses
 
-    def _line_up(self, offer: _Offer) -> None:
+    def _bay_for(self, packed_ids: bytes) -> Bay | None:
         """A run stays on one drive, so that a drive's loss breaks few chains."""
-        bays, place = self._bays, int.from_bytes(offer.packed_ids[:PLACE_BYTES], "little")
+        bays, place = self._bays, int.from_bytes(packed_ids[:PLACE_BYTES], "little")
         number = place * 0x9E3779B1 >> 24  # a node's places have low bits in common
         if not bays[number % len(bays)].takes_blocks:
             bays, number = [bay for bay in bays if bay.takes_blocks], number // len(bays)
-        if not bays or not (line := self._lines.get(bays[number % len(bays)])):
+        return bays[number % len(bays)] if bays else None
+
+    def _line_up(self, offer: _Offer) -> None:
+        if not (bay := self._bay_for(offer.packed_ids)) or not (line := self._lines.get(bay)):
             self._has_left_some = True
         elif not line.spending.allows(offer.merit):
             self._decline(len(offer.stamps))
@@ -233,7 +241,7 @@ class Writer:
         index, carried, count, size_bytes = line.bay.index, dict[Region, list[Entry]](), 0, 0
         most_bytes = min(BATCH_BYTES, line.bay.label.cell_bytes)
         for region in nsmallest(2 * CARRIED_BATCHES, index.marked):
-            if not line.bay.goes_soon(region, new_bytes + size_bytes):
+            if not line.bay.ring.goes_soon(region, new_bytes + size_bytes):
                 break
             for entry, mark in index.take_marked(region):
                 if line.spending.take(entry.footprint, mark / MARKS_A_MERIT):
@@ -247,9 +255,13 @@ class Writer:
         """Those that the next write could come to. False if there are none."""
         bay, most_bytes = line.bay, min(BATCH_BYTES, line.bay.label.cell_bytes)
         carried, count, size_bytes = dict[Region, list[Entry]](), 0, 0
-        regions = sorted(bay.index.retaining)
-        due = takewhile(lambda r: bay.goes_soon(r, (CARRIED_BATCHES + 1) * most_bytes), regions)
-        for region, entry in ((r, entry) for r in due for entry in bay.index.retained_in(r)):
+        index, ring = bay.index, bay.ring
+        last = line.carries_up_to = line.carries_up_to or ring.newest
+        regions = sorted(index.regions if ring.is_mostly_notes else index.retaining)
+        kept_in = index.served_in if ring.is_mostly_notes else index.retained_in
+        coming_bytes = (CARRIED_BATCHES + 1) * most_bytes
+        due = takewhile(lambda r: r <= last and ring.goes_soon(r, coming_bytes), regions)
+        for region, entry in ((r, entry) for r in due for entry in kept_in(r)):
             carried.setdefault(region, []).append(entry)
             count, size_bytes = count + 1, size_bytes + entry.footprint
             if count >= BATCH_BLOCKS or size_bytes >= most_bytes:
@@ -264,12 +276,12 @@ class Writer:
     def _write(self, line: _Line, now: float, is_ending: bool) -> None:
         index = line.bay.index
         if (
-            index.retaining
+            (index.retaining or line.bay.ring.is_mostly_notes)
             and (any(line.queues) or index.notes)
             and self._carry_retained(line, now)
         ):
             return
-        batch, looked_at = _Batch(), 0
+        batch, looked_at, line.carries_up_to = _Batch(), 0, None
         for queue in line.queues:
             while queue and looked_at < BATCH_BLOCKS and batch.size_bytes < self._batch_bytes:
                 looked_at += len(queue[0].stamps)

@@ -151,9 +151,9 @@ class Policy:
             self.sizing.count_matched(segment.total_bytes)
         self._hold(segments, [], self._clock)
 
-    def note_on_disk(self, segment: Segment) -> None:
+    def note_on_disk(self, segment: Segment, is_there: bool = True) -> None:
         self._ranking.dequeue(segment)
-        segment.on_disk = True
+        segment.on_disk = is_there
         self._ranking.enqueue(segment)
 
     def pin(self, segment: Segment, pinned: bool) -> None:

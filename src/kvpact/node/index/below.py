@@ -32,6 +32,8 @@ class Recorded(OnDisk, Write, Protocol):
 class Stream(Protocol):
     """Brings a request's blocks into memory, in order and a little ahead of their use."""
 
+    moved_s: float  # when the drive that `ready` waits for last got on with its line of reads
+
     def ready(self, first: int, most: int) -> int:
         """How many blocks from this one on need no disk: they are in memory, or nowhere.
         If none, ask again once the tier has woken the node."""
@@ -43,6 +45,10 @@ class Stream(Protocol):
 class Below(Protocol):
     """Stamps are as in `Listing.exactly`. Revoked and expired blocks are absent, and so are
     those of sick drives."""
+
+    @property
+    def is_starting(self) -> bool:
+        """Whether a drive may have blocks that are about to be listed."""
 
     def holds_any(self, blocks: list[bytes]) -> bool:
         """Revoked ones may count."""
@@ -58,7 +64,14 @@ class Below(Protocol):
     def retain(self, segment: Segment) -> None:
         """It has been pinned. It is unpinned once a drive has it, and will keep it as long."""
 
-    def amend(self, blocks: list[bytes], stamps: Numbers, among: range, keeping: Keeping) -> bool:
+    def amend(
+        self,
+        blocks: list[bytes],
+        stamps: Numbers,
+        among: range,
+        keeping: Keeping,
+        is_promised: bool = False,
+    ) -> bool:
         """As `Keeper.amend`. True if all are on drives, and now have those terms."""
 
     def save_terms(self, blocks: list[bytes], stamps: Numbers, among: set[int]) -> list[int]:

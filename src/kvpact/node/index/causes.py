@@ -3,25 +3,30 @@
 from itertools import compress
 from operator import not_
 
+from kvpact.node.index.below import Recorded
 from kvpact.node.index.index import Index
 from kvpact.protocol import details
+
+
+def cause_of_ban(index: Index, write: Recorded) -> int:
+    """0 if it may be served."""
+    log, expires_s = index.published.revoked, write.keeping.expires_s
+    ends_s = min(expires_s, index.published.expiries.of(write.stamp))
+    if ends_s <= index.clock_s or expires_s <= log.horizon_s:
+        return details.EXPIRED
+    return details.REVOKED if log.erases(write) or log.is_withdrawn(write.stamp) else 0
 
 
 def causes_of(index: Index, blocks: list[bytes], held: bytes, any_written: bool = True) -> bytes:
     """As `Reach.causes`, for blocks that have just been looked for. `held` has a zero for each that
     was missing. `any_written` is False if no offload is writing any of them."""
-    published, log = index.published, index.published.revoked
+    published = index.published
     causes = bytearray(published.departures.of(b"".join(blocks)))
     if (below := published.below) and below.holds_any(list(compress(blocks, map(not_, held)))):
         for at in compress(range(len(blocks)), map(not_, held)):
             for write in below.all_writes(blocks[at : at + 1]):
-                expires_s = min(write.keeping.expires_s, published.expiries.of(write.stamp))
-                if expires_s <= index.clock_s or write.keeping.expires_s <= log.horizon_s:
-                    causes[at] = details.EXPIRED
-                elif log.erases(write) or log.is_withdrawn(write.stamp):
-                    causes[at] = details.REVOKED
-                else:  # its drive cannot be read now, or another write was wanted
-                    causes[at] = causes[at] or details.LOST
+                # With no ban, its drive cannot read it now, or another write was wanted.
+                causes[at] = cause_of_ban(index, write) or causes[at] or details.LOST
     for at in compress(range(len(blocks)), index.are_coming(blocks)) if any_written else ():
         causes[at] = details.IN_FLIGHT
     return bytes(causes.rstrip(b"\0"))

@@ -129,7 +129,7 @@ class Index(Finder):
     def tidy(self) -> bool:
         """Call once a turn. It does a few milliseconds of the work that a restart or a revocation
         has left, and returns True if the next turn should follow at once."""
-        return self.published.tidy(self.published.clock_s)
+        return self.published.tidy(self.published.clock_s) or self.keeper.take_back()
 
     def prepare(self, coming_bytes: int) -> bool:
         """Call once a turn, with how much may be staged before the next. False if those writes

@@ -1,7 +1,7 @@
 """Reads and changes the terms of writes that a node holds. Pure: no I/O and no clock."""
 
 from array import array
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from math import inf
 
 from kvpact.node.index.published import Published
@@ -18,12 +18,16 @@ class Keeper:
         """`in_doubt` gives the complete writes without a verdict that have any of these blocks."""
         self.on_amend: Callable[[list[bytes], Numbers], None] | None = None  # those that changed
         self._published, self._in_doubt = published, in_doubt
+        self._review: Iterator[list[Segment]] | None = None
 
     def keepings(self, blocks: list[bytes], stamps: Numbers) -> list[Keeping | None]:
-        """Of these very writes, in memory, on a disk or in doubt. None for one that is not here."""
+        """Of these very writes, in memory, on a disk or in doubt. None for one that is not here.
+        A retention counts only while memory or a working drive holds it."""
         found: list[Keeping | None] = [None] * len(blocks)
         for at, segment, start, stop in self._published.exactly(blocks, stamps):
-            found[at : at + stop - start] = [segment.keeping] * (stop - start)
+            retained_s = self._published.promised_s(segment, range(start, stop))
+            keeping = segment.keeping._replace(retained_s=retained_s)
+            found[at : at + stop - start] = [keeping] * (stop - start)
         if None not in found:
             return found
         for at, on_disk in self._published.only_on_disk(blocks, stamps):
@@ -54,12 +58,27 @@ class Keeper:
                 published.amend(segment, segment.keeping.amended(keeping), is_promised)
         if below:
             for gap in published.gaps(blocks, stamps):
-                below.amend(blocks, stamps, gap, keeping)
+                below.amend(blocks, stamps, gap, keeping, is_promised)
         if self.on_amend:
             pairs = zip(self.keepings(blocks, stamps), writes.values(), strict=True)
             if changed := [at for at, (new, old) in enumerate(pairs) if new and new != old]:
                 own_stamps = array("Q", [stamps[at] for at in changed])
                 self.on_amend([blocks[at] for at in changed], own_stamps)
+
+    def take_back(self) -> bool:
+        """Pins some of the blocks whose retention no drive holds any more, as far as there is room.
+        True if more may be left."""
+        published, below = self._published, self._published.below
+        if not self._review:
+            if not published.pins.may_lack_some or (below and below.is_starting):
+                return False
+            self._review, published.pins.may_lack_some = published.scan(), False
+        if (segments := next(self._review, None)) is None:
+            self._review = None
+        for segment in segments or ():
+            if segment.is_passed_on and segment.published:
+                published.amend(segment, segment.keeping, is_promised=True)
+        return True
 
     def unsaved(self, blocks: list[bytes], stamps: Numbers) -> list[int]:
         """The numbers of the writes whose retention is a drive's alone, and that a kill would
@@ -69,7 +88,7 @@ class Keeper:
             return []
         left = set(range(len(blocks)))
         for at, segment, start, stop in published.exactly(blocks, stamps):
-            if segment.entries or (segment.pinned and not segment.from_disk):
+            if segment.pinned and (segment.entries or not segment.from_disk):
                 left.difference_update(range(at, at + stop - start))
         return below.save_terms(blocks, stamps, left) if left else []
 

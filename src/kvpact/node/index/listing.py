@@ -409,7 +409,9 @@ class Listing:
                     self.policy.restore(segment, self._unread_bytes if in_order else 0)
                     self.work += 1
                     places[segment.place] = segment.used_at
-                    if segment.retained_s > self.clock_s:
+                    if segment.is_passed_on:  # memory's own promises come first
+                        self.pins.may_lack_some = True
+                    elif segment.retained_s > self.clock_s:
                         self._pin(segment)
                     self._drop_revoked(segment)
                 self.policy.held_bytes -= self._unread_bytes - rest_bytes  # repeated writes

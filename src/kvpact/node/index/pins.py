@@ -32,7 +32,8 @@ class Pins:
         """`cost_bytes` says how much of the capacity one block can use up."""
         self.is_offered = True  # not while the ledger must stay readable by an earlier release
         self.reserved = Reserved(capacity_bytes * DEFAULT_SHARE)  # writes in doubt count too
-        self._most_bytes = capacity_bytes * MOST_SHARE
+        self.reserved.most_bytes = capacity_bytes * MOST_SHARE
+        self.may_lack_some = False  # since a drive may have lost promises that it had taken over
         self._policy, self._cost_bytes = policy, cost_bytes
         self._by_time: dict[float, dict[Segment, None]] = {}
         self._times: list[float] = []  # a heap, which may have others too
@@ -47,10 +48,8 @@ class Pins:
     def room_for(self, origin: Origin, clock_s: float, is_promised: bool = False) -> int:
         """How many more blocks like these may be retained. Another node may have `is_promised`."""
         self.reserved.lapse(clock_s)
-        room_bytes = self._most_bytes - self.reserved.held_bytes
-        if not is_promised:
-            room_bytes = min(room_bytes, self.reserved.room_bytes(origin.tenant))
-        return max(int(room_bytes // self._cost_bytes(origin)), 0) * self.is_offered
+        room_bytes = self.reserved.room_bytes(origin.tenant, is_promised)
+        return int(room_bytes // self._cost_bytes(origin)) * self.is_offered
 
     def reserve(self, origin: Origin, until_s: float, blocks: int) -> None:
         self.reserved.add(origin.tenant, until_s, blocks * self._cost_bytes(origin))

@@ -82,20 +82,33 @@ class Published(Listing):
 
     def amend(self, segment: Segment, keeping: Keeping, is_promised: bool) -> None:
         """Give it these terms, as `Keeper.amend` says."""
-        if keeping.retained_s > max(segment.retained_s, self.clock_s) and not segment.pinned:
+        promised_s = self.promised_s(segment, range(segment.count))
+        is_longer = keeping.retained_s > max(promised_s, self.clock_s)
+        if is_longer and not segment.pinned:
             count = self.pins.room_for(segment.origin, self.clock_s, is_promised)
             if count < segment.count:
                 refused = self._narrow(segment, count, segment.count)
                 # A drive that has them may have room where memory has none.
                 is_below = self.below and self.below.amend(
-                    refused.ids, refused.stamps, range(refused.count), keeping
+                    refused.ids, refused.stamps, range(refused.count), keeping, is_promised
                 )
                 left = keeping if is_below else keeping._replace(retained_s=refused.retained_s)
                 self._set_terms(refused, left, pinned=False)
                 if not count:
                     return
-        is_longer = keeping.retained_s > max(segment.retained_s, self.clock_s)
         self._set_terms(segment, keeping, pinned=segment.pinned or is_longer)
+
+    def promised_s(self, segment: Segment, among: range) -> float:
+        """Until when memory or working drives will keep these of its blocks."""
+        if segment.pinned or segment.retained_s <= self.clock_s:
+            return segment.retained_s
+        found = self.below.find(segment.ids, segment.stamps, among) if self.below else ()
+        times_s = [write.keeping.retained_s for _, write in found]
+        return min(segment.retained_s, *times_s) if len(times_s) == len(among) else 0.0
+
+    def pass_on(self, segment: Segment) -> None:
+        """Drives have saved all of its blocks, with its retention."""
+        self._set_terms(segment, segment.keeping, pinned=False)
 
     def note_on_disk(self, blocks: list[bytes], stamps: Numbers, checked_at: int) -> None:
         """A disk has these writes, whose ids differ."""
@@ -206,13 +219,15 @@ class Published(Listing):
     def _set_terms(self, segment: Segment, keeping: Keeping, pinned: bool) -> None:
         """Unless the ledger has no room for them."""
         old, was_pinned = (segment.origin, segment.retained_s), segment.pinned
-        if keeping == segment.keeping:
+        if (keeping, pinned) == (segment.keeping, was_pinned):
             return
         if was_pinned:
             self.pins.unpin(segment)
         segment.origin, segment.retained_s = old[0]._replace(pair=keeping.pair), keeping.retained_s
+        segment.is_passed_on = keeping.retained_s > self.clock_s and not pinned
         if self._persistence and not self._persistence.amend(segment, self._arena):
-            (segment.origin, segment.retained_s), pinned = old, was_pinned
+            (segment.origin, segment.retained_s), pinned = old, pinned and was_pinned
+            segment.is_passed_on = segment.retained_s > self.clock_s and not pinned
         segment.untrack()
         if segment.origin.tenant and segment.origin.pair and not old[0].pair:
             self.tenants.account(segment.origin.tenant).paired_bytes += segment.total_bytes

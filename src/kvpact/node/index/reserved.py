@@ -1,7 +1,7 @@
 """The room that retained blocks may have, in memory or on one drive. Pure: no I/O and no clock."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from heapq import heapify, heappop, heappush
 from math import inf
 
@@ -17,6 +17,8 @@ class Reserved:
 
     def __init__(self, limit_bytes: float = 0) -> None:
         self.limit_bytes = limit_bytes
+        self.most_bytes = inf  # with the promises that other nodes have handed over
+        self.under_one_quota: Sequence[Reserved] = ()  # all drives of a node, if it is a drive's
         self.quota_bytes: Callable[[bytes], int | None] = lambda _: None  # of a tenant
         self.held_bytes = 0
         self.by_tenant = Counter[bytes]()
@@ -28,12 +30,19 @@ class Reserved:
         """No bytes lapse before this."""
         return self._times[0] if self._times else inf
 
-    def room_bytes(self, tenant: bytes) -> float:
-        """How much more the tenant may have."""
-        free_bytes = self.limit_bytes - self.held_bytes
-        room_bytes = (TENANT_FACTOR * free_bytes - self.by_tenant[tenant]) / (TENANT_FACTOR + 1)
+    def room_bytes(self, tenant: bytes, is_promised: bool = False) -> float:
+        """How much more the tenant may have. Another node may have `is_promised`."""
+        room_bytes, free_bytes = (
+            self.most_bytes - self.held_bytes,
+            self.limit_bytes - self.held_bytes,
+        )
+        if is_promised:
+            return max(room_bytes, 0)
+        own_bytes = self.by_tenant[tenant]
+        room_bytes = min(room_bytes, (TENANT_FACTOR * free_bytes - own_bytes) / (TENANT_FACTOR + 1))
         if (quota_bytes := self.quota_bytes(tenant)) is not None:
-            room_bytes = min(room_bytes, quota_bytes * QUOTA_SHARE - self.by_tenant[tenant])
+            all_bytes = sum([each.by_tenant[tenant] for each in self.under_one_quota or [self]])
+            room_bytes = min(room_bytes, quota_bytes * QUOTA_SHARE - all_bytes)
         return max(room_bytes, 0)
 
     def add(self, tenant: bytes, until_s: float, size_bytes: int) -> None:

@@ -78,6 +78,7 @@ class Segment(Struct, eq=False, gc=False):
     sizes: Numbers = ALL_PLAIN  # `ranks` for each block
     footprints: Numbers = ALL_PLAIN  # of each block, in the arena
     retained_s: float = 0.0  # it is not evicted before this Unix time
+    is_passed_on: bool = False  # a drive has taken that promise over
     branches: Branches | None = None  # of the last block
     place: bytes = b""  # of the run under which it is listed
     published: bool = True  # False once it has gone

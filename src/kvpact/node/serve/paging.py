@@ -51,7 +51,7 @@ class PagedGet:
         may_wait |= now > self._began_s  # longer than the node first allows
         while self._next < self._count and not (self.is_over or self._channel.link.closed):
             if not (count := self._stream.ready(self._next, self._count - self._next)):
-                if may_wait and now - self._began_s < DRIVE_S:
+                if may_wait and now - max(self._began_s, self._stream.moved_s) < DRIVE_S:
                     if now - self._told_s >= HEARTBEAT_S:  # or the node would seem silent
                         self._told_s = now
                         self._channel.send(Working())

@@ -39,7 +39,9 @@ otherwise 0.
     sizes                   u32 for each rank of each block, if any slice is coded: its stored bytes
     each scattered extent   its block's start, its offset and its length: u64 each. It takes every
                             grain of the arena that it touches
-    the offload's tag       16 bytes; this and the next matter only while it is in doubt
+    the offload's tag       16 bytes; this and the next matter only while it is in doubt. A
+                            published record has `retained on disk` here if a drive has taken
+                            over its retention
     order * 65,536 + keys   u64: its place among complete writes, and the keys of its offload
 
 The ledger digest is the XOR of an XXH3-64 for each record that counts: that of its state, seeded
@@ -92,6 +94,7 @@ _BODY = struct.Struct("<16s16sQBBdI")  # an Origin with the flags, and the scatt
 _HAS_SIZES, _HAS_TERMS = 1, 2
 _TERMS = struct.Struct("<12sIIdd")
 _DOUBT = struct.Struct("<16sQ")
+_PASSED_ON = _DOUBT.pack(b"retained on disk", 0)
 _SCATTERED_BYTES = 24  # a block's start, and one of its extents
 
 
@@ -426,7 +429,7 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes =
             segment.sums[start * ranks : stop * ranks],
             segment.sizes[start * ranks : stop * ranks],
             scattered,
-            rest,
+            _PASSED_ON if segment.is_passed_on else rest,
         ]
     )
     return data + bytes(-len(data) % _PIECE_BYTES)
@@ -447,6 +450,7 @@ def _decode(record: _Record, data: bytes, arena: Arena) -> tuple[list[Segment], 
     numbers, rest_at = array("Q", body[at:sizes_at]), end + extents * _SCATTERED_BYTES
     starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
     segment = Segment(origin, ids, starts, stamps, sums, _entries(record), retained_s=retained_s)
+    segment.is_passed_on = body.startswith(_PASSED_ON, rest_at)
     if extents:
         _decode_scattered(array("Q", body[end:rest_at]), starts, record.shown, arena)
     if flags & _HAS_SIZES:

@@ -24,13 +24,14 @@ log = logging.getLogger(__name__)
 
 
 class LogFile:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_lost: bool = False) -> None:
+        """Raises OSError. One that `is_lost` is not read."""
         self.path = path
         self.records: dict[tuple[bytes, bytes], None] = {}  # stores and entries, in order
         self._is_named = True  # a power cut cannot bring back the file that it has replaced
         data = b""
         with suppress(FileNotFoundError, NotADirectoryError):
-            data = path.read_bytes()
+            data = b"" if is_lost else path.read_bytes()
         self.is_whole = bool(data) and not len(data) % ROOM_BYTES
         used_bytes = len(data.rstrip(b"\0"))
         self._end = used_bytes + -used_bytes % RECORD_BYTES
@@ -55,13 +56,14 @@ class LogFile:
             with suppress(OSError):  # the file is right as it is, only longer
                 self.rewrite()
 
-    def rewrite(self) -> None:
-        """Makes it whole, of the records that could be read."""
+    def rewrite(self, more: Iterable[tuple[bytes, bytes]] = ()) -> None:
+        """Makes it whole, of the records that could be read and some `more`."""
+        add_records(records := dict(self.records), list(more))
         draft = self.path.with_name(f"{self.path.name}.new")
         draft.unlink(missing_ok=True)
-        end = _write(draft, 0, self.records)
+        end = _write(draft, 0, records)
         draft.rename(self.path)
-        self._end, self._is_named = end, False
+        self.records, self._end, self._is_named = records, end, False
         self._sync_name()
         self.is_whole = True
 
