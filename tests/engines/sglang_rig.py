@@ -5,40 +5,25 @@ Left out for lack of a GPU: pinning the pool, copies to and from the device, and
 which is one small matrix.
 """
 
-# ruff: noqa: E402
 import contextlib
 import hashlib
 import itertools
 import json
 import multiprocessing
 import os
-import sys
 import tempfile
 import traceback
 from array import array
-from importlib.machinery import ModuleSpec
 from types import SimpleNamespace
 from unittest.mock import MagicMock, patch
 
 import torch
-from transformers import PretrainedConfig
-from transformers.utils import is_torchvision_available
-
-from kvpact.harness.cluster import local_store
-from kvpact.lifetime import exit_with_parent
-
-# SGLang imports torchvision, whose wheel does not load beside a CPU build of torch.
-# transformers caches its answer, so it is asked first and never meets the stand-in.
-is_torchvision_available()
-for _part in ("", ".io", ".transforms", ".transforms.functional", ".transforms.v2"):
-    _name = f"torchvision{_part}"
-    sys.modules[_name] = MagicMock(__spec__=ModuleSpec(_name, None))
-
+from engines import sglang_stand_ins  # noqa: F401 (before SGLang)
 from engines.exact_reloads import only_exact_reloads
 from sglang.srt.distributed import parallel_state
 from sglang.srt.layers.dp_attention import initialize_dp_attention_flags
 from sglang.srt.lora.lora_registry import LoRARef
-from sglang.srt.managers import io_struct, mm_schedule
+from sglang.srt.managers import io_struct, mm_schedule, tokenizer_manager  # noqa: F401 (once, for all ranks)
 from sglang.srt.managers.req import Req
 from sglang.srt.managers.scheduler_components.flush_wrapper import SchedulerFlushWrapper
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
@@ -55,9 +40,14 @@ from sglang.srt.mem_cache.pool_host import common
 from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
+from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import SpawnRanks, get_context, get_parallel, publish
 from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.srt.server_args import ServerArgs
+from transformers import PretrainedConfig
+
+from kvpact.harness.cluster import local_store
+from kvpact.lifetime import exit_with_parent
 
 common._cuda_host_register = lambda *args, **kwargs: None
 os.environ.update(GLOO_SOCKET_IFNAME="lo", SGLANG_USE_MESSAGE_QUEUE_BROADCASTER="0")
@@ -178,6 +168,7 @@ class Rank:
     ):
         self.rank, self._requests = rank, itertools.count()
         os.environ.update(environment)
+        load_plugins()
         arguments |= {} if lora is None else {"lora_paths": [LORA]}
         machine = {"host": f"127.0.0.{rank + 1}"} if apart else {}
         self.extra_config = json.dumps(BACKEND | {"store": store} | machine | dict(extra))

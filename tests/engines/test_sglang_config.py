@@ -42,6 +42,8 @@ def refusal(fix):
         ({"tp_size": 1, "pp_size": 2}, "--pp-size 1"),
         ({"attn_cp_size": 2}, "--attn-cp-size 1"),
         ({"disaggregation_mode": "decode"}, "attach it to the prefill servers"),
+        ({"environment": {"SGLANG_PLUGINS": "other"}}, "name it in SGLANG_PLUGINS"),
+        ({"environment": {"SGLANG_RUST_SERVER": "1"}}, "unset SGLANG_RUST_SERVER"),
         ({"model": {"v_dim": 4}}, "2 shared mappings"),
     ],
     ids=str,

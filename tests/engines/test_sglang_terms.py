@@ -12,6 +12,7 @@ from engines.floods import Flood
 from sglang.srt.managers.req_types import FINISH_LENGTH
 from sglang.srt.mem_cache.pool_host import mha
 
+from kvpact.adapters.entrance import marked
 from kvpact.adapters.terms import salt_for
 from kvpact.cli import main
 
@@ -55,6 +56,7 @@ class Rank(rig.Rank):
 
     def _request(self, prompt, arguments, fields):
         tokens, rid = array("q", rig._tokens(prompt, PAGES)), f"request {next(self._requests)}"
+        arguments = marked(arguments, "custom_params")  # as at the entrance
         req = rig.Req(rid, "", tokens, rig.SamplingParams(custom_params=arguments), **fields)
         req.init_next_round_input()
         return req, rig.RadixKey.from_req(req, tokens, is_bigram=False)

@@ -1,6 +1,7 @@
 """A tenant, retention, expiry and copies, for a whole engine and for one request."""
 
 import time
+from unittest import mock
 
 import pytest
 from engines.floods import Flood
@@ -124,3 +125,10 @@ def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(start, store)
     assert engine.generate(PROMPT, arguments={"of_a_plugin": 1}) == 5 * BLOCK
     too_many = FOR_DECODER | {"kvpact_blocks": 10**6, "kvpact_last_block": ""}
     assert engine.generate(OTHER, arguments={"kv_transfer_params": too_many}) == 0
+
+
+def test_a_request_that_has_not_passed_the_entrance_shares_nothing(start, store):
+    engine = start()
+    with mock.patch("engines.vllm_rig.marked", lambda arguments, _: arguments):
+        assert engine.generate(PROMPT) == engine.generate(PROMPT) == store.stats().blocks == 0
+    assert "entrance" in engine.answers["r0"]["kvpact_error"]

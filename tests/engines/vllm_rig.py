@@ -50,6 +50,7 @@ from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.worker.utils import allocate_kv_cache
 
 from kvpact import Executor, Kind
+from kvpact.adapters.entrance import marked
 from kvpact.adapters.vllm import connector, hooks
 from kvpact.adapters.vllm.counts import miss
 from kvpact.adapters.vllm.identity import namespace_of
@@ -367,6 +368,7 @@ class Engine:
         sampling = extras.pop("sampling", None) or SamplingParams(
             max_tokens=new_tokens, ignore_eos=True, extra_args=arguments
         )
+        sampling.extra_args = marked(sampling.extra_args, "vllm_xargs")  # as at the entrance
         ahead = getattr(self.scheduler, "num_hash_lookahead_tokens", 0)  # 0.31 has none
         hasher = kv_cache_utils.get_request_block_hasher(BLOCK, sha256, *[ahead] * bool(ahead))
         request = Request(

@@ -28,6 +28,7 @@ WIDE = {
     "tests/engines/test_vllm_generation.py::TestWeightUpdates*": 4,
     "tests/engines/test_vllm_generation.py::*": 2,
     "tests/engines/test_vllm_split_generation.py::*": 3,
+    "tests/engines/test_*_endpoints*.py::*": 2,
     "tests/known_bugs/test_under_load.py::*": 2,  # these may fail, and would disturb those below
 }
 # The cores of tests that judge load or time. `@pytest.mark.cores(N)` adds a single test. They run

@@ -19,8 +19,10 @@ from kvpact.keys.identity import tenant_id
 from kvpact.protocol.terms import MAX_COPIES, MAX_TERM_S
 
 PREFIX = "kvpact_"  # of these names in a request
+MARK = "kvpact"  # an argument that `entrance.py` adds: what is wrong with the terms, or ""
 SALT_PREFIX = "kvpact:"
 WARNING_GAP_S = 60.0
+_UNMARKED = "it did not pass the plugin `kvpact` at the server's entrance, so its terms are unknown"
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_TERM_S)]
 
@@ -55,6 +57,8 @@ def terms_of_request(server: EngineTerms, arguments: Mapping[Any, object]) -> En
 
     A request cannot get around its server's tenant, nor make a block outlast its server's expiry.
     """
+    if mistake := arguments.get(MARK, _UNMARKED):
+        raise ValueError(mistake)
     own = own_terms(arguments)
     if None in own.values():
         raise ValueError(f"a {PREFIX} argument is null: give a value, or leave it out")

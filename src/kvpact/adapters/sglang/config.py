@@ -6,11 +6,13 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 import sglang
+from sglang.srt.environ import envs
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_context, get_parallel, process_model_config
 from sglang.srt.utils.network import NetworkAddress, get_local_ip_auto
 
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
+from kvpact.adapters.plugins import has_entered_sglang
 from kvpact.adapters.startup import Port
 from kvpact.adapters.terms import EngineTerms
 
@@ -72,6 +74,10 @@ def check_engine(storage: HiCacheStorageConfig) -> None:
         'a key for each head: drop "tp_lcm_size", and see "share_across"': storage.tp_lcm_size,
         "a decode server, whose pages come from another server's weights: "
         "attach it to the prefill servers": is_decode_server(),
+        "the Rust server, where it cannot read a request's tenant: "
+        "unset SGLANG_RUST_SERVER": envs.SGLANG_RUST_SERVER.get(),
+        "running without its plugin, which reads each request's tenant: install kvpact with pip, "
+        "and name it in SGLANG_PLUGINS if that is set": not has_entered_sglang(),
     }
     for what, applies in unsupported.items():
         if applies:

@@ -30,6 +30,7 @@ from kvpact.adapters.heads import join_pieces
 from kvpact.adapters.sglang import config, identity, sizes
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import WeightVersions
+from kvpact.adapters.wrapping import wrap
 
 # The methods of SGLang's weight updater that can change the weights, or move them out of memory.
 UPDATE_METHODS = (
@@ -123,17 +124,6 @@ def name_attempts() -> None:
     wrap(UnifiedRadixCache, "_checkpoint_into_tree", enter_tree)
     wrap(hybrid_cache_controller.StorageOperation, "__init__", create)
     wrap(hybrid_cache_controller, "_storage_trace_extra", describe)
-
-
-def wrap(owner: object, name: str, around: Callable[..., Any]) -> None:
-    """`around` is given the method, and then the call's arguments."""
-    method = getattr(owner, name)
-
-    @functools.wraps(method)
-    def wrapper(*args: Any, **kwargs: Any) -> Any:
-        return around(method, *args, **kwargs)
-
-    setattr(owner, name, wrapper)
 
 
 def _end_transfers(cache: Any, callers: set[int]) -> None:

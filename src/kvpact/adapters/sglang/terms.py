@@ -23,7 +23,6 @@ from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
 
-from kvpact.adapters.sglang.hooks import wrap
 from kvpact.adapters.terms import (
     EngineTerms,
     RareWarning,
@@ -32,6 +31,7 @@ from kvpact.adapters.terms import (
     salt_for,
     terms_of_request,
 )
+from kvpact.adapters.wrapping import wrap
 
 _MISTAKEN = "mistaken"  # in the key of a request whose terms are wrong
 

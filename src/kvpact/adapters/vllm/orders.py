@@ -10,6 +10,7 @@ import msgspec
 from vllm.v1.request import Request
 
 from kvpact.adapters.terms import (
+    MARK,
     PREFIX,
     EngineTerms,
     RareWarning,
@@ -97,9 +98,9 @@ class Orders:
     def _read(self, request: Request) -> Order:
         sampling, usual = request.sampling_params, self._usual.terms
         arguments = sampling.extra_args if sampling else request.pooling_params.extra_kwargs
-        if not arguments:
+        if arguments == {MARK: ""}:
             return self._usual
-        terms = terms_of_request(usual, arguments)
+        terms = terms_of_request(usual, arguments or {})
         named = frozenset(own_terms(arguments))
         if (transfer := self._read_transfer(request.kv_transfer_params)) is None:
             return Order(terms, named)

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import Annotated, Any, Literal
 
 import msgspec
+from vllm import envs
 from vllm.config import VllmConfig
 
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
@@ -120,6 +121,11 @@ def _engine_problems(config: VllmConfig) -> Iterator[str]:
         yield (
             "Context parallelism is not supported. Set --decode-context-parallel-size and "
             "--prefill-context-parallel-size to 1."
+        )
+    if envs.VLLM_USE_RUST_FRONTEND is not False:
+        yield (
+            "kvpact cannot read a request's tenant in the Rust frontend. "
+            "Set VLLM_USE_RUST_FRONTEND=0."
         )
     if parallel.distributed_executor_backend == "external_launcher":
         yield (

@@ -1,0 +1,102 @@
+"""Puts a client's terms on each request that goes to vLLM's engine, and any `kvpact_error` in its
+answer. See `adapters/entrance.py`."""
+
+import functools
+import json
+import re
+from collections.abc import Callable
+from typing import Any
+
+from vllm.entrypoints.pooling.base import serving as pooling
+from vllm.entrypoints.serve.engine import serving
+from vllm.v1.engine.input_processor import InputProcessor
+from vllm.v1.engine.output_processor import RequestOutputCollector
+
+from kvpact.adapters.entrance import Message, Send, Visit, current_visit, marked, watch_http
+from kvpact.adapters.wrapping import wrap
+
+_FIELD = "vllm_xargs"
+_EVENT = re.compile(rb"(?m)(?<=^data: )\{.*\}$")
+
+
+@functools.cache
+def watch_entrance() -> None:
+    watch_http(lambda app: hasattr(getattr(app, "state", None), "engine_client"), _telling_errors)
+    # Every request gets its id here, before the copies for `n` are made.
+    wrap(InputProcessor, "assign_request_id", _mark)
+    InputProcessor.assign_request_id = staticmethod(InputProcessor.assign_request_id)
+    wrap(RequestOutputCollector, "__init__", _create_collector)
+    wrap(RequestOutputCollector, "put", _note_error)
+    for handler in {*_handlers_in(serving), *_handlers_in(pooling)}:
+        wrap(handler, "_check_model", _visit_without_http)
+
+
+def _handlers_in(module: object) -> list[type]:
+    classes = (each for each in vars(module).values() if isinstance(each, type))
+    return [each for each in classes if "_check_model" in vars(each)]
+
+
+def _visit_without_http(method: Callable[..., Any], handler: Any, request: Any) -> Any:
+    """`vllm run-batch` and other servers call the endpoints' handlers themselves."""
+    if not ((visit := current_visit.get()) and visit.is_http):
+        fields = {name: getattr(request, name, None) for name in (_FIELD, "cache_salt")}
+        current_visit.set(Visit(fields))
+    return method(handler, request)
+
+
+def _mark(method: Callable[[Any], None], request: Any) -> None:
+    method(request)
+    if sampling := request.sampling_params:
+        sampling.extra_args = marked(sampling.extra_args, _FIELD)
+    else:
+        request.pooling_params.extra_kwargs = marked(request.pooling_params.extra_kwargs, _FIELD)
+    if (visit := current_visit.get()) and (salt := visit.fields.get("cache_salt")):
+        # Scoring drops that too.
+        request.cache_salt = (
+            request.cache_salt or str(salt).encode(errors="backslashreplace").decode()
+        )
+
+
+def _create_collector(
+    method: Callable[..., None], collector: Any, *args: Any, **options: Any
+) -> None:
+    method(collector, *args, **options)
+    collector.kvpact_visit = current_visit.get()
+
+
+def _note_error(method: Callable[[Any, Any], None], collector: Any, output: Any) -> None:
+    if (params := getattr(output, "kv_transfer_params", None)) and (
+        visit := collector.kvpact_visit
+    ):
+        visit.error = params.get("kvpact_error") or visit.error
+    method(collector, output)
+
+
+def _telling_errors(visit: Visit, send: Send) -> Send:
+    """vLLM leaves `kv_transfer_params` out of streams, and of some other answers."""
+    start: Message | None = None
+
+    def with_error(text: bytes) -> bytes:
+        if not isinstance(answer := json.loads(text), dict):
+            return text
+        params = answer.get("kv_transfer_params") or {}
+        answer["kv_transfer_params"], visit.error = params | {"kvpact_error": visit.error}, ""
+        return json.dumps(answer).encode()
+
+    async def tell(message: Message) -> None:
+        nonlocal start
+        if visit.error and (b"content-type", b"application/json") in message.get("headers", ()):
+            start = message  # which has the length
+            return
+        if start:
+            if not message.get("more_body"):
+                message["body"] = with_error(message["body"])
+                others = [each for each in start["headers"] if each[0] != b"content-length"]
+                start["headers"] = [*others, (b"content-length", b"%d" % len(message["body"]))]
+            await send(start)
+            start = None
+        elif visit.error and "body" in message:
+            message["body"] = _EVENT.sub(lambda event: with_error(event[0]), message["body"], 1)
+        await send(message)
+
+    return tell
