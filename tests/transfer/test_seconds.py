@@ -32,3 +32,12 @@ def test_a_second_that_is_being_drained_is_asked_beside_the_one_that_takes_over(
     both = zip(*map(asked_while_the_owner_is_away, (before, during)), strict=True)
     asked = [now for then, now in both if then[0] == "n0"]
     assert asked and all("n0" in nodes and len(nodes) > 2 for nodes in asked)
+
+
+def test_a_second_is_still_asked_after_a_newcomer_has_taken_its_place():
+    """K690."""
+    before = first_map([Volume(name, name, 1 << 30) for name in list(RACKS)[:-1]], Random(0), RACKS)
+    newcomer = replace(before.members[0], name="n7", address="n7")
+    joined = replace(before, members=(*before.members, newcomer))
+    both = zip(*map(asked_while_the_owner_is_away, (before, joined)), strict=True)
+    assert all(then[0] in now for then, now in both)

@@ -31,7 +31,7 @@ IDENTITY_RETIREMENT = 6  # the subject is an identity
 UPGRADE = 7  # no subject; the number is the level that is in force from now on
 RACK = 8  # the subject is a node's position in a fixed list, and its rack; the number is a version
 # 9 and 11 are in `horizons.py`.
-PAIRS = 10  # no subject and no number
+PAIRS = 10  # no subject; a number stands for some tenants
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 PAGE_ENTRIES = 2048  # in one message
 MAX_ENTRIES = 1 << 20
@@ -65,6 +65,11 @@ class Write(Protocol):
 def store_id(scope: str) -> bytes:
     """Names the store that a log belongs to: `etcd/NAME`, or a fixed list as it is spelled."""
     return digest("store", scope)
+
+
+def has_pairs(tenant: bytes) -> bytes:
+    """As HAS_PAIRS, for a 4,096th of all tenants."""
+    return ENTRY.pack(PAIRS, b"", 1 + int.from_bytes(tenant[:2]) % 4096)
 
 
 def retirement(generation: bytes) -> bytes:

@@ -261,9 +261,10 @@ class Walk:
                 self._ask_homes(head, self._width)
 
     def _ask_deep_homes(self, hits: int) -> None:
-        """The first missing block would begin a run, or be in that of the block before it."""
+        """The first missing block would begin a run, or be in any that begins before it."""
         answers = self._answers
         heads = {hits, *[q.head for q in answers.holders_of(hits - 1)]} if hits else {0}
+        heads.update([head for head in answers.heads() if head < hits])
         if answers.after and hits == answers.start:
             heads.add(hits - answers.after.in_run)
         for head in sorted(heads):

@@ -15,6 +15,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from heapq import nsmallest
+from itertools import chain, islice
 from math import inf
 from typing import NamedTuple, Protocol
 
@@ -55,6 +56,7 @@ WINDOW_BYTES = 8 << 20  # each way, to a node that grants no turns
 SMALL_STORE_NODES = 16  # links to so few are never closed, and a sample of a large store is this
 GREETED_NODES = 64  # a store of up to this many is greeted whole
 GREETED_LINK_SHARE = 1 / 6  # of IDLE_LINK_S, for a link that has carried no work
+PROBED_READS = 16  # of a silent node, whose next nodes are probed
 SPARED_LINKS = 8  # idle ones that are closed when the executor runs out of descriptors
 
 log = logging.getLogger(__name__)
@@ -108,6 +110,8 @@ class Nodes:
         self.changed = True  # `troubles` or `members` has, since somebody last cleared this
         # Before it carries any work, and again when its node's upgrade is finished.
         self.on_link: Callable[[str], None] = lambda _: None
+        # Where a read may go on to, if its node fails.
+        self.fallbacks: Callable[[Batch], Iterable[str]] = lambda _: ()
         self.slow_frames = SlowFrames()  # of the whole replica
         self._watched: dict[str, NodeState] = {}  # all in use but the idle and well
         self.clock = network.clock  # which goes on while this process is paused
@@ -646,7 +650,7 @@ class Nodes:
             # A node in trouble must not be sent more than usual, and any answer will do.
             if not (node.linked and (node.probing or node.client.answer_is_due)):
                 self._probe(node)
-            self._probe_next_claims(node)
+            self._probe_next_nodes(node)
         self._feed(node)
 
     def _may_be_dead(self, node: NodeState) -> bool:
@@ -684,11 +688,14 @@ class Nodes:
         self._probe(node)
         self._lose(lost)
 
-    def _probe_next_claims(self, quiet: NodeState) -> None:
-        """An offload claims one node after another. If several are silent, it must not find that
-        out one silence after another, or it would end before it came to those that are well."""
+    def _probe_next_nodes(self, quiet: NodeState) -> None:
+        """An offload claims one node after another, and a read tries one copy after another. If
+        several are silent, it must not find that out one silence after another."""
         flying = (*quiet.questions.flying, *quiet.offloads.flying)
         later = [claim.node for batch in flying for claim in self._owner.next_claims(batch.task)]
+        if quiet.silent_s > OVERDUE_S:
+            for batch in islice(chain(quiet.reloads.flying, quiet.questions.flying), PROBED_READS):
+                later += self.fallbacks(batch)
         for address in dict.fromkeys(later):
             if address in self.members:
                 node = self._use(address)

@@ -5,8 +5,9 @@ that the block is there already, has that node copy it to the second, and votes 
 second has it. So both have one write, with one stamp. Both are given the verdict. If that node has
 handed the block over meanwhile, the next one on its route makes the copy.
 
-A read goes on to the seconds if the owner is away, sends a damaged slice, or says that it is
-refilling. It does so only in a store whose log says that it has such blocks, so no other pays.
+A read goes on to the seconds if the owner is away, sends a damaged slice, is refilling,
+or has evicted the block. It does so only in a store whose log says that it has such blocks, and
+after an eviction only for a tenant that has, so no other pays.
 
 Both take a few *rounds*, which begin when a task has nothing else left to wait for.
 """
@@ -17,23 +18,27 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import TypeVar
 
-from kvpact.backends.task import COPY, Batch, Task
+from kvpact.backends.positions import pick
+from kvpact.backends.task import COPY, GET, LOOKUP, WALK, Batch, Task
 from kvpact.executor.transfer.nodes import Nodes
-from kvpact.executor.transfer.routes import route
+from kvpact.executor.transfer.routes import place_at, route
 from kvpact.keys.chains import owner
 from kvpact.keys.seconds import listed, one_a_rack, rack_of
-from kvpact.protocol import codes
+from kvpact.protocol import codes, details
 from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.keeping import RETAINED_HIT
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
-from kvpact.protocol.revocations import HAS_PAIRS
-from kvpact.protocol.terms import NO_TERMS
+from kvpact.protocol.revocations import HAS_PAIRS, has_pairs
+from kvpact.protocol.terms import NO_TERMS, Terms
 from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S
 
 # A second that has just fallen silent costs most of the time that an operation may take after a
 # fault. So one more is tried, and that in yet another rack if there is one.
 MOST_FAILED_SECONDS = 2
 
+MOST_NEWCOMERS = 3  # that a reader expects ahead of the second, in one succession
+
+_ONCE_HELD = frozenset({details.EVICTED, details.LOST})
 _FAULTS = codes.NODE_UNHEALTHY, codes.CHECKSUM
 
 T = TypeVar("T")
@@ -68,22 +73,44 @@ class Seconds:
     def are_in_use(self) -> bool:
         return self._log.has_pairs
 
+    def may_outlast_owner(self, terms: Terms | None, causes: Iterable[int]) -> bool:
+        """Whether a second may have a block that its owner lacks for one of these causes."""
+        has_gone = self.are_in_use and not _ONCE_HELD.isdisjoint(causes)
+        return has_gone and has_pairs((terms or NO_TERMS).tenant) in self._log
+
     def to_read(self, place: int, has_owner_answered: bool) -> list[str]:
-        """An owner that is away may have taken its rack with it. One that answers may have
-        inherited the place, and share a rack with its second."""
+        """Every node but the owner at which a pair may lie, the likeliest first.
+
+        The owner may have inherited the place, and share a rack with its second. One that is away
+        may have taken its rack with it, or a rack mate may stand in for it. And then the copy is
+        the last, so it must be found before it has moved to nodes that have just joined."""
         if not (owners := self._backend.owners):
             return []
-        first = owner(owners, place)
-        apart_from, seconds = () if has_owner_answered else (first,), list[str]()
-        for with_draining in (True, False):  # the order in which a copy is at them
-            others = (node for node in self._living(place, with_draining) if node != first)
-            seconds += islice(one_a_rack(others, self._backend.racks, apart_from), 2)
+        first, racks, seconds = owner(owners, place), self._backend.racks, list[str]()
+
+        def others(with_draining: bool) -> Iterator[str]:
+            return (node for node in self._living(place, with_draining) if node != first)
+
+        for apart_from in [()] if has_owner_answered else [(first,), ()]:
+            for with_draining in (True, False):  # the order in which a copy is at them
+                seconds += islice(one_a_rack(others(with_draining), racks, apart_from), 2)
+        if self._backend.maps and not has_owner_answered:
+            apart = (n for n in others(True) if rack_of(n, racks) != rack_of(first, racks))
+            seconds += islice(apart, 1 + MOST_NEWCOMERS)
         return list(dict.fromkeys(seconds))
+
+    def after(self, batch: Batch) -> Iterator[str]:
+        """The nodes to which a read may go on, if this one fails."""
+        task = batch.task
+        if self.are_in_use and batch.step in (GET, LOOKUP, WALK):
+            is_walk, places = batch.step is WALK, {place_at(task, 0)}
+            for place in places if is_walk else set(pick(self._places(task), batch.positions)):
+                yield from self.to_read(place, False)
 
     def begin_offload(self, task: Task) -> None:
         """Every executor owes the verdict to the likely seconds, since the one that has the copy
         made may die with the owner's rack."""
-        self._nodes.revocations.learn([HAS_PAIRS])
+        self._nodes.revocations.learn([HAS_PAIRS, has_pairs((task.terms or NO_TERMS).tenant)])
         places = self._places(task)
         if task.step:
             self._rounds[task] = _Rounds(places)
@@ -92,7 +119,7 @@ class Seconds:
                 task.nodes.setdefault(second, ())
 
     def note(self, batch: Batch, positions: Sequence[int]) -> None:
-        """A node has answered for these, and is refilling or was sent an offload with a pair."""
+        """A node has answered for these. It may lack what a second has, or is to make a pair."""
         if batch.task.offload is None and batch.task not in self._rounds and self.are_in_use:
             self._rounds[batch.task] = _Rounds(self._places(batch.task))
         if (rounds := self._rounds.get(batch.task)) and rounds.left is None:

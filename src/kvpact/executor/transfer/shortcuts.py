@@ -94,6 +94,10 @@ class Shortcuts:
         self._taken[first] = task, taken
         return first
 
+    def own_places(self, first: Task) -> set[int]:
+        """Of the keys for which that read takes shortcuts."""
+        return {place for (place, _, _), _ in self._taken.get(first, (first, ()))[1]}
+
     def ended(self, first: Task) -> tuple[Task, list[Stretch]]:
         """The task that `take` was given, and those of its blocks that are still to be read."""
         task, taken = self._taken.pop(first, (first, ()))

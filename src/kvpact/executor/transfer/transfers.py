@@ -8,7 +8,7 @@ Whatever a node says, a read that wants one write gets a hit only with that writ
 """
 
 from array import array
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import compress
 from math import inf
@@ -101,6 +101,7 @@ class Transfers:
             Seconds(self.nodes, lambda: self._loop.now),
         )
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
+        self.nodes.fallbacks = self._fallbacks
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told, ranks, size)
 
     @property
@@ -233,6 +234,12 @@ class Transfers:
     def next_claims(self, task: Task) -> Sequence[Batch]:
         return self.claims.waiting(task)
 
+    def _fallbacks(self, batch: Batch) -> Iterator[str]:
+        yield from self._seconds.after(batch)
+        for place in self.shortcuts.own_places(batch.task):
+            yield from route(self.backend, place)
+            yield from self._seconds.to_read(place, False) if self._seconds.are_in_use else ()
+
     def settled(self, node: str, notice: Notice) -> None:
         self.verdicts.acknowledged(node, notice)
 
@@ -253,7 +260,10 @@ class Transfers:
             block_codes = block_codes.replace(_MOVED, _UNSENT)
         put_at(task.codes, positions, block_codes)
         # An heir that has yet to hear of its inheritance says MOVED.
-        if task.offload.pair if task.offload else batch.is_refilling or codes.MOVED in block_codes:
+        is_unsure = batch.is_refilling or codes.MOVED in block_codes
+        if task.causes and not is_unsure:
+            is_unsure = self._seconds.may_outlast_owner(task.terms, task.causes.values())
+        if task.offload.pair if task.offload else is_unsure:
             self._seconds.note(batch, positions)
         if codes.HIT in block_codes:
             _note_hits(task, positions, block_codes, array("Q", stamps))

@@ -190,7 +190,7 @@ class Walks:
             del self._by_batch[batch]
             maps = self._backend.maps
             same_maps = not maps or (reach and reach.map_version == question.map_version)
-            is_usual = same_maps and reach and not reach.is_refilling
+            is_usual = same_maps and reach and self._is_sure(question, reach)
             if is_usual and len(question.route) == 1:  # at less cost
                 return self._questions.pop(question.answered).answered(reach)
         if reach is None and batch.node not in self._nodes.members:  # it has left the store
@@ -205,6 +205,13 @@ class Walks:
             self._answer(question, reach)
         elif is_due and question not in self._awaiting_map:
             self._go_on(question)
+
+    def _is_sure(self, question: _Question, owners: Reach) -> bool:
+        """Whether no second can have what the owner lacks."""
+        causes, terms = owners.causes, question.task.terms
+        return not (
+            owners.is_refilling or (causes and self._seconds.may_outlast_owner(terms, causes))
+        )
 
     def _begin(self, question: _Question) -> None:
         backend, place = self._backend, question.place
@@ -243,7 +250,11 @@ class Walks:
                 return self._begin(question)
         owners = reaches[-1] if reaches else None
         is_whole = reach and (reach.pending or reach.held.count(HELD) == len(reach.held))
-        is_sure = owners and not owners.is_refilling and owners.map_version >= question.map_version
+        is_sure = (
+            owners
+            and owners.map_version >= question.map_version
+            and self._is_sure(question, owners)
+        )
         if is_whole or is_sure or not self._seconds.are_in_use:
             return self._answer(question, reach)
         self._drop_batches(question)
