@@ -103,7 +103,6 @@ def come_back_empty(world, node, keys):
     world.clock.run(world.clock.now + 20)
 
 
-@pytest.mark.xfail(reason="K576", strict=True, raises=Violation)
 def test_an_exact_key_finds_a_second_copy_that_never_heard_its_verdict():
     with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
         world.wait_healthy()

@@ -83,6 +83,16 @@ def test_an_earlier_expiry_counts_from_the_start_of_a_long_offload(shape):
 
 
 @shapes
+def test_retention_counts_from_the_end_of_a_long_offload(shape):
+    """K757."""
+    with slow_store(shape, capacity_blocks=120) as world:
+        offload = call(world, Kind.OFFLOAD, world.fresh_keys(40), retain_s=3)
+        assert all(offload.first.completion.retained)
+        wait(world, 2.5)
+        assert world.nodes[0].stats().retained_bytes >= 40 * BLOCK_BYTES
+
+
+@shapes
 @pytest.mark.parametrize("expire_s", [0, 1])
 def test_blocks_that_expire_during_their_offload_need_no_second_copy(expire_s, shape):
     """K761."""

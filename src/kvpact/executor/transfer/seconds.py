@@ -53,6 +53,8 @@ class _Rounds:
     left: dict[int, int] | None = None  # that need a second, with the codes that they had
     asked: dict[int, tuple[str, ...]] = field(default_factory=dict)
     givers: dict[int, tuple[str, ...]] = field(default_factory=dict)  # have handed the write over
+    # Of a read, by place and map. Were the next node added for each that fails, it might never end.
+    seconds: dict[tuple[int, int], list[str]] = field(default_factory=dict)
     began_s: float = 0.0  # the latest round of an offload
     spare_s: float = 0.0  # what was left then of `Progress.spare_s`
 
@@ -152,8 +154,9 @@ class Seconds:
         for at, code in rounds.left.items():
             task.codes[at], asked, place = code, rounds.asked.get(at, ()), rounds.places[at]
             if place not in known:  # a later map may have given it an owner in the second's rack
-                both = self.to_read(place, False) + self.to_read(place, True)
-                known[place] = [] if task.stopped else both + self._new_route(task, place)
+                key = place, maps.version if (maps := self._backend.maps) else 0
+                seconds = rounds.seconds.setdefault(key, self.to_read(place, False))
+                known[place] = [] if task.stopped else seconds + self._new_route(task, place)
             if node := next((node for node in known[place] if node not in asked), None):
                 rounds.asked[at] = *asked, node
                 groups[node].append(at)

@@ -40,11 +40,12 @@ from kvpact.node.memory.segment import NO_IDENTITY, Origin, Persistence, Saved
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Unsettled
 from kvpact.protocol.expiries import Outlasting
+from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import Offload, Part
 from kvpact.protocol.queries import HIT_RATIOS, NodeStats
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import ALL_PLAIN, MAX_KEYS
-from kvpact.timing import EXPIRY_S, ORPHANED_S, SHORT_WAIT_S
+from kvpact.timing import EXPIRY_S, ORPHANED_S, OVERDUE_S, SHORT_WAIT_S
 
 MAX_TOMBSTONES = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
@@ -399,9 +400,18 @@ class Index(Finder):
             if any(kept):
                 stored.append(writes.select(kept))
         self.stats.published += sum([len(writes.ids) for writes in stored])
+        # Retention counts from the verdict. A short offload's is not saved again for that.
+        retain_s = staging.offload.terms.retain_s if staging.offload.terms else 0.0
+        least_s = retain_s and self.clock_s + max(retain_s - OVERDUE_S, retain_s / 2)
+        aged = [
+            (w.ids, staging.stamps_at(w.positions)) for w in stored if 0 < w.retained_s < least_s
+        ]
         # An offload that repeats a block is its own rival, and `add` takes an id only once.
         for together in [[writes] for writes in stored] if any_rival else [stored]:
             self.published.add(staging.segments(together), self.clock_s, staging.earlier or b"")
+        for ids, stamps in aged:
+            renewal = Keeping(retained_s=retained_until(self.clock_s, retain_s))
+            self.keeper.amend(ids, stamps, renewal, is_promised=True)
 
     def abstain(self, tag: bytes, rank: int, ranks: int) -> bool:
         """True if every rank has now given up on the verdict, and so the offload has failed."""
