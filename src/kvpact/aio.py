@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import Any, Self
 
 from kvpact.client.allocator import SlotAllocator
@@ -12,7 +13,7 @@ from kvpact.client.results import ChainEnd, Completion, Submission
 
 
 class AsyncExecutor:
-    """Takes over an executor: its completions, its pool's slots, and closing it.
+    """Takes over an executor: its completions and closing it. It also lends its pool's slots.
 
     Calls have no ids, so tasks may run in a different order on each rank. With several ranks,
     each call needs a `label` that they all share, such as the request's name. The calls of one
@@ -24,7 +25,6 @@ class AsyncExecutor:
         self.executor = executor
         self._allocator = SlotAllocator(executor.pool)
         self._first_in_line = asyncio.Lock()
-        self._freed = asyncio.Event()
         self._open: dict[Submission, asyncio.Future[Completion]] = {}
         self._fileno = -1
         self._loop: asyncio.AbstractEventLoop | None = None  # the one that watches it
@@ -63,14 +63,23 @@ class AsyncExecutor:
         Its slots are lent again only once it has ended.
         """
         async with self._first_in_line:
-            while (slots := self._allocator.take(count)) is None:
-                self._freed.clear()
-                await self._freed.wait()
+            slots = self._allocator.take(count) or await self._wait_for_slots(count)
         try:
             yield slots[:]
         finally:
             self._allocator.give(slots)
-            self._freed.set()
+
+    async def _wait_for_slots(self, count: int) -> list[int]:
+        """Another executor of the pool may free them, on any thread."""
+        freed, waiters = asyncio.Event(), self._allocator._loans.waiters
+        waiters.add(wake := partial(asyncio.get_running_loop().call_soon_threadsafe, freed.set))
+        try:
+            while (slots := self._allocator.take(count)) is None:
+                await freed.wait()
+                freed.clear()
+        finally:
+            waiters.remove(wake)
+        return slots
 
     async def match(
         self,
@@ -215,7 +224,8 @@ class AsyncExecutor:
         for completion in completions:
             if ended := self._open.pop(completion.submission, None):
                 ended.set_result(completion)
-            self._freed.set()  # its slots may have been given back already
+        if completions:
+            self._allocator._wake_waiters()  # their slots may have been given back already
 
 
 async def _outlast_cancels(future: asyncio.Future[Any]) -> None:
