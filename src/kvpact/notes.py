@@ -10,7 +10,9 @@ from kvpact.keys.identity import digest
 
 
 def cache_path(kind: str, *about: str) -> Path:
-    cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    """For a user with no home it is one that can be neither read nor written."""
+    home = os.path.expanduser("~")
+    cache = os.environ.get("XDG_CACHE_HOME") or (os.devnull if home == "~" else f"{home}/.cache")
     return Path(cache, "kvpact", f"{kind}-{digest(*about).hex()}.json")
 
 

@@ -86,8 +86,10 @@ class Launcher:
             self._folder = os.getcwd()
         except OSError:  # it has been removed
             self._folder = "/"
-        paths = [str(Path(__file__).parents[2])]
-        paths += [path for path in sys.path if path and isinstance(path, str)]  # as imports do
+        paths = [path for path in sys.path if path and isinstance(path, str)]  # as imports do
+        # This kvpact comes before any other, but its neighbours must not hide a standard module.
+        standard = [path for path in paths if path == os.path.dirname(os.__file__)]
+        paths = [*standard, str(Path(__file__).parents[2]), *paths]
         absolute = os.pathsep.join(os.path.join(self._folder, path) for path in paths)
         self._environment = os.environ | {"PYTHONPATH": absolute}
 

@@ -4,6 +4,7 @@ import ipaddress
 import os
 import re
 import socket
+from codecs import BOM_UTF8
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
@@ -55,13 +56,20 @@ def parse_addresses(addresses: str | Sequence[str]) -> list[str]:
     return parsed
 
 
+def without_margins(value: bytes) -> bytes:
+    """Less what an editor or a shell may have put around it."""
+    return value.removeprefix(BOM_UTF8).strip()
+
+
 def resolve_secret(secret: str | bytes | None) -> bytes:
-    return os.fsencode(os.environ.get("KVPACT_SECRET", "") if secret is None else secret)
+    """A blank one is none, since anyone could guess it. Any other counts byte for byte."""
+    given = os.fsencode(os.environ.get("KVPACT_SECRET", "") if secret is None else secret)
+    return given if without_margins(given) else b""
 
 
 def other_secrets() -> list[bytes]:
     """What is proved and accepted beside the secret, while a fleet changes to a new one."""
-    old = os.fsencode(os.environ.get("KVPACT_OLD_SECRET", ""))
+    old = resolve_secret(os.environ.get("KVPACT_OLD_SECRET", ""))
     return [old] if old else []
 
 
