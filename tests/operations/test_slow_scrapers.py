@@ -6,8 +6,8 @@ from contextlib import ExitStack
 
 import pytest
 
-from kvpact.metrics import server
 from kvpact.metrics.server import serve_scrapes
+from kvpact.net import http
 
 
 class Nothing:
@@ -17,7 +17,7 @@ class Nothing:
 
 @pytest.mark.parametrize("callers", [4, 100])
 def test_a_scrape_is_answered_however_many_callers_are_slow(callers, monkeypatch):
-    monkeypatch.setattr(server._Handler, "timeout", 60)  # as if each sent a byte now and then
+    monkeypatch.setattr(http, "STRANGER_S", 60)  # as if each sent a byte now and then
     listener = socket.create_server(("127.0.0.1", 0))
     serve_scrapes(listener, Nothing())
     with ExitStack() as stack:

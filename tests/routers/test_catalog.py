@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import psutil
 import pytest
@@ -14,6 +15,7 @@ from disk.nodes import Stored, disk_flags, quiet_folder
 from routers.chains import chain, store
 
 from kvpact import Catalog, Peek, Reason, ReplicaError
+from kvpact.catalog.searches import Searches
 from kvpact.cli import main
 
 
@@ -155,3 +157,17 @@ def test_a_program_may_end_without_closing_it(cluster):
     )
     ended = subprocess.run([sys.executable, "-c", code], capture_output=True, timeout=60)
     assert (ended.returncode, ended.stderr) == (0, b"")
+
+
+def test_a_timeout_may_be_any_kind_of_number(cluster):
+    with Catalog(cluster.node().address, "ab" * 16) as catalog:
+        assert catalog.peek([b"a"], timeout_s=Decimal(20)).reason == "absent"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnhandledThreadExceptionWarning")
+def test_a_thread_that_dies_fails_its_callers(cluster, monkeypatch):
+    monkeypatch.setattr(Searches, "ask", lambda *_: 1 / 0)
+    with Catalog(cluster.node().address, "ab" * 16) as catalog:
+        with pytest.raises(RuntimeError, match="has failed"):
+            catalog.peek([b"a"])
+        assert "ZeroDivisionError" in catalog.obstacle

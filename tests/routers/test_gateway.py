@@ -38,6 +38,7 @@ def start_gateway(cluster, **environment):
         text = answer.read().decode()
         return answer.status, text if path == "/metrics" else json.loads(text)
 
+    call.address = address
     return call
 
 
@@ -67,6 +68,16 @@ def test_it_is_ready_only_while_the_store_answers(cluster):
     assert call("/livez")[0] == 200
 
 
+def test_it_notices_a_silent_store_without_being_asked(cluster):
+    node = cluster.node()
+    call = start_gateway(cluster)
+    eventually(lambda: call("/readyz")[0] == 200)
+    node.pause()
+    eventually(lambda: call("/readyz")[0] == 503, 10)
+    node.resume()
+    eventually(lambda: call("/readyz")[0] == 200, 10)
+
+
 def test_bad_requests_get_a_reason(cluster):
     cluster.node()
     call = start_gateway(cluster)
@@ -82,7 +93,8 @@ def test_bad_requests_get_a_reason(cluster):
     ]:
         status, answer = call("/peek", body)
         assert status == 400 and words in answer["error"]
-    assert call("/peek", b"", **{"Content-Length": "9" * 5000})[0] == 413
+    assert call("/peek", b"", **{"Content-Length": "9" * 5000})[0] == 400
+    assert call("/peek", b"", **{"Content-Length": str((16 << 20) + 1)})[0] == 413
     assert call("/other")[0] == 404
     assert call(
         "/peek", b"\xef\xbb\xbf" + b'{"identity": "%b", "hashes": []}\r\n' % SOME.encode()
@@ -92,9 +104,10 @@ def test_bad_requests_get_a_reason(cluster):
     )
 
 
-def test_a_token_is_checked(cluster):
+@pytest.mark.parametrize("saved", ["open sesame\n", "\ufeffopen sesame\r\n"])
+def test_a_token_is_checked(cluster, saved):
     cluster.node()
-    call = start_gateway(cluster, KVPACT_GATEWAY_TOKEN="open sesame\n")
+    call = start_gateway(cluster, KVPACT_GATEWAY_TOKEN=saved)
     query = {"identity": SOME, "hashes": []}
     assert call("/peek", query)[0] == 401
     assert call("/peek", query, Authorization="Bearer op\xe9n")[0] == 401

@@ -42,7 +42,7 @@ class Question(NamedTuple):
             raise ValueError(f"timeout_s is above 0 and at most 3600, not {timeout_s}")
         if len(hashes := checked_hashes(hashes)) > MAX_PEEK_BLOCKS:
             raise ValueError(f"a chain has at most {MAX_PEEK_BLOCKS} hashes, not {len(hashes)}")
-        return cls(identity, tenant_id(tenant), hashes, prefetches, timeout_s)
+        return cls(identity, tenant_id(tenant), hashes, prefetches, float(timeout_s))
 
 
 def parse_identity(identity: str) -> bytes:

@@ -17,12 +17,14 @@ class Searcher:
         self._searches = Searches(TcpNetwork(loop, self._pump, secret), store)
         self._closing = threading.RLock()  # so that no question comes after the loop's last turn
         self._is_closed = self._has_ended = False
+        self._unanswered: set[Future[Peek]] = set()
+        self.failure = ""  # why its thread has died
         self._thread = threading.Thread(target=self._run, name="kvpact catalog", daemon=True)
         self._thread.start()
 
     @property
     def obstacle(self) -> str:
-        return self._searches.obstacle
+        return self.failure or self._searches.obstacle
 
     def ask(self, question: Question) -> "Future[Peek]":
         answer: Future[Peek] = Future()
@@ -30,11 +32,15 @@ class Searcher:
         if self._thread.is_alive():  # which it is not in a forked child
             with self._closing:
                 if not self._is_closed:
+                    self._unanswered.add(answer)
+                    answer.add_done_callback(self._unanswered.discard)
                     self._loop.call_from_thread(
                         lambda: self._searches.ask(question, answer.set_result)
                     )
                     return answer
-        raise RuntimeError("the catalog is closed, or belongs to this process's parent")
+        raise RuntimeError(
+            self.failure or "the catalog is closed, or belongs to this process's parent"
+        )
 
     def close(self) -> None:
         if not self._thread.is_alive():
@@ -49,8 +55,15 @@ class Searcher:
         self._has_ended = True
 
     def _run(self) -> None:
-        while not self._has_ended:
-            self._loop.run_once(self._searches.turn())
+        try:
+            while not self._has_ended:
+                self._loop.run_once(self._searches.turn())
+        except BaseException as error:
+            with self._closing:
+                self._is_closed, self.failure = True, f"the catalog has failed: {error!r}"
+            for answer in list(self._unanswered):
+                answer.set_exception(RuntimeError(self.failure))
+            raise
         self._searches.close()
         self._pump.close()
         self._loop.close()

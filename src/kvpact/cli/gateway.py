@@ -31,7 +31,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.store_option.locator import normalize_store
 
     store, secret = normalize_store(arguments.store), address.resolve_secret(None)
-    token = os.fsencode(os.environ.get(TOKEN_VARIABLE, "")).strip()
+    token = address.without_margins(os.fsencode(os.environ.get(TOKEN_VARIABLE, "")))
     listener = address.listen_for_http(arguments.listen, "routers")
     if not (token or ip_address(listener.getsockname()[0]).is_loopback):
         raise ValueError(
@@ -41,6 +41,6 @@ def run(arguments: argparse.Namespace) -> None:
     name = address.bound_address(arguments.listen, listener)
     logs.log_to_stderr(f"gateway {name}", "INFO")
     signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # it keeps nothing
-    gateway = Gateway(listener, Searcher(store, secret), token)
+    gateway = Gateway(Searcher(store, secret), token)
     logs.announce(f"listening on {name}")
-    gateway.serve_forever()
+    gateway.serve_forever(listener)
