@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from cluster import eventually
@@ -83,7 +84,8 @@ def test_a_rank_that_knows_of_a_retirement_is_never_served_by_a_server_that_lost
     assert offload(replica) == {None}
     server.ask("SAVE")
     copies = [(key, 0, server.ask("DUMP", key)) for key in server.ask("KEYS", "*")]
-    retire_old(store)
+    with patch("kvpact.backends.valkey.retire.make_lasting"):  # so the snapshot stays an old one
+        retire_old(store)
     eventually(lambda: list(Path(os.environ["XDG_CACHE_HOME"]).glob("kvpact/*")))
     if loss == "restart":
         restart(server)

@@ -3,7 +3,8 @@
 -- A write is one hash: two fields for each rank, and once it is complete its `stamp` and its
 -- `generation`. It is staged under the block's key and its ticket. A `stored` verdict renames it to
 -- the block's key. If another write is there already, it stays under the block's key and its stamp.
--- A tenant's write also has its `tenancy`, from its first slice on.
+-- A tenant's write also has its `tenancy`, from its first slice on. One that `expires` has that Unix
+-- time in milliseconds, which release 0.10 left empty.
 --
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
@@ -17,12 +18,12 @@ local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict onl
 local CLAIMED, BEGUN, SETTLED = 1, 2, 3
 local fates = bounded_table(32768)
 
-local written_ms = bounded_table(4096) -- when each generation was last offloaded, for `kvpact retire`
+local used_ms = bounded_table(4096) -- when each generation was last used, for `kvpact retire`
 
--- How many milliseconds ago generation `arguments[2]` was last offloaded, or -1.
+-- How many milliseconds ago generation `arguments[2]` was last offloaded or found, or -1.
 function requests.idle(arguments)
   read_clock()
-  local at_ms = written_ms.get(arguments[2])
+  local at_ms = used_ms.get(arguments[2])
   return at_ms and math.max(0, now_ms - at_ms) or -1
 end
 
@@ -33,11 +34,16 @@ local function discard(key)
   if spare and call('EXISTS', key .. spare) == 1 then call('RENAME', key .. spare, key) end
 end
 
--- The stamp and the `ways` (see walk.lua) of the complete write under a key, unless it is revoked.
+-- The stamp and the `ways` (see walk.lua) of the complete write under a key, unless it is revoked or
+-- has expired. The key's own life does not tell that, since RESTORE and MIGRATE begin it anew.
 local function write_at(key)
-  local fields = call('HMGET', key, 'stamp', 'generation', 'ways', 'tenancy') -- which counts as a use
+  local fields = call('HMGET', key, 'stamp', 'generation', 'ways', 'tenancy', 'expires') -- a use
   if not fields[1] then return end
-  if not is_revoked(fields[1], fields[2], fields[4]) then return fields[1], fields[3] end
+  local has_expired = fields[5] and fields[5] ~= '' and tonumber(fields[5]) <= now_ms
+  if not (has_expired or is_revoked(fields[1], fields[2], fields[4])) then
+    used_ms.set(fields[2], now_ms)
+    return fields[1], fields[3]
+  end
   discard(key)
   return write_at(key)
 end
@@ -77,21 +83,43 @@ function steps.get(block, wanted, arguments)
   return key == block and HIT or ELSEWHERE, stamp, key
 end
 
--- No write of the block is to last for over `arguments[4]` more milliseconds. With `arguments[5]`
--- it is placed, and so may have been copied. SHORTEN then asks for an entry of the log, and gives
--- the time in place of a stamp.
-function steps.shorten(block, wanted, arguments)
-  local key, life_ms = find_exact(block, wanted), arguments[4]
-  if not key then return ABSENT end
-  local at_ms, spare = now_ms + life_ms, call('HGET', block, 'spare')
-  local needs_entry = arguments[5] and call('HEXISTS', key, 'expires') == 0
-    and not is_withdrawn(wanted, at_ms)
-  if needs_entry and not has_room_for_expiry(call('HGET', key, 'tenancy')) then return STORE_FULL end
-  for _, each in ipairs({key, block, spare and block .. spare or nil}) do
-    call('PEXPIRE', each, life_ms, 'LT')
+local shortened = bounded_table(32768) -- by stamp, so that all ranks hear the same of an ended write
+
+-- When the write under a key ends by itself. A backup of it may have no earlier time.
+local function own_end_ms(key)
+  local expires = call('HGET', key, 'expires')
+  if expires == '' then
+    expires = string.format('%.0f', call('PEXPIRETIME', key))
+    if expires == '-1' then return math.huge end
+    call('HSET', key, 'expires', expires)
   end
-  if needs_entry then return SHORTEN, string.format('%016x', at_ms) end
-  return HIT, wanted
+  return expires and tonumber(expires) or math.huge
+end
+
+-- No write of the block is to last for over `arguments[4]` more milliseconds. One that would gets
+-- `arguments[5]`, which is a little less. Its copies and backups need that too, so SHORTEN asks for
+-- entries of the log: it gives the time in place of a stamp, and the writes' stamps in place of a key.
+function steps.shorten(block, wanted, arguments)
+  local key, latest_ms = find_exact(block, wanted), now_ms + arguments[4]
+  if not (key or shortened.get(wanted)) then return ABSENT end
+  local writes, spare = {[wanted] = key or block .. wanted}, call('HGET', block, 'spare')
+  for _, other in ipairs({block, spare and block .. spare or nil}) do
+    local stamp = write_at(other)
+    if stamp then writes[stamp] = other end
+  end
+  local stamps = {}
+  for stamp, each in pairs(writes) do
+    if own_end_ms(each) > latest_ms and not is_withdrawn(stamp, latest_ms) then
+      if not has_room_for_expiry(arguments[6]) then return STORE_FULL end
+      stamps[#stamps + 1] = stamp
+    end
+  end
+  if #stamps == 0 then return HIT, wanted end
+  for _, stamp in ipairs(stamps) do
+    shortened.set(stamp, true)
+    call('PEXPIRE', writes[stamp], arguments[5], 'LT')
+  end
+  return SHORTEN, string.format('%016x', now_ms + arguments[5]), table.concat(stamps)
 end
 
 -- Answered once for each ticket, so that all ranks hear the same. If that answer is forgotten they
@@ -159,7 +187,7 @@ function steps.put(block, ticket, arguments, number)
   call('HSET', write, 'stamp', stamp ~= '' and stamp or ticket, 'generation', generation)
   call('EXPIRE', write, BLOCK_LIFE_S) -- it may be reported `stored` from now on
   if (arguments[8] or '') ~= '' then
-    call('HSET', write, 'expires', '')
+    call('HSET', write, 'expires', string.format('%.0f', now_ms + arguments[8]))
     call('PEXPIRE', write, arguments[8])
   end
   begin_doubt(block, ticket)
@@ -229,7 +257,8 @@ function steps.drop(block, stamp)
 end
 
 -- The arguments are the step's name, the blocks' keys with spaces between, and their tickets or
--- stamps. The answer is a code for each block, a stamp for each, and the key of each ELSEWHERE.
+-- stamps. The answer is a code for each block, a stamp for each, and the key of each ELSEWHERE
+-- or SHORTEN.
 local function for_each_block(arguments)
   local step, keys, tickets = steps[arguments[1]], arguments[2], arguments[3]
   local codes, stamps, elsewhere, i = {}, {}, {}, 0
@@ -244,7 +273,7 @@ local function for_each_block(arguments)
       code = MOVED
     end
     codes[i], stamps[i] = code or STAGED, stamp or NO_STAMP
-    if code == ELSEWHERE then elsewhere[#elsewhere + 1] = key end
+    if code == ELSEWHERE or code == SHORTEN then elsewhere[#elsewhere + 1] = key end
   end
   return table.concat(codes) .. table.concat(stamps) .. table.concat(elsewhere, ' ')
 end
@@ -256,7 +285,7 @@ for _, name in ipairs({'claim', 'put', 'hold'}) do
   requests[name] = function(arguments)
     local answer, offload = for_each_block(arguments), offload_of(arguments[3]) or 0
     heard_ms.set(offload, now_ms)
-    if name ~= 'hold' then written_ms.set(arguments[4], now_ms) end
+    if name ~= 'hold' then used_ms.set(arguments[4], now_ms) end
     local progressed = name == 'put' or (name == 'claim' and find(answer, STAGED, 1, true))
     if progressed then progress_ms.set(offload, now_ms) end
     return answer

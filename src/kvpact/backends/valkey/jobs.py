@@ -24,7 +24,7 @@ from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, comm
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.migrations.valkey import SIGNS_OF_USE
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import Outlasting, expiries
+from kvpact.protocol.expiries import Outlasting, expiries, with_lead
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.stamps import first_stamp, stamps_from
@@ -48,7 +48,8 @@ class LinkJob:
         raise NotImplementedError
 
     def receive(self, stream: Stream) -> bool:
-        """False if the job is to be sent again shortly."""
+        """False if the job is to be sent again shortly. Like `send`, it may wait only for the
+        stream: the loop breaks that when it closes the link, and then waits for the job."""
         raise NotImplementedError
 
 
@@ -128,15 +129,19 @@ class Revoke(LinkJob):
         stream.send([_call(b"revoke", log.with_sums(split_entries(self._entries)))])
 
     def receive(self, stream: Stream) -> bool:
+        self._has_unsaved = bool(stream.number(b":"))
+        return True
+
+    def save(self) -> None:
+        """After `receive`. It needs another connection, and so may take seconds."""
         try:
-            if stream.number(b":"):
+            if self._has_unsaved:
                 with self._dial() as server:
                     log.save(server)
             self.is_saved = True
         except ServerError as error:
             if str(error) != FULL:  # a full server goes on serving, with the entries in force
                 raise
-        return True
 
 
 class WriteSteps(LinkJob):
@@ -212,7 +217,7 @@ class BatchJob(LinkJob):
             yield [(fields, block, slots[some], own[some]) for fields, some in parts]
 
     def _read_answer(self, stream: Stream) -> dict[int, bytes]:
-        """Returns the key of each hit that is not under its block's, by index."""
+        """Returns the key of each ELSEWHERE and the stamps of each SHORTEN, by index."""
         count, answer = len(self._open), stream.string()
         if len(answer) < (end := count * ANSWER_BYTES):
             raise ServerError("Valkey gave an answer of the wrong length")
@@ -221,7 +226,7 @@ class BatchJob(LinkJob):
             self.codes[i], self.stamps[i] = code, stamp
         if len(answer) == end:
             return {}
-        indexes = [i for i in self._open if self.codes[i] == ELSEWHERE]
+        indexes = [i for i in self._open if self.codes[i] in (ELSEWHERE, SHORTEN)]
         self.codes = self.codes.replace(codes.whole(ELSEWHERE), codes.whole(codes.HIT))
         return dict(zip(indexes, answer[end:].split(), strict=True))
 
@@ -256,26 +261,23 @@ class _Read(BatchJob):
 class LookupJob(_Read):
     def send(self, stream: Stream) -> None:
         (positions, keys), task = self._asked(), self._task
-        if life_ms := _life_ms(task):
-            words = (
-                *_writes(keys, pick(task.wanted, positions)),
-                life_ms,
-                *[b"placed"] * task.placed,
-            )
-            stream.send([_on_link(self._serial, b"shorten", *words)])
+        if task.terms and task.terms.expire_s is not None:
+            writes = _writes(keys, pick(task.wanted, positions))
+            lives_ms = b"%d" % (task.terms.expire_s * 1000), _life_ms(task)
+            stream.send([_on_link(self._serial, b"shorten", *writes, *lives_ms, *_tenancy(task))])
         else:
             stream.send([self._question(positions, keys)])
 
     def entries_for_the_log(self) -> list[bytes]:
-        due = [i for i, code in enumerate(self.codes) if code == SHORTEN]
-        at_s = min([self.stamps[i] for i in due]) / 1000
-        for i in due:
+        at_s = min([self.stamps[i] for i in self._outlasting]) / 1000
+        for i in self._outlasting:
             self.stamps[i] = self._task.wanted[self.batch.positions[i]]
+        stamps = struct.iter_unpack(">Q", unhexlify(b"".join(self._outlasting.values())))
         tenant = self._task.terms.tenant if self._task.terms else b""
-        return expiries([Outlasting(self.stamps[i], tenant) for i in due], at_s)
+        return expiries([Outlasting(stamp, tenant) for (stamp,) in stamps], at_s)
 
     def receive(self, stream: Stream) -> bool:
-        self._read_answer(stream)
+        self._outlasting = self._read_answer(stream)
         return self._done_waiting()
 
 
@@ -338,7 +340,7 @@ class GetJob(_Read):
 
 def _life_ms(task: Task) -> bytes:
     expire_s = task.terms.expire_s if task.terms else None
-    return b"" if expire_s is None else b"%d" % (expire_s * 1000)
+    return b"" if expire_s is None else b"%d" % (with_lead(expire_s) * 1000)
 
 
 def _tenancy(task: Task) -> list[bytes]:

@@ -19,7 +19,7 @@ from typing import Protocol
 
 from kvpact import logs
 from kvpact.backends.valkey.errors import ServerError
-from kvpact.backends.valkey.jobs import Check, LinkJob
+from kvpact.backends.valkey.jobs import Check, LinkJob, Revoke
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import Setup, prepare
 from kvpact.backends.valkey.progress import Progress
@@ -151,6 +151,10 @@ class ValkeyLink:
             with self._at_work:
                 if not self._closed:
                     waiting = self._exchange(stream, jobs)
+            for job in jobs:
+                if isinstance(job, Revoke) and not self._closed:
+                    job.save()
+                    self._report(job.then)
             used_s = time.monotonic()
         return []
 
@@ -165,7 +169,7 @@ class ValkeyLink:
         for job in jobs:
             (done if job.receive(stream) else waiting).append(job)
             if done and (job is jobs[-1] or stream.slice_bytes_read - reported > REPORT_BYTES):
-                self._report(*[job.then for job in done])
+                self._report(*[job.then for job in done if not isinstance(job, Revoke)])
                 done, reported = [], stream.slice_bytes_read
         return waiting
 

@@ -51,8 +51,8 @@ end
 
 -- As `Expiries.has_room_for`, but all entries of the log count towards what the tenants share.
 local MOST_EXPIRIES, ASSURED, ASSURED_TIMES = 262144, 8, 3
-local function has_room_for_expiry(tenancy)
-  local own = expiries[tenancy and sub(tenancy, 1, 10) or '0000000000'] or 0
+local function has_room_for_expiry(tenant)
+  local own = expiries[tenant and sub(tenant, 1, 10) or '0000000000'] or 0
   return own + 1 < MOST_EXPIRIES - #entries
     or (own < ASSURED and #entries < ASSURED_TIMES * MOST_EXPIRIES)
 end

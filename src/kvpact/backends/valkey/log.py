@@ -8,12 +8,14 @@ from binascii import hexlify, unhexlify
 from collections.abc import Sequence
 
 from kvpact.backends.valkey.errors import FULL, ServerError
+from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.keys.identity import digest
 from kvpact.migrations import valkey as earlier
 from kvpact.protocol.revocations import PAGE_ENTRIES, Log, split_entries
 
 _SAVED = b"kvpact_log_"
+_HAS_LOG = b"function requests.revoke("  # as every library since release 0.8 has
 
 
 def with_sums(entries: Sequence[bytes]) -> bytes:
@@ -28,10 +30,26 @@ def bring(server: Server, entries: Sequence[bytes], *manner: str) -> None:
 
 
 def save(server: Server) -> None:
-    """All entries that are in force."""
+    """All entries that are in force. Each release's library has its own copy of the log, and all
+    get them now."""
     while page := server.call("unsaved"):
         server.load_mark(_SAVED + hexlify(digest(page)), page)
-        bring(server, split_entries(unhexlify(page)), "saved")
+        entries = split_entries(unhexlify(page))
+        for library in _of_other_releases(server):
+            server.ask("FCALL", library, 0, "revoke", with_sums(entries), "saved")
+        bring(server, entries, "saved")
+
+
+def _of_other_releases(server: Server) -> list[bytes]:
+    libraries = _libraries(server, b"kvpact_" + b"[0-9a-f]" * 12)
+    return [name for name, code in libraries.items() if name != FUNCTION and _HAS_LOG in code]
+
+
+def _libraries(server: Server, pattern: bytes) -> dict[bytes, bytes]:
+    """Their code, by name."""
+    listed = server.ask("FUNCTION", "LIST", "LIBRARYNAME", pattern, "WITHCODE")
+    fields = [dict(zip(each[::2], each[1::2], strict=True)) for each in listed]
+    return {each[b"library_name"]: each[b"library_code"] for each in fields}
 
 
 def catch_up(server: Server) -> None:
@@ -51,8 +69,7 @@ def catch_up(server: Server) -> None:
 
 
 def _saved(server: Server) -> list[bytes]:
-    libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", _SAVED + b"*", "WITHCODE")
-    codes = (fields[fields.index(b"library_code") + 1] for fields in libraries)
+    codes = _libraries(server, _SAVED + b"*").values()
     try:
         return split_entries(unhexlify(b"".join(code.rpartition(b" ")[2] for code in codes)))
     except ValueError:

@@ -9,29 +9,36 @@ from typing import TypeVar
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import FULL, ServerError
 from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN
+from kvpact.backends.valkey.lasting import make_lasting
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.server import Server
+from kvpact.backends.valkey.server import Command, Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
 from kvpact.keys.identity import generation_id
 from kvpact.protocol.revocations import erasure, retirement
 
 KEYS_A_SCAN = 500
+MOST_PASSES = 8
 # Deletes the writes whose field ARGV[5] is ARGV[6], alone or followed by an era before ARGV[7].
+# Answers the next cursor, how many keys it deleted, and how many it could not read.
 _SWEEP = """#!lua flags=allow-oom,allow-cross-slot-keys
 local found = redis.call('SCAN', ARGV[1], 'MATCH', ARGV[2], 'COUNT', ARGV[3], 'TYPE', 'hash')
+local deleted, unread = 0, 0
 for _, key in ipairs(found[2]) do
-  -- A key whose hash slot is not this server's cannot be touched, and is not served.
-  local value = redis.pcall('HGET', key, ARGV[5])
-  local failure = type(value) == 'table' and value
-  if failure and not string.find(failure.err, 'non local key') then return failure end
-  if not failure and value and string.sub(value, 1, #ARGV[6]) == ARGV[6] then
-    local era = tonumber(string.sub(value, #ARGV[6] + 1))
-    if not era or era < tonumber(ARGV[7]) then redis.call('UNLINK', key) end
+  local fields = redis.pcall('HMGET', key, ARGV[5], 'generation')
+  local value = fields[1]
+  if fields.err then
+    if not string.find(fields.err, 'non local key') then return fields end
+    unread = unread + 1
+  elseif not fields[2] then -- it is incomplete, and a sender may have died before it gave it a life
+    redis.call('EXPIRE', key, ARGV[4], 'NX')
   end
-  redis.pcall('EXPIRE', key, ARGV[4], 'NX') -- a sender died between a slice and its life
+  if value and string.sub(value, 1, #ARGV[6]) == ARGV[6] then
+    local era = tonumber(string.sub(value, #ARGV[6] + 1))
+    if not era or era < tonumber(ARGV[7]) then deleted = deleted + redis.call('UNLINK', key) end
+  end
 end
-return found[1]"""
+return {found[1], deleted, unread}"""
 
 Outcome = TypeVar("Outcome")
 _Writes = tuple[bytes, bytes, int]
@@ -41,13 +48,13 @@ _Writes = tuple[bytes, bytes, int]
 def retire(location: ValkeyLocation, generation: str) -> list[ConnectionError | None]:
     """The outcome on each server."""
     name = generation_id(generation)
-    return _on_each_server(location, partial(_revoke, retirement(name), (b"generation", name, 0)))
+    return _revoke(location, retirement(name), (b"generation", name, 0))
 
 
 def erase(location: ValkeyLocation, tenant: bytes, era: int) -> list[ConnectionError | None]:
     """The outcome on each server. `era` is the one that begins."""
     writes = b"tenancy", tenant.hex().encode(), era
-    return _on_each_server(location, partial(_revoke, erasure(tenant, era), writes))
+    return _revoke(location, erasure(tenant, era), writes)
 
 
 def add_entry(location: ValkeyLocation, entry: bytes) -> list[ConnectionError | None]:
@@ -130,7 +137,19 @@ def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
     return members, HASH_SLOTS - len(slots)
 
 
-def _revoke(entry: bytes, writes: _Writes, server: Server) -> None:
+def _revoke(
+    location: ValkeyLocation, entry: bytes, writes: _Writes
+) -> list[ConnectionError | None]:
+    """A scan misses a key that is renamed meanwhile, or moves to a server that it has left. So all
+    servers are swept until two passes in a row have found nothing."""
+    for _ in range(MOST_PASSES):
+        deleted = _on_each_server(location, partial(_refuse_and_sweep, entry, writes))
+        if not any(isinstance(count, int) and count for count in deleted):
+            break
+    return _on_each_server(location, partial(_confirm, entry, writes))
+
+
+def _refuse_and_sweep(entry: bytes, writes: _Writes, server: Server) -> int:
     try:
         _refuse(server, entry)
     except ServerError as error:
@@ -138,8 +157,13 @@ def _revoke(entry: bytes, writes: _Writes, server: Server) -> None:
             raise
         _sweep(server, writes)  # to make room
         _refuse(server, entry)
-    _sweep(server, writes)
-    _sweep(server, writes)  # publishing renames a key, which a scan may then miss
+    return _sweep(server, writes)
+
+
+def _confirm(entry: bytes, writes: _Writes, server: Server) -> None:
+    if _refuse_and_sweep(entry, writes, server):
+        raise ServerError("such blocks still arrive there; run the command again")
+    make_lasting(server)
 
 
 def _refuse(server: Server, entry: bytes) -> None:
@@ -148,10 +172,25 @@ def _refuse(server: Server, entry: bytes) -> None:
     log.save(server)
 
 
-def _sweep(server: Server, writes: _Writes) -> None:
-    cursor = b"0"
+def _sweep(server: Server, writes: _Writes) -> int:
+    """Returns how many keys it has deleted."""
+    deleted, unread = _scan(server, writes, [])
+    if unread:  # a server shows the keys of a hash slot that is arriving only to those who ask
+        more, unread = _scan(server, writes, [("ASKING",)])
+        deleted += more
+    if unread:
+        raise ServerError(
+            f"{unread} of its keys are in another server's hash slots, and cannot be deleted; "
+            "run `valkey-cli --cluster fix`, and then this command again"
+        )
+    return deleted
+
+
+def _scan(server: Server, writes: _Writes, before: list[Command]) -> tuple[int, int]:
+    cursor, deleted, unread = b"0", 0, 0
     while True:
         details = KEY_PATTERN, KEYS_A_SCAN, STAGING_LIFE_S, *writes
-        cursor = server.ask("EVAL", _SWEEP, 0, cursor, *details)
+        cursor, *counts = server.ask_all([*before, ("EVAL", _SWEEP, 0, cursor, *details)])[-1]
+        deleted, unread = deleted + counts[0], unread + counts[1]
         if cursor == b"0":
-            return
+            return deleted, unread

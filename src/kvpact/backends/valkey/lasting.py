@@ -1,0 +1,61 @@
+"""Waits until what a server has been told would outlast its crash, or a failover."""
+
+import time
+
+from kvpact.backends.valkey.errors import ServerError
+from kvpact.backends.valkey.server import Server
+
+POLL_S = 0.05
+PATIENCE_S = 10  # for the append-only file, and for replicas
+SNAPSHOT_PATIENCE_S = 1800
+
+
+def make_lasting(server: Server) -> None:
+    """Raises ServerError. A server that has no file starts empty, and is made to write none."""
+    files = server.info("persistence")
+    if files["aof_enabled"] == "1":
+        _await_sync(server)
+    elif int(files["rdb_saves"]) or int(files["rdb_last_load_keys_loaded"]):
+        _take_snapshot(server)
+    _await_replicas(server)
+
+
+def _await_sync(server: Server) -> None:
+    if not any(server.ask("WAITAOF", 1, 0, 1000)[0] for _ in range(PATIENCE_S)):
+        raise ServerError("its append-only file is not synced, so a crash could undo this")
+
+
+def _take_snapshot(server: Server) -> None:
+    begun = int(_once_idle(server)["rdb_saves"])  # one that is under way is too old
+    while int((files := _once_idle(server))["rdb_saves"]) == begun:
+        try:
+            server.ask("BGSAVE")
+        except ServerError as error:
+            if "in progress" not in str(error):
+                raise
+    if files["rdb_last_bgsave_status"] != "ok":
+        raise ServerError("its snapshot failed, so a crash would undo this")
+
+
+def _once_idle(server: Server) -> dict[str, str]:
+    until_s = time.monotonic() + SNAPSHOT_PATIENCE_S
+    while (files := server.info("persistence"))["rdb_bgsave_in_progress"] == "1":
+        if time.monotonic() > until_s:
+            raise ServerError("its snapshot does not end, so a crash would undo this")
+        time.sleep(POLL_S)
+    return files
+
+
+def _await_replicas(server: Server) -> None:
+    until_s = time.monotonic() + PATIENCE_S
+    wanted = int(server.info("replication")["master_repl_offset"])
+    while any(offset < wanted for offset in _offsets(server)):
+        if time.monotonic() > until_s:
+            raise ServerError("one of its replicas is behind, so a failover could undo this")
+        time.sleep(POLL_S)
+
+
+def _offsets(server: Server) -> list[int]:
+    state = server.info("replication")
+    replicas = (state.get(f"slave{n}", "offset=0") for n in range(int(state["connected_slaves"])))
+    return [int(replica.partition("offset=")[2].partition(",")[0]) for replica in replicas]

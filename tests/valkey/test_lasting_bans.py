@@ -1,0 +1,142 @@
+"""An expiry or a ban holds through Valkey's own files, moves and other releases' libraries."""
+
+import time
+from threading import Event
+
+import pytest
+from retention.prompts import Prompt, replica_of, run
+
+from kvpact import Verdict
+from kvpact.backends.valkey.jobs import Revoke
+from kvpact.backends.valkey.library import FUNCTION, LIBRARY
+from kvpact.backends.valkey.link import ValkeyLink
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.retire import idle_times
+from kvpact.cli import main
+from kvpact.keys.identity import tenant_id
+from kvpact.net.loop import Loop
+from kvpact.protocol.revocations import retirement
+from tests.valkey.steps import call, only_block, restart
+from tests.valkey.test_resharding import Move
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+
+
+def erase(store):
+    return main(["erase", "acme", "--store", store.url, "--yes"])
+
+
+@pytest.mark.parametrize("has_second_write", [False, True])
+def test_a_restart_from_a_snapshot_undoes_no_earlier_expiry(cluster, start, has_second_write):
+    store = (server,) = start()
+    prompt = Prompt(replica_of(cluster, store=store.url), 1, expire_s=86_400)
+    if has_second_write:
+        _, key = only_block(store)
+        server.ask("RENAME", key, key + (stamp := server.ask("HGET", key, "stamp")))
+        assert prompt.offload(expire_s=86_400).verdicts == (Verdict.STORED,)
+        server.ask("HSET", key, "spare", stamp)
+    server.ask("SAVE")
+    assert prompt.offload(expire_s=1).verdicts == (Verdict.HIT,)
+    prompt.wait_out(1)
+    restart(server)
+    assert prompt.hits() == 0
+
+
+def test_repeating_an_expiry_or_counting_down_takes_no_entry(cluster, start):
+    store = (server,) = start()
+    replica = replica_of(cluster, store=store.url)
+    end_s, prompt = time.monotonic() + 3600, Prompt(replica, expire_s=3600)
+    for _ in range(5):
+        assert all(prompt.offload(expire_s=3600).ok)
+        assert all(prompt.offload(expire_s=end_s - time.monotonic()).ok)
+    assert call(server, "read_log", "", 0)[0] == 0
+
+
+def test_a_restored_key_does_not_outlive_its_expiry(cluster, start):
+    store = (server,) = start()
+    prompt = Prompt(replica_of(cluster, store=store.url), expire_s=3)
+    dumps = [(key, 60_000, server.ask("DUMP", key)) for _, key in store.held()]
+    prompt.wait_out(3)
+    for dump in dumps:
+        server.ask("RESTORE", *dump)
+    assert len(dumps) == 4 and prompt.hits() == 0
+
+
+def test_two_executors_can_both_end_a_block_at_once(cluster, start):
+    prompt = Prompt(replica_of(cluster, store=start().url, machines=2))
+    assert set(prompt.offload(expire_s=0).verdicts) == {Verdict.HIT}
+    assert prompt.hits() == 0
+
+
+@pytest.mark.parametrize("appends", ["no", "yes"])
+def test_an_erasure_outlasts_a_crash(cluster, start, appends):
+    store = (server,) = start(1, "--appendonly", appends)
+    Prompt(replica := replica_of(cluster, store=store.url), tenant="acme")
+    replica.close()
+    server.ask("SAVE")
+    assert erase(store) == 0
+    restart(server)
+    server.connect()
+    assert not store.held() and call(server, "era", tenant_id("acme").hex())
+
+
+def test_an_erasure_deletes_keys_that_are_half_moved(cluster, start):
+    store = start(2)
+    Prompt(replica_of(cluster, store=store.url), 1, tenant="acme")
+    (move := Move(store, *only_block(store))).begin()
+    move.carry()
+    assert erase(store) == 0 and not store.held()
+
+
+def test_an_erasure_is_not_confirmed_while_a_key_is_out_of_reach(cluster, start, capsys):
+    store = start(2)
+    Prompt(replica_of(cluster, store=store.url), 1, tenant="acme")
+    (move := Move(store, *only_block(store))).begin()
+    move.carry()
+    move.abandon()
+    assert erase(store) == 1 and "--cluster fix" in capsys.readouterr().err
+
+
+def test_an_erasure_leaves_the_life_of_others_restored_blocks(cluster, start):
+    store = (server,) = start()
+    Prompt(replica_of(cluster, store=store.url), 1, tenant="other")
+    server.ask("PERSIST", key := only_block(store)[1])
+    assert erase(store) == 0 and server.ask("TTL", key) == -1
+
+
+def test_a_ban_is_at_once_in_force_for_another_release(start):
+    store, other = start(), b"kvpact_0123456789ab"
+    store[0].ask("FUNCTION", "LOAD", LIBRARY.replace(FUNCTION, other))
+    assert erase(store) == 0
+    assert store[0].ask("FCALL", other, 0, "era", tenant_id("acme").hex())
+
+
+def test_a_generation_that_is_only_read_is_in_use(cluster, start):
+    store = start()
+    prompt = Prompt(replica := replica_of(cluster, store=store.url, generation="read"))
+    prompt.wait_out(1)
+    began_s = time.monotonic()
+    assert all(run(replica, "lookup", prompt.keys).ok)
+    (idle_s,) = idle_times(parse_location(store.url), "read")
+    assert idle_s < time.monotonic() - began_s + 0.1
+
+
+def test_a_link_closes_at_once_while_a_ban_waits_for_another_connection(start):
+    class Owner:
+        opened = broke = staticmethod(lambda *_: None)
+
+    def dial():
+        dialling.set()
+        closed_in_time.append(closed.wait(10))
+        ended.set()
+        raise ConnectionError
+
+    store, loop, closed_in_time = start(), Loop(), []
+    dialling, closed, ended = Event(), Event(), Event()
+    link = ValkeyLink(parse_location(store.url), store[0].address, loop, Owner())
+    link.add(Revoke(retirement(bytes(16)), dial))
+    loop.flush()
+    assert dialling.wait(20)
+    link.close()
+    closed.set()
+    assert ended.wait(20) and closed_in_time == [True]
