@@ -25,6 +25,8 @@ from kvpact.protocol.terms import Terms
 from kvpact.store_option.opener import open_backend
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
+PING_GAP_S = 1.0
+
 Answered = Callable[[Peek], None]
 
 
@@ -53,6 +55,7 @@ class Searches:
     def __init__(self, network: Network, store: str) -> None:
         self.obstacle = "the store has not answered yet"  # or why most of it does not
         self._loop, self._tick_s = network.loop, 0.0
+        self._rng, self._ping_s = network.rng, 0.0
         self._tracker, self._prompts = Tracker(), Prompts()
         self._has_opened = False  # until then it may not know where blocks lie
         self._open: dict[_Search, None] = {}
@@ -90,6 +93,8 @@ class Searches:
             nodes.changed, self.obstacle = False, _obstacle(nodes)
             has_tried_all = all(trouble.cause for trouble in nodes.troubles().values())
             self._has_opened |= bool(nodes.members) and (has_tried_all or not self.obstacle)
+        if self._has_opened and now >= self._ping_s:
+            self._ping(now)
         for walks in self._walks:
             walks.tick()
         for search in list(self._open):
@@ -99,6 +104,12 @@ class Searches:
                 search.walk.tick(now)
             else:
                 self._begin(search)
+
+    def _ping(self, now: float) -> None:
+        """So that `obstacle` is true while nobody asks. The more nodes fail, the more are tried."""
+        self._ping_s, troubled = now + PING_GAP_S, self._nodes.troubles()
+        others = [node for node in self._nodes.backend.nodes if node not in troubled]
+        self._nodes.ping(self._rng.sample(others, min(1 + len(troubled), len(others))))
 
     def _begin(self, search: _Search) -> None:
         if self._has_opened and self._nodes.backend.owners:

@@ -198,6 +198,12 @@ class Nodes:
             if not is_linked and self.is_up(address) and not (node := self._use(address)).probing:
                 self._probe(node)
 
+    def ping(self, addresses: Iterable[str]) -> None:
+        """Those that do not answer fail, as if they had been given work."""
+        for address in addresses:
+            if self.is_up(address) and not (node := self._use(address)).waiting:
+                self._probe(node)
+
     def unqueue(self, batch: Batch) -> None:
         if node := self.in_use.get(batch.node):
             node.line_for[batch.step].unqueue(batch)
