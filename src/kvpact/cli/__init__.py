@@ -5,6 +5,7 @@ import sys
 from collections.abc import Sequence
 from importlib import import_module
 
+from kvpact.cli.arguments import UnconfirmedError
 from kvpact.inherited import fill_standard_streams, hear_signals
 
 COMMANDS = (
@@ -52,6 +53,6 @@ def main(argv: Sequence[str] | None = None) -> int:
     except (ValueError, OSError) as error:
         message = error.strerror if isinstance(error, OSError) and not error.filename else None
         print(f"kvpact {arguments.command}: {message or error}", file=sys.stderr)
-        return 2
+        return 1 if isinstance(error, UnconfirmedError) else 2
     except KeyboardInterrupt:
         return 130

@@ -67,5 +67,9 @@ def output(text: str) -> Path:
     return path
 
 
+class UnconfirmedError(ConnectionError):
+    """The store has not confirmed the command, which therefore exits with 1."""
+
+
 def say(line: str) -> None:
     print(line, file=sys.stderr, flush=True)

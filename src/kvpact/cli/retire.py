@@ -35,7 +35,7 @@ def add_parser(subparsers: Any) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    from kvpact.cli.revoking import AnotherListError, add_entry, await_wipes
+    from kvpact.cli.revoking import add_entry, await_wipes
     from kvpact.client.generations import check_name
     from kvpact.executor.transfer.log_file import LogFile
     from kvpact.keys.identity import generation_id
@@ -61,9 +61,6 @@ def run(arguments: argparse.Namespace) -> int:
     if outcome.confirmed or isinstance(store, EtcdStore):
         LogFile(arguments.store).add([entry])  # this machine's ranks bring it to the other nodes
     for error in await_wipes(outcome, entry, TIMEOUT_S):
-        if isinstance(error, AnotherListError):
-            print(f"kvpact retire: other nodes may still serve it. {error}", file=sys.stderr)
-            return 1
         print(f"its bytes are not yet overwritten on {error}")
     if isinstance(store, EtcdStore):
         return _report_of_etcd(name, store, outcome.unconfirmed)

@@ -5,6 +5,7 @@ from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from kvpact.backends.placement import FixedList
+from kvpact.cli.lists import check_whole
 from kvpact.cluster.map.storemap import names
 from kvpact.cluster.operator.admin import Admin, described
 from kvpact.cluster.operator.confirmations import who_must_confirm
@@ -24,10 +25,6 @@ from kvpact.store_option.locator import EtcdStore, FixedStore
 from kvpact.timing import HEARTBEAT_S, VERDICT_S
 
 TIMEOUT_S = 5.0
-
-
-class AnotherListError(ConnectionError):
-    """The command may have been given only a part of the store, and the rest has heard nothing."""
 
 
 class Outcome(NamedTuple):
@@ -83,10 +80,9 @@ def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[Conne
             progress, since_s = seen.pop(node)
             if isinstance(answer, ConnectionError):
                 failures.append(answer)
-            elif isinstance(answer, Wiped) and answer.is_of_another_list:
-                why = "its replicas name another list; give --store exactly as they have it"
-                failures.append(AnotherListError(f"{node}: {why}"))
-            elif isinstance(answer, Wiped) and not answer.is_done:
+            elif not isinstance(answer, Wiped):
+                failures.append(ConnectionError(f"{node}: it gave an answer of another kind"))
+            elif not answer.is_done:
                 if answer.progress > progress:
                     progress, since_s = answer.progress, time.monotonic()
                 if time.monotonic() - since_s < patience_s:
@@ -100,15 +96,27 @@ def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[Conne
 
 def _add_in_list(store: FixedStore, entry: bytes) -> Outcome:
     outcome = Outcome(store_id(FixedList(store.nodes).scope), [], [])
+    check_whole(store, outcome.store_id, entry, store.nodes)  # so that a slip changes nothing
     answers = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, outcome.store_id)
     for node, answer in zip(store.nodes, answers, strict=True):
         if isinstance(answer, ConnectionError):
             outcome.unconfirmed.append(answer)
-        elif isinstance(answer, Answer) and answer.codes:
+        elif not isinstance(answer, Answer) or answer.codes:
             why = f"it could not save the revocation; {_why(node, outcome.store_id)}"
             outcome.unconfirmed.append(ConnectionError(f"{node}: {why}"))
         else:
             outcome.confirmed.append(node)
+    check_whole(store, outcome.store_id, entry, outcome.confirmed)  # some may have been silent
+    # A node answers without a drive that it cannot open, but a reboot may leave it only that one.
+    nodes = list(outcome.confirmed)
+    for node, stats in zip(nodes, ask_nodes(nodes, AskStats(0), None, TIMEOUT_S), strict=True):
+        if (
+            trouble := stats.disk_trouble
+            if isinstance(stats, NodeStats)
+            else "it has fallen silent"
+        ):
+            outcome.confirmed.remove(node)
+            outcome.unconfirmed.append(ConnectionError(f"{node}: {trouble}"))
     return outcome
 
 

@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import re
 import signal
 import threading
 import time
@@ -116,6 +117,15 @@ def _room_for_threads(count: int) -> Iterator[None]:
             thread.join()
 
 
+def _folder(flag: str, path: str) -> Path:
+    """A missing folder is made, so a misread name would silently hide the real one."""
+    if not path:
+        raise ValueError(f"{flag} is empty; name a directory")
+    if path != path.strip() or re.search(r"[\x00-\x1f\x7f\ufeff]|,/", path):
+        raise ValueError(f"{flag} is {path!r}; name one directory, with no stray character")
+    return Path(path).expanduser()
+
+
 def _disk_options(arguments: argparse.Namespace) -> "tuple[int, Allowance] | None":
     from kvpact.node.disk.budget import Allowance
     from kvpact.node.disk.layout import new_label
@@ -124,8 +134,6 @@ def _disk_options(arguments: argparse.Namespace) -> "tuple[int, Allowance] | Non
         if (arguments.disk_capacity, arguments.disk_writes) != (None, None):
             raise ValueError("--disk-capacity and --disk-writes need a --disk")
         return None
-    if not all(arguments.disk):
-        raise ValueError("--disk is empty; name a directory")
     if arguments.disk_capacity is None:
         raise ValueError("--disk needs a --disk-capacity, as in 3TB")
     capacity_bytes = new_label(b"", 0, parse_size(arguments.disk_capacity)).capacity_bytes
@@ -136,7 +144,6 @@ def _disk_options(arguments: argparse.Namespace) -> "tuple[int, Allowance] | Non
 
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints, inherited, logs
-    from kvpact.keys.identity import ID_BYTES
     from kvpact.keys.racks import checked_name
     from kvpact.lifetime import exit_with_parent
     from kvpact.memory import Region, available_bytes
@@ -154,10 +161,12 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.memory.unmapping import keep_few_pages_mapped
     from kvpact.node.serve.node import Node
     from kvpact.node.volume.cached_volume import CachedVolume
-    from kvpact.node.volume.detaching import Detacher
-    from kvpact.node.volume.directory import WORKING_BYTES, DataDirectory
+    from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
+    from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
+    from kvpact.node.volume.notes import LISTS, InCache, Notes, Place
     from kvpact.node.volume.saved_logs import SavedLogs
-    from kvpact.node.volume.volume import NoVolume, Volume, only_id
+    from kvpact.node.volume.sites import Site
+    from kvpact.node.volume.volume import NO_ID, NoVolume, Volume, only_id
     from kvpact.protocol.revocations import store_id
     from kvpact.protocol.version import LEVEL, OLDEST_LEVEL
     from kvpact.timing import SUBMIT_S, TICK_S
@@ -166,8 +175,8 @@ def run(arguments: argparse.Namespace) -> None:
     capacity_bytes = parse_size(arguments.capacity)
     if capacity_bytes < GRAIN_BYTES:
         raise ValueError(f"--capacity is {capacity_bytes} bytes; give a unit, as in 4GiB")
-    if arguments.data_dir == "":
-        raise ValueError("--data-dir is empty; name a directory")
+    data_dir = None if arguments.data_dir is None else _folder("--data-dir", arguments.data_dir)
+    folders = [_folder("--disk", path) for path in arguments.disk]
     if not 1 <= arguments.threads <= 256:
         raise ValueError(f"--threads is 1 to 256, not {arguments.threads}")
     disk_options = _disk_options(arguments)
@@ -181,7 +190,6 @@ def run(arguments: argparse.Namespace) -> None:
     name = address.bound_address(arguments.listen, listener)
     scrapes = None if arguments.metrics is None else address.listen_for_scrapes(arguments.metrics)
     logs.log_to_stderr(f"store {name}", "INFO")
-    data_dir = Path(arguments.data_dir).expanduser() if arguments.data_dir else None
     location = old_store = directory = agent = None
     if arguments.join is not None:
         from kvpact.cluster.etcd.location import parse_location
@@ -197,26 +205,32 @@ def run(arguments: argparse.Namespace) -> None:
         from kvpact.metrics.server import serve_scrapes
     loop = Loop()
     network = TcpNetwork(loop, Pump(loop, arguments.threads), secret)
-    folders = [Path(path).expanduser() for path in arguments.disk]
-    mounts = Mounts(folders, disk_options[0] if disk_options else 0, loop.call_from_thread)
+    if site := data_dir and Site(data_dir):
+        site.check_mounted()
+    has_header = bool(data_dir and os.path.exists(data_dir / HEADER))
+    disk_bytes = disk_options[0] if disk_options else 0
+    mounts = Mounts(folders, disk_bytes, loop.call_from_thread, has_header)
+    new_id, is_guess = mounts.new_id, not mounts.are_all_read
     disks_id = only_id(mounts.ids)
     volume: Volume
     upgrade(data_dir, name, old_store)
     # A member learns its store's level before it serves. Old drives have any upgrade in their logs.
     labelled = [level for level, version in VERSIONS.items() if version in mounts.versions]
     level = OLDEST_LEVEL if location else max(labelled, default=LEVEL)
-    if data_dir:
-        with _room_for_threads(1 + bool(scrapes) + 2 * bool(arguments.join)):
+    if site:
+        with _room_for_threads(2 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(
-                data_dir, capacity_bytes, mounts.ids, Detacher().watch, level
+                site.path, capacity_bytes, mounts.ids, Detacher().watch, level, new_id, is_guess
             )
-        level = directory.level
+        site.remember(directory.id)
+        level, saved_id = directory.level, directory.saved_id
         region, index = directory.region, Index(capacity_bytes, directory.ledger)
         index.restore(directory.saved)
         keep_few_pages_mapped(region)
+        mend_bad_sectors(region)
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
-        node_id = disks_id or os.urandom(ID_BYTES)
+        node_id, saved_id = disks_id or new_id, disks_id or (NO_ID if is_guess else new_id)
         volume = NoVolume(node_id) if location else CachedVolume(name, node_id)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
@@ -228,7 +242,10 @@ def run(arguments: argparse.Namespace) -> None:
     addresses = [arguments.advertise] if arguments.advertise else []
     own_store = store_id(location.scope) if location else b""
     version = VERSIONS[level]
-    disks = disk_options and Disks(volume.id, *disk_options, mounts.ports, mounts.records, version)
+    mounts.give_to(volume.id)
+    places: list[Place] = [place for place in (directory, disk_options and mounts) if place]
+    notes = Notes([*places, InCache(volume.id)] if places else [])
+    disks = disk_options and Disks(saved_id, *disk_options, mounts.ports, mounts.records, version)
     node = Node(
         network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
     )
@@ -238,9 +255,13 @@ def run(arguments: argparse.Namespace) -> None:
         node.erasures.sync = partial(run_once, "sync", loop.call_from_thread, directory.sync_blocks)
     if location:
         lasting_id = volume.id if directory or disks else b""
-        agent = Agent(location, node, network, advertised, lasting_id, directory, old_etcd.upgrade)
+        formerly = directory.earlier_address if directory else ""
+        agent = Agent(
+            location, node, network, advertised, lasting_id, formerly, notes, old_etcd.upgrade
+        )
     else:
         node.logs.share_with_address(SavedLogs.of_address(name))
+        node.resume_lists(notes.read_note(LISTS), partial(notes.try_to_write, LISTS))
     index.stats.started_s = time.time()
     tier, indexed_s = node.context.tier, network.clock() + DISKS_START_S
     while tier and tier.is_starting and network.clock() < indexed_s:

@@ -31,7 +31,7 @@ from kvpact.node.volume.directory import (
     BLOCKS,
     DIGEST,
     FILES,
-    FORMAT_VERSION,
+    FORMATS,
     HEADER,
     LEDGER,
     LOG,
@@ -45,10 +45,12 @@ from kvpact.node.volume.folder import Folder
 from kvpact.node.volume.ledger import LEDGER_WORDS, RECORD_BLOCKS, Ledger, ledger_bytes
 from kvpact.node.volume.saved_logs import LogFile, SavedLogs
 from kvpact.protocol.revocations import retirement
+from kvpact.protocol.version import OLDEST_LEVEL
 
 # Retirements in fixed lists named no store. A listed node obeys this log, and passes none of it on.
 SOME_LIST = bytes(ID_BYTES)
 PLAIN_FORMAT = 6
+FIRST_FORMAT = FORMATS[OLDEST_LEVEL]  # only `kvpact upgrade` goes further
 NEXT_LEDGER = "kvpact.ledger.next"
 RETIRED, CHECKS, TERMS, MOVED = (f"kvpact.{end}" for end in ("retired", "checks", "terms", "moved"))
 OLD_FILES = (RETIRED, CHECKS, TERMS, MOVED, "kvpact.map", "kvpact.map.next", "kvpact.map.old")
@@ -106,7 +108,7 @@ def _failure(folder: Folder, error: OSError) -> OSError:
 
 def _renumber(folder: Folder) -> None:
     try:
-        renumber(folder, FORMAT_VERSION)
+        renumber(folder, FIRST_FORMAT)
     except OSError as error:
         raise _failure(folder, error) from None
     log.info("upgraded %s from format %d", folder.path, PLAIN_FORMAT)
@@ -129,7 +131,7 @@ def _convert(folder: Folder, old: OldHeader, old_store: OldStore | None) -> None
     log_file = LogFile(folder.path / LOG)
     log_file.records = {(SOME_LIST, retirement(generation)): None for generation in listed}
     log_file.rewrite()
-    Header(FORMAT_VERSION, digest(old.nonce).hex(), old.capacity_bytes, address).save(folder)
+    Header(FIRST_FORMAT, digest(old.nonce).hex(), old.capacity_bytes, address).save(folder)
     outside.remove_files(seat)
     log.info("upgraded %s from format %d", folder.path, old.kvpact_data_version)
 

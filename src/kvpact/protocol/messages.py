@@ -126,6 +126,7 @@ class NodeGreeting(Plain):
     level_in_force: int = OLDEST_LEVEL
     rack: str = ""
     date_s: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None  # Unix time, by its clock
+    lacks_list: bool = False  # so it asks the caller for a `Roster`
 
 
 class Tagged(Plain, tag=True):

@@ -51,6 +51,7 @@ class AskWiped(Tagged, tag=75):
 
     id: int
     entry: Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
+    nodes: tuple[str, ...] = ()  # the caller's fixed list
 
 
 class Wiped(Tagged, tag=76):
@@ -58,7 +59,8 @@ class Wiped(Tagged, tag=76):
     is_done: bool
     progress: int = 0  # changes for as long as the node gets further
     trouble: str = ""  # what it is waiting for
-    is_of_another_list: bool = False  # than the caller's, by all executors that it has met
+    is_of_another_list: bool = False  # too, which may have nodes that the caller's lacks
+    other_list: tuple[str, ...] = ()  # that one, if the node has been told it
 
 
 class AskTenants(Tagged, tag=77):

@@ -15,6 +15,7 @@ from kvpact.protocol import codes
 from kvpact.protocol.copies import Copy, Roster
 from kvpact.protocol.messages import (
     MAX_HOLD_TAGS,
+    MAX_MESSAGE_BYTES,
     Abstain,
     Answer,
     AskLog,
@@ -243,6 +244,8 @@ class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
             self._ticking[self] = -inf
         if greeting.date_s is not None:
             self._context.dates.note(self.node, greeting.date_s, self._network.clock())
+        if greeting.lacks_list and sum(map(len, self.untold_list)) < MAX_MESSAGE_BYTES // 2:
+            self._tell_list()
         self._rack = greeting.rack
         self._note_level()
         if self._occupants.is_surprise(self.node, greeting.volume):

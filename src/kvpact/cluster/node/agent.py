@@ -4,11 +4,12 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
-from typing import NamedTuple, Protocol, TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec import DecodeError, json
 
@@ -17,7 +18,7 @@ from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.etcd.threads import start_beside
 from kvpact.cluster.map.registry import Record
-from kvpact.cluster.map.storemap import Volume
+from kvpact.cluster.map.storemap import Volume, unpack_map
 from kvpact.cluster.node.member import Member
 from kvpact.cluster.node.rounds import Rounds, step_aside
 from kvpact.cluster.rank.finder import read_seeds
@@ -25,10 +26,10 @@ from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
 from kvpact.net.address import join_address, split_address
 from kvpact.net.links import Network
 from kvpact.node.serve.node import Node
+from kvpact.node.volume.notes import MEMBERS, Notes
 from kvpact.notes import cache_path, write_note
 from kvpact.protocol.revocations import store_id
 
-NOTE = "members"
 MAX_STORES = 4  # whose maps a directory remembers, so that a mistyped name costs it none
 
 T = TypeVar("T")
@@ -41,20 +42,24 @@ class _Saved(NamedTuple):
     packed_map: bytes
 
 
-class Directory(Protocol):
-    earlier_address: str
-
-    def read_note(self, name: str) -> bytes: ...
-
-    def write_note(self, name: str, data: bytes) -> None: ...
-
-
 def dialable(address: str) -> str:
     """In its one spelling. Raises ValueError."""
     host, port = split_address(address)
     if not port or set(host) <= set("0.:"):
         raise ValueError(f"executors cannot dial {address}; give --advertise with what they can")
     return join_address(host, port)
+
+
+def _decoded(read: Callable[[], bytes]) -> dict[str, _Saved]:
+    with suppress(OSError, DecodeError, ValueError):
+        return json.decode(read(), type=dict[str, _Saved])
+    return {}
+
+
+def _members(maps: dict[str, _Saved]) -> Iterator[Volume]:
+    for saved in maps.values():
+        with suppress(ValueError):
+            yield from unpack_map(saved.packed_map).members
 
 
 class Agent:
@@ -65,21 +70,27 @@ class Agent:
         network: Network,
         address: str,
         node_id: bytes,
-        directory: Directory | None,
+        formerly: str,
+        notes: Notes,
         prepare: Callable[[Etcd], None],
     ) -> None:
-        """`node_id` is empty unless it outlasts the process. `prepare` is as in `rounds.Host`."""
+        """`node_id` is empty unless it outlasts the process. `formerly` is as in `Record`, and
+        `prepare` as in `rounds.Host`."""
         self.prepare = prepare
-        self._location, self._loop, self._directory = location, node.loop, directory
+        self._location, self._loop, self._notes = location, node.loop, notes if node_id else None
         self._cached: Path = cache_path("map", str(location._replace(seeds=())), address)
         self._maps = self._read_maps()
         self._is_failing = self._has_left = False
         name = node_id.hex() or address
         volume = Volume(name, address, node.index.arena.capacity_bytes, bool(node_id))
-        formerly = directory.earlier_address if directory else ""
         self._record = Record(volume, os.urandom(12).hex(), formerly, rack=node.rack)
         last = self._maps.get(location.name, _Saved(location.endpoints, b""))
-        known = last.packed_map, read_seeds(location)
+        # A reboot may have made it a new node, which still knows whom to ask.
+        peers = [each.address for each in _members(_decoded(self._cached.read_bytes))]
+        known = (
+            last.packed_map,
+            sorted({*read_seeds(location), *(() if last.packed_map else peers)}),
+        )
         store = store_id(location.scope)
         self.member = Member(network, store, self._record, node.logs, node.copying, *known)
         node.join(self.member)
@@ -87,6 +98,8 @@ class Agent:
         etcd = Etcd(self._client, location.name)
         is_own_etcd = not set(last.endpoints).isdisjoint(location.endpoints)
         self._rounds = Rounds(etcd, self.member, self, SystemRandom(), is_own_etcd)
+        if not last.packed_map:
+            self._rounds.companions = {each.name for each in _members(self._maps)}
         start_beside(node.loop, self._run)
 
     def leave(self) -> None:
@@ -126,8 +139,10 @@ class Agent:
         others = [(other, saved) for other, saved in self._maps.items() if other != name]
         self._maps = dict([*others, (name, new)][-MAX_STORES:])
         try:
-            if self._directory:
-                self._directory.write_note(NOTE, json.encode(self._maps))
+            if self._notes:
+                self._notes.write_note(MEMBERS, json.encode(self._maps))
+                with suppress(OSError):
+                    write_note(self._cached, {name: new})
             else:
                 write_note(self._cached, self._maps)
             self._is_failing = False
@@ -136,17 +151,16 @@ class Agent:
                 log.warning(
                     "cannot save the map in %s (%s), so this node might not restart while etcd is "
                     "away",
-                    "the data directory" if self._directory else self._cached,
+                    "the data directory" if self._notes else self._cached,
                     error.strerror,
                 )
             self._is_failing = True
         return not self._is_failing
 
     def _read_maps(self) -> dict[str, _Saved]:
-        with suppress(OSError, DecodeError, ValueError):
-            note = self._directory.read_note(NOTE) if self._directory else self._cached.read_bytes()
-            return json.decode(note, type=dict[str, _Saved])
-        return {}
+        return _decoded(
+            partial(self._notes.read_note, MEMBERS) if self._notes else self._cached.read_bytes
+        )
 
     def _run(self) -> None:
         said, well_s = "", self.now()  # most troubles end in a moment, and are worth no warning

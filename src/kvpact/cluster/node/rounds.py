@@ -58,7 +58,7 @@ class TwinError(ValueError):
 
 
 class ForeignStoreError(ValueError):
-    """The node's directory belongs to a store of the same name in another etcd."""
+    """The node's directory belongs to another store."""
 
 
 class Host(Protocol):
@@ -81,6 +81,8 @@ class Rounds:
     ) -> None:
         """Without `is_own_etcd`, the node's last map was saved under other addresses of etcd."""
         self.is_own_etcd = is_own_etcd
+        # Until it has joined: the nodes of the stores of other names that it has been in.
+        self.companions: set[str] = set()
         self.trouble = ""  # why the node is not registered
         self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
         self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
@@ -124,7 +126,8 @@ class Rounds:
         if view.packed_map != self._seen:
             self._seen, self._is_saved = view.packed_map, False
             self._alert_until_s = self._host.now() + 2 * ROUND_S
-        self._is_saved = self._is_saved or self._host.save_map(view.packed_map)
+        if not (self._is_saved or self.companions):
+            self._is_saved = self._host.save_map(view.packed_map)
         return view
 
     def _round(self, before: View) -> float:
@@ -171,7 +174,15 @@ class Rounds:
     def _check_origin(self, snapshot: Snapshot, view: View) -> None:
         """In the node's own etcd, a map of another origin shows that the store was founded anew.
         In any other it is a stranger's, which must get neither its blocks nor its revocations.
-        Another etcd with no map may be a stranger's too: one that is new, or was just emptied."""
+        Another etcd with no map may be a stranger's too: one that is new, or was just emptied.
+        So is a store of a new name, unless the node's own store is being given that name."""
+        members = names(snapshot.map.members) if snapshot.map else ()
+        if members and self.companions and self.companions.isdisjoint(members):
+            raise ForeignStoreError(
+                "this node's folders belong to a store of another name. Correct --join, or empty "
+                "its data directory and its drives"
+            )
+        self.companions = set()
         if view.map and not (snapshot.map or self.is_own_etcd):
             raise ForeignStoreError(
                 "this directory belongs to a store of the same name in another etcd, and this etcd "
@@ -182,10 +193,10 @@ class Rounds:
             if view.map and view.map.id.origin != snapshot.map.id.origin:
                 raise ForeignStoreError(
                     "this directory belongs to a store of the same name in another etcd. Correct "
-                    "--join, or empty the directory. If it is the same store, founded anew, delete "
-                    "the directory's kvpact.note-members"
+                    "--join, or empty the directory. If it is the same store, founded anew, add "
+                    "one of the old etcd's addresses to --join for this start"
                 )
-            self.is_own_etcd = True
+            self.is_own_etcd, self._is_saved = True, not self._seen  # with its new addresses
 
     def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
         self._member.hear_etcd(snapshot.map, snapshot.packed_map, entries)

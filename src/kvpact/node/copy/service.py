@@ -35,6 +35,7 @@ class Copying:
         """`log` has the entries that are in force."""
         self.copier = Copier(ends)
         self.receiver = self.copier.receiver
+        self.replaced: set[bytes] = set()  # fixed lists whose blocks nobody asks for any more
         self._rack, self._log = rack, log
         self._layouts: dict[bytes, Layout] = {}  # by store, like the next
         self._pairs: dict[bytes, Pairs] = {}  # only once the log says that there are any
@@ -51,7 +52,7 @@ class Copying:
 
     @property
     def short_blocks(self) -> int:
-        return sum([each.short_blocks for each in list(self._pairs.values())])
+        return sum([self._pairs[store].short_blocks for store in {*self._pairs} - self.replaced])
 
     def pairs_of(self, store: bytes) -> Pairs | None:
         if store not in self._pairs and store in self._layouts and self._log.has_pairs:
@@ -72,6 +73,9 @@ class Copying:
         if pairs := self._pairs.get(store):
             pairs.follow(layout, has_inherited)
         self._share_quotas(self.copier.loop.now)
+
+    def follow_list(self, store: bytes, roster: Roster) -> None:
+        self.follow(store, Listed(store, roster.nodes, roster.own, self._rack()), True)
 
     def turn(self, now: float) -> None:
         if self._log.has_pairs and len(self._pairs) < len(self._layouts):
@@ -116,7 +120,7 @@ class Copying:
             case Roster() if store not in self._layouts:
                 if request.own >= len(request.nodes) or store_id(",".join(request.nodes)) != store:
                     raise ProtocolError("a list that is not that of the link's store")
-                self.follow(store, Listed(store, request.nodes, request.own, self._rack()), True)
+                self.follow_list(store, request)
             case AskOwed():
                 pairs = self.pairs_of(store)
                 owes = pairs is not None and pairs.owes(request)

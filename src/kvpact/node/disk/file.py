@@ -5,14 +5,18 @@ import fcntl
 import os
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
+from math import inf
 from pathlib import Path
 
 from kvpact.linux import write_in_place
 from kvpact.node.disk.log import DriveLog
 from kvpact.node.disk.seam import Record
+from kvpact.node.volume.folder import Files
+from kvpact.node.volume.notes import NAMES
 from kvpact.node.volume.saved_logs import sync_folder
 
 NAME, LOG_NAME = "kvpact.disk", "kvpact.disk-log"
+NOTE = "kvpact.disk-note-"  # and its name, as in `volume/notes.py`
 MOST_BUFFERS = 1024  # that Linux takes in one call
 
 
@@ -26,13 +30,15 @@ class DriveFile(ExitStack):
     def __init__(self, folder: Path) -> None:
         super().__init__()
         self.name = str(folder / NAME)
-        self._log_path = folder / LOG_NAME
         self._log: DriveLog
         self._is_cached = False  # some call has gone through the page cache
-        folder.mkdir(0o700, parents=True, exist_ok=True)
+        self.files = Files(folder, "--disk")
+        self.callback(self.files.close)
+        self._log_path = self.files.held / LOG_NAME
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
             self._cached = self._direct = self._open(os.O_CREAT)
+            self.files.check_names((NAME, LOG_NAME))
             try:
                 fcntl.flock(self._cached, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
@@ -43,15 +49,21 @@ class DriveFile(ExitStack):
                 self._direct = self._open(os.O_DIRECT)
             os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_RANDOM)
             write_in_place(self._cached)
-            sync_folder(folder)
+            sync_folder(self.files.held)
             on_failure.pop_all()
 
     def size(self) -> int:
         return os.fstat(self._cached).st_size
 
+    def empty(self) -> None:
+        os.ftruncate(self._cached, 0)
+
     def resize(self, size: int) -> None:
         """Takes all of the space at once, so that others cannot. If that fails, nothing changes."""
         before = self.size()
+        # ext4 takes all the space that there is before it fails, and others' writes then fail too.
+        if size > self._room_bytes():
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         try:
             os.posix_fallocate(self._cached, 0, size)
         except OSError:
@@ -72,6 +84,7 @@ class DriveFile(ExitStack):
             os.fdatasync(self._cached)
         finally:  # after a failure, the cache has pages that the drive lacks
             os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_DONTNEED)
+        self.files.check_reachable(NAME, self._cached)
 
     def next_data(self, at: int) -> int:
         return os.lseek(self._cached, at, os.SEEK_DATA)  # a label ends the file, so there is some
@@ -85,9 +98,26 @@ class DriveFile(ExitStack):
 
     def add_to_log(self, records: list[Record]) -> None:
         self._log.add(records)
+        self.files.check_reachable(NAME, self._cached)
+
+    def read_notes(self) -> dict[str, bytes]:
+        notes = {}
+        for name in NAMES:
+            with suppress(OSError):  # a bad sector there must not keep the drive out
+                notes[name] = self.files.read(NOTE + name)
+        return {name: data for name, data in notes.items() if data}
+
+    def write_note(self, name: str, data: bytes) -> None:
+        self.files.replace(NOTE + name, data)
+
+    def _room_bytes(self) -> float:
+        with suppress(OSError):  # not every file system tells
+            if (space := os.fstatvfs(self._cached)).f_blocks:
+                return space.f_bavail * space.f_frsize + os.fstat(self._cached).st_blocks * 512
+        return inf
 
     def _open(self, flags: int) -> int:
-        fd = os.open(self.name, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
+        fd = self.files.descriptor(NAME, flags)
         self.callback(os.close, fd)
         return fd
 

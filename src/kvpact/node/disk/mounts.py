@@ -1,20 +1,32 @@
-"""Finds out whose a node's `--disk` folders are, before it starts."""
+"""Finds out whose a node's `--disk` folders are, before it starts.
+
+A drive that has not answered may hold the node's id. If no other folder has one, the node goes by a
+*guess*, and writes NO_ID in place of it. So whatever that drive says later contradicts nothing.
+"""
 
 import errno
 import logging
+import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
-from functools import cache, partial
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from threading import Lock
 
+from kvpact.keys.identity import ID_BYTES
 from kvpact.node.disk.bay import MOST_CALLS
 from kvpact.node.disk.drive import read_label
 from kvpact.node.disk.file import DriveFile
 from kvpact.node.disk.layout import Label
 from kvpact.node.disk.seam import Port, Record
 from kvpact.node.disk.worker import Workers
+from kvpact.node.volume.sites import Site
+from kvpact.node.volume.volume import NO_ID
+from kvpact.timing import RECOVERY_S
 
 SURVEY_S = 2.0  # the node then starts without the drives that have not answered
+NOTE_CALLS = 2  # one that writes a drive's notes, and one that waits for it
 # These are the operator's mistakes. Any other error is the drive's, and costs only its blocks.
 _MISTAKES = errno.EACCES, errno.EPERM, errno.EEXIST, errno.ENOTDIR, errno.ELOOP, errno.EISDIR
 
@@ -23,28 +35,114 @@ _Finding = tuple[Label | None, list[Record]]
 log = logging.getLogger(__name__)
 
 
+class _Mount:
+    """Its calls are made on the drive's threads."""
+
+    def __init__(self, path: Path, capacity_bytes: int, latest_notes: dict[str, bytes]) -> None:
+        self.site, self.node_id = Site(path), b""
+        self._capacity_bytes, self._latest_notes = capacity_bytes, latest_notes
+        self.is_behind = True  # with the notes, and will catch up without being asked
+        self._lock = Lock()
+        self._file: DriveFile | None = None
+        self.notes: dict[str, bytes] = {}  # as the drive has them
+
+    def survey(self, finding: Future[_Finding]) -> None:
+        try:
+            with self._lock:
+                file, label = self._read_label()
+                self.notes = file.read_notes()
+                finding.set_result((label, file.read_log()[0]))
+        except (OSError, ValueError) as error:
+            finding.set_exception(error)
+
+    def open(self) -> DriveFile:
+        with self._lock:
+            file, label = self._read_label()
+            if not label and file.size() != self._capacity_bytes:
+                file.empty()  # or old blocks would stay where no wipe of the new cells reaches
+            self.site.remember(_id_in(label) or self.node_id)
+        if _id_in(label) in (b"", self.node_id):
+            self.save_notes()
+        return file
+
+    def save_notes(self) -> None:
+        """Those that fail are tried again with the next."""
+        assert self._file
+        with self._lock, suppress(OSError):
+            self.is_behind = False
+            for name, data in self._latest_notes.copy().items() - self.notes.items():
+                self._file.write_note(name, data)
+                self.notes[name] = data
+
+    def _read_label(self) -> tuple[DriveFile, Label | None]:
+        if not self._file:
+            self.site.check_mounted()
+            self._file = DriveFile(self.site.path)
+        label = read_label(self._file)
+        if label and label.capacity_bytes != self._capacity_bytes:
+            raise ValueError(
+                f"{self._file.name} was made with another capacity; give --disk-capacity "
+                f"{label.capacity_bytes}, or remove that file to start the drive empty"
+            )
+        return self._file, label
+
+
 class Mounts:
     def __init__(
         self,
         folders: Sequence[Path],
         capacity_bytes: int,
         post: Callable[[Callable[[], None]], None],
+        knows_its_id: bool,
     ) -> None:
         """Raises ValueError for a folder that is not this node's to use, or of another size."""
+        self._notes: dict[str, bytes] = {}
+        self._mounts = [_Mount(path, capacity_bytes, self._notes) for path in folders]
         self.ports = [
-            Port(
-                str(path), cache(partial(DriveFile, path)), Workers(str(path), MOST_CALLS, post).run
-            )
-            for path in folders
+            Port(str(path), mount.open, Workers(str(path), MOST_CALLS + NOTE_CALLS, post).run)
+            for path, mount in zip(folders, self._mounts, strict=True)
         ]
         self.ids: dict[str, bytes] = {}  # by folder, for those that have one
         self.versions: set[int] = set()  # of their labels
         self.records: list[Record] = []
-        findings = {port: Future[_Finding]() for port in self.ports}
-        for port, finding in findings.items():
-            port.run(partial(_survey, port, capacity_bytes, finding), lambda _: None)
-        wait(findings.values(), SURVEY_S)
-        for port, finding in findings.items():
+        # A wrong guess leaves a dead node in the map, so a blind one is worth a longer wait.
+        has_a_clue = knows_its_id or any(mount.site.node_id for mount in self._mounts)
+        labels = self._survey(SURVEY_S if has_a_clue else RECOVERY_S)
+        self._unread = [mount for mount in self._mounts if mount not in labels]
+        unnamed = [mount for mount, label in labels.items() if label and not _id_in(label)]
+        noted = filter(None, [mount.site.node_id for mount in self._unread + unnamed])
+        self.new_id = next(noted, os.urandom(ID_BYTES))  # for a node whose folders have none
+
+    @property
+    def are_all_read(self) -> bool:
+        """If not, `new_id` is only a guess."""
+        return not self._unread
+
+    def give_to(self, node_id: bytes) -> None:
+        """Before any port is opened."""
+        for mount in self._mounts:
+            mount.node_id = node_id
+        for mount in self._unread:  # so that the next guess is the same
+            mount.site.remember(node_id)
+
+    def read_note(self, name: str) -> bytes:
+        return self._notes.get(name, b"")
+
+    def write_note(self, name: str, data: bytes) -> None:
+        """It waits for no drive."""
+        self._notes[name] = data
+        for port, mount in zip(self.ports, self._mounts, strict=True):
+            if not mount.is_behind:
+                mount.is_behind = True
+                port.run(mount.save_notes, lambda _: None)
+
+    def _survey(self, patience_s: float) -> dict[_Mount, Label | None]:
+        findings, labels = [Future[_Finding]() for _ in self.ports], {}
+        drives = list(zip(self.ports, self._mounts, findings, strict=True))
+        for port, mount, finding in drives:
+            port.run(partial(mount.survey, finding), lambda _: None)
+        wait(findings, patience_s)
+        for port, mount, finding in drives:
             try:
                 label, records = finding.result(0)
             except OSError as error:  # TimeoutError is one too
@@ -53,19 +151,14 @@ class Mounts:
                 log.warning("starting without %s: %s", port.name, error.strerror or "no answer")
                 continue
             self.records += records
+            self._notes.update(mount.notes if label else {})
+            labels[mount] = label
             if label:
-                self.ids[port.name] = label.node_id
                 self.versions.add(label.version)
+            if node_id := _id_in(label):
+                self.ids[port.name] = node_id
+        return labels
 
 
-def _survey(port: Port, capacity_bytes: int, finding: Future[_Finding]) -> None:
-    try:
-        label = read_label(device := port.open())
-        if label and label.capacity_bytes != capacity_bytes:
-            raise ValueError(
-                f"{device.name} was made with another capacity; give --disk-capacity "
-                f"{label.capacity_bytes}, or remove that file to start the drive empty"
-            )
-        finding.set_result((label, device.read_log()[0]))
-    except (OSError, ValueError) as error:
-        finding.set_exception(error)
+def _id_in(label: Label | None) -> bytes:
+    return label.node_id if label and label.node_id != NO_ID else b""

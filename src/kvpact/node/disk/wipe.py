@@ -27,7 +27,15 @@ class DriveWipe:
         self._version: object = None  # of that region, when they were listed
 
     def step(self) -> bool:
-        """True once all is clean, and synced."""
+        """True once all is clean. Each step syncs its zeros, since a failed sync loses them, and
+        only the call that makes it hears of that."""
+        written_bytes, is_first = self._drive.lifetime_bytes, self.at == self._label.cell_at(0)
+        is_done = self._zero_some()
+        if is_first or is_done or self._drive.lifetime_bytes != written_bytes:
+            self._drive.sync()  # the first may have read the zeros of a wipe that failed
+        return is_done
+
+    def _zero_some(self) -> bool:
         label, cost_bytes = self._label, 0
         while (cell := (self.at - label.cell_at(0)) // label.cell_bytes) < label.cells:
             if cost_bytes >= STEP_BYTES:
@@ -41,7 +49,6 @@ class DriveWipe:
             self.at, cost_bytes = start + size, cost_bytes + max(size, LEAST_COST_BYTES)
             if self.at == stop:
                 self._gaps.popleft()
-        self._drive.sync()
         return True
 
     def _gaps_at(self, cell: int) -> deque[tuple[int, int]]:

@@ -8,6 +8,12 @@ def untrack(*objects: object) -> None:
     """Hide objects that are in no cycle from the garbage collector. It would otherwise stop a large
     node for a tenth of a second at a time, just to look at them."""
 
+def mend_on_fault(view: memoryview, fd: int, /) -> None:
+    """Of the mappings that `detach_on_fault` got, this one's unreadable pages become zeros."""
+
+def dirty_unless_equal(mapped: memoryview, other: memoryview | bytes, /) -> bool:
+    """If they differ, it writes to each page of the first, without changing it."""
+
 def detach_on_fault(view: memoryview, fd: int, /) -> None:
     """For the mapping of a whole file, which it keeps. A SIGBUS in any such mapping makes them all
     private, and then goes to the Python handler, which must have been set before the first call."""

@@ -3,7 +3,7 @@ and buffered answers."""
 
 import logging
 from abc import ABC, abstractmethod
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Iterator
 
 from kvpact.linux import descriptor_limit
@@ -49,7 +49,7 @@ class Clients:
         self._unchecked: list[Client] = []
         self._callers: dict[Client, bytes] = {}
         self._numbers: dict[bytes, dict[Client, int]] = {}  # of each caller's links
-        self._stores: set[bytes] = set()  # that executors have named
+        self._stores = Counter[bytes]()  # the links of executors
         self.older_count = 0  # links of executors of an earlier release
 
     def __len__(self) -> int:
@@ -61,9 +61,10 @@ class Clients:
     def ranks_of(self, store_id: bytes) -> list[Client]:
         return [client for client in self._callers if client.store_id == store_id]
 
-    def all_name_another(self, store_id: bytes) -> bool:
-        """Whether executors have come since the node started, and none was of that store."""
-        return bool(self._stores) and store_id not in self._stores
+    @property
+    def stores(self) -> list[bytes]:
+        """That the executors name which are connected."""
+        return list(self._stores)
 
     def make_room(self, now: float) -> bool:
         """For a newcomer. Only a client that does not use its link gives way to one."""
@@ -93,7 +94,7 @@ class Clients:
                 if number < serial.number:
                     other.link.close("its rank has opened a newer link")
             self._callers[client] = serial.caller
-            self._stores.add(client.store_id)
+            self._stores[client.store_id] += 1
             self.older_count += client.level < LEVEL
             self._numbers.setdefault(serial.caller, {})[client] = serial.number
         self._backlogs[client] = 0
@@ -103,6 +104,7 @@ class Clients:
         self._backlog_bytes -= self._backlogs.pop(client)
         self._silent.pop(client, None)
         if caller := self._callers.pop(client, None):
+            self._stores -= Counter([client.store_id])
             self.older_count -= client.level < LEVEL
             del self._numbers[caller][client]
             if not self._numbers[caller]:

@@ -14,6 +14,7 @@ from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.link.turns import Turns
 from kvpact.node.serve.clients import Client, Clients
+from kvpact.node.serve.lists import Lists
 from kvpact.node.serve.member import Member
 from kvpact.protocol.messages import Busy
 from kvpact.timing import OVERDUE_S
@@ -55,7 +56,7 @@ class Context:
         self.region, self.index = region, index
         self.member: Member | None = None
         self.tier: Tier | None = None
-        self.clients = Clients()
+        self.clients, self.lists = Clients(), Lists()
         self.inbound = Turns(OFFLOAD_STRETCH)
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
         self.waiters: list[Waiter] = []
@@ -72,6 +73,12 @@ class Context:
     @property
     def map_version(self) -> int:
         return self.member.map_version if self.member else 0
+
+    def note_lists(self) -> None:
+        """Which are in use now."""
+        if not self.member:
+            self.lists.note_use(self.clients.stores, self.clock())
+            self.copying.replaced = self.lists.replaced
 
     def offload_wait_s(self, tenant: bytes) -> float:
         """Small puts need no turn, so `inbound` does not see them. But on a link that has slowed

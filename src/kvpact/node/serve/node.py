@@ -140,6 +140,12 @@ class Node:
         self.index.obey_map(member.elsewhere)
         self.copying.receiver.elsewhere = member.elsewhere
 
+    def resume_lists(self, saved: bytes, save: Callable[[bytes], object]) -> None:
+        """For a listed node, which then repairs copies even while no replica runs."""
+        self.context.lists.keep(saved, save)
+        for store_id, roster in self.context.lists.rosters().items():
+            self.copying.follow_list(store_id, roster)
+
     def stop(self) -> None:
         """Take no more writes, and go on serving until `stopped`."""
         if not self.stopping:
@@ -247,6 +253,7 @@ class Node:
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
         own.rack, own.date_s = self.rack, self.clock()
+        own.lacks_list = not member and self.context.lists.lacks(store_id)
         return msgpack.encode(own)
 
     def _opened(self, link: Link, greeting: bytes) -> None:
@@ -256,6 +263,7 @@ class Node:
         link.max_message = MAX_PEER_MESSAGE_BYTES if is_peer else MAX_MESSAGE_BYTES
         session.level = executor.level if executor else OLDEST_LEVEL
         self.context.clients.add(session, executor.serial if executor else None)
+        self.context.note_lists()
 
     def _announce(self, store_id: bytes, page: LogPage) -> None:
         self.context.settled = True  # a write that others wait for may have gone
@@ -294,4 +302,5 @@ class Node:
         self.trials.sweep()
         self.logs.report_refusals()
         self.index.expire(now)
+        self.context.note_lists()
         self.context.clients.begin_checks()

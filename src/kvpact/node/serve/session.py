@@ -17,6 +17,7 @@ from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.erasures import Erasures
 from kvpact.node.serve.identities import Uses
+from kvpact.node.serve.inheritance import inherited
 from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.logs import LogReader, Logs
 from kvpact.node.serve.offloads import Offloads
@@ -202,6 +203,15 @@ class Session(Channel):
         if not self.store_id:
             raise ProtocolError("a request for blocks of no store")
         self.node.copying.answer(self, self.store_id, request)
+        if isinstance(request, Roster) and self.node.lists.learn(request.nodes, request.own):
+            logs, lists, in_force = (
+                self._desk.logs,
+                self.node.lists,
+                self.node.index.published.revoked,
+            )
+            for old in lists.succeeded_by(new := self.store_id):
+                sizes = len(lists.nodes_of(old)), len(request.nodes)
+                logs.add(new, inherited(in_force, logs.of(old), logs.of(new), *sizes))
 
     def _about_the_log(self, request: Revoke | AskLog) -> None:
         if not self.store_id:
@@ -238,7 +248,11 @@ class Session(Channel):
                     desk.logs.add(self.store_id, self.use.retirements(index.published.revoked))
             case AskWiped():
                 wiped = desk.erasures.report(request)
-                wiped.is_of_another_list = node.clients.all_name_another(self.store_id)
+                node.note_lists()
+                if (other := node.lists.beyond(self.store_id, request.nodes)) is not None:
+                    wiped.is_of_another_list, wiped.other_list = True, tuple(other)
+                elif request.entry in desk.logs.of(self.store_id):
+                    node.lists.note_command(self.store_id, request.nodes)
                 self.send(wiped)
             case AskTenants():
                 self.send(report_tenants(request, node))

@@ -20,6 +20,7 @@ import errno
 import logging
 import os
 import re
+import time
 from array import array
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import ExitStack, suppress
@@ -47,9 +48,11 @@ from kvpact.node.volume.ledger import (
     ledger_bytes,
 )
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
-from kvpact.node.volume.volume import only_id
+from kvpact.node.volume.volume import NO_ID, only_id
+from kvpact.node.volume.write_through import STEP_BYTES, write_through
 from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import format_size
+from kvpact.timing import DRIVE_REST_S
 
 FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8, LEVEL: 9}  # by the level in force
 FORMAT_VERSION = FORMATS[LEVEL]
@@ -60,6 +63,7 @@ HEADER, BLOCKS, LEDGER, DIGEST, LOG = FILES = (
     "kvpact.digest",
     "kvpact.log",
 )
+READ_TRIES = 4
 MAX_HEADER_BYTES = 4096
 MAX_ABSTENTIONS = 1 << 14
 WORKING_BYTES = 16 << 20  # the least that a node needs beside its arena and its program
@@ -93,6 +97,7 @@ class DataDirectory(ExitStack):
     """Locks the directory, and resumes from it or starts it afresh."""
 
     id: bytes
+    saved_id: bytes  # NO_ID while that is a guess
     level: int
     earlier_address: str
     region: Region
@@ -107,10 +112,13 @@ class DataDirectory(ExitStack):
         disk_ids: Mapping[str, bytes] = {},
         watch: Callable[[Region], None] = lambda _: None,
         first_level: int = LEVEL,
+        new_id: bytes = b"",
+        is_guess: bool = False,
     ) -> None:
         """`disk_ids` are those on the node's disks, by folder. It takes theirs, or must have it.
         `watch` gets each mapping before anything is written to it.
-        `first_level` is that of a new directory."""
+        `first_level` is that of a new directory.
+        `new_id` is for when no folder has one. It is not saved if it `is_guess`."""
         super().__init__()
         self.path, self.level = path, first_level
         self._watch = watch
@@ -124,7 +132,7 @@ class DataDirectory(ExitStack):
         self.callback(self._folder.close)
         with ExitStack() as on_failure:
             on_failure.callback(self.close)
-            self._load(disk_ids)
+            self._load(disk_ids, new_id or os.urandom(ID_BYTES), is_guess)
             on_failure.pop_all()
 
     @property
@@ -150,8 +158,8 @@ class DataDirectory(ExitStack):
 
     def sync_blocks(self) -> None:
         """Raises OSError. It may take long, and any thread may call it."""
-        with self._folder.open(BLOCKS) as file:
-            os.fdatasync(file.fileno())
+        write_through(self.region)
+        self._folder.check_reachable(BLOCKS, self.region.fd)
 
     def read_note(self, name: str) -> bytes:
         return self._folder.read(f"kvpact.note-{name}")
@@ -160,12 +168,19 @@ class DataDirectory(ExitStack):
         """Whole or not at all, and synced. Raises OSError. Threads may write different notes."""
         self._folder.replace(f"kvpact.note-{name}", data)
 
-    def _load(self, disk_ids: Mapping[str, bytes]) -> None:
+    def _load(self, disk_ids: Mapping[str, bytes], new_id: bytes, is_guess: bool) -> None:
         folder = self._folder
         folder.check_names(FILES)
-        header, log_file = self._read_header(), LogFile(self.path / LOG)
-        own = {f"--data-dir {self.path}": bytes.fromhex(header.id)} if header else {}
-        node_id = only_id({**own, **disk_ids}) or os.urandom(ID_BYTES)
+        header, log_file = self._read_header(), LogFile(folder.held / LOG)
+        own_id = bytes.fromhex(header.id) if header else NO_ID
+        own = {} if own_id == NO_ID else {f"--data-dir {self.path}": own_id}
+        known_id = only_id({**own, **disk_ids})
+        self.id = known_id or new_id
+        self.saved_id = node_id = NO_ID if is_guess and not known_id else self.id
+        if header and own_id != node_id:
+            header.id = node_id.hex()
+            with suppress(OSError):  # the drives have it
+                header.save(folder)
         try:
             if header is None:
                 is_new = not any(map(folder.status, FILES))
@@ -177,7 +192,7 @@ class DataDirectory(ExitStack):
             self._start_afresh(header, log_file)
             self.saved = Saved(array("I"), 0, inf)
             log.warning("starting empty in %s: %s", self.path, why)
-        self.id, self.earlier_address = bytes.fromhex(header.id), header.earlier_address
+        self.earlier_address = header.earlier_address
         self.level = min(n for n in FORMATS if FORMATS[n] == header.kvpact_data_version)
         self._saved_logs = SavedLogs(log_file, spare_path(header.id))
         self.logs = self._saved_logs.logs
@@ -213,8 +228,27 @@ class DataDirectory(ExitStack):
         # A copy that was made of hard links is another directory, with these very files.
         self._folder.lock(self.enter_context(self._folder.open(LEDGER)).fileno())
         self._allocate()  # a tool may have punched holes since
+        self._check_readable(LEDGER)
+        self._check_readable(DIGEST)
         self.ledger = self._map_ledger()
         return self.ledger.load()
+
+    def _check_readable(self, name: str) -> None:
+        """Through a mapping, an error would kill the node. One that passes must cost nothing."""
+        with self._folder.open(name) as file:
+            at, fd, tries = 0, file.fileno(), READ_TRIES
+            while not is_in_memory(fd):
+                try:
+                    at = os.lseek(fd, at, os.SEEK_DATA)
+                    at += len(
+                        os.pread(fd, min(STEP_BYTES, os.lseek(fd, at, os.SEEK_HOLE) - at), at)
+                    )
+                except OSError as error:
+                    if error.errno == errno.ENXIO:  # the end
+                        return
+                    if not (tries := tries - 1):
+                        raise Unproven(f"{name} cannot be read: {error.strerror}") from None
+                    time.sleep(DRIVE_REST_S / READ_TRIES)
 
     def _start_afresh(self, header: Header, log_file: LogFile) -> None:
         folder = self._folder

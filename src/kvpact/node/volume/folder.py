@@ -1,5 +1,6 @@
-"""The files of a data directory, as one process's own."""
+"""The files of a data directory or a drive, as one process's own."""
 
+import errno
 import fcntl
 import os
 import stat
@@ -11,33 +12,26 @@ from typing import BinaryIO
 from kvpact.node.volume.saved_logs import sync_folder
 
 
-class Folder:
-    """It is made if need be, and locked until `close`."""
+class Files:
+    """A folder, which is made if need be. Its files are reached through its descriptor, since its
+    path leads to others once a file system is mounted over it."""
 
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        try:
-            path.mkdir(0o700, parents=True, exist_ok=True)
-            self._fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-        except FileExistsError:
-            raise ValueError(f"--data-dir {path} is not a directory") from None
-        except OSError as error:
-            raise OSError(error.errno, f"cannot use --data-dir {path}: {error.strerror}") from None
-        try:
-            self.lock(self._fd)
-        except ValueError:
-            self.close()
-            raise
+    def __init__(self, path: Path, flag: str) -> None:
+        self.path, self._flag = path, flag
+        path.mkdir(0o700, parents=True, exist_ok=True)
+        self._fd = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        self.held = Path(f"/proc/self/fd/{self._fd}")
 
     def close(self) -> None:
         os.close(self._fd)
 
-    def lock(self, fd: int) -> None:
-        try:
-            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            message = f"another node is using {self.path}; give each its own --data-dir"
-            raise ValueError(message) from None
+    def check_reachable(self, name: str, fd: int) -> None:
+        """Raises OSError unless the next start would find this open file."""
+        with suppress(FileNotFoundError):
+            if os.path.samestat(os.fstat(fd), (self.path / name).lstat()):
+                return
+        why = "was removed, or a file system was mounted over it; restart the node"
+        raise OSError(errno.ESTALE, f"{self.path / name} {why}")
 
     def check_names(self, names: Iterable[str]) -> None:
         for name in names:
@@ -45,16 +39,20 @@ class Folder:
             if status and not (stat.S_ISREG(status.st_mode) and status.st_uid == os.geteuid()):
                 raise ValueError(
                     f"{self.path / name} is not a plain file of this user's; "
-                    "move it, or choose another --data-dir"
+                    f"move it, or choose another {self._flag}"
                 )
 
     def status(self, name: str) -> os.stat_result | None:
         with suppress(FileNotFoundError):
-            return (self.path / name).lstat()
+            return (self.held / name).lstat()
         return None
 
     def descriptor(self, name: str, flags: int = 0) -> int:
-        return os.open(self.path / name, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
+        try:
+            return os.open(self.held / name, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
+        except OSError as error:
+            error.filename = str(self.path / name)
+            raise
 
     def open(self, name: str, flags: int = 0) -> BinaryIO:
         return open(self.descriptor(name, flags), "r+b")
@@ -80,9 +78,33 @@ class Folder:
         self.rename(draft, name)
 
     def rename(self, old: str, new: str) -> None:
-        (self.path / old).rename(self.path / new)
-        sync_folder(self.path)
+        (self.held / old).rename(self.held / new)
+        sync_folder(self.held)
 
     def remove(self, *names: str) -> None:
         for name in names:
-            (self.path / name).unlink(missing_ok=True)
+            (self.held / name).unlink(missing_ok=True)
+
+
+class Folder(Files):
+    """A data directory. It is locked until `close`."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            super().__init__(path, "--data-dir")
+        except FileExistsError:
+            raise ValueError(f"--data-dir {path} is not a directory") from None
+        except OSError as error:
+            raise OSError(error.errno, f"cannot use --data-dir {path}: {error.strerror}") from None
+        try:
+            self.lock(self._fd)
+        except ValueError:
+            self.close()
+            raise
+
+    def lock(self, fd: int) -> None:
+        try:
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            message = f"another node is using {self.path}; give each its own --data-dir"
+            raise ValueError(message) from None

@@ -3,8 +3,11 @@
 from collections.abc import Mapping
 from typing import Protocol
 
+from kvpact.keys.identity import ID_BYTES
 from kvpact.node.index.staging import Abstentions
 from kvpact.protocol.horizons import horizon_of, needed
+
+NO_ID = bytes(ID_BYTES)  # in the folders of a node that only guesses its id; see `disk/mounts.py`
 
 
 class Volume(Protocol):

@@ -6,15 +6,18 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #define MAX_FILES 8
+#define MAX_THREADS 1024
 #define GET_SEALS 1034 /* old C libraries lack F_GET_SEALS */
 enum { SHARED, DETACHING, PRIVATE };
 
-static struct { Py_buffer view; int fd; } files[MAX_FILES];
+static struct { Py_buffer view; int fd; } files[MAX_FILES], blocks;
+static long page_bytes;
 static atomic_int count, detached, state, late_faults;
 static struct sigaction pythons;
 
@@ -42,14 +45,44 @@ static int detach(void) {
     return 0;
 }
 
+/* Where in the blocks' file the page at this address begins, or -1. */
+static off_t page_of_blocks(const char *address) {
+    size_t offset = address - (char *)blocks.view.buf;
+    return offset < (size_t)blocks.view.len ? (off_t)(offset - offset % page_bytes) : -1;
+}
+
+/* Replaces a page that cannot be read by zeros, so that its blocks fail their checksums. */
+static int mend(off_t at) {
+    static atomic_flag is_busy = ATOMIC_FLAG_INIT;
+    static off_t mended_at = -1;
+    static int repeats;
+    int is_mended, how = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    char byte;
+    while (atomic_flag_test_and_set(&is_busy)) {}
+    if (at == mended_at) /* other threads may have met it meanwhile */
+        is_mended = ++repeats < MAX_THREADS;
+    else if ((is_mended = pread(blocks.fd, &byte, 1, at) < 0 && !fallocate(blocks.fd, how, at, page_bytes)))
+        mended_at = at, repeats = 0;
+    atomic_flag_clear(&is_busy);
+    return is_mended;
+}
+
+static int map_zeros(off_t at) {
+    int access = PROT_READ | PROT_WRITE, flags = MAP_PRIVATE | MAP_FIXED | MAP_ANONYMOUS;
+    return mmap((char *)blocks.view.buf + at, page_bytes, access, flags, -1, 0) != MAP_FAILED;
+}
+
 /* On its return the access is made again. Each thread may have met one fault before the change, but
-   a page that cannot even be read faults for ever, and must end the process. */
+   a page that can be neither read nor mended faults for ever. One of the ledger ends the process. */
 static void on_fault(int number, siginfo_t *info, void *context) {
     int shared = SHARED, saved_errno = errno, is_fatal = !is_ours(info->si_addr);
-    if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING))
+    off_t at = page_of_blocks(info->si_addr);
+    if (at >= 0 && mend(at))
+        is_fatal = 0;
+    else if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING))
         is_fatal = detach();
-    else if (state == PRIVATE)
-        is_fatal |= ++late_faults > 1024;
+    else if (state == PRIVATE && ++late_faults > MAX_THREADS)
+        is_fatal = at < 0 || !map_zeros(at);
     if (is_fatal) {
         signal(SIGBUS, SIG_DFL);
         raise(SIGBUS);
@@ -66,4 +99,29 @@ static PyObject *detach_on_fault(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-PyMethodDef detach_functions[] = {{"detach_on_fault", detach_on_fault, METH_VARARGS, NULL}, {NULL}};
+static PyObject *mend_on_fault(PyObject *module, PyObject *arguments) {
+    if (!PyArg_ParseTuple(arguments, "w*i", &blocks.view, &blocks.fd)) return NULL;
+    page_bytes = sysconf(_SC_PAGESIZE);
+    Py_RETURN_NONE;
+}
+
+/* Each page gets a byte that it has already, atomically, so other threads' writes are kept. */
+static PyObject *dirty_unless_equal(PyObject *module, PyObject *arguments) {
+    Py_buffer mapped, other;
+    if (!PyArg_ParseTuple(arguments, "w*y*", &mapped, &other)) return NULL;
+    PyThreadState *thread = PyEval_SaveThread();
+    int differs = mapped.len != other.len || memcmp(mapped.buf, other.buf, mapped.len);
+    for (Py_ssize_t at = 0; differs && at < mapped.len; at += 4096) {
+        volatile atomic_char *byte = (volatile atomic_char *)mapped.buf + at;
+        char same = *byte;
+        atomic_compare_exchange_strong(byte, &same, same);
+    }
+    PyEval_RestoreThread(thread);
+    PyBuffer_Release(&mapped), PyBuffer_Release(&other);
+    return PyBool_FromLong(differs);
+}
+
+PyMethodDef detach_functions[] = {
+    {"detach_on_fault", detach_on_fault, METH_VARARGS, NULL},
+    {"mend_on_fault", mend_on_fault, METH_VARARGS, NULL},
+    {"dirty_unless_equal", dirty_unless_equal, METH_VARARGS, NULL}, {NULL}};

@@ -1,0 +1,113 @@
+"""The fixed lists by which replicas have called a node. Pure: no I/O and no clock.
+
+A command reaches only the nodes that it is given. So a node objects to one that leaves out a node
+of any list whose blocks replicas may still ask for. That is every list but those that the command's
+own has *replaced*, by staying in use after them.
+"""
+
+from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
+
+from msgspec import DecodeError, Struct, json
+
+from kvpact.protocol.copies import Roster
+from kvpact.protocol.revocations import store_id
+
+MAX_LISTS = 16
+# A list replaces a later one only after so long, since that one's replicas may just be restarting,
+# or have closed their idle links.
+TAKING_BACK_S = 600.0
+
+
+class _List(Struct):
+    number: int  # in the order in which they first came
+    used_s: float  # 0 if only commands have named it
+    nodes: list[str] = []  # none until a caller has told them
+    own: str = ""
+
+
+class Lists:
+    def __init__(self) -> None:
+        self._lists: dict[bytes, _List] = {}  # by store
+        self._in_use: set[bytes] = set()
+        self._save: Callable[[bytes], object] = lambda _: None
+
+    def keep(self, saved: bytes, save: Callable[[bytes], object]) -> None:
+        with suppress(DecodeError, ValueError):
+            self._lists = json.decode(saved, type=dict[bytes, _List])
+        self._save = save
+
+    def nodes_of(self, store: bytes) -> list[str]:
+        return self._lists[store].nodes if store in self._lists else []
+
+    def note_use(self, stores: Collection[bytes], clock_s: float) -> None:
+        """Of all the executors that are connected."""
+        lists, is_new = self._lists, not all(self._list(store).used_s for store in stores)
+        clock_s = max([clock_s, *(each.used_s + 1e-3 for each in lists.values())])
+        for store in stores:
+            self._list(store).used_s = clock_s
+        while len(lists) > max(MAX_LISTS, len(stores)):
+            del lists[min(lists, key=lambda store: lists[store].used_s)]
+        if is_new or (len(lists) > 1 and self._in_use != set(stores)):
+            self._save(json.encode(lists))
+        self._in_use = set(stores)
+
+    def note_command(self, store: bytes, nodes: Sequence[str]) -> None:
+        """That has added to that store's log, which a later list may then take over."""
+        if nodes and not self.nodes_of(store):
+            self._list(store).nodes = list(nodes)
+            self._save(json.encode(self._lists))
+
+    def lacks(self, store: bytes) -> bool:
+        return not (store in self._lists and self._lists[store].own)
+
+    def learn(self, nodes: list[str], own: int) -> bool:
+        """True if that is news."""
+        known = self._lists.get(store_id(",".join(nodes)))
+        if not known or known.own or own >= len(nodes):
+            return False
+        known.nodes, known.own = nodes, nodes[own]
+        self._save(json.encode(self._lists))
+        return True
+
+    def succeeded_by(self, store: bytes) -> list[bytes]:
+        """The earlier lists of which it has at least half of the addresses."""
+        new = self._lists[store]
+        return [
+            other
+            for other, old in self._lists.items()
+            if old.number < new.number
+            and 2 * len({*old.nodes} & {*new.nodes}) >= len(old.nodes) > 0
+        ]
+
+    @property
+    def replaced(self) -> set[bytes]:
+        return {old for old in self._lists for new in self._lists if self.is_replaced(old, new)}
+
+    def rosters(self) -> dict[bytes, Roster]:
+        """Of those that are known, and not replaced."""
+        replaced = self.replaced
+        return {
+            store: Roster(0, each.nodes, each.nodes.index(each.own))
+            for store, each in self._lists.items()
+            if each.own in each.nodes and store not in replaced
+        }
+
+    def is_replaced(self, store: bytes, by: bytes) -> bool:
+        if not ((old := self._lists.get(store)) and (new := self._lists.get(by))):
+            return False
+        return new.used_s > old.used_s + TAKING_BACK_S * (new.number < old.number)
+
+    def beyond(self, store: bytes, nodes: Sequence[str]) -> list[str] | None:
+        """A list for which a command to these nodes is not enough, if any. It is empty if its
+        replicas are of a release that does not tell it."""
+        given = set(nodes or self.nodes_of(store))
+        for other, each in self._lists.items():
+            is_covered = other == store or (each.nodes and set(each.nodes) <= given | {each.own})
+            if each.used_s and not (is_covered or self.is_replaced(other, store)):
+                return each.nodes
+        return None
+
+    def _list(self, store: bytes) -> _List:
+        number = max([each.number + 1 for each in self._lists.values()], default=0)
+        return self._lists.setdefault(store, _List(number, 0))

@@ -1,0 +1,60 @@
+"""What a node must know at its next start, kept wherever its id is: a reboot may leave only one
+drive of it."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Protocol
+
+from msgspec import Raw
+
+from kvpact.notes import cache_path, write_note
+
+MEMBERS, LISTS = NAMES = "members", "lists"
+
+
+class Place(Protocol):
+    def read_note(self, name: str) -> bytes:
+        """Nothing or OSError, if it has none."""
+
+    def write_note(self, name: str, data: bytes) -> None: ...
+
+
+class InCache:
+    """For a start at which no other place answers."""
+
+    def __init__(self, node_id: bytes) -> None:
+        self._node_id = node_id.hex()
+
+    def read_note(self, name: str) -> bytes:
+        return cache_path("node-note", self._node_id, name).read_bytes()
+
+    def write_note(self, name: str, data: bytes) -> None:
+        with suppress(OSError):
+            write_note(cache_path("node-note", self._node_id, name), Raw(data))
+
+
+class Notes:
+    def __init__(self, places: Sequence[Place]) -> None:
+        """The first is believed first."""
+        self._places = places
+
+    def read_note(self, name: str) -> bytes:
+        """Places that are new or behind then get it too."""
+        found = dict.fromkeys(self._places, b"")
+        for place in found:
+            with suppress(OSError):
+                found[place] = place.read_note(name)
+        data = next(filter(None, found.values()), b"")
+        for place in [place for place in found if found[place] != data]:
+            with suppress(OSError):
+                place.write_note(name, data)
+        return data
+
+    def write_note(self, name: str, data: bytes) -> None:
+        """Raises OSError unless the first place has it."""
+        for place in reversed(self._places):
+            place.write_note(name, data)
+
+    def try_to_write(self, name: str, data: bytes) -> None:
+        with suppress(OSError):
+            self.write_note(name, data)

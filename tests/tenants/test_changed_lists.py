@@ -1,0 +1,114 @@
+"""Commands and tenants on a fixed list that has grown, or has had a node replaced."""
+
+import shutil
+
+import pytest
+from cluster import eventually
+from disk.nodes import disk_flags, quiet_folder
+from membership.blocks import stop
+from searching import hits, names, write
+
+from kvpact.cli import main
+from kvpact.cli.revoking import ask_about
+from kvpact.keys.identity import tenant_id
+from kvpact.node.serve.lists import TAKING_BACK_S, Lists
+from kvpact.protocol.revocations import store_id
+from kvpact.store_option.locator import parse_store
+
+ACME = tenant_id("acme")
+COMMANDS = ["erase acme --yes", "retire g1 --force", "quota acme 0", "upgrade"]
+
+
+def listed(*nodes):
+    return ",".join(node.address for node in nodes)
+
+
+def run(command, *nodes):
+    return main([*command.split(), "--store", listed(*nodes)])
+
+
+def used(cluster, *nodes):
+    replica = cluster.replica(1, store=listed(*nodes))
+    return replica, write(replica, "acme", names(16), if_absent=True)
+
+
+@pytest.mark.slow
+def test_a_list_from_before_it_grew_is_refused_and_changes_nothing(cluster, capsys):
+    old, new = cluster.node(), cluster.node()
+    used(cluster, old)
+    replica, keys = used(cluster, old, new)
+    for command in COMMANDS:
+        assert run(command, old) == 1
+        assert new.address in capsys.readouterr().err
+    used(cluster, old)  # which would bring whatever the commands had left on this machine
+    assert hits(replica, keys) == 16
+    assert run(COMMANDS[0], old, new) == 0 and not hits(replica, keys)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_drive", [False, True])
+def test_a_restarted_node_still_knows_its_list(cluster, has_drive):
+    root = quiet_folder(cluster)
+    first = cluster.node("4MiB", "--data-dir", root / "data", *disk_flags(root) * has_drive)
+    used(cluster, first, cluster.node())[0].close()
+    stop(first)
+    if has_drive:
+        shutil.rmtree(root / "data")
+    first.start()
+    assert run(COMMANDS[0], first) == 1
+
+
+@pytest.mark.slow
+def test_a_replaced_node_counts_only_while_replicas_name_it(cluster):
+    kept, old, new = cluster.node(), cluster.node(), cluster.node()
+    earlier, _ = used(cluster, kept, old)
+    used(cluster, kept, new)
+    assert run(COMMANDS[0], kept, new) == 1
+    earlier.close()
+    assert run(COMMANDS[0], kept, new) == 0
+
+
+def test_a_list_that_is_taken_back_replaces_the_longer_one_only_after_a_while():
+    lists, short, grown = Lists(), store_id("a"), store_id("a,b")
+    lists.note_use([short], 0)
+    lists.note_use([short, grown], 1)
+    assert lists.beyond(short, ["a"]) == []
+    lists.learn(["a", "b"], 0)
+    lists.note_use([short], TAKING_BACK_S)
+    assert lists.beyond(short, ["a"]) == ["a", "b"]
+    lists.note_use([short], TAKING_BACK_S + 2)
+    assert lists.beyond(short, ["a"]) is None
+
+
+@pytest.mark.slow
+def test_a_longer_list_takes_over_erasures_and_quotas(cluster):
+    old, new = cluster.node(), cluster.node()
+    used(cluster, old)[0].close()
+    assert run(COMMANDS[0], old) == run("quota acme 4MiB", old) == 0
+    replica, store = cluster.replica(1), parse_store(listed(old, new))
+
+    def parts():
+        return {(each.era > 0, each.quota_bytes) for each in ask_about(store, ACME).values()}
+
+    eventually(lambda: parts() == {(True, 2 << 20)})
+    write(replica, "acme", names(16), copies=2)
+    eventually(lambda: old.stats().blocks == new.stats().blocks == 16)
+
+
+@pytest.mark.slow
+def test_nodes_repair_copies_while_no_replica_runs(cluster):
+    kept, emptied = cluster.node("4MiB", "--data-dir", quiet_folder(cluster)), cluster.node()
+    write(replica := cluster.replica(1), "acme", names(16), copies=2)
+    replica.close()
+    stop(kept), stop(emptied), kept.start(), emptied.start()
+    eventually(lambda: emptied.stats().blocks == 16)
+
+
+@pytest.mark.slow
+def test_a_replaced_lists_blocks_are_not_short_of_copies(cluster):
+    kept, old = cluster.node(), cluster.node()
+    write(replica := cluster.replica(1), "acme", names(16), copies=2)
+    replica.close(), old.kill()
+    eventually(lambda: kept.stats().short_blocks)
+    used(cluster, kept, cluster.node())
+    eventually(lambda: not kept.stats().short_blocks)

@@ -1,0 +1,88 @@
+"""An erasure counts only zeros that have reached the device."""
+
+import os
+import subprocess
+import time
+from pathlib import Path
+from random import Random
+
+import pytest
+from cluster import eventually
+from disk.devices import FakeDevice, Mounted, block
+from disk.nodes import disk_flags
+from membership.blocks import stop
+from searching import SECRET, files_with_secret, kvpact, names, write
+
+from kvpact.harness.cluster.drive import Drive, Sickness
+from kvpact.keys.identity import tenant_id
+from kvpact.node.disk import wipe
+from kvpact.node.disk.file import NAME
+from kvpact.node.volume.directory import BLOCKS, DataDirectory
+from kvpact.protocol.revocations import Log, erasure
+
+pytestmark = pytest.mark.slow
+
+
+def test_a_data_directory_that_was_once_full_is_wiped(cluster, tmp_path, own_network):
+    node = cluster.add_node("4MiB", "--data-dir", tmp_path)
+    mounted = f'mount -t tmpfs -o size=12m tmpfs {tmp_path} && exec "$@"'
+    node.command[:0] = ["unshare", "-rm", "sh", "-c", mounted, "sh"]
+    node.start()
+    data, replica = Path(f"/proc/{node.process.pid}/root{tmp_path}"), cluster.replica(1)
+    write(replica, "acme", names(8))
+    subprocess.run(f"fallocate -d {BLOCKS} && cat /dev/zero >filler", shell=True, cwd=data)
+    write(replica, "other", names(64))
+    (data / "filler").unlink()
+    assert files_with_secret(data)
+    assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
+    assert not files_with_secret(data)
+
+
+def test_zeros_whose_sync_has_failed_are_written_again(tmp_path, own_drives):
+    with Drive(tmp_path / "drive", 40 << 20) as drive:
+        with DataDirectory(drive.folder, 1 << 20) as directory:
+            directory.region.view[: len(SECRET)] = SECRET
+            directory.sync_blocks()
+            directory.region.view[: len(SECRET)] = bytes(len(SECRET))
+            with drive.sick(Sickness(failing=True)), pytest.raises(OSError, match="Input/output"):
+                time.sleep(0.2), os.fdatasync(directory.region.fd)
+            time.sleep(0.2)
+            try:
+                directory.sync_blocks()
+            except OSError:  # the fault has caught ext4's journal, so nothing is confirmed
+                return
+        drive.cut_power()
+        drive.power_on()
+        assert not files_with_secret(drive.folder)
+
+
+def test_a_drive_that_cannot_be_opened_confirms_no_retirement(cluster, tmp_path, own_drives):
+    (drive := cluster.enter_context(Drive(tmp_path / "drive", 40 << 20))).fill()
+    node = cluster.node("1MiB", *disk_flags(drive.folder))
+    done = kvpact("retire", "g1", "--force", "--store", cluster.store)
+    assert done.returncode == 1 and str(drive.folder) in done.stderr
+    drive.make_room()
+    eventually(lambda: node.stats().drives_well)
+    assert kvpact("retire", "g1", "--force", "--store", cluster.store).returncode == 0
+
+
+def test_a_sync_that_fails_between_a_wipes_steps_undoes_none(monkeypatch):
+    monkeypatch.setattr(wipe, "STEP_BYTES", 256 << 10)
+    device, log = FakeDevice(), Log([erasure(acme := tenant_id("acme"), 1)])
+    blocks = [(*block(n, 8192, padded_tenant=acme)[:2], SECRET * 1024) for n in range(80)]
+    (mounted := Mounted(device, 1 << 20, revoked=log)).store(blocks)
+    steps = wipe.DriveWipe(mounted.drive, log.erases)
+    while not steps.step():
+        device.lose_unsynced(Random(0))
+    assert SECRET not in device.seen
+
+
+def test_a_slow_drive_is_not_cut_down_to_another_capacity(cluster, tmp_path, own_drives):
+    drive = cluster.enter_context(Drive(tmp_path / "drive", 40 << 20))
+    stop(node := cluster.node("1MiB", *disk_flags(drive.folder)))
+    node.set_flag("--disk-capacity", "16MiB")
+    with drive.sick(Sickness(hung=True)):
+        time.sleep(0.2)
+        node.start()
+    eventually(lambda: "another capacity" in node.stats().disk_trouble)
+    assert (drive.folder / NAME).stat().st_size == 32 << 20
