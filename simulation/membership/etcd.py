@@ -89,16 +89,16 @@ class Server:
     def _do(self, step, revision):
         ((kind, span),) = step.items()
         key = span["key"]
+        found = [key] if key in self._keys else []
+        if end := span.get("range_end"):
+            found = sorted(other for other in self._keys if key <= other < end)
         if kind == "request_range":
-            found = [key] if key in self._keys else []
-            if end := span.get("range_end"):
-                found = sorted(other for other in self._keys if key <= other < end)
             pairs = [self._keys[other][0] for other in found[: span.get("limit") or None]]
             return StepResult(Range(pairs, len(found)))
         if kind == "request_put":
             lease = int(span.get("lease", 0))
             self._keys[key], self._revision = (Pair(key, revision, span["value"]), lease), revision
-        elif self._keys.pop(key, None):
+        elif [self._keys.pop(other) for other in found]:
             self._revision = revision
         return StepResult()
 

@@ -53,7 +53,7 @@ def test_retire_fails_until_an_evicted_node_has_confirmed_or_is_gone(store, caps
     eventually(lambda: store.map.absent)
     silent.kill()
     assert store.run("retire", "g1", "--force") == 1  # it may start again
-    assert store.run("drain", silent.address) == 0
+    assert store.run("drain", silent.address) == 1
     assert store.run("retire", "g1", "--force") == 1  # it has not heard
     assert store.run("drain", "--gone", silent.address) == 0
     assert store.run("retire", "g1", "--force") == 0

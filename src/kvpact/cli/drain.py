@@ -4,6 +4,8 @@ import argparse
 import re
 from typing import Any
 
+from kvpact.cli.arguments import say
+
 TIMEOUT_S, ASK_S = 60.0, 0.5
 
 
@@ -23,8 +25,8 @@ def add_parser(subparsers: Any) -> None:
     parser.set_defaults(run=run)
 
 
-def run(arguments: argparse.Namespace) -> None:
-    from kvpact.cluster.operator.admin import Admin
+def run(arguments: argparse.Namespace) -> int:
+    from kvpact.cluster.operator.admin import Admin, described
     from kvpact.net.address import join_address, split_address
     from kvpact.net.query import ask_nodes
     from kvpact.protocol.queries import AskStats, NodeStats
@@ -45,21 +47,23 @@ def run(arguments: argparse.Namespace) -> None:
             raise ValueError(f"{node} was not drained; these were: {others}")
         admin.end_drain(node)
         print(f"{node} may join {location} again")
-        return
-    volume = admin.find(node, prefer_absent=arguments.gone)
-    admin.start_drain(name := volume.name)
+        return 0
+    volume = admin.find_dead(node) if arguments.gone else admin.find(node)
+    admin.start_drain(name := volume.name, bars_address=not arguments.gone)
     print(f"draining {node}", flush=True)
     if arguments.no_wait:
-        return
+        return 0
     (stats,) = ask_nodes([volume.address], AskStats(0), None, ASK_S, admin.store_id)
     if isinstance(stats, NodeStats) and stats.disk_trouble:
         print(f"the blocks of a drive that cannot be read stay behind: {stats.disk_trouble}")
-    admin.wait_drained(name, TIMEOUT_S)
+    has_left = admin.wait_drained(name, TIMEOUT_S)
     if arguments.gone:
         admin.give_up_on(name)
-    print(f"{node} has left {location}, and stays out until `kvpact drain --undo`")
-    if (current := admin.snapshot().map) and any(v.name == name for v in current.absent):
-        print(
-            "it has not heard of this, and hands over its blocks if it returns; if it is gone for "
-            "good, run this again with --gone"
+    elif not has_left:
+        say(
+            f"kvpact drain: {node} is silent, and still has its blocks. It hands them over if it "
+            "returns; if it is gone for good, run this again with --gone"
         )
+        return 1
+    print(f"{described(volume)} has left {location}, and stays out until `kvpact drain --undo`")
+    return 0

@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from kvpact.cli.arguments import Subparsers, say
@@ -9,6 +10,7 @@ from kvpact.timing import EXPIRY_S, VERDICT_S
 
 if TYPE_CHECKING:  # so that other commands start without them
     from kvpact.executor.transfer.log_file import LogFile
+    from kvpact.protocol.queries import HeldTenant
     from kvpact.store_option.locator import EtcdStore, FixedStore, ValkeyStore
 
 # The unfinished write of a dead replica holds its room, and so a wipe, until it expires.
@@ -51,6 +53,13 @@ def run(arguments: argparse.Namespace) -> int:
     return 1 if unconfirmed else 0
 
 
+def check_name(name: str, held: "Iterable[HeldTenant]") -> None:
+    """A name that a script has read from a file may have its line's end, which nobody sees."""
+    bare = name.strip().removeprefix("\ufeff")
+    if bare != name and all(each == type(each)(each.tenant) for each in held):
+        raise ValueError(f"no node knows {name!r}, so nothing was changed; did you mean {bare!r}?")
+
+
 def _confirm(name: str) -> None:
     if not sys.stdin.isatty():
         raise ValueError(f"erasing {name!r} cannot be undone; give --yes")
@@ -66,10 +75,11 @@ def _erase_on_nodes(
     from kvpact.cli.tenants import number_after
     from kvpact.protocol.revocations import Log, erasure
 
-    held = ask_about(store, tenant)
+    check_name(name, (held := ask_about(store, tenant)).values())
     eras = [Log(own_log.load()).eras.get(tenant, 0), *(each.era for each in held.values())]
     outcome = add_entry(store, entry := erasure(tenant, number_after(eras))).only_of(held)
-    own_log.add([entry])  # this machine's ranks bring it to the other nodes
+    if outcome.confirmed:
+        own_log.add([entry])  # this machine's ranks bring it to the other nodes
     unwiped = await_wipes(outcome, entry, PATIENCE_S)
     done, nodes = (
         len(outcome.confirmed) - len(unwiped),
@@ -93,7 +103,8 @@ def _erase_on_valkey(
     latest, untold = latest_era(store, tenant)
     era = number_after([Log(own_log.load()).eras.get(tenant, 0), latest])
     outcomes = erase(store, tenant, era)
-    own_log.add([erasure(tenant, era)])
+    if None in outcomes:
+        own_log.add([erasure(tenant, era)])
     print(f"erased {name!r} on {outcomes.count(None)} of {len(outcomes)} nodes")
     say(
         "kvpact erase: Valkey has deleted the blocks, but cannot overwrite their bytes. Those stay "

@@ -3,10 +3,15 @@
 import argparse
 import json
 import time
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
-ASK_S, TRIES, RETRY_S = 3.0, 5, 1.0  # for the API server; they fit in a failed probe's 30 s
+from kvpact.cli.arguments import say
+
+ASK_S, TRIES, RETRY_S = 3.0, 5, 1.0  # for the API server
+
+T = TypeVar("T")
 
 
 def add_parser(subparsers: Any) -> None:
@@ -41,7 +46,8 @@ def print_rack(arguments: argparse.Namespace) -> None:
 
 
 def drain_if_scaled_away(arguments: argparse.Namespace) -> None:
-    """Kubernetes stops a pod in the same way for any reason, so only its StatefulSet can tell."""
+    """Kubernetes stops a pod in the same way for any reason, so only its StatefulSet can tell.
+    The volumes may be deleted once this returns, so it goes on until Kubernetes ends it."""
     from kvpact.cli.drain import TIMEOUT_S
     from kvpact.cluster.etcd.location import parse_location
     from kvpact.cluster.operator.admin import Admin
@@ -55,14 +61,20 @@ def drain_if_scaled_away(arguments: argparse.Namespace) -> None:
     name, _, number = arguments.pod.rpartition("-")
     if not (name and number.isdecimal()):
         raise ValueError(f"{arguments.pod} is no pod of a StatefulSet, as kvpact-0 is")
-    pods = _get(arguments, f"/apis/apps/v1/namespaces/{arguments.namespace}/statefulsets/{name}")
+    path = f"/apis/apps/v1/namespaces/{arguments.namespace}/statefulsets/{name}"
+    pods = _insist(lambda: _get(arguments, path), ConnectionError)
     if not is_scaled_away(int(number), pods["spec"]):
         print(f"{arguments.pod} will be back, so it keeps its share and its blocks")
         return
     admin = Admin(location)
-    node = admin.running_at(address).name  # the map may list an earlier pod at this address
-    admin.start_drain(node)
-    admin.wait_drained(node, TIMEOUT_S)
+    # The map may list an earlier pod at this address.
+    node = _insist(lambda: admin.running_at(address).name, OSError)
+
+    def has_left() -> bool:
+        admin.start_drain(node)
+        return admin.wait_drained(node, TIMEOUT_S)
+
+    _insist(has_left, OSError, ValueError)
     print(f"{arguments.pod} has left {location}", flush=True)
     time.sleep(PARTING_S)  # SIGTERM follows, and some ranks may not have the last map yet
 
@@ -71,6 +83,16 @@ def is_scaled_away(number: int, spec: dict[str, Any]) -> bool:
     """With no pod left, there is nobody to hand the blocks to."""
     first, count = spec.get("ordinals", {}).get("start", 0), spec["replicas"]
     return bool(count) and number not in range(first, first + count)
+
+
+def _insist(step: Callable[[], T], *passing: type[Exception]) -> T:
+    while True:
+        try:
+            if result := step():
+                return result
+        except passing as error:
+            say(f"kvpact pod: {error}; trying again")
+        time.sleep(RETRY_S)
 
 
 def _get(arguments: argparse.Namespace, path: str) -> Any:

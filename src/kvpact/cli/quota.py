@@ -18,6 +18,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
+    from kvpact.cli.erase import check_name
     from kvpact.cli.revoking import add_entry, ask_about
     from kvpact.cli.tenants import number_after
     from kvpact.executor.transfer.log_file import LogFile
@@ -33,7 +34,7 @@ def run(arguments: argparse.Namespace) -> int:
         entry_bytes = size_bytes // (len(store.nodes) if isinstance(store, FixedStore) else 1)
     if isinstance(store, ValkeyStore):
         raise ValueError("Valkey chooses by itself what to evict, so it cannot keep a quota")
-    held = ask_about(store, tenant)
+    check_name(arguments.tenant, (held := ask_about(store, tenant)).values())
     versions = [each.quota_version for each in held.values()]
     if known := Log((own_log := LogFile(arguments.store)).load()).quotas.get(tenant):
         versions.append(known.version)

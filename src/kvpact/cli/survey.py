@@ -128,11 +128,15 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
             node.health = "ok" if node.share and snapshot.draining else "joining"
         nodes.append(node)
     for volume in current.absent:
-        if volume.name not in volumes and volume.name not in drained:
+        if volume.name not in volumes:
             cause = (
                 "it fell silent, and others took its share; start it again, or run "
                 f"`kvpact drain --gone {volume.name}`"
             )
+            nodes.append(NodeStatus(volume.address, "evicted", cause, 0, id=_id(volume)))
+    for volume in current.drained:
+        if volume.name in current.outdated and volume.name not in ranges:
+            cause = "it runs an earlier release than the store; it joins again once it is upgraded"
             nodes.append(NodeStatus(volume.address, "evicted", cause, 0, id=_id(volume)))
     kept_out = sorted(volume.address for volume in current.drained if volume.name not in ranges)
     return StoreStatus(nodes, current.version, drained=kept_out)

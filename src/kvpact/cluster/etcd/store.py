@@ -128,14 +128,16 @@ class Etcd:
         return reply
 
     def _get(self, key: str, limit: int = 0, start: str = "") -> Request:
-        """A key that ends with a slash stands for all under it."""
-        span: dict[str, Any] = {"key": self._key(key + start)}
-        if key.endswith("/"):
-            span |= {"range_end": self._key(key[:-1] + "0"), "limit": limit}
-        return {"request_range": span}
+        span = self._span(key, start)
+        return {"request_range": span | {"limit": limit} if key.endswith("/") else span}
 
     def _delete(self, key: str) -> Request:
-        return {"request_delete_range": {"key": self._key(key)}}
+        return {"request_delete_range": self._span(key)}
+
+    def _span(self, key: str, start: str = "") -> dict[str, Any]:
+        """A key that ends with a slash stands for all under it."""
+        end = {"range_end": self._key(key[:-1] + "0")} if key.endswith("/") else {}
+        return {"key": self._key(key + start), **end}
 
     def _key(self, key: str) -> bytes:
         return self._prefix + key.encode()

@@ -13,6 +13,7 @@ from kvpact.cluster.map.shares import Draft, first_map
 from kvpact.cluster.map.silences import Finding, Silences
 from kvpact.cluster.map.storemap import StoreMap, Volume, names
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ROUND_S
+from kvpact.protocol.version import LEVEL
 
 # A handover needs one map on both sides, so each new map holds up those that are left. In a large
 # store, holders' reports are therefore gathered for this long.
@@ -34,9 +35,10 @@ class MapEditor:
         self._at_rest: object = None  # the last state that called for no change
 
     def propose(
-        self, snapshot: Snapshot, findings: Mapping[str, Finding], now: float
+        self, snapshot: Snapshot, findings: Mapping[str, Finding], now: float, level: int = 0
     ) -> Change | None:
-        """For a snapshot with every record. `findings` are by the name of the member asked."""
+        """For a snapshot with every record. `findings` are by the name of the member asked.
+        `level` is the one in force."""
         current = snapshot.map
         self._founders = set() if current else self._founders | snapshot.records.keys()
         start = current.id if current else self._founders
@@ -65,9 +67,9 @@ class MapEditor:
         overdue = [n for n in overdue if n not in snapshot.restarting]
         if snapshot.is_large and not (may_step and all(name in findings for name in silent)):
             return None  # each map costs every node and rank, so it waits to hear more
-        if (state := (current.id, records, overdue, may_step)) == self._at_rest:
+        if (state := (current.id, records, overdue, may_step, level)) == self._at_rest:
             return None
-        new = next_map(current, records, overdue, may_step, self._rng)
+        new = next_map(current, records, overdue, may_step, self._rng, level)
         if snapshot.is_large:
             self._step_s = now + ROUND_S  # such a map takes long to work out, and the loop waits
             if new and now < self._seen_s + GATHERING_S and _has_only_some_reports(current, new):
@@ -110,11 +112,16 @@ def _running(snapshot: Snapshot, findings: Mapping[str, Finding]) -> Records:
 
 
 def next_map(
-    current: StoreMap, records: Records, overdue: Collection[str], may_step: bool, rng: Random
+    current: StoreMap,
+    records: Records,
+    overdue: Collection[str],
+    may_step: bool,
+    rng: Random,
+    level: int = 0,
 ) -> StoreMap | None:
     """None if nothing is to be done."""
     draft = Draft(current)
-    newcomers = _admit(draft, records)
+    newcomers = _admit(draft, records, level)
     _evict(draft, records, overdue, newcomers)
     for name in records.keys() & draft.members.keys():
         report = records[name].report
@@ -127,19 +134,33 @@ def next_map(
     return draft.finish(rng)
 
 
-def _admit(draft: Draft, records: Records) -> dict[str, str]:
+def _admit(draft: Draft, records: Records, level: int) -> dict[str, str]:
     """Returns the names of those that are new to the store, by address."""
     newcomers = {}
     for name, record in records.items():
         earlier = record.formerly or record.volume.address
         if not draft.knows(name) and earlier not in records:
             draft.rename(earlier, name)  # it succeeds a node that was named by that address
+        _keep_out(draft, record, level)
         if not draft.knows(name):
             newcomers[record.volume.address] = name
         if name in draft.members or name in draft.absent or name not in draft.drained:
             draft.admit(record.volume)
             draft.set_rack(name, record.rack)
     return newcomers
+
+
+def _keep_out(draft: Draft, record: Record, level: int) -> None:
+    """As a drained node, since editors of earlier releases would let any other in. A new one at a
+    barred address is on the drained node's machine, whose reboot has emptied its directory."""
+    volume, name = record.volume, record.volume.name
+    if not draft.knows(name) and volume.address in draft.barred:
+        draft.drained[name] = volume
+    elif record.level < level and name not in draft.drained:
+        draft.drained[name] = volume
+        draft.outdated.add(name)
+    elif record.level >= LEVEL and name in draft.outdated:
+        del draft.drained[name]
 
 
 def _evict(

@@ -47,6 +47,7 @@ class Record(Struct, frozen=True):
     has_read_log: bool = False  # of etcd
     rack: str = ""
     level: int = OLDEST_LEVEL  # the highest that it speaks
+    started_s: float = 0.0  # the date
 
 
 @dataclass(frozen=True)
@@ -112,7 +113,7 @@ class Change:
 
     expect: Mapping[str, int] = field(default_factory=dict)  # revisions; 0 for an absent key
     put: Mapping[str, bytes] = field(default_factory=dict)
-    delete: tuple[str, ...] = ()
+    delete: tuple[str, ...] = ()  # a key that ends with a slash stands for all under it
     cause: str = ""  # for the log
     lease: int = 0  # with which the keys that it puts vanish
 

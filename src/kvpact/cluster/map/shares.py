@@ -95,6 +95,8 @@ class Draft:
         self.members = {volume.name: volume for volume in old.members}
         self.absent = {volume.name: volume for volume in old.absent}
         self.drained = {volume.name: volume for volume in old.drained}
+        self.barred = {volume.address for volume in old.drained}.intersection(old.barred)
+        self.outdated = self.drained.keys() & old.outdated
         self._old, self._version = old, old.version + 1
         self._racks, self._racks_since = dict(old.racks), old.racks_since
         self._since = list(old.since)
@@ -147,6 +149,18 @@ class Draft:
                     self._owned[heir] = [index for index in ranges if index not in owed]
                     for index in filter(owed.__contains__, ranges):
                         self._pass(index, heir, name)
+
+    def remember(self, earlier: StoreMap) -> None:
+        """The store was founded anew, but the nodes of that map may still have blocks."""
+        known = {*self.members, *self.absent, *self.drained}
+        for volume in (*earlier.absent, *earlier.members):
+            if volume.has_directory and volume.name not in known:
+                self.absent[volume.name] = volume
+        for volume in earlier.drained:
+            if volume.name not in known:
+                self.drained[volume.name] = volume
+                self.barred |= {volume.address}.intersection(earlier.barred)
+                self.outdated |= {volume.name}.intersection(earlier.outdated)
 
     def set_rack(self, name: str, rack: str) -> None:
         """Of a member. Empty for none."""
@@ -265,6 +279,8 @@ class Draft:
             drained=tuple(self.drained.values())[-MAX_REMEMBERED:],
             racks={m.name: rack for m in members if (rack := self._racks.get(m.name))},
             racks_since=self._racks_since,
+            barred=tuple(sorted(self.barred & {each.address for each in self.drained.values()})),
+            outdated=tuple(sorted(self.outdated & self.drained.keys())),
         )
         return None if new == self._old else renumbered(new, 0, rng)
 

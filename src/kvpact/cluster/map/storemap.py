@@ -78,6 +78,8 @@ class StoreMap(Struct, frozen=True):
     # Not in `Volume`, since an editor of release 0.9 keeps unknown fields only at this level.
     racks: dict[str, str] = {}  # of the members that name one, by name
     racks_since: int = 0  # no member has changed its rack after this version; 0 if none had one
+    barred: tuple[str, ...] = ()  # drained nodes' addresses, at which a new node is drained too
+    outdated: tuple[str, ...] = ()  # names of nodes that are drained until they are upgraded
 
     def __post_init__(self) -> None:
         count = len(self.owners)

@@ -64,6 +64,8 @@ class View(NamedTuple):
     log_sum: bytes
     log_count: int
     is_polled: bool = False  # lately, by an editor with the same map and log
+    is_caught_up: bool = True
+    level: int = 0  # in force
 
 
 class Member:
@@ -81,6 +83,7 @@ class Member:
         asks the `seeds`."""
         self.etcd_trouble = "etcd has not answered yet"
         self._loop, self._rng = network.loop, network.rng
+        record = structs.replace(record, started_s=network.date())
         self._store_id, self._record, self._logs, self._seeds = store_id, record, logs, seeds
         self._errands, self._followers = Errands(network, store_id), Followers(self._news)
         self._ranges = ranges = Ranges(record.volume)
@@ -193,7 +196,8 @@ class Member:
         log, current = self.log, self._ranges.map
         is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S
         return View(
-            record, current, self._packed_map, self._latest, log.sum, len(log.entries), is_polled
+            *(record, current, self._packed_map, self._latest, log.sum, len(log.entries)),
+            *(is_polled, self._is_caught_up, self._logs.level.in_force),
         )
 
     def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:

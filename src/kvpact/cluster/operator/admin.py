@@ -1,23 +1,24 @@
 """What operators do to a store in etcd. They name a node by its address, or by its name."""
 
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Iterable
 from functools import partial
 from math import inf
 from random import SystemRandom
 from typing import TypeVar
 
-from kvpact.cluster.errands import Errands
+from kvpact.cluster.errands import Errand, Errands
 from kvpact.cluster.etcd.client import Client, EtcdError
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.etcd.log import EtcdLog
 from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.map.registry import RESTARTING, Change, Snapshot, publish
 from kvpact.cluster.map.shares import Draft, is_even
-from kvpact.cluster.map.storemap import StoreMap, Volume, names
-from kvpact.cluster.operator.confirmations import Outcomes, confirm, who_must_confirm
+from kvpact.cluster.map.storemap import MapId, StoreMap, Volume, names
+from kvpact.cluster.operator.confirmations import Outcomes, confirm, try_secret, who_must_confirm
 from kvpact.cluster.timing import ELECTION_S, ROUND_S
 from kvpact.net.address import resolve_secret
+from kvpact.net.links import Refusal
 from kvpact.net.loop import Loop
 from kvpact.net.pump import Pump
 from kvpact.net.tcp import TcpNetwork
@@ -32,6 +33,7 @@ class Admin:
         self.store_id = store_id(location.scope)
         self._location = location
         self._etcd = Etcd(Client(location), location.name)
+        self._latest = MapId()  # that it has seen
 
     def snapshot(self) -> Snapshot:
         return _patiently(self._etcd.snapshot)
@@ -60,7 +62,7 @@ class Admin:
     def revoke(self, entry: bytes) -> list[ConnectionError]:
         """Returns why some nodes that may hold such blocks have not confirmed. A node that is not
         asked has yet to register, and will then read the entry from etcd."""
-        self.existing()
+        self._check_secret(self.existing())
         log = EtcdLog(self._etcd)
         _patiently(lambda: log.read(self.snapshot().log_head))
         if entry not in log.copy and len(log.copy.entries) >= MAX_ENTRIES:
@@ -71,21 +73,42 @@ class Admin:
                 pass
             snapshot = self.snapshot()
             asked = [volume for volume in who_must_confirm(snapshot) if volume not in confirmed]
-            outcomes = self._confirm(asked, entry, snapshot)
+            outcomes = Outcomes()
+            self._run(confirm(volume, entry, snapshot, outcomes) for volume in asked)
             confirmed.update(volume for volume in asked if outcomes[volume] is None)
             failed = [(volume, why) for volume in asked if (why := outcomes[volume])]
             if time.monotonic() > deadline_s or not any(why.may_pass for _, why in failed):
                 return [ConnectionError(f"{described(v)}: {why.why}") for v, why in failed]
             time.sleep(ROUND_S / 4)
 
-    def find(self, node: str, prefer_absent: bool = False) -> Volume:
-        """Raises ValueError. A node that is absent may have had the address of one that is not."""
+    def find(self, node: str) -> Volume:
+        """Raises ValueError."""
         current = self._map()
-        first = current.absent if prefer_absent else ()
-        for volume in (*first, *current.members, *current.absent, *current.drained):
+        for volume in (*current.members, *current.absent, *current.drained):
             if node in (volume.name, volume.address):
                 return volume
         raise ValueError(f"{node} is not in the store, which has {', '.join(current.nodes)}")
+
+    def find_dead(self, node: str) -> Volume:
+        """Raises ValueError. A running node may have the address of the one that is meant."""
+        volume, deadline_s = self.find(node), time.monotonic() + ELECTION_S
+        current = self._map()
+        if absent := _named(node, current.absent):
+            return absent[0]
+        if volume not in current.members:
+            return volume
+        left = [each for each in _named(node, current.drained) if each.name != volume.name]
+        while volume.name in self.snapshot().running:  # a record outlasts its process for a moment
+            if time.monotonic() > deadline_s:
+                if left:
+                    return left[-1]
+                raise ValueError(f"{node} is running; drain it without --gone, or stop it first")
+            time.sleep(ROUND_S / 4)
+        if left and node != volume.name:
+            raise ValueError(
+                f"another node has had {node}; for its present one, give {volume.name}"
+            )
+        return volume
 
     def running_at(self, address: str) -> Volume:
         """Raises TimeoutError if no node is."""
@@ -100,8 +123,9 @@ class Admin:
             time.sleep(ROUND_S / 4)
         return volumes[-1]
 
-    def start_drain(self, node: str) -> None:
-        """It stays out until `end_drain`."""
+    def start_drain(self, node: str, bars_address: bool = False) -> None:
+        """It stays out until `end_drain`, and so may new nodes at its address."""
+        no_heir = ValueError(f"no other node could take the share of {node}; add one first")
         volume, deadline_s = self.find(node), inf
         while True:
             snapshot, current = self.existing(), self._map()
@@ -112,26 +136,54 @@ class Admin:
             # After a pause etcd drops all records, just before the nodes write them again.
             deadline_s = min(deadline_s, time.monotonic() + ELECTION_S)
             if not others or time.monotonic() > deadline_s:
-                raise ValueError(f"no other node could take the share of {node}; add one first")
+                raise no_heir
             time.sleep(ROUND_S / 4)
-        self._edit(lambda draft: draft.drained.update({volume.name: volume}))
+
+        def drain(draft: Draft) -> None:
+            if volume.name in draft.members and others <= draft.drained.keys():  # since just now
+                raise no_heir
+            draft.drained[volume.name] = volume
+            draft.outdated.discard(volume.name)
+            if bars_address and volume.name in draft.members:
+                draft.barred.add(volume.address)
+
+        self._edit(drain)
         _patiently(partial(self._etcd.commit, Change(delete=(RESTARTING + volume.name,))))
 
-    def wait_drained(self, node: str, timeout_s: float) -> None:
-        """Until it has left, or has been evicted."""
+    def wait_drained(self, node: str, timeout_s: float) -> bool:
+        """Until it has left, which it does once it has said that it has no blocks. False if it was
+        evicted instead. Raises ValueError if the drain is undone."""
         name, failure = self.find(node).name, f"{node} is still draining, and will go on"
-        self._wait(lambda now: not (now.map and name in now.map.shares()), timeout_s, failure)
+
+        def is_over(now: Snapshot) -> bool:
+            return bool(now.map and name not in names(now.map.members) & names(now.map.drained))
+
+        last = self._wait(is_over, timeout_s, failure).map
+        if not (last and name in names(last.drained)):
+            raise ValueError(f"the drain of {node} was undone")
+        return name not in names(last.absent)
 
     def give_up_on(self, name: str) -> None:
         """Only the operator can know that an absent node will never return."""
-        self._edit(lambda draft: draft.forget(name) if name in draft.absent else None)
+
+        def give_up(draft: Draft) -> None:
+            if volume := draft.absent.get(name):
+                draft.forget(name)
+                if len(_named(volume.address, draft.drained.values())) == 1:
+                    draft.barred.discard(volume.address)
+
+        self._edit(give_up)
 
     def end_drain(self, node: str) -> None:
-        """Lets it join again."""
+        """Lets it join again. Until it does, it is absent, since its files may have blocks. An
+        address stands for the last node that had it."""
 
         def undo(draft: Draft) -> None:
-            drained = draft.drained.items()
-            draft.drained = {n: v for n, v in drained if node not in (v.name, v.address)}
+            for volume in _named(node, draft.drained.values())[-1:]:
+                del draft.drained[volume.name]
+                draft.barred.discard(volume.address)
+                if volume.has_directory and not draft.knows(volume.name):
+                    draft.absent[volume.name] = volume
 
         self._edit(undo)
 
@@ -146,31 +198,50 @@ class Admin:
             edit(draft := Draft(current))
             new = draft.finish(SystemRandom())
             if new is None or _patiently(partial(self._etcd.commit, publish(snapshot, new))):
+                self._latest = (new or current).id
                 return
         raise ValueError(f"{self._location} has no map yet")
 
-    def _confirm(self, volumes: Collection[Volume], entry: bytes, snapshot: Snapshot) -> Outcomes:
-        loop, outcomes = Loop(), Outcomes()
+    def _check_secret(self, snapshot: Snapshot) -> None:
+        """The nodes obey etcd's log, so a caller whom they refuse must not write there."""
+        answers: dict[str, object] = {}
+        self._run(try_secret(address, answers) for address in snapshot.nodes)
+        is_accepted = not all(isinstance(answer, Refusal) for answer in answers.values())
+        for address, answer in answers.items():
+            if isinstance(answer, Refusal) and answer.final and not is_accepted:
+                raise ConnectionError(f"nothing was changed, since {address} says: {answer.reason}")
+
+    def _run(self, wanted: Iterable[Errand[None]]) -> None:
+        loop = Loop()
         network = TcpNetwork(loop, Pump(loop, 1), resolve_secret(None))
         errands = Errands(network, self.store_id)
-        for volume in volumes:
-            errands.start(confirm(volume, entry, snapshot, outcomes))
+        for errand in wanted:
+            errands.start(errand)
         while errands:
             loop.run_once(TICK_S)
             errands.turn()
             loop.flush()
         network.pump.close()
         loop.close()
-        return outcomes
 
-    def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> None:
+    def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> Snapshot:
+        """An etcd that has gone back tells nothing, until the nodes have put their map back."""
         deadline_s = time.monotonic() + timeout_s
-        while not done(snapshot := self.snapshot()):
-            if timeout_s and snapshot.records and snapshot.map and snapshot.map.holders():
+        while True:
+            current = (snapshot := self.snapshot()).map
+            if not (current and self._latest.follows(current.id)):
+                self._latest = current.id if current else self._latest
+                if done(snapshot):
+                    return snapshot
+            if timeout_s and snapshot.records and current and current.holders():
                 deadline_s = time.monotonic() + timeout_s  # it takes as long as the blocks need
             if time.monotonic() > deadline_s:
                 raise TimeoutError(f"after {timeout_s:g} s, {failure}")
             time.sleep(ROUND_S / 4)
+
+
+def _named(node: str, volumes: Iterable[Volume]) -> list[Volume]:
+    return [volume for volume in volumes if node in (volume.name, volume.address)]
 
 
 def described(volume: Volume) -> str:

@@ -6,7 +6,7 @@ from kvpact.cluster.errands import Errand, Question
 from kvpact.cluster.map.registry import Snapshot
 from kvpact.cluster.map.storemap import MapId, Volume
 from kvpact.cluster.node.member import finding_of
-from kvpact.cluster.timing import ELECTION_S
+from kvpact.cluster.timing import CALL_TIMEOUT_S, ELECTION_S
 from kvpact.net.links import Refusal
 from kvpact.protocol.messages import Answer, AskMap, Revoke
 
@@ -41,6 +41,10 @@ def confirm(volume: Volume, entry: bytes, snapshot: Snapshot, outcomes: Outcomes
         elif not isinstance(answer, Answer) or answer.codes:
             why = Unconfirmed("it could not save the revocation; see its log")
     outcomes[volume] = why or (yield from _recognize(volume, snapshot))
+
+
+def try_secret(address: str, answers: dict[str, object]) -> Errand[None]:
+    answers[address] = yield Question(address, AskMap(b""), CALL_TIMEOUT_S, awaits_name=True)
 
 
 def _recognize(volume: Volume, snapshot: Snapshot) -> Errand[Unconfirmed | None]:
