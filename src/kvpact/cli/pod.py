@@ -117,6 +117,6 @@ def _get(arguments: argparse.Namespace, path: str) -> Any:
             cause = str(error)
             continue
         cause = f"{reply.status} {reply.reason}"
-        if reply.status < http.HTTPStatus.TOO_MANY_REQUESTS:  # another try would end alike
-            break
+        if reply.status < http.HTTPStatus.TOO_MANY_REQUESTS:  # as after `helm uninstall`
+            raise ValueError(f"Kubernetes at {arguments.api} does not give {path}: {cause}")
     raise ConnectionError(f"Kubernetes at {arguments.api} does not give {path}: {cause}")
