@@ -11,6 +11,8 @@ from kvpact.protocol.revocations import (
     ENTRY,
     PAGE_ENTRIES,
     Log,
+    described_model,
+    model_retirement,
     retirement,
     split_entries,
     withdrawal,
@@ -81,3 +83,15 @@ def test_a_cache_folder_that_cannot_be_written_costs_only_the_spare(tmp_path, ca
     (tmp_path / "file").touch()
     SavedLogs(LogFile(tmp_path / "main"), tmp_path / "file/spare").append_log(STORE, retirements(1))
     assert "XDG_CACHE_HOME" in caplog.text and len(LogFile(tmp_path / "main").records) == 1
+
+
+@pytest.mark.parametrize("stem", ["llama", "it's", "a\\", "'\"", "x', dtype 'y"])
+def test_a_models_ban_goes_by_its_whole_name(stem):
+    """K705."""
+
+    def ban(model, rest=""):
+        return model_retirement(bytes(16), described_model(model) + rest)
+
+    assert ban(f"{stem}, dtype fp8") != ban(f"{stem}, dtype bf16")
+    for model in (stem, f"{stem}, dtype fp8"):
+        assert ban(model) == ban(model, ", dtype 'fp8', revision 'main'")

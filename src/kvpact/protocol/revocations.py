@@ -9,6 +9,7 @@ Each write of a tenant belongs to one *era* of that tenant, for good and in ever
 begins a new era, and revokes the writes of all earlier ones.
 """
 
+import re
 import struct
 from bisect import bisect_right
 from collections.abc import Iterable
@@ -95,9 +96,14 @@ def quota(tenant: bytes, version: int, size_bytes: int) -> bytes:
     return ENTRY.pack(QUOTA, _OF_TENANT.pack(tenant, version), size_bytes)
 
 
+# A name that was too long has lost its closing quote, and no command can give it.
+_QUOTED_MODEL = re.compile(r"""model (['"])(?:\\.|(?!\1)[^\\])*\1?""")
+
+
 def model_retirement(generation: bytes, description: str) -> bytes:
     """`description` is an identity's, or just its start, as `described_model` gives that."""
-    model = description.partition(", dtype ")[0]
+    quoted = _QUOTED_MODEL.match(description)
+    model = quoted[0] if quoted else description.partition(", dtype ")[0]
     return ENTRY.pack(MODEL_RETIREMENT, digest("model", generation, model), 0)
 
 
