@@ -111,15 +111,18 @@ class NodeHost:
         return tenant in self._node.index.published.revoked.quotas
 
     def holdings(self, tenant):
-        """By tier: the sizes of the tenant's blocks, each with whether it was retained lately."""
+        """By tier: the sizes of the tenant's blocks, each with whether it was retained lately, and
+        its pair."""
         index, tier = self._node.index, self._node.context.tier
         lately_s = index.clock_s - NOTICED_S
         segments = [s for some in index.published.scan() for s in some if s.origin.tenant == tenant]
         entries = [e for some in (tier.scan() if tier else ()) for e in some if e.tenant == tenant]
         pinned = {stamp for s in segments if s.retained_s > lately_s for stamp in s.stamps}
         return {
-            "memory": [(s.total_bytes, s.retained_s > lately_s) for s in segments],
-            "drives": [(e.size, e.retained_s > lately_s or e.stamp in pinned) for e in entries],
+            "memory": [(s.total_bytes, s.retained_s > lately_s, s.origin.pair) for s in segments],
+            "drives": [
+                (e.size, e.retained_s > lately_s or e.stamp in pinned, e.pair) for e in entries
+            ],
         }
 
     def _files(self):
