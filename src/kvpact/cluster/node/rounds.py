@@ -7,6 +7,7 @@ In a large store most nodes leave most rounds out; see `attendance`.
 
 import logging
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from functools import partial
 from math import inf
 from random import Random
@@ -30,7 +31,7 @@ from kvpact.cluster.map.registry import (
     is_large,
     publish,
 )
-from kvpact.cluster.map.shares import renumbered
+from kvpact.cluster.map.shares import Draft, renumbered
 from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import Volume, names
 from kvpact.cluster.node.attendance import Attendance, Role, record_ttl_s
@@ -44,6 +45,7 @@ from kvpact.cluster.timing import (
     VISIT_S,
 )
 from kvpact.protocol.version import OLDEST_LEVEL
+from kvpact.timing import RECOVERY_S
 
 RECORDS_A_SECOND = 2500  # that one editor reads
 NO_SPACE = "database space exceeded"
@@ -139,6 +141,9 @@ class Rounds:
             self._etcd.forget()
         snapshot, self._asked_s = self._etcd.snapshot(volume), asked_s
         self._check_origin(snapshot, before)
+        if change := self._pass_on_nodes(snapshot, before):
+            self._etcd.commit(change)
+            return 0.0
         self._crowd_gap_s = min(snapshot.live_count / RECORDS_A_SECOND, ROUND_S)
         role = self._attendance.choose(snapshot, volume.name, _needs_record(snapshot, before))
         own = snapshot.records.get(volume.name)
@@ -159,11 +164,15 @@ class Rounds:
             self.trouble = ""
             self._probe([])
             change = change or (_withdrawal(snapshot, volume) if own else None)
+        elif not (own or view.is_caught_up) and _is_newcomer(snapshot, volume):
+            self.trouble = "it is catching up"  # with a share, ranks would take it for sick
         elif not (own and is_registered):
             change = change or self._register(snapshot, view.record, ttl_s)
         else:
             self.trouble = ""
-            change = change or self._rewrite(snapshot, own, view) or self._edit(volume.name)
+            change = (
+                change or self._rewrite(snapshot, own, view) or self._edit(volume.name, view.level)
+            )
         if change and self._etcd.commit(change):
             if change.cause:
                 log.info("%s", change.cause)
@@ -198,6 +207,24 @@ class Rounds:
                 )
             self.is_own_etcd, self._is_saved = True, not self._seen  # with its new addresses
 
+    def _pass_on_nodes(self, snapshot: Snapshot, view: View) -> Change | None:
+        """Before the node gives up its map for that of a store that was founded anew."""
+        current, own = snapshot.map, view.map
+        if (
+            not (current and own)
+            or current.id.origin == own.id.origin
+            or not self._knows_store(view)
+        ):
+            return None
+        (draft := Draft(current)).remember(own)
+        new = draft.finish(self._rng)
+        return publish(snapshot, new) if new else None
+
+    def _knows_store(self, view: View) -> bool:
+        """A node with no directory knows nothing of this store until it has run in it. Its last
+        process may have been in another of the same name."""
+        return view.record.volume.has_directory or self._has_run_in_it
+
     def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
         self._member.hear_etcd(snapshot.map, snapshot.packed_map, entries)
         return self._member.view()
@@ -223,13 +250,11 @@ class Rounds:
     def _put_back(self, snapshot: Snapshot, view: View) -> Change | None:
         """`view` is from before the snapshot, so a later map in it shows that etcd has gone back.
 
-        A node with no directory knows nothing that is worth founding a store anew for, until it has
-        run in that store. Its last process may have been in another of the same name.
+        The records of a backup are as old as its map, so they go. Running nodes write theirs again.
         """
         current, own = snapshot.map, view.map
         if current is None:
-            is_worth_it = view.record.volume.has_directory or self._has_run_in_it
-            latest = own if is_worth_it else None
+            latest = own if self._knows_store(view) else None
         else:
             self._has_run_in_it = True
             if not view.latest.follows(current.id):
@@ -241,16 +266,18 @@ class Rounds:
         if view.latest.follows(latest.id):
             # Some maps are lost, in which any range may have moved. Walks must allow for that.
             new = structs.replace(new, since=(new.version,) * len(new.since))
-        return publish(snapshot, new, "etcd had lost the latest map")
+        change = publish(snapshot, new, "etcd had lost the latest map")
+        return replace(change, delete=(LIVE, AT, MISSING)) if current else change
 
     def _register(self, snapshot: Snapshot, record: Record, ttl_s: int) -> Change | None:
         """The keys of a process that has just died are replaced, once that is certain."""
         name, address = record.volume.name, record.volume.address
         rivals = [snapshot.records.get(name), snapshot.occupants.get(address)]
         others = [rival for rival in rivals if rival and rival.process != record.process]
-        # In a large store a twin may have no record, so the map's word is checked too.
-        members = snapshot.map.members if snapshot.map and snapshot.is_large else ()
+        # A twin has no record if it is polled, or has lost etcd. So the map's word is checked too.
+        members = snapshot.map.members if snapshot.map else ()
         listed = [m.address for m in members if m.name == name or m.address == address]
+        listed = [at for at in listed if snapshot.is_large or at != address]
         listed *= not self._lease
         asked = [*(rival.volume.address for rival in others), *listed]
         findings = self._probe(asked) if asked else {}  # an editor whose record lapsed polls on
@@ -263,6 +290,9 @@ class Rounds:
         for rival in others:
             found = findings.get(at := rival.volume.address, Finding())
             what = f"the address {at}" if at == address else f"this directory's id, at {at}"
+            was_just_in = self._host.now() < self._kept_s + RECOVERY_S + ALIVE_TTL_S
+            if was_just_in and at != address and record.started_s < rival.started_s:
+                continue  # a copy has used this node's pause, and ends once it sees this record
             if found.record and found.record.process == rival.process:
                 raise TwinError(
                     f"another running node has {what}; give each node its own --advertise, and a "
@@ -295,7 +325,7 @@ class Rounds:
         put = {LIVE + name: json.encode(view.record)}
         return Change(snapshot.unchanged(*put), put, lease=self._lease)
 
-    def _edit(self, name: str) -> Change | None:
+    def _edit(self, name: str, level: int) -> Change | None:
         if not self._edits:
             self._probe([])
             return None
@@ -306,7 +336,7 @@ class Rounds:
         found = self._probe(list(asked.values()), is_polling)
         findings = {other: found[at] for other, at in asked.items() if at in found}
         was_outnumbered = editor.out_of_reach
-        change = editor.propose(snapshot, findings, self._host.now())
+        change = editor.propose(snapshot, findings, self._host.now(), level)
         if editor.out_of_reach and not was_outnumbered:
             log.warning(
                 "%d of %d nodes are out of reach. This node may be the one that is cut off, so it "
@@ -333,6 +363,16 @@ class Rounds:
             return {}
         self._is_probing = bool(addresses)
         return self._host.on_loop(partial(self._member.probe, addresses, is_polling))
+
+
+def _is_newcomer(snapshot: Snapshot, volume: Volume) -> bool:
+    """Whether it has no share yet, by its name or by its address."""
+    current = snapshot.map
+    return bool(
+        current
+        and volume.name not in names(current.members)
+        and volume.address not in current.nodes
+    )
 
 
 def _has_reason_to_visit(view: View) -> bool:
