@@ -2,11 +2,13 @@
 empties the ring."""
 
 import random
+from array import array
 
 import pytest
 from disk.tiers import Rig
 from indexes import retire, run_of, walk
 
+from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.revocations import quota, withdrawal
 from kvpact.protocol.terms import Terms
 from kvpact.timing import SWEEP_S
@@ -171,3 +173,17 @@ def test_renewals_alone_push_no_block_off_a_drive(rng):
         rig.rest(2)
     rig.restart()
     assert all(rig.reload(other + list(prompt)))
+
+
+def test_a_part_of_a_quota_goes_by_the_second_copies_on_the_drives(rng):
+    """K667. After a restart, memory has none of them."""
+    rig = Rig(32, 8 << 20)
+    set_quota(rig, 256)
+    for chain in (chains := [run_of(rng, 4) for _ in range(24)]):
+        stamps = array("Q", rig.store(chain, terms=OWN).values())
+        rig.index.keeper.amend(chain, stamps, Keeping(pair=3))
+        rig.settle(0.25)
+    rig.rest(), rig.restart()
+    rig.index.published.tenants.follow_share(0.25, 0.5, is_moving=False)
+    rig.rest(), rig.settle(3 * SWEEP_S)
+    assert all(all(rig.has(chain)) for chain in chains)

@@ -103,3 +103,12 @@ def test_a_newcomer_gets_no_share_before_it_can_serve(world):
     while not newcomer.serving:
         assert not world.map.shares().get(newcomer.name)
         world.wait(0.05)
+
+
+def test_an_empty_node_that_cannot_reach_the_others_can_be_drained(world):
+    """K779."""
+    leaver, *others = [world.join() for _ in range(3)]
+    world.settle()
+    world.part([leaver.host], [node.host for node in others], 100)
+    world.drain(leaver)
+    world.until(lambda: not leaver.alive, 30, "recovery", "the drain has not ended")

@@ -6,10 +6,12 @@ from dataclasses import replace
 import pytest
 from cluster import eventually
 from membership.blocks import real
+from msgspec import structs
 
 from kvpact.cli import main, pod
 from kvpact.cluster.etcd.client import EtcdError
-from kvpact.cluster.map.storemap import names
+from kvpact.cluster.map.registry import Record
+from kvpact.cluster.map.storemap import Holding, Volume, names
 from kvpact.cluster.operator.admin import Admin
 from kvpact.executor.transfer.log_file import LogFile
 
@@ -138,3 +140,28 @@ def test_a_line_end_makes_no_new_tenant(cluster, capsys, command):
     """K776."""
     assert main([*command, "--store", cluster.node("1MiB").address]) == 2
     assert "'acme'" in capsys.readouterr().err
+
+
+@real
+def test_an_upgrade_waits_for_a_drained_node_that_runs(store, monkeypatch, capsys):
+    """K781."""
+    store.nodes(1)
+    old, snapshot = Record(Volume("old", "old:7400"), "process"), store.admin.snapshot()
+    drained = structs.replace(snapshot.map, drained=(old.volume,))
+    snapshot = replace(snapshot, map=drained, records={**snapshot.records, "old": old})
+    monkeypatch.setattr(Admin, "snapshot", lambda _: snapshot)
+    assert store.run("upgrade") == 2
+    assert "old:7400" in capsys.readouterr().err
+
+
+@real
+def test_a_drain_in_which_no_block_moves_is_not_awaited_for_ever(store, monkeypatch):
+    """K779."""
+    leaver, _ = store.nodes(2)
+    snapshot, volume = store.admin.snapshot(), store.admin.find(leaver.address)
+    stuck = structs.replace(
+        snapshot.map, drained=(volume,), holdings=(Holding(volume.name, 1, (0,)),)
+    )
+    monkeypatch.setattr(Admin, "snapshot", lambda _: replace(snapshot, map=stuck))
+    with pytest.raises(TimeoutError, match="no block has moved"):
+        store.admin.wait_drained(leaver.address, 0.5)

@@ -19,9 +19,10 @@ def add_parser(subparsers: Any) -> None:
 def run(arguments: argparse.Namespace) -> int:
     from kvpact.cli.revoking import add_entry
     from kvpact.cli.survey import Survey, parse_own_store
+    from kvpact.cluster.operator.admin import Admin
     from kvpact.protocol.revocations import upgrade_to
     from kvpact.protocol.version import LEVEL
-    from kvpact.store_option.locator import ValkeyStore, parse_store
+    from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 
     if isinstance(parse_store(arguments.store), ValkeyStore):
         return _finish_on_valkey(arguments.store)
@@ -34,7 +35,13 @@ def run(arguments: argparse.Namespace) -> int:
                 f"{node.address} is {node.health}, so its release is unknown; bring it back, or "
                 "give --force"
             )
-    unconfirmed = add_entry(parse_own_store(arguments.store), upgrade_to(LEVEL)).unconfirmed
+    if isinstance(store := parse_own_store(arguments.store), EtcdStore):
+        for record in Admin(store).snapshot().records.values():  # drained nodes have one too
+            if record.level < LEVEL:
+                raise ValueError(
+                    f"{record.volume.address} still runs an earlier release; upgrade or stop it"
+                )
+    unconfirmed = add_entry(store, upgrade_to(LEVEL)).unconfirmed
     return _report(unconfirmed, len(nodes))
 
 

@@ -43,9 +43,11 @@ from kvpact.protocol import codes
 from kvpact.protocol.copies import Hand, Handed
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.stamps import first_stamp
-from kvpact.timing import COMMIT_S, TICK_S
+from kvpact.protocol.version import TERMS_LEVEL
+from kvpact.timing import COMMIT_S, RECOVERY_S, TICK_S
 
 MAX_PASSED_ON = 1 << 19  # offloads; a node holds no more orphans than this
+CLOSING_S = 1.5 * RECOVERY_S  # an owner that is still a member by then has read the map
 _UNHEARD = (codes.MOVED, codes.NODE_UNHEALTHY)
 
 
@@ -113,6 +115,7 @@ class Giver:
         self._returns = 0  # of the shelf's drives, as of the last scan
         self._closing: dict[str, Pending] = {}  # chores by address, like the next
         self._giving: dict[str, Pending] = {}
+        self._closing_by: tuple[StoreMap | None, float] = None, 0.0  # a map, and since when
         self._gave_s = -inf  # when it last got rid of a block
         # By `first_stamp`, which a copy's tag shares. An earlier process may have passed on any.
         self._passed_on = OrderedDict.fromkeys(map(first_stamp, self._shelf.awaited()))
@@ -177,10 +180,15 @@ class Giver:
         return self._listed_in == (self._ranges.closed, len(current.owners))
 
     def _close(self, current: StoreMap, address: str, ranges: list[int]) -> Chore[None]:
-        """Once their new owner has that map."""
+        """Once their new owner has that map. A leaver may be one that cannot reach the others."""
+        if self._closing_by[0] is not current:
+            self._closing_by = current, self._loop.now
         yield (owner := self._copier.sender(self._store_id, address)).opened
         answer = yield owner.ask(Hand(current.id.pack(), []))
-        if answer and answer.map_id == current.id.pack() and current is self._ranges.map:
+        is_overdue = self._ranges.is_drained and self._loop.now > self._closing_by[1] + CLOSING_S
+        if (
+            answer.map_id == current.id.pack() if answer else is_overdue
+        ) and current is self._ranges.map:
             self._ranges.close(set(ranges))
         elif not answer:
             yield LONGEST_ROUND_S / 4
@@ -262,6 +270,10 @@ class Giver:
                 self._passed_on.popitem(last=False)
         outcome, terms = dict.fromkeys(writes, codes.MOVED), self._shelf.terms(writes)
 
+        # Earlier releases also call a block unwanted if it is too large, or over by their date.
+        is_later = owner.opened.result and owner.opened.result.level > TERMS_LEVEL
+        done_at = (KEPT, UNWANTED) if is_later else (KEPT,)
+
         def confirmed(found: bytes) -> None:
             if current is self._ranges.map:
                 new = {
@@ -269,7 +281,7 @@ class Giver:
                 }
                 outcome.update(new)
                 self._copied.update([write for write, code in new.items() if code == IN_DOUBT])
-                if done := [write for write, code in new.items() if code in (KEPT, UNWANTED)]:
+                if done := [write for write, code in new.items() if code in done_at]:
                     self._shelf.drop(done, terms)
                     self._gave_s = self._loop.now
 

@@ -16,14 +16,18 @@ from kvpact.cluster.map.registry import RESTARTING, Change, Snapshot, publish
 from kvpact.cluster.map.shares import Draft, is_even
 from kvpact.cluster.map.storemap import MapId, StoreMap, Volume, names
 from kvpact.cluster.operator.confirmations import Outcomes, confirm, try_secret, who_must_confirm
-from kvpact.cluster.timing import ELECTION_S, ROUND_S
+from kvpact.cluster.timing import CALL_TIMEOUT_S, ELECTION_S, ROUND_S
 from kvpact.net.address import resolve_secret
 from kvpact.net.links import Refusal
 from kvpact.net.loop import Loop
 from kvpact.net.pump import Pump
+from kvpact.net.query import ask_nodes
 from kvpact.net.tcp import TcpNetwork
+from kvpact.protocol.queries import AskStats, NodeStats
 from kvpact.protocol.revocations import MAX_ENTRIES, store_id
 from kvpact.timing import TICK_S
+
+STUCK = "no block has moved. Can the nodes reach each other, and have they room to retain more?"
 
 T = TypeVar("T")
 
@@ -226,18 +230,26 @@ class Admin:
 
     def _wait(self, done: Callable[[Snapshot], bool], timeout_s: float, failure: str) -> Snapshot:
         """An etcd that has gone back tells nothing, until the nodes have put their map back."""
-        deadline_s = time.monotonic() + timeout_s
+        deadline_s, copied = time.monotonic() + timeout_s, None
         while True:
             current = (snapshot := self.snapshot()).map
             if not (current and self._latest.follows(current.id)):
-                self._latest = current.id if current else self._latest
+                if current and current.id != self._latest:
+                    self._latest, deadline_s = current.id, time.monotonic() + timeout_s
                 if done(snapshot):
                     return snapshot
-            if timeout_s and snapshot.records and current and current.holders():
-                deadline_s = time.monotonic() + timeout_s  # it takes as long as the blocks need
             if time.monotonic() > deadline_s:
-                raise TimeoutError(f"after {timeout_s:g} s, {failure}")
+                if not (timeout_s and snapshot.records and current and current.holders()):
+                    raise TimeoutError(f"after {timeout_s:g} s, {failure}")
+                before, copied = copied, self._copied_bytes(current)
+                if copied and copied == before:
+                    raise TimeoutError(f"{failure}, but for {timeout_s:g} s {STUCK}")
+                deadline_s = time.monotonic() + timeout_s  # it takes as long as the blocks need
             time.sleep(ROUND_S / 4)
+
+    def _copied_bytes(self, current: StoreMap) -> list[int]:
+        answers = ask_nodes(current.nodes, AskStats(0), None, CALL_TIMEOUT_S, self.store_id)
+        return [stats.copied_out_bytes for stats in answers if isinstance(stats, NodeStats)]
 
 
 def _named(node: str, volumes: Iterable[Volume]) -> list[Volume]:

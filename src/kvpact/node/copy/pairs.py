@@ -147,6 +147,11 @@ class Pairs:
         shape, share = self._share
         return share if shape == self.layout.shape(self._gone) else None
 
+    @property
+    def may_stand_in(self) -> bool:
+        """Whether others may give up on a silent node before this one does."""
+        return not self.layout.version and len(self._silent_s) > len(self._gone)
+
     def outlets(self) -> Outlets:
         if self._scanned != self._state:
             return [()]
@@ -320,12 +325,18 @@ class Pairs:
                 self._full_by = None
                 self._quits.clear()
                 self._review()
-            turn = turn or deque(sorted({t for r in self._routes.values() for t in r.takers}))
+            turn = turn or deque(sorted(self._watched()))
             due = [turn.popleft() for _ in range(min(PARTNERS_A_SWEEP, len(turn)))]
             self._ask_each([*due, *self._silent_s, *sorted(self._awaited)])
             long_ago_s = self._loop.now - RECOVERY_S
             self._gone = frozenset([n for n, at_s in self._silent_s.items() if at_s < long_ago_s])
             yield SWEEP_S
+
+    def _watched(self) -> set[str]:
+        """On a fixed list, its part of a quota depends on every node that others stand in for."""
+        if self._shelf.tenants.quotas and not self.layout.version:
+            return set(self.layout.nodes) - {self.layout.own}
+        return {taker for route in self._routes.values() for taker in route.takers}
 
     def _ask_each(self, addresses: Sequence[str]) -> None:
         for address in addresses:

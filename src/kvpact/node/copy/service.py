@@ -88,12 +88,13 @@ class Copying:
     def _share_quotas(self, now: float) -> None:
         """A node of several lists has the largest of their parts."""
         self._shared_s, shares, paired = now, list[float](), list[float]()
-        for store, layout in self._layouts.items():
-            shares.append(layout.share * layout.quota_parts)
+        for store in self._layouts.keys() - self.replaced:
+            shares.append((layout := self._layouts[store]).share * layout.quota_parts)
             own = self._pairs[store].share if store in self._pairs else layout.share
             paired += [] if own is None else [own * layout.quota_parts]
         paired_share = max(paired, default=1.0) if len(paired) == len(shares) else None
         is_moving = self.copier.moves.are_under_way(now)
+        is_moving |= any(pairs.may_stand_in for pairs in self._pairs.values())
         self.copier.shelf.tenants.follow_share(max(shares, default=1.0), paired_share, is_moving)
 
     def _used(self, segments: list[Segment]) -> None:

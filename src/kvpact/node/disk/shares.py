@@ -35,6 +35,7 @@ class Shares:
         for bay in bays:
             bay.index.reserved.quota_bytes = self._tenants.quota_bytes
             bay.index.reserved.under_one_quota = [each.index.reserved for each in bays]
+        self._paired: dict[bytes, float] = {}  # the share of a tenant's bytes, when last counted
         self._trimming: Iterator[None] | None = None
         self._now, self._trimmed_s = 0.0, -inf
         self._release_s, self._erasing = -inf, 0  # when the next search is due, and for which log
@@ -49,7 +50,7 @@ class Shares:
     def admits(self, tenant: bytes) -> bool:
         if not self._tenants.is_contested(tenant):
             return True
-        if (most_bytes := self._tenants.quota_bytes(tenant)) is None:
+        if (most_bytes := self._quota_bytes(tenant)) is None:
             share = max(self._tenants.floods.owed_share, LEAST_OWED_SHARE)
             most_bytes = int(share * self._index.stats.disk_capacity_bytes)
         return self.used_bytes(tenant) < most_bytes
@@ -78,10 +79,13 @@ class Shares:
         if not tenants:
             return
         sizes = defaultdict[bytes, Counter[_Rank]](Counter)
+        paired_bytes = Counter[bytes]()
         for _, ranked in self._scan(indexes, tenants):
             for rank, (entry, _, _) in ranked:
                 sizes[entry.tenant][rank] += entry.size
+                paired_bytes[entry.tenant] += entry.size * bool(entry.pair)
             yield
+        self._paired |= {t: paired_bytes[t] / max(own.total(), 1) for t, own in sizes.items()}
         cuts = {tenant: self._cut(tenant, own) for tenant, own in sizes.items()}
         for index, ranked in self._scan(indexes, set(filter(self._is_over_quota, cuts))):
             for rank, (entry, used_s, written_s) in ranked:
@@ -123,7 +127,7 @@ class Shares:
 
     def _cut(self, tenant: bytes, sizes: Counter[_Rank]) -> tuple[_Rank, int]:
         """The highest rank of the blocks that must go, and how many bytes of that rank."""
-        left_bytes = self.used_bytes(tenant) - (self._tenants.quota_bytes(tenant) or 0)
+        left_bytes = self.used_bytes(tenant) - (self._quota_bytes(tenant) or 0)
         for rank in sorted(sizes)[:-1]:
             if left_bytes <= sizes[rank]:
                 return rank, left_bytes
@@ -140,6 +144,9 @@ class Shares:
             self._index.published.departures.add(entry.id, cause_of_ban(self._index, entry))
         return is_revoked
 
+    def _quota_bytes(self, tenant: bytes) -> int | None:
+        return self._tenants.quota_bytes(tenant, self._paired.get(tenant))
+
     def _is_over_quota(self, tenant: bytes) -> bool:
-        quota_bytes = self._tenants.quota_bytes(tenant)
+        quota_bytes = self._quota_bytes(tenant)
         return quota_bytes is not None and self.used_bytes(tenant) > quota_bytes
