@@ -3,6 +3,8 @@ from functools import partial
 import pytest
 from engines.exact_reloads import only_exact_reloads
 
+from kvpact.cli import main
+
 
 @pytest.fixture(autouse=True)
 def exact_reloads():
@@ -21,3 +23,11 @@ def start(cluster, store):
     from engines.vllm_rig import Engine  # which SGLang's environment cannot import
 
     return partial(Engine, cluster)
+
+
+@pytest.fixture
+def erase(store):
+    def erase(tenant):
+        assert main(["erase", tenant, "--store", store.address, "--yes"]) == 0
+
+    return erase

@@ -68,12 +68,12 @@ def test_a_failed_reload_is_recomputed(start, store, local):
 
 
 @pytest.mark.parametrize("model", ["five to one", "only windows"])
-def test_a_local_hit_that_the_store_lacks_is_no_gap_for_what_follows(start, model):
-    start = partial(start, cache=MODELS[model])
-    first = start(follow_weight_version=True)
+def test_a_local_hit_that_the_store_lacks_is_no_gap_for_what_follows(start, erase, model):
+    start = partial(start, cache=MODELS[model], tenant="acme")
+    first = start()
     first.generate(PROMPT[: 10 * BLOCK + 1])
-    first.name_weights("empty")  # the local cache stays
+    erase("acme")  # the local cache stays
     assert first.generate(PROMPT) == 10 * BLOCK
     for blocks, reused in ((20, 20), (10, 10), (9, 0)):  # the last needs a window that was dropped
         prompt = PROMPT[: blocks * BLOCK + 1]
-        assert start(generation="empty").generate(prompt) == reused * BLOCK
+        assert start().generate(prompt) == reused * BLOCK

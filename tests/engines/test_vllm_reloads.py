@@ -133,16 +133,18 @@ def test_requests_that_come_during_a_pause_do_not_prolong_it(start):
 
 
 @pytest.mark.parametrize("overlap", [False, True])
-def test_a_block_whose_key_a_filler_has_taken_is_stored_once_it_is_recomputed(start, overlap):
+def test_a_block_whose_key_a_filler_has_taken_is_stored_once_it_is_recomputed(
+    start, erase, overlap
+):
     start = partial(start, cache=WINDOWS, overlap=overlap, engine={"step_tokens": 4 * BLOCK})
-    writer = start(follow_weight_version=True)
+    writer = start(tenant="acme")
     writer.generate(PROMPT)
-    writer.name_weights("empty")  # so its local hit, with only the last window, goes to the store
+    erase("acme")  # so its local hit, with only the last window, goes to the store
     writer.counts.clear()
     writer.generate(PROMPT)
     assert writer.counts == {"offloaded": 23, "dropped": 17}
     shared = PROMPT[: 10 * BLOCK + 1]
-    first, second = start(generation="empty"), start(generation="empty")
+    first, second = start(tenant="acme"), start(tenant="acme")
     assert (first.generate(shared), first.counts["offloaded"]) == (0, 3)
     assert second.generate(shared) == 10 * BLOCK
 

@@ -5,9 +5,11 @@ from functools import partial
 from unittest import mock
 
 import pytest
+from cluster import eventually
 from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, FOR_PREFILLER, SAMPLED, Engine
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
 from kvpact import Kind
@@ -137,3 +139,15 @@ def test_beside_another_connector_the_transfer_is_left_to_that(start):
     ):
         assert "kvpact_blocks" not in prefill(engine, PROMPT)
     assert engine.generate(OTHER, arguments={"kv_transfer_params": FOR_DECODER}) == 0
+
+
+def test_a_request_that_came_in_a_pause_has_its_blocks_retained_while_it_queues(start, store):
+    start().generate(PROMPT)
+    decoder = start()
+    decoder.generate([1, 2, 3])
+    decoder.scheduler.set_pause_state(PauseState.PAUSED_ALL)
+    request = decoder.add(PROMPT, arguments={"kv_transfer_params": FOR_DECODER})
+    decoder.scheduler.set_pause_state(PauseState.UNPAUSED)
+    with mock.patch.object(decoder.scheduler, "max_num_scheduled_tokens", 0):
+        eventually(lambda: decoder.step() or store.stats().retained_bytes)
+    assert not request.num_computed_tokens

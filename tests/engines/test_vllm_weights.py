@@ -311,3 +311,14 @@ def test_a_request_that_spans_a_switch_is_not_offloaded_after_it(start, names):
     assert engine.operations[Kind.OFFLOAD] == offloads and engine.counts["dropped"]
     reused = start(generation=names[-1]).generate([*PROMPT, *[SAMPLED] * 100])
     assert reused == (stored * BLOCK if names[-1] == "first" else 0)
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_no_block_passes_from_one_generation_to_the_next_through_vllms_cache(start, overlap):
+    start().generate(PROMPT)
+    engine = start(follow_weight_version=True, overlap=overlap)
+    running = engine.add(PROMPT, new_tokens=100)
+    engine.run(until=lambda: running.num_output_tokens)
+    engine.name_weights("second")
+    assert engine.generate(PROMPT) == 0
+    assert start(generation="second").generate([*PROMPT, *[SAMPLED] * 100]) == PREFIX

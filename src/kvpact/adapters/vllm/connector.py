@@ -166,7 +166,7 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
     def name_weights(self, name: str) -> None:
         self.doubt_weights()
         if self._weights is not None and self._settings.follow_weight_version:
-            self._weights.name(name)
+            self._planner.name_weights(name)
 
     # In a worker
 

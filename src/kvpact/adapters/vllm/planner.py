@@ -84,6 +84,7 @@ class Planner:
             self.counts,
             self._prospects,
         )
+        self._unmatched: dict[str, Request] = {}  # they wait, and their match has had to as well
         self._paused_at = math.inf
         self._held = False  # some request sits this step out for the weights' sake
         self._asked = False  # vLLM has tried to admit a request in this step, so it is not asleep
@@ -105,10 +106,21 @@ class Planner:
         self.inputs.arrive(request)
         if self._operations.stalled:  # the engine may have slept through the end of that
             self._operations.collect()
+        self._unmatched[request.request_id] = request
+        self._match_arrivals()
+
+    def _match_arrivals(self) -> None:
         # A pause is over only once nothing is open, and requests keep coming meanwhile.
-        waits = self._weights.in_doubt or self._weights.mixed or self._waiting.are_paused()
-        if self._uses_store(request) and not waits:
-            self._chains.start_matching(self._chains.current(request))
+        if not (self._weights.in_doubt or self._weights.mixed or self._waiting.are_paused()):
+            for request in filter(self._uses_store, self._unmatched.values()):
+                self._chains.start_matching(self._chains.current(request))
+            self._unmatched.clear()
+
+    def name_weights(self, name: str) -> None:
+        """Generations share no block, even if their weights are the same."""
+        if name != self._weights.generation.name:
+            self._weights.name(name)
+            self._provenance.disown_cache()
 
     def take_back_reloads(self) -> None:
         self._reloads.take_back()
@@ -154,6 +166,7 @@ class Planner:
     def admit(self, request: Request, reload_tokens: int) -> None:
         """vLLM has given the request blocks, and waits for `reload_tokens` to arrive in them."""
         self._resting.wake(request.request_id)  # it may have been preempted
+        self._unmatched.pop(request.request_id, None)
         self._reloads.forget(request.request_id)
         self._provenance.note_admission(request, reload_tokens)
         chain = self._chains.get(request.request_id)
@@ -182,6 +195,7 @@ class Planner:
         )
         self._asked = self._held = False
         self._pace.note_plan(plan.step, sum(scheduled_tokens.values()))
+        self._match_arrivals()
         self._chains.send_matches()
         self._provenance.end_step(scheduled_tokens)
         self._reloads.plan(plan)
@@ -221,6 +235,7 @@ class Planner:
         of its answer."""
         request_id, order = request.request_id, self._orders.of(request)
         self._orders.forget(request_id)
+        self._unmatched.pop(request_id, None)
         self._remote.forget(request_id)
         self._resting.wake(request_id)
         self._reloads.forget(request_id)

@@ -85,6 +85,12 @@ class Provenance:
         self._admitted.pop(request_id, None)
         self._sound_prefixes.pop(request_id, None)
 
+    def disown_cache(self) -> None:
+        """No later request hits a block that is cached now. Those that run keep theirs."""
+        self._pool.evict_blocks(set(range(self._pool.num_gpu_blocks)))
+        self._sound_hashes.clear()
+        self._sound_prefixes.clear()
+
     def end_step(self, scheduled_tokens: Mapping[str, int]) -> None:
         """In vLLM's order, since a request can hit the blocks of one just before it."""
         for request in self._miscomputed.plan_step(scheduled_tokens):
