@@ -46,6 +46,7 @@ from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.srt.server_args import ServerArgs
 from transformers import PretrainedConfig
 
+from kvpact.adapters.terms import EngineTerms
 from kvpact.harness.cluster import local_store
 from kvpact.lifetime import exit_with_parent
 
@@ -307,7 +308,8 @@ class Rank:
     def finish_request(self, rid):
         """As when the scheduler hands a request's pages to the tree."""
         req = MagicMock(cache_request_handle=CacheRequestHandle(rid, 0), bidir_prefix_len=-1)
-        req.finished.return_value = False
+        req.finished.return_value, req.kvpact_arrival = False, ""
+        req.kvpact_terms = EngineTerms()
         with patch.object(self.tree, "disable", True):
             self.tree.checkpoint_into_tree(req, up_to=0)
 

@@ -10,9 +10,11 @@ from cluster import eventually
 from engines import sglang_rig as rig
 from engines.floods import Flood
 from sglang.srt.managers.req_types import FINISH_LENGTH
+from sglang.srt.mem_cache.base_prefix_cache import EvictParams
 from sglang.srt.mem_cache.pool_host import mha
 
-from kvpact.adapters.entrance import marked
+from kvpact.adapters.sglang.entrance import as_entered
+from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.terms import salt_for
 from kvpact.cli import main
 
@@ -22,12 +24,12 @@ COLD, LOCAL, STORED = (0, 0), (PAGES, 0), (0, PAGES)
 
 
 class Rank(rig.Rank):
-    def launch(self, *arguments, **settings):
+    def launch(self, *arguments, policy="write_through", **settings):
         """SGLang has no kernel that copies pages on a CPU, and their bytes do not matter here."""
         mha.transfer_kv_direct = lambda **_: None
         torch.cpu.Stream.synchronize = torch.cpu.Event.elapsed_time = lambda *_: 1.0
         copying = {"hicache_io_backend": "direct", "hicache_mem_layout": "layer_first"}
-        super().launch(*arguments, hicache_write_policy="write_through", **copying, **settings)
+        super().launch(*arguments, hicache_write_policy=policy, **copying, **settings)
 
     def find(self, prompt, arguments=None, **fields):
         """A request's pages in SGLang's own tree, and else those in the store."""
@@ -50,13 +52,38 @@ class Rank(rig.Rank):
         req.finished_reason = FINISH_LENGTH(1)
         with rig.patch.object(self.tree, "disable", True):
             self.tree._checkpoint_into_tree(req, up_to=len(key))
+        self._await_backups()
+
+    def evict(self):
+        self.tree.evict(EvictParams(num_tokens=self.device_pages.size))
+        self._await_backups()
+
+    def query_a_slow_store(self, count):
+        """How long so many requests wait, if each match takes as long as it may."""
+        executor, waits_s = self.controller.storage_backend.executor, []
+        match = executor.match
+
+        def slow_match(*arguments, deadline_s, **options):
+            waits_s.append(deadline_s)
+            time.sleep(deadline_s)
+            return match(*arguments, deadline_s=0, **options)
+
+        executor.match = slow_match
+        for req, key in [self._request(prompt, None, {}) for prompt in range(count)]:
+            self.controller.prefetch(req.cache_request_handle, key, None, [])
+        for _ in range(count):
+            self.controller.prefetch_hit_queue.get(timeout=rig.REPLY_TIMEOUT_S)
+        return sum(waits_s)
+
+    def _await_backups(self):
         while self.tree.transfers_in_flight():
             self.tree.check_hicache_events()
             time.sleep(0.005)
 
     def _request(self, prompt, arguments, fields):
-        tokens, rid = array("q", rig._tokens(prompt, PAGES)), f"request {next(self._requests)}"
-        arguments = marked(arguments, "custom_params")  # as at the entrance
+        pages = fields.pop("pages", PAGES)
+        tokens, rid = array("q", rig._tokens(prompt, pages)), f"request {next(self._requests)}"
+        rid, arguments = fields.pop("rid", rid), gather(as_entered(arguments))[0]
         req = rig.Req(rid, "", tokens, rig.SamplingParams(custom_params=arguments), **fields)
         req.init_next_round_input()
         return req, rig.RadixKey.from_req(req, tokens, is_bigram=False)
@@ -64,9 +91,9 @@ class Rank(rig.Rank):
 
 @pytest.fixture
 def server(cluster, store):
-    def server(mode="cache", **extra):
+    def server(mode="cache", policy="write_through", **extra):
         launch = partial(rig.Replica, cluster.store, ranks=2, rank_class=Rank, extra=extra)
-        return cluster.enter_context(launch(hicache_host_memory_mode=mode))
+        return cluster.enter_context(launch(hicache_host_memory_mode=mode, policy=policy))
 
     return server
 
@@ -146,3 +173,50 @@ def test_no_extra_key_passes_the_base_models_pages_off_as_an_adapters(server, ar
 def test_a_requests_term_counts_although_its_server_has_the_same(server, name, value):
     server().serve(1)
     assert found(server(**{name: value}), 1, {f"kvpact_{name}": value}) == COLD
+
+
+def test_write_back_stores_nothing_of_a_tenant_after_its_erasure(server, erase):
+    first, reader = server(policy="write_back"), server()
+    first.serve(1, ACME), first.serve(2, BOLT), first.serve(3)
+    erase("acme")
+    first.evict()
+    assert found(reader, 1, ACME) == COLD
+    assert found(reader, 2, BOLT) == found(reader, 3) == STORED
+
+
+def test_a_request_may_come_again_under_its_own_id(server):
+    first, reader = server(), server()
+    first.serve(1, rid="same")
+    assert [found(reader, 1, rid="same") for _ in range(3)] == [STORED] * 3
+
+
+def test_pages_behind_a_lost_prefix_are_retained(server, store, erase):
+    first, keep = server(), ACME | {"kvpact_retain_s": 600}
+    first.serve(1, ACME, pages=3), first.serve(2, ACME, pages=3)
+    erase("acme")
+    first.serve(3, keep, pages=3)
+    page_bytes = eventually(lambda: store.stats().retained_bytes) // 3
+    first.serve(1, keep)
+    first.serve(2, ACME), first.serve(2, keep)
+    eventually(lambda: store.stats().retained_bytes == (3 + 2 * (PAGES - 3)) * page_bytes)
+
+
+def test_the_first_request_of_a_generation_retains_its_pages(server, store):
+    first, second = server(), server()
+    second.serve(1)
+    first.name_weights("ckpt-2"), second.name_weights("ckpt-2")
+    first.serve(1)
+    second.serve(1, {"kvpact_retain_s": 600})  # which neither prefetches nor backs up
+    eventually(lambda: store.stats().retained_bytes)
+
+
+def test_a_servers_expiry_reaches_the_pages_that_it_finds_stored(server, store):
+    lasting, hasty = server(), server(expire_s=0)
+    lasting.serve(1), lasting.serve(2)
+    assert found(hasty, 1) == STORED
+    hasty.serve(2)
+    eventually(lambda: not store.stats().blocks)
+
+
+def test_no_request_waits_out_the_deadlines_of_those_before_it(server):
+    assert max(server(deadline_margin_s=0.5).query_a_slow_store(20)) < 3

@@ -13,6 +13,7 @@ from functools import partial
 from typing import Any, NoReturn, TypeAlias, TypeVar
 
 import torch
+from msgspec.structs import replace
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
     HiCacheStorageConfig,
@@ -27,7 +28,7 @@ from kvpact.adapters.recipes import Publisher, SglangRecipe
 from kvpact.adapters.sglang import config, hooks, identity, pool, sizes
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
-from kvpact.adapters.sglang.retention import Retention
+from kvpact.adapters.sglang.retention import BACKUP_WAIT_S, Retention
 from kvpact.adapters.sglang.terms import watch_requests
 from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.sglang.weights import Version
@@ -106,7 +107,7 @@ class KvpactStorage(HiCacheStorage):
             mem_pool_host.page_size,
             lambda: self._weights.current,
         )
-        self._retention = Retention(self._executor, self._options)
+        self._retention = Retention(self._executor, waits, self._options)
         await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
@@ -122,7 +123,9 @@ class KvpactStorage(HiCacheStorage):
 
     def batch_exists(self, keys: Sequence[str], extra_info: ExtraInfo = None) -> int:
         """Count the leading pages that every rank agrees are stored."""
-        return self._run(keys, extra_info, 0, lambda s: self._pages.count(s, _attempt(extra_info)))
+        queued_at = float(_note(extra_info, "queued_at") or "inf")
+        count = partial(self._pages.count, attempt=_attempt(extra_info), queued_at=queued_at)
+        return self._run(keys, extra_info, 0, count)
 
     def batch_get_v1(
         self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: ExtraInfo = None
@@ -140,10 +143,19 @@ class KvpactStorage(HiCacheStorage):
 
     def retain(self, keys: Sequence[str], terms: EngineTerms, attempt: str) -> None:
         """For the scheduler's thread, so it waits for nothing."""
-        version = self._weights.current
-        if version and version.number == self._generation_number and self._executor:
-            hashes = keys_under(version.fingerprint, map(bytes.fromhex, keys))
+        if not ((version := self._weights.current) and self._executor):
+            return
+        hashes = keys_under(version.fingerprint, map(bytes.fromhex, keys))
+
+        def switch_and_retain() -> None:
+            with contextlib.suppress(RuntimeError):  # the backend has been detached
+                if self._switch_to(version, BACKUP_WAIT_S):
+                    self._retention.retain(hashes, terms, attempt)
+
+        if version.number == self._generation_number:
             self._retention.retain(hashes, terms, attempt)
+        else:
+            threading.Thread(target=switch_and_retain, daemon=True).start()
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
@@ -181,6 +193,8 @@ class KvpactStorage(HiCacheStorage):
             version = self._weights.current
             usable = keys and not config.is_decode_server()
             terms = self._terms.of_pages(_note(extra_info, "extra_key"))
+            if terms and (retain_s := _note(extra_info, "retain_s")):
+                terms = replace(terms, retain_s=float(retain_s))
             if usable and terms and version and self._switch_to(version, switch_s):
                 prefix = (extra_info and extra_info.prefix_keys) or ()
                 # Another thread may switch meanwhile, and a client may give two requests one id.

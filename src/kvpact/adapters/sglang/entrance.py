@@ -1,6 +1,7 @@
 """Puts a client's terms on each request that SGLang tokenizes. See `adapters/entrance.py`."""
 
 import functools
+import os
 import sys
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -8,6 +9,7 @@ from typing import Any
 from sglang.srt.managers.tokenizer_manager import TokenizerManager
 
 from kvpact.adapters.entrance import current_visit, marked, watch_http
+from kvpact.adapters.sglang.hooks import ARRIVAL
 from kvpact.adapters.terms import MARK, own_terms
 from kvpact.adapters.wrapping import wrap
 
@@ -27,12 +29,16 @@ def _is_sglang(app: object) -> bool:
 
 
 def _mark(method: Callable[..., Any], *args: Any, **options: Any) -> Any:
-    request, visit = method(*args, **options), current_visit.get()
-    arguments = marked(request.sampling_params.custom_params, "custom_params")
+    request = method(*args, **options)
+    request.sampling_params.custom_params = as_entered(request.sampling_params.custom_params)
+    return request
+
+
+def as_entered(custom_params: Mapping[str, Any] | None) -> dict[str, Any]:
+    arguments, visit = marked(custom_params, "custom_params"), current_visit.get()
     if visit and _is_recompute(visit.fields) and not own_terms(arguments):
         arguments[MARK] = "a decode server has it computed again, and passes on no terms"
-    request.sampling_params.custom_params = arguments
-    return request
+    return arguments | {ARRIVAL: os.urandom(8).hex()}
 
 
 def _is_recompute(fields: Mapping[str, Any]) -> bool:

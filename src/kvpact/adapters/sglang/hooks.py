@@ -46,6 +46,7 @@ UPDATE_METHODS = (
     "update_weights_from_tensor",
 )
 READ_ONLY_CHECKS = ("checksum", "compare", "raw_checksum", "snapshot")
+ARRIVAL = "kvpact arrival"  # an argument that is drawn for each request at the server's entrance
 DRAIN_S = 10.0  # for SGLang to end its transfers, once the backend has answered them
 
 log = logging.getLogger(__name__)
@@ -100,16 +101,16 @@ def name_attempts() -> None:
     A prefetch is named after its own request too, and after the number that SGLang has given to
     that request's retry. The ranks' schedulers run in lock step, so each rank has the same.
     """
-    latest, retry = "", 0
+    latest = retry = ""
 
     def prepare(method: Callable[..., None], req: Any, *args: Any, **options: Any) -> None:
         nonlocal retry
-        retry = req.storage_prefetch_retry_attempts
+        retry = f"{req.storage_prefetch_retry_attempts} of {name_of(req)}"
         method(req, *args, **options)
 
     def enter_tree(method: Callable[..., None], cache: Any, req: Any, **options: Any) -> None:
         nonlocal latest
-        latest = f"{req.cache_request_handle} up to {options['up_to']}"
+        latest = f"{name_of(req)} up to {options['up_to']}"
         method(cache, req, **options)
 
     def create(method: Callable[..., None], operation: Any, *args: Any, **options: Any) -> None:
@@ -118,12 +119,19 @@ def name_attempts() -> None:
         operation.kvpact_attempt = f"{prefetch}after {latest}"
 
     def describe(method: Callable[..., Any], operation: Any, *args: Any, **options: Any) -> Any:
-        return method(operation, *args, **options) | {"attempt": operation.kvpact_attempt}
+        since = getattr(operation, "start_time", None)  # of a prefetch
+        notes = {"attempt": operation.kvpact_attempt, "queued_at": since}
+        return method(operation, *args, **options) | notes
 
     wrap(Req, "init_next_round_input", prepare)  # the scheduler calls it just before a prefetch
     wrap(UnifiedRadixCache, "_checkpoint_into_tree", enter_tree)
     wrap(hybrid_cache_controller.StorageOperation, "__init__", create)
     wrap(hybrid_cache_controller, "_storage_trace_extra", describe)
+
+
+def name_of(req: Any) -> str:
+    """The same on all ranks, and new even if a client gives the id of an earlier request."""
+    return f"{req.cache_request_handle} {req.kvpact_arrival}"
 
 
 def _end_transfers(cache: Any, callers: set[int]) -> None:

@@ -63,14 +63,20 @@ class StoredPages:
         self._executor = executor
         self._waits = waits
         self._unkept_terms = UnkeptTerms(logging.getLogger(__name__))
+        self._slow_until = 0.0  # when the last slow query ended
         self._found: dict[tuple[Version, str], dict[str, bytes]] = {}  # by attempt, then by page
 
-    def count(self, stretch: Stretch, attempt: str) -> int:
+    def count(self, stretch: Stretch, attempt: str, queued_at: float) -> int:
         """How many of the leading pages are stored, and worth reading. Ranks may differ in the
         latter, and SGLang goes by the lowest count."""
         deadline_s = self._deadlines.for_match(len(stretch.pages) * self._page_tokens)
-        keys, cause = self._find(stretch, f"count {attempt}", time.monotonic() + deadline_s)
+        # Time in line behind a slow query counts. A burst on a quick store should not miss for it.
+        began_at = time.monotonic()
+        since = queued_at if queued_at < self._slow_until else began_at
+        keys, cause = self._find(stretch, f"count {attempt}", since + deadline_s)
         unit, now = self._page_tokens, time.monotonic()
+        if now >= min(since + deadline_s, began_at + self._deadlines.for_match(0)):
+            self._slow_until = now
         worth = self._prospects.worth_reloading(len(keys) * unit, unit, now) // unit
         if self._executor.rank == 0 and (why := TOO_SLOW if worth < len(keys) else cause):
             count_miss(why)
@@ -100,6 +106,10 @@ class StoredPages:
                 )
                 ok += (done := self._waits.for_read(read, due_at)).ok
                 is_late = not {Reason.DEADLINE, Reason.OVERLOADED}.isdisjoint(done.reasons)
+                if (expire_s := stretch.terms.expire_s) is not None:
+                    self._waits.leave(
+                        self._executor.lookup(None, part, expire_s=expire_s, label=f"end {label}")
+                    )
         now = time.monotonic()
         self._prospects.note_end(sum(ok) * self._page_tokens, now - began_at, is_late, now)
         ok += [False] * (len(slots) - len(ok))
@@ -113,14 +123,16 @@ class StoredPages:
         if (placement := self._place(stretch, label, None)) is None:
             return [False] * len(slots)
         keys, hits, _ = placement
-        if hits == len(slots):
+        # Another server may have stored the hits on other terms.
+        first = hits if stretch.terms.expire_s is None and stretch.terms.copies == 1 else 0
+        if first == len(slots):
             return [True] * hits
         options = {"generation": stretch.version.generation, **stretch.terms.as_arguments()}
         offload = self._executor.offload(
-            None, keys[hits:], slots[hits:], if_absent=True, label=label, **options
+            None, keys[first:], slots[first:], if_absent=True, label=label, **options
         )
         self._unkept_terms.note(done := self._await_write(offload, stretch))
-        return [True] * hits + list(done.ok)
+        return [True] * hits + list(done.ok)[hits - first :]
 
     def _await_write(self, call: Submission, stretch: Stretch) -> Completion:
         return self._waits.for_write(call, lambda: self._current() == stretch.version)

@@ -1,9 +1,12 @@
-"""Retains the pages of a request that has ended, by a match that nobody waits for."""
+"""Retains the pages of a request that has ended, by calls that nobody waits for."""
 
+import threading
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import Any
 
 from kvpact import Executor, GenerationError, Submission
+from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.terms import EngineTerms
 from kvpact.client.names import NameUsedError
 from kvpact.sizes import MAX_KEYS
@@ -14,28 +17,28 @@ MAX_WAITING_MATCHES, MAX_WAITING_PAGES = 128, 8 * MAX_KEYS
 
 
 class Retention:
-    """For the scheduler's thread."""
-
-    def __init__(self, executor: Executor, server: EngineTerms) -> None:
+    def __init__(self, executor: Executor, waits: Waits, server: EngineTerms) -> None:
         self._executor = executor
         self._by_backups_s = server.retain_s or 0
+        self._lock = threading.Lock()
+        self._waits = waits
         self._open: dict[Submission, int] = {}  # with their pages
 
     def retain(self, hashes: Sequence[bytes], terms: EngineTerms, attempt: str) -> None:
+        executor, hashes = self._executor, hashes[:MAX_KEYS]
+        options: dict[str, Any] = {"tenant": terms.tenant, "retain_s": terms.retain_s}
+        options["label"] = f"retain {attempt}"
+        with self._lock, suppress(NameUsedError):
+            waits = self._has_room() and (terms.retain_s or 0) > self._by_backups_s
+            match = executor.match(None, hashes, wait_s=BACKUP_WAIT_S if waits else None, **options)
+            self._open[match] = len(hashes)
+            # Pages behind a prefix that the store has lost have plain keys, which no match reaches.
+            self._waits.leave(executor.lookup(None, hashes, **options))
+
+    def _has_room(self) -> bool:
         for match in [each for each in self._open if each.done()]:
             del self._open[match]
             with suppress(GenerationError):
                 match.result()
-        hashes, pages = hashes[:MAX_KEYS], sum(self._open.values())
-        has_room = len(self._open) < MAX_WAITING_MATCHES and pages < MAX_WAITING_PAGES
-        waits = has_room and (terms.retain_s or 0) > self._by_backups_s
-        with suppress(NameUsedError):  # a client may give two requests one id
-            match = self._executor.match(
-                None,
-                hashes,
-                tenant=terms.tenant,
-                retain_s=terms.retain_s,
-                wait_s=BACKUP_WAIT_S if waits else None,
-                label=f"retain {attempt}",
-            )
-            self._open[match] = len(hashes)
+        pages = sum(self._open.values())
+        return len(self._open) < MAX_WAITING_MATCHES and pages < MAX_WAITING_PAGES

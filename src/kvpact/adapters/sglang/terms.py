@@ -5,12 +5,16 @@ which is the tenant, the expiry and the copies, is written into the request's `e
 keeps that with each node, and shares a page only among requests that have the same.
 
 Retention must not part pages, and must reach those that SGLang has already. So it is a call of its
-own, made when the request ends.
+own, made when the request ends, and it also goes with the next backup of each of its pages.
+
+An erasure and an expiry count from a page's backup. So pages with a tenant or an expiry are backed
+up when a request brings them, under `write_back` too, and never when SGLang evicts them.
 """
 
 import functools
 import logging
 import os
+from collections import OrderedDict
 from collections.abc import Callable, Container
 from typing import Any
 
@@ -23,6 +27,7 @@ from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
 
+from kvpact.adapters.sglang.hooks import ARRIVAL, name_of
 from kvpact.adapters.terms import (
     EngineTerms,
     RareWarning,
@@ -34,6 +39,7 @@ from kvpact.adapters.terms import (
 from kvpact.adapters.wrapping import wrap
 
 _MISTAKEN = "mistaken"  # in the key of a request whose terms are wrong
+MAX_WISHES = 1 << 16  # pages whose retention is kept for their backup
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +49,8 @@ def watch_requests() -> "RequestTerms":
     terms = RequestTerms()
     wrap(Req, "__init__", terms.create_request)
     wrap(UnifiedRadixCache, "_checkpoint_into_tree", terms.enter_tree)
+    wrap(UnifiedRadixCache, "insert", terms.insert)
+    wrap(UnifiedRadixCache, "_finish_write_through_ack", terms.reach_host)
     wrap(UnifiedRadixCache, "write_backup_storage", terms.back_up_node)
     wrap(BufferModePipeline, "finish_backup_ack", terms.back_up_buffer)
     wrap(hybrid_cache_controller.StorageOperation, "__init__", terms.create_operation)
@@ -62,6 +70,8 @@ class RequestTerms:
     def __init__(self) -> None:
         self.of_server = EngineTerms()  # set by each backend that is attached
         self._backing_up: str | None = None  # the key of the node that SGLang is at
+        self._is_evicting = False
+        self._wishes: OrderedDict[str, float] = OrderedDict()  # `retain_s`, by page
         self._warn = RareWarning(log, "kvpact: request %.100r is served without the store: %s")
 
     def of_pages(self, extra_key: str | None) -> EngineTerms | None:
@@ -98,21 +108,51 @@ class RequestTerms:
             self._warn(given["rid"], mistake)
             terms, key = EngineTerms(), salt_for(None, os.urandom(16).hex(), _MISTAKEN)
         method(req, *args, **options | {"extra_key": key})
-        req.kvpact_terms = terms
+        req.kvpact_terms, req.kvpact_arrival = terms, arguments.get(ARRIVAL, "")
 
     def enter_tree(self, method: Callable[..., None], cache: Any, req: Any, **options: Any) -> None:
         method(cache, req, **options)
         backend = cache.cache_controller and cache.cache_controller.storage_backend
-        if req.finished() and req.kvpact_terms.retain_s and hasattr(backend, "retain"):
+        retain_s = req.kvpact_terms.retain_s or 0
+        is_own = retain_s > (self.of_server.retain_s or 0)
+        if retain_s and (is_own or req.finished()) and hasattr(backend, "retain"):
             tokens = req.full_untruncated_fill_ids[: options["up_to"]]
             key = RadixKey.from_req(req, tokens, is_bigram=cache.tree_core.is_eagle)
             if key := key.page_aligned(cache.page_size):
                 pages = get_storage_hash_str(key, None, page_size=cache.page_size)
-                backend.retain(pages, req.kvpact_terms, str(req.cache_request_handle))
+                self._wish(pages if is_own else [], retain_s)
+                if req.finished():
+                    backend.retain(pages, req.kvpact_terms, name_of(req))
+
+    def _wish(self, pages: list[str], retain_s: float) -> None:
+        for page in pages:
+            self._wishes[page] = max(retain_s, self._wishes.pop(page, 0))
+        while len(self._wishes) > MAX_WISHES:
+            self._wishes.popitem(last=False)
+
+    def _is_timed(self, extra_key: str | None) -> bool:
+        """Whether it matters when such pages are stored."""
+        terms = self.of_pages(extra_key)
+        return terms is not None and (terms.tenant, terms.expire_s) != (None, None)
+
+    def insert(self, method: Callable[[Any, Any], Any], cache: Any, params: Any) -> Any:
+        result = method(cache, params)
+        if cache.is_write_back and cache.enable_storage and self._is_timed(params.key.extra_key):
+            node = result.last_device_node
+            if node is not None and not (cache.is_root(node) or cache.is_backuped(node)):
+                cache._execute_and_commit_kv_backup(cache.tree_core.build_backup_kv_action(node))
+        return result
+
+    def reach_host(self, method: Callable[[Any, int], None], cache: Any, ack_id: int) -> None:
+        copy = cache.ongoing_write_through.get(ack_id)
+        self._is_evicting = copy is not None and copy.lock_params is None
+        method(cache, ack_id)
+        self._is_evicting = False
 
     def back_up_node(self, method: Callable[[Any, Any], None], cache: Any, node: Any) -> None:
         self._backing_up, _ = cache.tree_core.prefetch_anchor_info(node)
-        method(cache, node)
+        if not (self._is_evicting and self._is_timed(self._backing_up)):
+            method(cache, node)
         self._backing_up = None
 
     def back_up_buffer(
@@ -128,8 +168,11 @@ class RequestTerms:
         """A prefetch's tokens come with their key, and a backup's do not."""
         method(operation, *args, **options)
         operation.kvpact_key = getattr(operation.token_ids, "extra_key", self._backing_up)
+        pages = operation.hash_value if self._wishes else ()
+        operation.kvpact_retain_s = max((self._wishes.pop(page, 0) for page in pages), default=0)
 
     def describe_operation(
         self, method: Callable[..., Any], operation: Any, *args: Any, **options: Any
     ) -> Any:
-        return method(operation, *args, **options) | {"extra_key": operation.kvpact_key}
+        notes = {"extra_key": operation.kvpact_key, "retain_s": operation.kvpact_retain_s}
+        return method(operation, *args, **options) | notes
