@@ -14,3 +14,5 @@ So a request with any wrong value gets a random salt, and skips the store.
 SGLang backs up a node of its tree, at a time when its request may be long gone. A table from pages to terms would have to forget, and a forgotten expiry is a broken promise.
 So the tenant, the expiry and the copies are spelled out in the `extra_key` that every node keeps. Its `cache_salt` would not do, since SGLang digests that for requests with media.
 The price is that requests with different expiries share nothing. Retention is a match with `retain_s` and `wait_s` when the request ends. At first each such match waited, without a bound. They could have filled the queue that queries need.
+
+Both engines' endpoints may drop the terms before the scheduler sees them, so they are [read at the entrance](bugs/K620-beam-search-drops-terms.md).
