@@ -212,9 +212,9 @@ def test_the_first_request_of_a_generation_retains_its_pages(server, store):
 
 def test_a_servers_expiry_reaches_the_pages_that_it_finds_stored(server, store):
     lasting, hasty = server(), server(expire_s=0)
-    lasting.serve(1), lasting.serve(2)
+    lasting.serve(1), lasting.serve(2, pages=3)
     assert found(hasty, 1) == STORED
-    hasty.serve(2)
+    hasty.serve(2, pages=3)
     eventually(lambda: not store.stats().blocks)
 
 

@@ -51,6 +51,7 @@ class Provenance:
         # By block id. A block that is hashed again has another hash object, even if an equal one.
         self._sound_hashes: dict[int, bytes] = {}
         self._sound_prefixes: dict[str, float] = {}  # by request
+        self._disowned: set[str] = set()  # requests whose blocks are no other's to store
         self._asked: dict[str, _Admission] = {}
         self._admitted: dict[str, _Admission] = {}  # in this step
         self._unfilled: list[tuple[Request, list[_Hashed]]] = []  # in this step, in vLLM's order
@@ -70,6 +71,7 @@ class Provenance:
     def note_start(self, request: Request) -> None:
         """It may have been preempted, and then starts from other blocks."""
         self._sound_prefixes.pop(request.request_id, None)
+        self._disowned.discard(request.request_id)
         self._miscomputed.note_start(request.request_id)
 
     def note_question(self, request: Request, local_tokens: int) -> None:
@@ -84,12 +86,13 @@ class Provenance:
         self._asked.pop(request_id, None)
         self._admitted.pop(request_id, None)
         self._sound_prefixes.pop(request_id, None)
+        self._disowned.discard(request_id)
 
     def disown_cache(self) -> None:
         """No later request hits a block that is cached now. Those that run keep theirs."""
         self._pool.evict_blocks(set(range(self._pool.num_gpu_blocks)))
         self._sound_hashes.clear()
-        self._sound_prefixes.clear()
+        self._disowned = set(self._sound_prefixes)
 
     def end_step(self, scheduled_tokens: Mapping[str, int]) -> None:
         """In vLLM's order, since a request can hit the blocks of one just before it."""
@@ -132,6 +135,8 @@ class Provenance:
             self._unfilled.append((request, hashed))
 
     def _vouch(self, request: Request, filled: list[_Hashed]) -> None:
+        if request.request_id in self._disowned:
+            return
         tokens = min(self.sound_prefix(request.request_id), self._sound_tokens(request))
         self._sound_hashes |= {b.block_id: given for b, given, end in filled if end <= tokens}
 
