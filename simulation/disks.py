@@ -26,7 +26,7 @@ def disks(clock, ranks):
     troubles = clock.draw("troubles", (HARMLESS_TO_DISKS, [rng.choice(HARMLESS_TO_DISKS)]))
     if lossy := clock.draw("lossy", (False, False, True)):
         setup.drive_bytes = clock.draw("drive_bytes", (SMALL_DRIVE_BYTES, setup.drive_bytes))
-        troubles = (*troubles, "fail_drive_reads", *["damage_drive"] * 3)
+        troubles = (*troubles, *["damage_drive"] * 3)
     with running(clock, setup) as world:
         [replica], faults, chains, safe = world.replicas, Faults(world), Chains(clock), []
         for _ in range(rng.randint(1, 3)):

@@ -133,6 +133,21 @@ def test_a_tenant_retains_half_of_its_quota_on_all_drives_together(rng):
     assert rig.stats.disk_bytes_written == written_bytes
 
 
+def test_blocks_that_only_memory_can_retain_are_not_written_again_and_again(rng):
+    """K750."""
+    rig = Rig(512)
+    for _ in range(4):
+        assert all(rig.retained_s(rig.store(run_of(rng, 30), terms=RETAINED)))
+        rig.rest()
+    set_quota(rig, 100)
+    for _ in range(4):
+        rig.store(run_of(rng, 9), terms=RETAINED)
+        rig.rest()
+    written_bytes = rig.stats.disk_bytes_written
+    rig.rest(60)
+    assert rig.stats.disk_bytes_written == written_bytes
+
+
 @pytest.mark.parametrize("more", range(0, 28, 3))
 def test_a_renewal_in_every_region_does_not_stop_the_ring(rng, more):
     """K677."""

@@ -23,6 +23,7 @@ from kvpact.timing import SWEEP_S
 
 LEAST_OWED_SHARE = 0.03
 REST_S_A_GROUP = 0.02  # between two searches for revoked retained blocks: about 1% of the time
+MOST_RANKS = 1 << 15  # that one search cuts off for a tenant, or sorting would make a long turn
 
 _Rank = tuple[bool, float]
 """Whether memory has a block, and when it was last used. The lowest goes first."""
@@ -79,13 +80,16 @@ class Shares:
         if not tenants:
             return
         sizes = defaultdict[bytes, Counter[_Rank]](Counter)
-        paired_bytes = Counter[bytes]()
+        all_bytes, paired_bytes = Counter[bytes](), Counter[bytes]()
         for _, ranked in self._scan(indexes, tenants):
             for rank, (entry, _, _) in ranked:
                 sizes[entry.tenant][rank] += entry.size
+                all_bytes[entry.tenant] += entry.size
                 paired_bytes[entry.tenant] += entry.size * bool(entry.pair)
+                if len(own := sizes[entry.tenant]) > 2 * MOST_RANKS:
+                    sizes[entry.tenant] = Counter(dict(sorted(own.items())[:MOST_RANKS]))
             yield
-        self._paired |= {t: paired_bytes[t] / max(own.total(), 1) for t, own in sizes.items()}
+        self._paired |= {t: paired_bytes[t] / max(size, 1) for t, size in all_bytes.items()}
         cuts = {tenant: self._cut(tenant, own) for tenant, own in sizes.items()}
         for index, ranked in self._scan(indexes, set(filter(self._is_over_quota, cuts))):
             for rank, (entry, used_s, written_s) in ranked:
@@ -128,11 +132,12 @@ class Shares:
     def _cut(self, tenant: bytes, sizes: Counter[_Rank]) -> tuple[_Rank, int]:
         """The highest rank of the blocks that must go, and how many bytes of that rank."""
         left_bytes = self.used_bytes(tenant) - (self._quota_bytes(tenant) or 0)
-        for rank in sorted(sizes)[:-1]:
+        *lower, highest = sorted(sizes)[:MOST_RANKS]
+        for rank in lower:
             if left_bytes <= sizes[rank]:
                 return rank, left_bytes
             left_bytes -= sizes[rank]
-        return max(sizes), left_bytes
+        return highest, left_bytes
 
     def _would_seem_old(self, written_s: float, used_s: float, cut_s: float) -> bool:
         """To a start, whose times are rough. So a block in use keeps well clear of the cut."""
