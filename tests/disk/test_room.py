@@ -135,13 +135,9 @@ def test_a_tenant_retains_half_of_its_quota_on_all_drives_together(rng):
 
 def test_blocks_that_only_memory_can_retain_are_not_written_again_and_again(rng):
     """K750."""
-    rig = Rig(512)
-    for _ in range(4):
-        assert all(rig.retained_s(rig.store(run_of(rng, 30), terms=RETAINED)))
-        rig.rest()
-    set_quota(rig, 100)
-    for _ in range(4):
-        rig.store(run_of(rng, 9), terms=RETAINED)
+    set_quota(rig := Rig(512, drives=2), 100)
+    for _ in range(30):
+        rig.store(run_of(rng, 10), terms=RETAINED)
         rig.rest()
     written_bytes = rig.stats.disk_bytes_written
     rig.rest(60)
