@@ -584,5 +584,11 @@ STORE_KINDS = [
     "stutter_node",
     "lose_packets_of_node",
 ]
-HARMLESS_TO_DISKS = ("slow_drive", "hang_drive", "fill_drive", "fail_drive_writes", "fail_drive_reads")
+HARMLESS_TO_DISKS = (
+    "slow_drive",
+    "hang_drive",
+    "fill_drive",
+    "fail_drive_writes",
+    "fail_drive_reads",
+)
 DISK_KINDS = [*HARMLESS_TO_DISKS, "damage_drive", *["cut_power"] * 3]
