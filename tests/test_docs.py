@@ -68,3 +68,15 @@ def test_the_readmes_example_prints_what_its_comment_says():
     assert done.returncode == 0, done.stderr
     assert expected
     assert done.stdout.splitlines() == expected
+
+
+@pytest.mark.parametrize("page", ["retention.md", "tenants.md"])
+def test_an_example_works_on_a_miss_a_partial_hit_and_a_full_hit(cluster, page):
+    text = (ROOT / "docs" / page).read_text(encoding="utf-8")
+    example = re.search(r"(?ms)^```python\n(.*?)^```", text)[1]
+    for hashes in ([b"a"], [b"a", b"b"], [b"a", b"b"]):
+        (executor,) = cluster.replica(1).ranks
+        slots = list(range(len(hashes)))
+        exec(example, {"executor": executor, "step": 1, "hashes": hashes, "slots": slots})
+        tenant = "acme" if "acme" in example else None
+        assert all(executor.match(2, hashes, tenant=tenant, wait_s=10).result(20).ok)

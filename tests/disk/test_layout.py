@@ -30,8 +30,8 @@ def test_the_bytes_of_version_1_do_not_change():
 
 def test_a_later_version_is_refused():
     label = Mounted(device := FakeDevice(), CAPACITY).drive.label
-    device.write(0, [layout.pack_label(label._replace(version=3))])
-    with pytest.raises(ValueError, match="the fake drive: its format version is 3"):
+    device.write(0, [layout.pack_label(label._replace(version=4))])
+    with pytest.raises(ValueError, match="the fake drive: its format version is 4"):
         Mounted(device, CAPACITY)
 
 

@@ -205,6 +205,20 @@ def test_an_executor_that_freezes_after_all_keepers_have_died_is_replaced(cluste
     assert_recovers_in_time(replica, pid)
 
 
+def test_a_revived_keeper_meets_the_others_though_its_surroundings_have_changed(cluster):
+    replica = cluster.replica(3)
+    pid = executor_of(*replica.ranks)
+    for rank in replica.ranks:  # which changes the socket's name as a new install does
+        rank._calls._process._launcher._environment["KVPACT_CHANGED"] = "1"
+    os.killpg(os.getpgid(pid), signal.SIGKILL)
+
+    def have_one_successor():
+        pids = {rank.stats().executor_pid for rank in replica.ranks}
+        return all(pids) and pid not in pids and len(pids) == 1
+
+    eventually(have_one_successor, 20)
+
+
 def freeze_with_no_keeper(rank):
     pid = executor_of(rank)
     os.kill(keeper := keeper_of(rank), signal.SIGKILL)

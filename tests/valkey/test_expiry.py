@@ -1,5 +1,7 @@
 """`expire_s` holds on Valkey, and `retained` admits that Valkey promises nothing."""
 
+import time
+
 import pytest
 from retention.prompts import Prompt, replica_of, run, share
 
@@ -43,3 +45,15 @@ def test_a_shared_prompt_that_expires_leaves_no_copy(cluster, start):
         prompt.wait_out(chats / 20)
     prompt.wait_out(3)
     assert not store.held()
+
+
+def test_an_earlier_expiry_counts_from_the_start_of_a_long_offload(cluster, start):
+    store = (server,) = start()
+    prompt = Prompt(replica := replica_of(cluster, store=store.url, machines=2, peer_timeout_s=30))
+    keys = replica.run("match", [*prompt.hashes, b"new"]).keys
+    server.ask("CLIENT", "PAUSE", 600)
+    began_s = time.monotonic()
+    assert all(replica.run("offload", keys, range(5), expire_s=10).ok)
+    elapsed_ms = 1000 * (time.monotonic() - began_s)
+    lives_ms = sorted(server.ask("PTTL", key) for _, key in store.held())
+    assert max(lives_ms[:4]) + elapsed_ms < 10_300

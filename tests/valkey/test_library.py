@@ -1,6 +1,7 @@
 """The library against a model, with steps in any order and any key evicted at any time."""
 
 import random
+import time
 from binascii import unhexlify
 from dataclasses import dataclass
 
@@ -214,3 +215,12 @@ def test_a_damaged_log_is_refused_by_name(server):
     server.ask("FUNCTION", "LOAD", f"#!lua name=kvpact_log_0\n{code}")
     with pytest.raises(ServerError, match=r"kvpact_log_\* is damaged"):
         server.connect()
+
+
+def test_a_claim_lasts_for_as_long_as_its_offload_goes_on_sending(server):
+    first, rival, until_s = 1 << 32, 1 << 40, time.monotonic() + 5.2
+    assert step(server, "claim", KEY, first, "g")[0] == codes.STAGED
+    while time.monotonic() < until_s:
+        time.sleep(0.1)
+        step(server, "put", key_in_slot(0, b"another"), first + 1, "g", 1)
+    assert step(server, "claim", KEY, rival, "g")[0] == codes.RIVAL_WRITE

@@ -33,8 +33,11 @@ log = logging.getLogger(__name__)
 
 def keep(rank: KeptRank) -> None:
     """Sees to it that an executor serves the rank, until the rank leaves."""
-    with socket.socket(fileno=os.dup(rank.fds.listener)) as port:
-        name = meeting.name_of(rank.config, port)
+    # Ranks that hold one memory must meet again, whatever has changed since their first keepers.
+    if rank.channel.meeting.get() is None:
+        with socket.socket(fileno=os.dup(rank.fds.listener)) as port:
+            rank.channel.meeting.put(meeting.name_of(rank.config, port) or b"")
+    name = rank.channel.meeting.get() or None
     taken_s = inf
     while not rank.is_leaving:
         if name is None or (listener := meeting.bind(name)):

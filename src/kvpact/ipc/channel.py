@@ -29,7 +29,7 @@ CODES = 32
 MISSES = OUTCOMES + 4 * CODES  # calls, by kind and then cause; as many words for a kind
 MAX_RECORD_BYTES = MAX_KEYS * (MAX_KEY_BYTES + 24)
 
-_WORDS_BYTES = 4 << 10
+_WORDS_BYTES, _MEETING_BYTES = 4 << 10, 128  # the second are the end of the first
 _SMALL_CELL_BYTES = 4 << 10
 _LARGE_CELL_BYTES = 512 << 10
 _CELLS = (_SMALL_CELL_BYTES, _LARGE_CELL_BYTES, _LARGE_CELL_BYTES)
@@ -68,7 +68,8 @@ class Channel:
         words, generation, config, readiness, repeats, unpaired = parts
         self.repeats = repeats  # see `writes.py`
         self.unpaired = unpaired  # see `unpaired.py`
-        self.words = words.cast("Q")
+        self.words = words[:-_MEETING_BYTES].cast("Q")
+        self.meeting = Cell(words[-_MEETING_BYTES:])  # the socket's name, for later keepers
         self.config = Cell(config)
         self.generation = Cell(generation)  # the start of its name, for logs
         self.readiness = Cell(readiness)

@@ -99,8 +99,9 @@ end
 -- No write of the block is to last for over `arguments[4]` more milliseconds. One that would gets
 -- `arguments[5]`, which is a little less. Its copies and backups need that too, so SHORTEN asks for
 -- entries of the log: it gives the time in place of a stamp, and the writes' stamps in place of a key.
+-- A write that awaits its verdict got its time when it arrived, and may have `arguments[6]`.
 function steps.shorten(block, wanted, arguments)
-  local key, latest_ms = find_exact(block, wanted), now_ms + arguments[4]
+  local key, doubted = find_exact(block, wanted), (doubts.get(block) or {}).ticket
   if not (key or shortened.get(wanted)) then return ABSENT end
   local writes, spare = {[wanted] = key or block .. wanted}, call('HGET', block, 'spare')
   for _, other in ipairs({block, spare and block .. spare or nil}) do
@@ -109,8 +110,9 @@ function steps.shorten(block, wanted, arguments)
   end
   local stamps = {}
   for stamp, each in pairs(writes) do
+    local latest_ms = now_ms + arguments[stamp == doubted and 6 or 4]
     if own_end_ms(each) > latest_ms and not is_withdrawn(stamp, latest_ms) then
-      if not has_room_for_expiry(arguments[6]) then return STORE_FULL end
+      if not has_room_for_expiry(arguments[7]) then return STORE_FULL end
       stamps[#stamps + 1] = stamp
     end
   end

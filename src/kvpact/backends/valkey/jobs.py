@@ -24,7 +24,7 @@ from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, comm
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.migrations.valkey import SIGNS_OF_USE
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import Outlasting, expiries, with_lead
+from kvpact.protocol.expiries import End, Outlasting, expiries, with_lead
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.stamps import first_stamp, stamps_from
@@ -183,6 +183,7 @@ class BatchJob(LinkJob):
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
         patience_s = self._patience_s(queued_for_s) * batch.task.progress.patient
         self._patient_until_s = time.monotonic() + patience_s
+        self._called_s = time.monotonic() - (batch.queued_s + queued_for_s - batch.task.called_s)
         self._loan = Loan()
 
     def abandon(self) -> None:
@@ -263,7 +264,9 @@ class LookupJob(_Read):
         (positions, keys), task = self._asked(), self._task
         if task.terms and task.terms.expire_s is not None:
             writes = _writes(keys, pick(task.wanted, positions))
-            lives_ms = b"%d" % (task.terms.expire_s * 1000), _life_ms(task)
+            end = End.of_call(0.0, max(time.monotonic() - self._called_s, 0.0), task.terms.expire_s)
+            lives_s = end.latest_s, end.time_s, task.terms.expire_s
+            lives_ms = [b"%d" % (life_s * 1000) for life_s in lives_s]
             stream.send([_on_link(self._serial, b"shorten", *writes, *lives_ms, *_tenancy(task))])
         else:
             stream.send([self._question(positions, keys)])

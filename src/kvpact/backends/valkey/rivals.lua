@@ -13,7 +13,6 @@
 local OVERTAKE_LOWER_MS, OVERTAKE_HIGHER_MS = 400, 700
 local GIVE_UP_LOWER_MS, GIVE_UP_HIGHER_MS = 1250, 500
 local STUCK_MS = 7000 -- without progress; leaves time to store the block within promise 2's 10 s
-local CLAIM_LIFE_MS = 5000
 local AWAITED_MS = 2250 -- of silence, after which no reader waits; an open offload holds each 1 s
 
 -- By block: the latest writer that has claimed it, and the latest whose complete write awaits its
@@ -81,7 +80,7 @@ end
 -- Whether to wait for another offload that has claimed the block.
 local function yields(block, ticket)
   local rival = claims.get(block)
-  if not is_rival(rival, ticket) or now_ms - rival.since_ms >= CLAIM_LIFE_MS then return false end
+  if not is_rival(rival, ticket) then return false end
   local patience_ms = ticket < rival.ticket and OVERTAKE_LOWER_MS or OVERTAKE_HIGHER_MS
   return age_ms(progress_ms, rival) < patience_ms
 end
