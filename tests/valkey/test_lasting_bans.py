@@ -4,19 +4,20 @@ import time
 from threading import Event
 
 import pytest
+from cluster import eventually
 from retention.prompts import Prompt, replica_of, run
 
 from kvpact import Verdict
+from kvpact.backends.valkey import retire
 from kvpact.backends.valkey.jobs import Revoke
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import parse_location
-from kvpact.backends.valkey.retire import idle_times
 from kvpact.cli import main
 from kvpact.keys.identity import tenant_id
 from kvpact.net.loop import Loop
 from kvpact.protocol.revocations import retirement
-from tests.valkey.steps import call, only_block, restart
+from tests.valkey.steps import AT_ONCE, call, name, only_block, replicated, restart
 from tests.valkey.test_resharding import Move
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -117,7 +118,7 @@ def test_a_generation_that_is_only_read_is_in_use(cluster, start):
     prompt.wait_out(1)
     began_s = time.monotonic()
     assert all(run(replica, "lookup", prompt.keys).ok)
-    (idle_s,) = idle_times(parse_location(store.url), "read")
+    (idle_s,) = retire.idle_times(parse_location(store.url), "read")
     assert idle_s < time.monotonic() - began_s + 0.1
 
 
@@ -140,3 +141,29 @@ def test_a_link_closes_at_once_while_a_ban_waits_for_another_connection(start):
     link.close()
     closed.set()
     assert ended.wait(20) and closed_in_time == [True]
+
+
+def test_an_erasure_outranks_one_that_the_server_has_only_saved(start):
+    store, tenant, ahead = start(), tenant_id("acme"), (1 << 32) - 100
+    retire.erase(parse_location(store.url), tenant, ahead)
+    store[0].ask("SAVE")
+    restart(store[0])
+    assert erase(store) == 0 and call(store[0], "era", tenant.hex()) > ahead
+
+
+def test_an_erasure_counts_as_no_use_of_other_blocks(cluster, start):
+    store = (server,) = start()
+    Prompt(replica_of(cluster, store=store.url), 1).wait_out(4)
+    assert erase(store) == 0 and server.ask("OBJECT", "IDLETIME", only_block(store)[1]) >= 3
+
+
+def test_an_erasure_is_not_confirmed_while_a_replica_is_cut_off(start, capsys):
+    primary, spare = store = start(2, *AT_ONCE)
+    spare.ask("CLUSTER", "MIGRATESLOTS", "SLOTSRANGE", 8192, 16383, "NODE", name(primary))
+    eventually(lambda: all(b"slave" in server.ask("CLUSTER", "NODES") for server in store))
+    replicated(spare, primary)
+    spare.ask("CONFIG", "SET", "masterauth", "wrong")
+    spare.ask("CLIENT", "KILL", "TYPE", "master")
+    assert erase(store) == 1 and "replicas" in capsys.readouterr().err
+    spare.ask("CONFIG", "SET", "masterauth", "")
+    assert erase(store) == 0

@@ -51,11 +51,20 @@ def _await_replicas(server: Server) -> None:
     wanted = int(server.info("replication")["master_repl_offset"])
     while any(offset < wanted for offset in _offsets(server)):
         if time.monotonic() > until_s:
-            raise ServerError("one of its replicas is behind, so a failover could undo this")
+            raise ServerError("one of its replicas is away or behind; a failover could undo this")
         time.sleep(POLL_S)
 
 
 def _offsets(server: Server) -> list[int]:
     state = server.info("replication")
-    replicas = (state.get(f"slave{n}", "offset=0") for n in range(int(state["connected_slaves"])))
+    count = max(int(state["connected_slaves"]), _replicas_in_cluster(server))
+    replicas = (state.get(f"slave{n}", "offset=0") for n in range(count))
     return [int(replica.partition("offset=")[2].partition(",")[0]) for replica in replicas]
+
+
+def _replicas_in_cluster(server: Server) -> int:
+    """Connected or not. A lone server knows only those that are."""
+    if not (topology := server.topology()).clustered:
+        return 0
+    members = server.ask("CLUSTER", "NODES").decode().splitlines()
+    return sum(member.split()[3] == topology.myself for member in members)

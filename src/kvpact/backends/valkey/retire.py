@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import TypeVar
 
@@ -108,7 +108,9 @@ def _reach(location: ValkeyLocation, name: str, addresses: list[str]) -> Server:
 
 
 def _era(tenant: bytes, server: Server) -> int:
-    return int(server.call("era", tenant.hex())) if server.has_library(FUNCTION) else 0
+    server.load_library()
+    log.catch_up(server)
+    return int(server.call("era", tenant.hex()))
 
 
 def _idle_s(generation: bytes, server: Server) -> float | None:
@@ -174,6 +176,8 @@ def _refuse(server: Server, entry: bytes) -> None:
 
 def _sweep(server: Server, writes: _Writes) -> int:
     """Returns how many keys it has deleted."""
+    with suppress(ServerError):  # if an ACL refuses it, the sweep counts as a use of every key
+        server.ask("CLIENT", "NO-TOUCH", "ON")
     deleted, unread = _scan(server, writes, [])
     if unread:  # a server shows the keys of a hash slot that is arriving only to those who ask
         more, unread = _scan(server, writes, [("ASKING",)])
