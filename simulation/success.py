@@ -105,11 +105,21 @@ class Success:
             return reason in _ANSWERS
         if reason is Reason.RIVAL_WRITE:
             return self._rival_is_stuck(Write(operation, position), operation, set())
+        if reason is Reason.NODE_UNHEALTHY:
+            return self._shortens_in_a_fault(Write(operation, position))
         if reason in _OF_AN_ENDED_WRITE and self._may_have_ended(Write(operation, position)):
             return True
         return reason in (Reason.STORE_FULL, Reason.NO_SECOND_COPY) and (
             self._excuses.may_be_at_quota(operation, operation.ended_s)
             or self._overfills(operation)
+        )
+
+    def _shortens_in_a_fault(self, write):
+        """Every node must confirm an earlier time for a block that is stored already."""
+        offload, excuses = write.operation, self._excuses
+        nodes = {node.name for node in offload.replica.world.nodes}
+        return excuses.terms.may_shorten_a_hit(write) and excuses.fault_among(
+            offload.replica, nodes, offload.began_s, offload.ended_s
         )
 
     def _may_have_ended(self, write):

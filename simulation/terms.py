@@ -46,6 +46,19 @@ class Terms:
             if other.ended_s >= offload.began_s or not other.ok
         )
 
+    def may_shorten_a_hit(self, write):
+        """Whether another offload has had its block, and its tenant has given a longer life."""
+        offload, name = write.operation, hash_of(write.key)
+        others = [
+            each
+            for each in self._history.operations
+            if each.kind is Kind.OFFLOAD and each.tenant == offload.tenant
+            if each is not offload and each.began_s < offload.ended_s
+        ]
+        return any(_life_s(each) > _life_s(offload) for each in others) and any(
+            name in map(hash_of, each.keys) for each in others
+        )
+
     def expires_during(self, write):
         """Whether some write of its block may, while its offload is under way."""
         offload = write.operation
@@ -113,3 +126,7 @@ class Terms:
                 self._retainers[stamp_of(key), block_of(key)].append(operation)
             if operation.kind is Kind.OFFLOAD and operation.terms.get("copies") == 2:
                 self._pairers[stamp_of(key), block_of(key)].append(operation)
+
+
+def _life_s(offload):
+    return inf if (expire_s := offload.terms.get("expire_s")) is None else expire_s

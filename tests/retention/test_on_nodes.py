@@ -112,7 +112,8 @@ def test_a_later_offload_ends_a_copy_on_a_node_that_is_away(cluster, first_expir
     (other,) = [node for node in nodes if not node.stats().blocks]
     copies = share(prompt)
     other.kill()
-    assert set(prompt.offload(expire_s=0.5).verdicts) == {Verdict.HIT}
+    # It may have another write too, so the time is not confirmed.
+    assert set(prompt.offload(expire_s=0.5).reasons) == {Reason.NODE_UNHEALTHY}
     prompt.wait_out(0.5)
     other.start()
 

@@ -10,7 +10,7 @@ from planted import assert_caught
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Entry
 from kvpact.node.index.pins import Pins
-from kvpact.node.serve import amendments
+from kvpact.node.serve import shortenings
 from kvpact.node.volume.ledger import Ledger
 from kvpact.protocol.dates import Dates
 from kvpact.protocol.expiries import Expiries, expiries
@@ -37,7 +37,7 @@ BUGS = {
     ),
     "an earlier time is ignored": (Expiries, "lapse", lambda *_: False, "expired", CALM),
     "an entry leaves the log when its own time has come": (
-        amendments,
+        shortenings,
         "expiries",
         lambda writes, at_s, _: expiries([w._replace(expires_s=at_s) for w in writes], at_s),
         "expired",

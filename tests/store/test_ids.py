@@ -58,3 +58,14 @@ def test_locate_follows_whole_ids_only():
     assert locate(a + b, [a, b""], 0) == (0, 1)
     with pytest.raises(ValueError):
         locate(a + b, [a[:8] + b[:8]], 0)
+
+
+def test_a_table_by_name_finds_a_block_at_all_its_places():
+    rng, table = random.Random(0), IdTable(by_name=True)
+    names = [rng.randbytes(8) for _ in range(3000)]
+    ids = [rng.randbytes(8) + rng.choice(names) for _ in range(9000)]
+    table.put(b"".join(ids), rng)
+    table.remove(b"".join(ids[6000:]))
+    assert all(block in table for block in ids[:6000])
+    wanted = set(names[:500])
+    assert sorted(table.named(b"".join(wanted))) == sorted(b for b in ids[:6000] if b[8:] in wanted)

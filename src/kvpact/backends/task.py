@@ -33,9 +33,11 @@ class Step(IntEnum):
     OFFER = auto()  # a claim that brings its slices: as CLAIM, but STAGED and STORED as for PUT
     WALK = auto()  # a Reach for all the task's blocks
     COPY = auto()  # HIT, once the batch's `second` has the write too
+    EXPIRE = auto()  # HIT, once all its writes of the block have the time; STAGED to ask again
 
 
-CLAIM, PUT, GET, LOOKUP, OFFER, WALK, COPY = Step  # `Step.GET` is a slow lookup on Python 3.11
+# `Step.GET` is a slow lookup on Python 3.11.
+CLAIM, PUT, GET, LOOKUP, OFFER, WALK, COPY, EXPIRE = Step
 
 Stretch = tuple[int, int, int]
 """Consecutive blocks of a task that have one place: that place, and their start and stop."""
@@ -144,4 +146,6 @@ class Batch(Struct, eq=False, gc=False):
     second: str = ""  # of a COPY: the address to copy to
     silence_s: float = NODE_SILENCE_S  # likewise, as in `Copy`
     heartbeats: int = 0  # answers with no code
+    is_owed: bool = False  # as in `Expire`
+    is_counted: bool = False  # as in `Expired`
     is_refilling: bool = False  # as in the last `Answer`

@@ -15,6 +15,7 @@ from heapq import heapify, heappop, heappush
 from math import ceil, inf
 from typing import NamedTuple
 
+from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import EXPIRY, FOR_EVER
 from kvpact.protocol.revocations import WINDOW_STAMPS, Log
 from kvpact.protocol.terms import MAX_TERM_S
@@ -75,12 +76,17 @@ def with_lead(expire_s: float) -> float:
     return expire_s - min(LEAD_SHARE * expire_s, MOST_LEAD_S)
 
 
+def needed_for(expires_s: float, horizon_s: int) -> int:
+    """Until when an entry is needed that matters until that time, or 0 for ever."""
+    rounds = ceil(min(max(expires_s + SKEW_S, horizon_s), FOR_EVER) / ROUND_S)
+    return min(rounds * ROUND_S, FOR_EVER) % FOR_EVER
+
+
 def expiries(writes: Iterable[Outlasting], time_s: float, horizon_s: int = 0) -> list[bytes]:
     """The entries by which these writes expire at that Unix time, in a log with that horizon."""
     windows: dict[tuple[int, bytes, int], int] = {}
     for stamp, tenant, expires_s in writes:
-        rounds = ceil(min(max(expires_s + SKEW_S, horizon_s), FOR_EVER) / ROUND_S)
-        key = min(rounds * ROUND_S, FOR_EVER) % FOR_EVER, tenant, stamp - stamp % WINDOW_STAMPS
+        key = needed_for(expires_s, horizon_s), tenant, stamp - stamp % WINDOW_STAMPS
         windows[key] = windows.get(key, 0) | 1 << stamp % WINDOW_STAMPS
     time_ms = max(int(time_s * 1000), 0).to_bytes(6, "little")
     return [
@@ -111,7 +117,7 @@ class Expiries:
     def add(self, entries: Iterable[bytes]) -> None:
         """Those that the log has just gained, of any kinds."""
         for entry in entries:
-            if entry[0] == EXPIRY:
+            if entry[0] == EXPIRY and not is_debt(entry):
                 until_s, account, expiry = _read(entry)
                 self._count(account, 1)
                 self._by_until.setdefault(until_s, []).append(entry)

@@ -33,11 +33,12 @@ from kvpact.protocol.messages import (
     Withdraw,
 )
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped
+from kvpact.protocol.rounds import Expire
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
 NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
-LogRequest = Revoke | AskLog | Shorten
+LogRequest = Revoke | AskLog | Shorten | Expire
 TenantRequest = AskWiped | AskTenants
 CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed
 Request = BlockRequest | Watch | NodeRequest | LogRequest | CopyRequest | TenantRequest

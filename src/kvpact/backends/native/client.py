@@ -5,11 +5,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from math import inf
 
-from kvpact.backends.base import Context, CopyMaker, Notice, Shortener, TrialRunner
+from kvpact.backends.base import Context, CopyMaker, Notice, TrialRunner
 from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.link import NodeLink
 from kvpact.backends.native.stripes import Stripes, is_large
-from kvpact.backends.task import GET, OFFER, PUT, Batch, Task
+from kvpact.backends.task import EXPIRE, GET, OFFER, PUT, Batch, Task
 from kvpact.net.links import ProtocolError, Refusal
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Copy, Roster
@@ -28,16 +28,15 @@ from kvpact.protocol.messages import (
     Prefetch,
     Revoke,
     Settle,
-    Shorten,
     Trial,
 )
-from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.timing import OVERDUE_S
 
 PROBE_ID = 0
 
 
-class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
+class NativeClient(NodeLink, CopyMaker, TrialRunner):
     def __init__(
         self,
         node: str,
@@ -119,7 +118,8 @@ class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
         if self.untold_list and self._context.log.has_pairs:
             self._tell_list()
         step, offload = batch.step, batch.task.offload
-        if offload and offload.terms and offload.terms.least_level > self.level_in_force:
+        is_early = offload and offload.terms and offload.terms.least_level > self.level_in_force
+        if is_early or (step is EXPIRE and self.level < NAMES_LEVEL):
             self._turn_away(batch)
         elif (step is GET or step is PUT or step is OFFER) and self._is_striped(batch):
             self._ticking[self] = -inf
@@ -132,7 +132,7 @@ class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
         return True
 
     def _turn_away(self, batch: Batch) -> None:
-        """The node would store the write without its terms. The ping is only there because the
+        """The node cannot keep the batch's terms. The ping is only there because the
         listener may not be called from inside `send`."""
         self.tell(Ping(self.expect(lambda _: self._listener.shed(batch, codes.UNSUPPORTED))))
 
@@ -178,16 +178,6 @@ class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
     def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:
         self._tell_list()
         self.tell(Copy(0, blocks, stamps, address, place))
-
-    @property
-    def shortens(self) -> bool:
-        return self.level_in_force >= TERMS_LEVEL
-
-    def shorten(
-        self, blocks: bytes, expire_s: float, since_s: float, done: Callable[[bool], None]
-    ) -> None:
-        when = self._network.clock() - since_s, self._context.dates.of(self.node, since_s)
-        self.tell(Shorten(self.expect(lambda said: done(not said.codes)), blocks, expire_s, *when))
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))

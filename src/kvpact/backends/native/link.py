@@ -17,7 +17,7 @@ from kvpact.backends.native.faults import find_faults
 from kvpact.backends.native.watches import Watches
 from kvpact.backends.positions import pick
 from kvpact.backends.slices import Slots
-from kvpact.backends.task import CLAIM, GET, OFFER, PUT, WALK, Batch
+from kvpact.backends.task import CLAIM, EXPIRE, GET, OFFER, PUT, WALK, Batch
 from kvpact.net.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.protocol import codes
@@ -46,6 +46,7 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.requests import Request
 from kvpact.protocol.revocations import ENTRY, level_after, split_entries
+from kvpact.protocol.rounds import Expired
 from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
@@ -64,6 +65,7 @@ _decode = msgpack.Decoder(
     | Filler
     | Tried
     | Inventory
+    | Expired
     | Unsupported
 ).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
@@ -78,7 +80,7 @@ class NodeLink(ABC):
         self.requests: dict[Batch, int] = {}  # their ids, until they end or are abandoned
         self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
         self._network, self._listener = context.network, context.listener
-        self._introduction = introduction
+        self._introduction, self._dates = introduction, context.dates
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
@@ -231,6 +233,10 @@ class NodeLink(ABC):
                 self._sent_blocks[request_id] = 0
                 self.tell(requests.ask(request_id, batch, now))
             self.put_bytes += requests.size_bytes(batch)
+        elif step is EXPIRE:
+            age_s = now - task.called_s
+            date_s = self._dates.of(self.node, self._network.clock() - age_s)
+            self.tell(requests.expire(request_id, batch, age_s, date_s))
         else:
             self.tell(requests.question(request_id, batch, now))
 
@@ -290,6 +296,8 @@ class NodeLink(ABC):
         if isinstance(reply, (Reach, Grant, Shed)):
             if found := self._batches.get(reply.id):
                 self._on_reply(*found, reply)
+        elif isinstance(reply, Expired):
+            self._on_expired(reply)
         elif isinstance(reply, Echo):
             assert self._link
             self._unprompted = True
@@ -326,6 +334,18 @@ class NodeLink(ABC):
             receiver.shed(batch, codes.DEADLINE if reply.for_deadline else codes.OVERLOADED)
         else:
             raise ProtocolError("an answer that does not match its request")
+
+    def _on_expired(self, reply: Expired) -> None:
+        if not reply.codes:
+            self._dates.note(self.node, reply.date_s, self._network.clock())
+        if found := self._batches.get(reply.id):
+            batch, receiver = found
+            outcome = reply.codes or codes.whole(codes.STAGED) * len(batch.positions)
+            if batch.step is not EXPIRE or len(outcome) != len(batch.positions):
+                raise ProtocolError("an answer that does not match its request")
+            batch.is_counted = reply.is_counted
+            self._forget(batch)
+            receiver.finished(batch, outcome, ())
 
     def _on_log_page(self, page: LogPage) -> None:
         if len(page.entries) % ENTRY.size:

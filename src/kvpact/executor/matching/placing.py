@@ -54,7 +54,6 @@ class MatchResult(Struct, array_like=True, gc=False):
     plan: Plan
     copies: list[Copy]
     shortcuts: list[Shortcut] = []
-    unheard: list[int] = []  # places at its homes that may have blocks of it. The walker keeps them
     sent_batches: int = 0  # by the walker, before this walk began
 
     def drop_hits(self) -> None:
@@ -83,7 +82,7 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
         tail.last_place = plan.pieces[-1][0]
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
     copies.sort(key=lambda copy: copy.position)
-    return MatchResult(plan, copies[:MAX_COPIES], shortcuts, [q.place for q in unheard])
+    return MatchResult(plan, copies[:MAX_COPIES], shortcuts)
 
 
 # Where the hits are read.

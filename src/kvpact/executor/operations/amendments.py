@@ -12,9 +12,9 @@ from itertools import chain, groupby, repeat
 from msgspec import Struct
 
 from kvpact.agreement.messages import Vote
-from kvpact.backends.positions import pick
+from kvpact.backends.positions import pick, put_at
 from kvpact.backends.progress import Progress
-from kvpact.backends.task import LOOKUP, Stretch, Task
+from kvpact.backends.task import EXPIRE, LOOKUP, Stretch, Task
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes, details
 from kvpact.protocol.keeping import RETAINED_HIT
@@ -44,6 +44,26 @@ class Amending(Struct, gc=False):
                     own[position] = codes.INCOMPLETE_WRITE
         vote.codes, vote.details = bytes(own), bytes(retained)
         return vote
+
+
+class _Round(Amending, gc=False):
+    def ended_vote(self) -> Vote:
+        own = bytearray(self.vote.codes)
+        put_at(own, self.positions, bytes(self.task.codes))
+        self.vote.codes = bytes(own)
+        return self.vote
+
+
+def of_round(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amending | None:
+    """It follows that of `of_keys`; see `transfer/expiry_rounds.py`."""
+    confirmed = codes.HIT, codes.STORED if task.offload else codes.ABSENT
+    if not (positions := [at for at, code in enumerate(vote.codes) if code in confirmed]):
+        return None
+    ids, called_s = task.ids_at(positions), task.progress.taken_s
+    to_all = Task(task.handle, EXPIRE, ids, terms=terms, called_s=called_s, progress=progress)
+    to_all.codes[:] = pick(vote.codes, positions)
+    to_all.nodes.update(task.nodes)
+    return _Round(to_all, vote, positions, task.count)
 
 
 def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amending | None:

@@ -40,13 +40,13 @@ from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
 from kvpact.backends.progress import Progress
 from kvpact.backends.slices import Slots
-from kvpact.backends.task import Task
+from kvpact.backends.task import EXPIRE, Task
 from kvpact.executor.gathering import Call
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.waiting import Wait, Waits
 from kvpact.executor.matching.walk import Walk
-from kvpact.executor.operations.amendments import Amending, of_keys, of_match
+from kvpact.executor.operations.amendments import Amending, of_keys, of_match, of_round
 from kvpact.executor.operations.backlog import BEGUN_A_TURN, BEGUN_IN_OVERLOAD, Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
@@ -414,6 +414,7 @@ class Operations:
             )
         if (terms := operation.call.terms) and terms.amendment:
             operation.amending = of_keys(task, terms, vote, self._progress_of(operation))
+            operation.amending = operation.amending or self._round(operation, vote)
             if task.progress.troubled and terms.expire_s is None:
                 operation.renews_until_s = self._loop.now + OVERDUE_S
         self._amend_and_cast(operation, vote, task.stopped)
@@ -425,9 +426,6 @@ class Operations:
         if result.copies and isinstance(call := operation.call, Submit):
             names = self._tasks.chain(call)[1]
             result.copies = order_copies(self._transfers.nodes, result.copies, names)
-        if result.unheard:
-            self._transfers.nodes.owed_expiries.note_match(result.plan.pieces, result.unheard)
-            result.unheard = []
         vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
         if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
             names, progress = self._tasks.chain(call)[1], self._progress_of(operation)
@@ -446,12 +444,23 @@ class Operations:
             self._cast(operation, vote)
         elif stopped or operation.is_due:
             amending.task.codes[:] = codes.whole(stopped or codes.DEADLINE) * amending.task.count
+            amending.task.progress.stop(stopped)
             self._amended(operation, amending)
         else:
             self._transfers.start(amending.task)
 
     def _amended(self, operation: _Operation, amending: Amending) -> None:
-        self._cast(operation, amending.ended_vote())
+        vote, task = amending.ended_vote(), amending.task
+        operation.amending = None if task.step is EXPIRE else self._round(operation, vote)
+        self._amend_and_cast(operation, vote, task.stopped)
+
+    def _round(self, operation: _Operation, vote: Vote) -> Amending | None:
+        task, terms = operation.task, operation.call.terms
+        if not (task and terms and self._transfers.rounds.is_needed(terms)):
+            return None
+        progress, last = self._progress_of(operation), operation.last_task or task
+        progress.troubled = task.progress.troubled or last.progress.troubled
+        return of_round(task, terms, vote, progress)
 
     def _is_banned(self, operation: _Operation) -> bool:
         """Whether a retirement or an erasure may cover what it has read. A node checks each answer,

@@ -22,6 +22,7 @@ from kvpact.backends.slices import Slots
 from kvpact.backends.task import (
     CLAIM,
     COPY,
+    EXPIRE,
     GET,
     LOOKUP,
     OFFER,
@@ -35,6 +36,7 @@ from kvpact.backends.task import (
 )
 from kvpact.executor.transfer.claims import Claims
 from kvpact.executor.transfer.detours import NO_NODE, Detours
+from kvpact.executor.transfer.expiry_rounds import ExpiryRounds
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
@@ -102,12 +104,13 @@ class Transfers:
         )
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
         self.nodes.fallbacks = self._fallbacks
+        self.rounds = ExpiryRounds(self.nodes, lambda: self._loop.now)
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told, ranks, size)
 
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
-        routed = self.walks.idle and self._detours.idle
+        routed = self.walks.idle and self._detours.idle and self.rounds.idle
         return self.nodes.idle and self.verdicts.idle and self._holds.idle and routed
 
     @property
@@ -121,6 +124,9 @@ class Transfers:
         self.nodes.tick(alone=not verdicts_can_come, owes_unsent=not self.verdicts.idle)
         self.walks.tick()
         self._detours.tick()
+        for batch in self.rounds.overdue():
+            if batch in batch.task.batches and self.nodes.withdraw(batch, TICK_S):
+                self._fail_rest(batch, codes.NODE_UNHEALTHY)
         if verdicts_can_come:
             for node, tasks in self._holds.due().items():
                 self._hold(node, tasks)
@@ -142,6 +148,10 @@ class Transfers:
         nothing is sent, that is NODE_UNHEALTHY."""
         positions = range(task.count)
         task.progress.moved(self._loop.now)
+        if task.step is EXPIRE:
+            return self._submit_all(task, self.rounds.begin(task))
+        if task.offload:
+            self.rounds.note_offload(task)
         if task.offload and task.offload.pair:
             if not self.backend.grants_turns:  # Valkey may lose what it has acknowledged
                 task.codes[:] = codes.whole(codes.UNSUPPORTED) * task.count
@@ -227,9 +237,6 @@ class Transfers:
         """The offload has ended. Give its verdict to its nodes, now or once they can be reached."""
         self._holds.forget(task)
         self.verdicts.give(task, verdict)
-        if task.terms and (expire_s := task.terms.expire_s) is not None and self.backend.owners:
-            routes = partial(route, self.backend)
-            self.nodes.owed_expiries.note_offload(task, verdict, expire_s, routes)
 
     def next_claims(self, task: Task) -> Sequence[Batch]:
         return self.claims.waiting(task)
@@ -255,6 +262,11 @@ class Transfers:
         task, step, now = batch.task, batch.step, self._loop.now
         if batch not in task.batches:
             return
+        if step is EXPIRE:
+            for again in self.rounds.answered(batch, block_codes):
+                self._submit(again)
+            task.progress.moved(now)
+            return self._end(batch)
         positions = batch.positions[start : start + len(block_codes)]
         if not batch.trip:  # there is nowhere else to ask
             block_codes = block_codes.replace(_MOVED, _UNSENT)
@@ -311,6 +323,9 @@ class Transfers:
     def _fail_rest(self, batch: Batch, code: int) -> None:
         """A reload keeps what has come. An offload's answers may come in any order, and a node must
         be sure that none of a batch counts before all of it has arrived."""
+        if batch.step is EXPIRE:
+            self.rounds.lost(batch, code)
+            return self._end(batch)
         batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
         batch.task.progress.lost_blocks()
         self._detours.follow(batch)
@@ -322,7 +337,7 @@ class Transfers:
             self.claims.ended(batch)
             self._claim_next(task)
         del task.batches[batch]
-        if not (task.batches or self._go_to_seconds(task)):
+        if not (task.batches or self._next_round(task)):
             if task.offload:
                 self.claims.forget(task)
                 self._holds.withdraw_doubtful(task, self.nodes.is_busy)
@@ -384,15 +399,18 @@ class Transfers:
         self._ask(task, step, groups, 0, Trip(maps.version, routes) if maps else None)
         self._end(unrouted)
 
-    def _go_to_seconds(self, task: Task) -> bool:
+    def _next_round(self, task: Task) -> bool:
         """False if the task is done."""
-        if not (batches := self._seconds.next_round(task)):
-            return False
+        batches = self.rounds.go_on(task) if task.step is EXPIRE else self._seconds.next_round(task)
+        if batches:
+            self._submit_all(task, batches if not task.offload or self.verdicts.enter(task) else ())
+        return bool(batches)
+
+    def _submit_all(self, task: Task, batches: Sequence[Batch]) -> None:
         task.batches[unrouted := Batch(task, NO_NODE, COPY, ())] = None
-        for batch in batches if not task.offload or self.verdicts.enter(task) else ():
+        for batch in batches:
             self._submit(batch)
         self._end(unrouted)
-        return True
 
     def _submit(self, batch: Batch) -> None:
         batch.task.batches[batch] = None

@@ -63,7 +63,7 @@ class DriveIndex:
         self._groups: dict[Region, list[Group]] = {}
         self.last_markable = 0.0  # of the regions' numbers
         self.marked: dict[Region, dict[Group, None]] = {}  # those that may have a mark
-        self._newest: IdTable[Group] = IdTable()
+        self._newest: IdTable[Group] = IdTable(by_name=True)
         self._earlier: dict[bytes, list[Group]] = {}  # an item for each further write of a block
 
     @property
@@ -143,6 +143,9 @@ class DriveIndex:
         """A start takes a note for a use. A note needs a retention, if only one that is over."""
         note = entry._replace(size=0, retained_s=entry.retained_s or 1)
         self.notes.setdefault(entry[:2], note)
+
+    def ids_named(self, names: list[bytes]) -> list[bytes]:
+        return self._newest.named(b"".join(names))
 
     def all_writes(self, block: bytes) -> list[Entry]:
         """Revoked ones too."""

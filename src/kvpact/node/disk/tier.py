@@ -214,6 +214,9 @@ class Tier:
     ) -> Iterator[tuple[int, Spot]]:
         return find(self._bays, blocks, stamps, among)
 
+    def ids_named(self, names: list[bytes]) -> list[bytes]:
+        return [block for bay in self._bays for block in bay.index.ids_named(names)]
+
     def all_writes(self, blocks: list[bytes]) -> Iterator[Entry]:
         return (e for bay in self._bays for block in blocks for e in bay.index.all_writes(block))
 

@@ -58,6 +58,9 @@ class Below(Protocol):
     ) -> Iterator[tuple[int, OnDisk]]:
         """Each with its place in `blocks`, in order."""
 
+    def ids_named(self, names: list[bytes]) -> list[bytes]:
+        """Of the blocks with these names, revoked ones and those on sick drives too."""
+
     def all_writes(self, blocks: list[bytes]) -> Iterator[Recorded]:
         """Of these blocks, revoked ones and those on sick drives too."""
 

@@ -17,9 +17,10 @@ from kvpact.node.index.published import Published
 from kvpact.node.index.staging import Staging
 from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers
-from kvpact.node.memory.segment import Segment
+from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Unsettled
+from kvpact.protocol.debts import with_names
 from kvpact.protocol.messages import HELD, PENDING
 from kvpact.protocol.revocations import Write
 
@@ -47,6 +48,14 @@ class Finder:
         """Of each offload that awaits its verdict. The index may change between two steps."""
         for staging in list(self._by_tag.values()):
             yield [block for writes in staging.distinct_writes() for block in writes.ids]
+
+    def staged_origins(self) -> list[Origin]:
+        return [staging.origin for staging in self._by_tag.values()]
+
+    def ids_named(self, names: list[bytes]) -> list[bytes]:
+        """As `Listing.ids_named`, with the writes in doubt."""
+        found = self.published.ids_named(names) + with_names(self._in_doubt, names)
+        return list(dict.fromkeys(found))
 
     def find(
         self, blocks: list[bytes], order: int, wanted: "Numbers | None" = None

@@ -92,39 +92,25 @@ class Keeper:
                 left.difference_update(range(at, at + stop - start))
         return below.save_terms(blocks, stamps, left) if left else []
 
-    def outlasting(self, blocks: list[bytes], expires_s: float) -> list[Outlasting]:
-        """All writes of these blocks whose own expiry is later than that."""
-        published, writes = self._published, self.outlasting_in_memory(blocks, expires_s, inf)
-        for on_disk in published.below.all_writes(blocks) if published.below else ():
-            if on_disk.keeping.expires_s > expires_s:
-                writes.append(Outlasting(on_disk.stamp, on_disk.tenant, on_disk.keeping.expires_s))
-        return writes
-
-    def outlasting_in_memory(
-        self, blocks: list[bytes], expires_s: float, begun_by_s: float
+    def outlasting(
+        self, blocks: list[bytes], expires_s: float, begun_by_s: float = inf
     ) -> list[Outlasting]:
-        wanted, segments = set(blocks), [*self._published.all_with(blocks), *self._in_doubt(blocks)]
-        return [
-            Outlasting(stamp, segment.origin.tenant, segment.origin.expires_s)
-            for segment in segments
-            if segment.origin.expires_s > expires_s and segment.origin.written_s <= begun_by_s
+        """All writes of these blocks whose own expiry is later than that, but for those that memory
+        knows to have begun after `begun_by_s`."""
+        published, wanted = self._published, set(blocks)
+        origins = {
+            stamp: segment.origin
+            for segment in [*published.all_with(blocks), *self._in_doubt(blocks)]
+            if segment.origin.expires_s > expires_s
             for block, stamp in segment.writes
             if block in wanted
-        ]
-
-    def read_outlasting(self, blocks: list[bytes], expires_s: float) -> bool:
-        """Begins to bring into memory the writes on disks that would be served after that time,
-        since a drive's index does not say when they began. False if there are none."""
-        published, below = self._published, self._published.below
-        if not (below and below.holds_any(blocks)):
-            return False
+        }
         writes = [
-            (block, write.stamp)
-            for block in blocks
-            for write in below.all_writes([block])
-            if min(write.keeping.expires_s, published.expiries.of(write.stamp)) > expires_s
+            Outlasting(stamp, origin.tenant, origin.expires_s)
+            for stamp, origin in origins.items()
+            if origin.written_s <= begun_by_s
         ]
-        blocks, stamps = [block for block, _ in writes], array("Q", [stamp for _, stamp in writes])
-        if unread := writes and published.only_on_disk(blocks, stamps):
-            below.stream(blocks, stamps, False).ready(0, len(blocks))
-        return bool(unread)
+        for on_disk in published.below.all_writes(blocks) if published.below else ():
+            if on_disk.keeping.expires_s > expires_s and on_disk.stamp not in origins:
+                writes.append(Outlasting(on_disk.stamp, on_disk.tenant, on_disk.keeping.expires_s))
+        return writes

@@ -33,6 +33,7 @@ from kvpact.node.memory.forks import AbsentBranches
 from kvpact.node.memory.loans import Loans
 from kvpact.node.memory.segment import Origin, Persistence, Saved, Segment
 from kvpact.protocol import details
+from kvpact.protocol.debts import with_names
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
 from kvpact.protocol.queries import NodeStats
@@ -77,7 +78,7 @@ def _place(block: bytes) -> bytes:
 class Listing:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
-        self.segments: IdTable[Segment] = IdTable()  # by the id of each of their blocks
+        self.segments: IdTable[Segment] = IdTable(by_name=True)  # by each of their blocks' ids
         self.revoked = Log()  # all that is in force on the node
         self.expiries = Expiries(self.revoked)
         self.clock_s = 0.0  # as in `Index`
@@ -142,6 +143,16 @@ class Listing:
         if self._superseded and self._any_superseded(blocks):
             return True
         return self.segments.first(blocks) is not None
+
+    @property
+    def is_reading(self) -> bool:
+        """Its saved records, which `ids_named` does not search."""
+        return self._unread is not None
+
+    def ids_named(self, names: list[bytes]) -> list[bytes]:
+        """As in `protocol/debts.py`. Those on disks count, and revoked ones may."""
+        found = self.segments.named(b"".join(names)) + with_names(self._superseded, names)
+        return found + self.below.ids_named(names) if self.below else found
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
         """The latest write of each held one. The caller may split or remove each as it comes."""

@@ -26,6 +26,7 @@ class IdTable(Generic[_Value]):
     are never in it. `packed` is ids joined end to end. Unlike a dict it grows a little at a time,
     so it suits whatever a node may have hundreds of thousands of."""
 
+    def __init__(self, *, by_name: bool = False) -> None: ...
     def __len__(self) -> int: ...
     def __contains__(self, block: bytes, /) -> bool: ...
     def __getitem__(self, block: bytes, /) -> _Value: ...
@@ -36,6 +37,9 @@ class IdTable(Generic[_Value]):
 
     def first(self, blocks: list[bytes], at: int = 0, /) -> tuple[int, _Value] | None:
         """The first of `blocks[at:]` that is there: where it is in `blocks`, and its value."""
+
+    def named(self, packed_names: bytes, /) -> list[bytes]:
+        """The ids that end with any of these names of 8 bytes. Only in a table `by_name`."""
 
     def some(self, cursor: int, /) -> tuple[list[_Value], int]:
         """About a thousandth of the values, and the next cursor. Begin with 0; an empty list is the

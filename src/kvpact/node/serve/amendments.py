@@ -1,23 +1,28 @@
-"""Requests that amend stored writes: a `Lookup` those that it names, and `Shorten` any others."""
+"""A `Lookup` that amends the writes which it names."""
 
 from kvpact.net.links import ProtocolError
 from kvpact.node.index.pins import retained_until
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.logs import Logs
+from kvpact.node.serve.shortenings import SYNC_WAIT_S, Shortenings
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import End, Outlasting, expiries
+from kvpact.protocol.expiries import End, Outlasting
 from kvpact.protocol.keeping import RETAINED_HIT, Amendment, Keeping
-from kvpact.protocol.messages import Answer, Lookup, Shorten
-from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
-
-SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry or a renewal
+from kvpact.protocol.messages import Answer, Lookup
 
 
 class Amending:
     """An `Attempt`. It waits only for the drives."""
 
-    def __init__(self, channel: Channel, logs: Logs, lookup: Lookup, amendment: Amendment) -> None:
+    def __init__(
+        self,
+        channel: Channel,
+        logs: Logs,
+        shortenings: Shortenings,
+        lookup: Lookup,
+        amendment: Amendment,
+    ) -> None:
         self._channel, self._logs, self._id = channel, logs, lookup.id
         self._index, self._asked_s = channel.node.index, channel.node.loop.now
         self._blocks = unpack_ids(lookup.blocks)
@@ -29,7 +34,7 @@ class Amending:
         self._until_s = amendment.retain_s and retained_until(clock_s, amendment.retain_s)
         self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
         self._departed: dict[int, Outlasting] = {}  # by stamp
-        self._entries = [] if amendment.expire_s is None else self._shorten()
+        self._entries = [] if amendment.expire_s is None else self._shorten(shortenings)
         is_unsaved = logs.of(channel.store_id).lacks(self._entries)
         self._needs_entry = [*map(self._is_shortened, self._blocks, stamps)] if is_unsaved else []
 
@@ -61,12 +66,12 @@ class Amending:
         channel.answer(Answer(self._id, outcome, self._stamps.tobytes()))
         return True
 
-    def _shorten(self) -> list[bytes]:
+    def _shorten(self, shortenings: Shortenings) -> list[bytes]:
         writes, expires_s = self._outlasting(self._blocks), self._end.latest_s
         if self._found.count(codes.HIT) < len(self._found):
             self._departed = {w.stamp: w for w in self._find_departed() if w.expires_s > expires_s}
             writes += self._departed.values()
-        return _log_expiry(self._channel, self._logs, writes, self._end)
+        return shortenings.enter(self._channel.store_id, writes, self._end)
 
     def _outlasting(self, blocks: list[bytes]) -> list[Outlasting]:
         """A new write got its time when its offload reached this node."""
@@ -95,35 +100,3 @@ class Amending:
         is_retained = held and wanted_s and held.retained_s >= min(wanted_s, held.expires_s)
         is_retained = is_retained or (held and wanted_s and is_new and held.retained_s)
         return RETAINED_HIT if is_retained else codes.HIT
-
-
-def shorten_earlier_writes(channel: Channel, logs: Logs, request: Shorten) -> None:
-    index, tier, blocks = channel.node.index, channel.node.tier, unpack_ids(request.blocks)
-    # The age is too small if the request was held up, and the date too late if this clock has been.
-    offload_s = min(index.clock_s - request.age_s, request.date_s)
-    expires_s = index.clock_s + (left_s := max(request.expire_s - request.age_s, 0.0))
-    writes = index.keeper.outlasting_in_memory(blocks, expires_s, offload_s)
-    unsaved = logs.of(channel.store_id).lacks(
-        _log_expiry(channel, logs, writes, End.of_call(index.clock_s, 0, left_s))
-    )
-    awaits_drives = tier is not None and (
-        index.keeper.read_outlasting(blocks, expires_s)
-        or tier.is_starting
-        or (bool(unsaved) and logs.awaits_drives)
-    )
-    channel.answer(Answer(request.id, codes.whole(codes.STAGED) * awaits_drives))
-
-
-def _log_expiry(channel: Channel, logs: Logs, writes: list[Outlasting], end: End) -> list[bytes]:
-    """Returns the entries that must be saved for it to hold. Another call's count too."""
-    published = channel.node.index.published
-    in_force, horizon_s = published.expiries, published.revoked.horizon_s
-    covers = {write: in_force.entry_for(write.stamp, end.latest_s) for write in writes}
-    uncovered = [write for write, entry in covers.items() if not entry]
-    new = expiries(uncovered, end.time_s, horizon_s)
-    entries = [*dict.fromkeys(filter(None, covers.values())), *new]
-    if entries and channel.store_id and in_force.has_room_for(new):
-        logs.add(channel.store_id, entries)
-    elif entries:
-        logs.refusals += 1
-    return entries

@@ -80,6 +80,11 @@ class Context:
             self.lists.note_use(self.clients.stores, self.clock())
             self.copying.replaced = self.lists.replaced
 
+    @property
+    def is_reading_indexes(self) -> bool:
+        """Since its start. A search by name may then miss a block."""
+        return self.index.published.is_reading or bool(self.tier and self.tier.is_starting)
+
     def offload_wait_s(self, tenant: bytes) -> float:
         """Small puts need no turn, so `inbound` does not see them. But on a link that has slowed
         down they may be the only queue, so the time that they are taking counts too."""

@@ -21,6 +21,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.serve.level import Level
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
+from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import horizon_of, needed
 from kvpact.protocol.messages import AskLog, LogPage
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
@@ -59,6 +60,8 @@ class Logs:
         self._own_store, self.level = own_store, level
         # The entries that follow from new ones, by what only this node may know.
         self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
+        # The entries that pay these debts of a store. None if the node cannot tell yet.
+        self.pay: Callable[[bytes, list[bytes]], list[bytes] | None] = lambda *_: []
         self.refusals = 0  # of earlier expiries, since the last report
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
@@ -99,7 +102,7 @@ class Logs:
             by_store.setdefault(store, []).append(entry)
         for store, entries in by_store.items():
             if self._own_store in (b"", store):
-                self.add(store, entries)
+                self.add(store, entries, are_paid=True)
 
     def turn(self) -> None:
         if self._unsaved and self._tier and self._tier.has_saved(not self._own_store):
@@ -117,13 +120,20 @@ class Logs:
         """What is saved. Change it only through `add`."""
         return self._by_store.get(store_id) or Log()
 
-    def add(self, store_id: bytes, entries: list[bytes]) -> bool:
+    def add(self, store_id: bytes, entries: list[bytes], are_paid: bool = False) -> bool:
         """True once they are saved. If the disk refuses them they are still in force, and the log
         goes on lacking them, so that callers bring them again. On a node with drives they are saved
         only at a later turn."""
         own = self.of(store_id)
         if not (new := own.lacks(entries)):
             return True
+        saving = self._unsaved.get(store_id, ())
+        if debts := [e for e in new if is_debt(e) and not are_paid and e not in saving]:
+            if (payment := self.pay(store_id, debts)) is None:
+                self._index.revoke(debts)
+                self.add(store_id, [entry for entry in new if not is_debt(entry)])
+                return False
+            new = own.lacks(payment + new)
         if implied := self.implied(new):
             new = own.lacks(implied + new)
         if sum(len(each.entries) for each in self._by_store.values()) + len(new) > MAX_ENTRIES:

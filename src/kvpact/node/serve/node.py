@@ -24,6 +24,7 @@ from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Member
 from kvpact.node.serve.session import Desk, Session
+from kvpact.node.serve.shortenings import Shortenings
 from kvpact.node.serve.stalls import Stalls
 from kvpact.node.serve.trials import Trials
 from kvpact.node.volume.volume import NoVolume, Volume
@@ -102,8 +103,15 @@ class Node:
         self.erasures, uses = Erasures(self.context), Uses()
         self.logs.implied = uses.retirements
         self._inventories = Inventories(self.context)
+        self._shortenings = Shortenings(self.context, self.logs)
         self._desk = Desk(
-            self.logs, uses, self.stats, self.trials, self._inventories, self.erasures
+            self.logs,
+            uses,
+            self.stats,
+            self.trials,
+            self._inventories,
+            self.erasures,
+            self._shortenings,
         )
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
@@ -184,7 +192,9 @@ class Node:
         wipe_s = self.erasures.turn(now)
         if context.tier and self._turn_disks(context.tier, now):
             sleep_s = 0
-        if self.index.tidy():
+        is_untidy = self.index.tidy()
+        sleep_s = min(sleep_s, self._shortenings.turn())
+        if is_untidy:
             return 0
         busy = context.waiters or context.receiving or inbound.jobs or outbound.jobs
         return min(sleep_s, in_s, out_s, copier_s, wipe_s, TICK_S if busy else HEARTBEAT_S)

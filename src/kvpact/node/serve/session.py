@@ -11,7 +11,7 @@ from kvpact import crashpoints
 from kvpact.net.links import Link, ProtocolError
 from kvpact.net.transfer import Payload
 from kvpact.node.memory.arena import Numbers
-from kvpact.node.serve.amendments import SYNC_WAIT_S, Amending, shorten_earlier_writes
+from kvpact.node.serve.amendments import Amending
 from kvpact.node.serve.batches import unpack_ids
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
@@ -22,6 +22,7 @@ from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.logs import LogReader, Logs
 from kvpact.node.serve.offloads import Offloads
 from kvpact.node.serve.reloads import Reloads
+from kvpact.node.serve.shortenings import SYNC_WAIT_S, Shortenings
 from kvpact.node.serve.tenants import report_tenants
 from kvpact.node.serve.trials import Trials
 from kvpact.protocol import codes
@@ -55,6 +56,7 @@ from kvpact.protocol.messages import (
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped, NodeStats
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.revocations import split_entries
+from kvpact.protocol.rounds import Expire
 from kvpact.timing import RECOVERY_S, SWEEP_S
 
 
@@ -67,6 +69,7 @@ class Desk(NamedTuple):
     trials: Trials
     inventories: Inventories
     erasures: Erasures
+    shortenings: Shortenings
 
 
 class Session(Channel):
@@ -87,6 +90,10 @@ class Session(Channel):
         if now - self._charged_s > SWEEP_S:  # often enough to tell the idlest client
             self._charged_s = now
             node.clients.note_use(self)
+        shortenings = self._desk.shortenings
+        if shortenings.unpaid and isinstance(request, Walk | Get | Lookup | Claim | Put | Copy):
+            shortenings.pay_for(unpack_ids(request.blocks))
+            index.clock_s = node.clock()  # so that the times which have come lapse
         match request:  # the most frequent first
             case Walk():
                 self._begin_use()
@@ -95,6 +102,7 @@ class Session(Channel):
                 self.reloads.walk(request)
             case Put():
                 self._begin_use()
+                shortenings.census.note(self.store_id, request.offload.terms)
                 return self.offloads.put(request, sums, slice_bytes)
             case Release():
                 self.reloads.release(request.receipt)
@@ -103,6 +111,7 @@ class Session(Channel):
                 self.reloads.get(request)
             case Claim():
                 self._begin_use()
+                shortenings.census.note(self.store_id, request.offload.terms)
                 self.offloads.claim(request)
             case Ask():
                 self.offloads.ask(request)
@@ -131,7 +140,8 @@ class Session(Channel):
                 self.answer(Answer(request.id))
             case Lookup() if request.amendment:
                 self._begin_use()
-                self.attempt(Amending(self, self._desk.logs, request, request.amendment))
+                logs = self._desk.logs
+                self.attempt(Amending(self, logs, shortenings, request, request.amendment))
             case Lookup():
                 self._begin_use()
                 self.reloads.lookup(request)
@@ -150,8 +160,10 @@ class Session(Channel):
                 return node.copying.receiver.load(self, request, sums, slice_bytes)
             case Check() | Parcel() | Copy() | Roster() | AskOwed():
                 self._about_copies(request)
-            case Shorten():
-                shorten_earlier_writes(self, self._desk.logs, request)
+            case Expire():
+                shortenings.expire(self, request)
+            case Shorten():  # from release 0.10
+                shortenings.shorten(self, request)
             case Revoke() | AskLog():
                 self._about_the_log(request)
             case _:

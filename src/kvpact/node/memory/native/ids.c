@@ -6,11 +6,15 @@
  *
  * A dict also stops its thread while it grows: 0.3 s at five million ids. Here the ids are spread
  * over many shards, and each grows by itself.
+ *
+ * A block's name is the end of its id, and the same at every place. In a table `by_name`, it alone
+ * chooses the shard, so a search for all of a block's ids goes through just that one.
  */
 #include "store.h"
 
 #define SHARDS 1024
 #define FEW_SLOTS 16
+#define NAME_BYTES 8
 
 typedef struct {
     char id[ID_BYTES];
@@ -25,11 +29,24 @@ typedef struct {
 typedef struct {
     PyObject_HEAD
     size_t used;
+    int by_name;
     Shard shards[SHARDS];
 } Table;
 
 /* A hash's low bits choose the shard, and its high ones the slot. */
 static size_t home(const Shard *shard, uint64_t hash) { return (hash >> 32) * shard->size >> 32; }
+
+static uint64_t name_of(const char *id) {
+    uint64_t name;
+    memcpy(&name, id + ID_BYTES - NAME_BYTES, NAME_BYTES);
+    return name;
+}
+
+static size_t shard_of_name(uint64_t name) { return (name * 0x9E3779B97F4A7C15u >> 32) * SHARDS >> 32; }
+
+static size_t shard_of(const Table *table, const char *id, uint64_t hash) {
+    return table->by_name ? shard_of_name(name_of(id)) : hash % SHARDS;
+}
 
 static size_t next(const Shard *shard, size_t at) { return at + 1 == shard->size ? 0 : at + 1; }
 
@@ -45,7 +62,7 @@ static Slot *search(const Shard *shard, const char *id, uint64_t hash) {
 static PyObject *value_of(const Table *table, const char *id) {
     if (!id) return NULL;
     uint64_t hash = hash_of(id);
-    const Shard *shard = &table->shards[hash % SHARDS];
+    const Shard *shard = &table->shards[shard_of(table, id, hash)];
     return shard->used ? search(shard, id, hash)->value : NULL;
 }
 
@@ -72,7 +89,7 @@ static int make_room(Table *table, size_t number) {
 
 static void table_prefetch(const Table *table, const char *id) {
     uint64_t hash = hash_of(id);
-    const Shard *shard = &table->shards[hash % SHARDS];
+    const Shard *shard = &table->shards[shard_of(table, id, hash)];
     if (!shard->slots) return;
     char *slot = (char *)&shard->slots[home(shard, hash)];
     __builtin_prefetch(slot, 1);
@@ -81,8 +98,8 @@ static void table_prefetch(const Table *table, const char *id) {
 
 static int table_set(Table *table, const char *id, PyObject *value) {
     uint64_t hash = hash_of(id);
-    if (make_room(table, hash % SHARDS)) return -1;
-    Shard *shard = &table->shards[hash % SHARDS];
+    if (make_room(table, shard_of(table, id, hash))) return -1;
+    Shard *shard = &table->shards[shard_of(table, id, hash)];
     Slot *slot = search(shard, id, hash);
     PyObject *old = slot->value;
     memcpy(slot->id, id, ID_BYTES);
@@ -146,7 +163,7 @@ static PyObject *table_remove(Table *table, PyObject *packed) {
     for (Py_ssize_t at = 0; at < count; at++) table_prefetch(table, id + at * ID_BYTES);
     for (; count--; id += ID_BYTES) {
         uint64_t hash = hash_of(id);
-        Shard *shard = &table->shards[hash % SHARDS];
+        Shard *shard = &table->shards[shard_of(table, id, hash)];
         Slot *slot = shard->used ? search(shard, id, hash) : NULL;
         PyObject *old = slot ? slot->value : NULL;
         if (!old) return PyErr_SetString(PyExc_KeyError, "an id that the table lacks"), NULL;
@@ -183,6 +200,33 @@ static PyObject *table_some(Table *table, PyObject *argument) {
     return Py_BuildValue("Nn", values, (Py_ssize_t)number);
 }
 
+static PyObject *table_named(Table *table, PyObject *packed) {
+    const char *names = PyBytes_AsString(packed);
+    if (!names || (!table->by_name && fail("the table is not by name"))) return NULL;
+    PyObject *ids = PyList_New(0);
+    for (Py_ssize_t at = 0; ids && at + NAME_BYTES <= PyBytes_Size(packed); at += NAME_BYTES) {
+        uint64_t name;
+        memcpy(&name, names + at, NAME_BYTES);
+        const Shard *shard = &table->shards[shard_of_name(name)];
+        for (size_t n = 0; ids && n < shard->size; n++) {
+            if (!shard->slots[n].value || name_of(shard->slots[n].id) != name) continue;
+            PyObject *id = PyBytes_FromStringAndSize(shard->slots[n].id, ID_BYTES);
+            if (!id || PyList_Append(ids, id)) Py_CLEAR(ids);
+            Py_XDECREF(id);
+        }
+    }
+    return ids;
+}
+
+static PyObject *table_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
+    static char *known[] = {"by_name", NULL};
+    int by_name = 0;
+    if (!PyArg_ParseTupleAndKeywords(args, keywords, "|$p", known, &by_name)) return NULL;
+    PyObject *table = PyType_GenericNew(type, args, keywords);
+    if (table) ((Table *)table)->by_name = by_name;
+    return table;
+}
+
 static int is_at(const char *ids, Py_ssize_t position, PyObject *block) {
     const char *id = id_of(block);
     return id && !memcmp(ids + position * ID_BYTES, id, ID_BYTES);
@@ -208,12 +252,13 @@ static PyMethodDef table_methods[] = {
     {"put", (PyCFunction)table_put, METH_VARARGS, NULL},
     {"remove", (PyCFunction)table_remove, METH_O, NULL},
     {"first", (PyCFunction)table_first, METH_VARARGS, NULL},
+    {"named", (PyCFunction)table_named, METH_O, NULL},
     {"some", (PyCFunction)table_some, METH_O, NULL},
     {"__class_getitem__", Py_GenericAlias, METH_O | METH_CLASS, NULL},
     {NULL},
 };
 static PyType_Slot table_slots[] = {
-    {Py_tp_new, PyType_GenericNew},   {Py_tp_dealloc, table_free},
+    {Py_tp_new, table_new},           {Py_tp_dealloc, table_free},
     {Py_sq_length, table_length},     {Py_sq_contains, table_contains},
     {Py_mp_subscript, table_item},    {Py_tp_methods, table_methods},
     {0, NULL},

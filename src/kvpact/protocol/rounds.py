@@ -1,0 +1,32 @@
+"""The messages by which an executor takes a call's `expire_s` to every node."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from kvpact.protocol.messages import Age, Blocks, Tagged
+from kvpact.protocol.terms import Tenant
+
+_Date = Annotated[float, Meta(ge=-2e12, le=2e12)]  # Unix time, by the node's clock
+
+
+class Expire(Tagged, tag=100):
+    """A call has given these blocks an expiry. It holds for the writes that began before the call,
+    at any place. The answer is `Expired`. From NAMES_LEVEL on."""
+
+    id: int
+    blocks: Blocks
+    tenant: Tenant
+    expire_s: Age  # from the call on
+    age_s: Age  # of the call
+    date_s: _Date  # that had passed when it began
+    is_repeated: bool = False  # so that date is fresh
+    is_owed: bool = False  # to other nodes, for which this one is to enter debts
+
+
+class Expired(Tagged, tag=101):
+    id: int
+    # HIT for each block whose time is saved. Empty if the node must be asked again, by this date.
+    codes: bytes
+    date_s: _Date
+    is_counted: bool = False  # its census is over, and it has announced the result
