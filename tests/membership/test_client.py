@@ -256,3 +256,12 @@ def test_a_key_that_is_given_in_place_of_its_path_is_not_printed(variable, monke
     with pytest.raises(ValueError, match=f"KVPACT_ETCD_{variable}") as raised:
         parse_location("etcd://127.0.0.1:1/a")
     assert "MIIE" not in str(raised.value)
+
+
+@pytest.mark.parametrize("variable", ["CACERT", "KEY"])
+def test_a_tls_file_that_cannot_be_used_is_named(cluster, certificates, monkeypatch, variable):
+    for name, file in {"CACERT": "ca.pem", "CERT": "ca.pem", "KEY": "ca.key"}.items():
+        monkeypatch.setenv(f"KVPACT_ETCD_{name}", str(certificates / file))
+    monkeypatch.setenv(f"KVPACT_ETCD_{variable}", __file__)
+    with pytest.raises(EtcdError, match=f"KVPACT_ETCD_{variable} must name .*PEM"):
+        open_etcd(f"etcd://{cluster.address()}/n").snapshot()

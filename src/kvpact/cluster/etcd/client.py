@@ -290,9 +290,14 @@ def _tls_context() -> ssl.SSLContext | None:
     authority, certificate, key = tls_files()
     if not (authority or certificate):
         return None
-    context = ssl.create_default_context(cafile=authority)
-    if certificate:
-        context.load_cert_chain(certificate, key)
+    rule = "KVPACT_ETCD_CACERT must name a certificate in PEM"
+    try:
+        context = ssl.create_default_context(cafile=authority)
+        rule = "KVPACT_ETCD_CERT and KVPACT_ETCD_KEY must name a pair in PEM, with no pass phrase"
+        if certificate:
+            context.load_cert_chain(certificate, key, password="")  # or it would ask at a terminal
+    except ssl.SSLError as error:  # which would be taken for etcd's
+        raise OSError(f"{rule}: {error}") from None
     return context
 
 
