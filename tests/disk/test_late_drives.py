@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import time
 
 import pytest
@@ -115,3 +116,11 @@ def test_a_drive_that_does_not_fit_takes_no_space_even_for_a_moment(drive, monke
     monkeypatch.delattr(os, "posix_fallocate")
     with DriveFile(drive.folder) as file, pytest.raises(OSError, match="No space"):
         file.resize(1 << 30)
+
+
+def test_a_sparse_copy_of_a_drive_takes_its_space_again(cluster):
+    stop(node := cluster.node("1MiB", *disk_flags(root := quiet_folder(cluster))))
+    subprocess.run(["fallocate", "-p", "-o", "4M", "-l", "16M", root / NAME], check=True)
+    node.start()
+    eventually(lambda: node.stats().drives_well)
+    assert (root / NAME).stat().st_blocks * 512 >= 32 << 20

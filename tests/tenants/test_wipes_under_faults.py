@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
@@ -11,14 +12,18 @@ from cluster import eventually
 from disk.devices import FakeDevice, Mounted, block
 from disk.nodes import disk_flags
 from membership.blocks import stop
-from searching import SECRET, files_with_secret, kvpact, names, write
+from raw import GENERATION, RawClient, block_id
+from searching import SECRET, files_with_secret, hits, kvpact, names, write
 
 from kvpact.harness.cluster.drive import Drive, Sickness
 from kvpact.keys.identity import tenant_id
 from kvpact.node.disk import wipe
 from kvpact.node.disk.file import NAME
 from kvpact.node.volume.directory import BLOCKS, DataDirectory
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Answer, Offload, Part, Put
 from kvpact.protocol.revocations import Log, erasure
+from kvpact.protocol.terms import Terms
 
 pytestmark = pytest.mark.slow
 
@@ -86,3 +91,31 @@ def test_a_slow_drive_is_not_cut_down_to_another_capacity(cluster, tmp_path, own
         node.start()
     eventually(lambda: "another capacity" in node.stats().disk_trouble)
     assert (drive.folder / NAME).stat().st_size == 32 << 20
+
+
+def test_a_failed_offload_that_arrives_after_the_erasure_is_wiped(cluster, tmp_path):
+    node = cluster.node("1MiB", "--data-dir", tmp_path)
+    assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
+    offload = Offload(b"t" * 16, GENERATION, 1, 1, len(SECRET), Terms(tenant_id("acme")))
+    with RawClient(node.address) as client:
+        client.send(Put(1, offload, Part((0,), (0,), len(SECRET)), bytes(2), block_id(1)), [SECRET])
+        client.receive(Answer)
+        assert files_with_secret(tmp_path)
+        client.settle(offload.tag, codes.CANCELLED)
+    eventually(lambda: not files_with_secret(tmp_path), 5)
+
+
+@pytest.mark.parametrize("slice_bytes", [4096, 2 << 20])
+def test_no_buffer_of_a_node_keeps_erased_bytes(cluster, monkeypatch, slice_bytes):
+    monkeypatch.setenv("KVPACT_SECRET", "s")
+    node, replica = cluster.node(), cluster.replica(1, 8, slice_bytes)
+    assert hits(replica, write(replica, "acme", names(8))) == 8
+    assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
+    own, found = Path(f"/proc/{node.process.pid}"), 0
+    with (own / "mem").open("rb", 0) as memory:
+        for span, rights, *_ in map(str.split, (own / "maps").read_text().splitlines()):
+            start, end = (int(each, 16) for each in span.split("-"))
+            with suppress(OSError):
+                if rights.startswith("rw"):
+                    found += os.pread(memory.fileno(), end - start, start).count(SECRET)
+    assert not found

@@ -161,6 +161,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.memory.unmapping import keep_few_pages_mapped
     from kvpact.node.serve.node import Node
     from kvpact.node.volume.cached_volume import CachedVolume
+    from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
     from kvpact.node.volume.notes import LISTS, InCache, Notes, Place
@@ -246,10 +247,13 @@ def run(arguments: argparse.Namespace) -> None:
     places: list[Place] = [place for place in (directory, disk_options and mounts) if place]
     notes = Notes([*places, InCache(volume.id)] if places else [])
     disks = disk_options and Disks(saved_id, *disk_options, mounts.ports, mounts.records, version)
+    dates = Dates(network.date, Notes(places))
+    network.date = dates.own
     node = Node(
         network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
     )
     node.rack = rack
+    node.erasures.buffers.append(loop.inbox)
     if directory:
         node.level.mark_with(directory.mark_level)
         node.erasures.sync = partial(run_once, "sync", loop.call_from_thread, directory.sync_blocks)
@@ -278,6 +282,7 @@ def run(arguments: argparse.Namespace) -> None:
     while True:
         if signals or (agent and agent.member.has_left):
             node.stop()
+        dates.follow(node.clock)
         sleep_s = node.turn()
         # Only blocks in files outlive the process, so only they are worth waiting for.
         if node.stopped if data_dir or disks else node.stopping:

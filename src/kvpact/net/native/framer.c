@@ -73,8 +73,10 @@ static char *extend(Framer *framer, Py_ssize_t count) {
     Py_ssize_t needed = framer->unsent_bytes + count;
     if (needed > framer->room_bytes) {
         Py_ssize_t room = Py_MAX(needed + framer->unsent_bytes, KEPT_BYTES);
-        char *grown = realloc(framer->unsent, room);
+        char *grown = malloc(room);
         if (!grown) return (char *)PyErr_NoMemory();
+        if (framer->unsent) memcpy(grown, framer->unsent, framer->unsent_bytes);
+        scrub(framer->unsent, framer->unsent_bytes), free(framer->unsent);
         framer->unsent = grown;
         framer->room_bytes = room;
     }
@@ -82,7 +84,9 @@ static char *extend(Framer *framer, Py_ssize_t count) {
     return framer->unsent + needed - count;
 }
 
+/* Slices pass through here, and must be gone once their tenant is erased. */
 static void empty(Framer *framer) {
+    scrub(framer->unsent, framer->unsent_bytes);
     framer->unsent_bytes = 0;
     if (framer->room_bytes > KEPT_BYTES) {
         free(framer->unsent);
@@ -197,6 +201,7 @@ static PyObject *framer_flush(Framer *framer, PyObject *unused) {
         if (count > 0) framer->sent += count;
         if (count == size) return empty(framer), Py_NewRef(Py_None);
         if (count > 0) memmove(framer->unsent, framer->unsent + count, framer->unsent_bytes -= count);
+        if (count > 0) scrub(framer->unsent + framer->unsent_bytes, count);
     }
     return PyObject_CallMethodObjArgs((PyObject *)framer, flush_behind_name, NULL);
 }
@@ -418,7 +423,7 @@ static void framer_free(Framer *framer) {
     Py_XDECREF(framer->sent_tag_key);
     Py_XDECREF(framer->received_tag_key);
     free(framer->arriving_tag);
-    free(framer->unsent);
+    empty(framer), free(framer->unsent);
     PyObject_GC_Del(framer);
     Py_DECREF(type);
 }

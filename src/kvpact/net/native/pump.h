@@ -23,6 +23,12 @@ static inline int call_failed(PyObject *result) {
     return result ? 0 : -1;
 }
 
+/* Zeroes bytes, even if they are never read again. */
+static inline void scrub(void *data, size_t size) {
+    if (size) memset(data, 0, size);
+    __asm__ volatile("" : : "r"(data) : "memory");
+}
+
 /* checksum.c: XXH3-64, of bytes that lie together or come in pieces */
 
 typedef struct Checksum Checksum;

@@ -39,6 +39,7 @@ char *tag_value(Tag *tag, const char *last, int64_t size) {
     if (tag->is_made) return (char *)tag->value;
     tag_add(tag, last, size);
     aegis128x4_mac_final(&tag->state, tag->value, TAG_BYTES);
+    scrub(&tag->state, sizeof tag->state); /* which has kept the last bytes */
     tag->is_made = 1;
     return (char *)tag->value;
 }
@@ -54,5 +55,7 @@ void tag_receive(Tag *tag, const char *data, int64_t size) {
 int64_t tag_awaited_bytes(const Tag *tag) { return tag->left + TAG_BYTES; }
 
 int tag_is_right(Tag *tag) {
-    return !tag_awaited_bytes(tag) && !aegis128x4_mac_verify(&tag->state, tag->value, TAG_BYTES);
+    int is_right = !tag_awaited_bytes(tag) && !aegis128x4_mac_verify(&tag->state, tag->value, TAG_BYTES);
+    scrub(&tag->state, sizeof tag->state);
+    return is_right;
 }

@@ -114,8 +114,11 @@ static ssize_t move_once(Transfer *t, int64_t end) {
     }
     if (reach == t->body_bytes) vector = add_ending(t, vector, tag);
     struct msghdr message = {.msg_iov = vectors, .msg_iovlen = vector - vectors};
-    if (!is_sending(t)) return receive_vectors(t, &message);
-    return sendmsg(t->socket, &message, MSG_NOSIGNAL | (reach < t->body_bytes ? MSG_MORE : 0));
+    if (is_sending(t)) return sendmsg(t->socket, &message, MSG_NOSIGNAL | (reach < t->body_bytes ? MSG_MORE : 0));
+    ssize_t count = receive_vectors(t, &message);
+    while (count > 0 && vector-- > vectors)
+        if (vector->iov_base == sink) scrub(sink, Py_MIN((size_t)count, vector->iov_len));
+    return count;
 }
 
 /* For bytes that do not stay as they come. Those that are thrown away still count for a tag, so they
@@ -130,6 +133,7 @@ static __attribute__((noinline)) ssize_t receive_by_buffer(Transfer *t, int64_t 
     ssize_t count = receive_vectors(t, &(struct msghdr){.msg_iov = vectors, .msg_iovlen = end - vectors});
     if (count > 0 && t->decoder) decoder_took(t->decoder, Py_MIN(count, size));
     if (count > 0 && t->cipher) decryptor_feed(t->cipher, room, Py_MIN(count, size));
+    if (count > 0 && !t->decoder && !t->cipher) scrub(buffer, Py_MIN(count, size));
     return count;
 }
 

@@ -58,6 +58,12 @@ class DriveFile(ExitStack):
     def empty(self) -> None:
         os.ftruncate(self._cached, 0)
 
+    def fill_holes(self) -> None:
+        """Of a sparse copy. If there is no room for that, it can still give its blocks."""
+        if 0 < os.fstat(self._cached).st_blocks * 512 < self.size():
+            with suppress(OSError):
+                self.resize(self.size())
+
     def resize(self, size: int) -> None:
         """Takes all of the space at once, so that others cannot. If that fails, nothing changes."""
         before = self.size()

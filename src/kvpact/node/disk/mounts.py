@@ -60,6 +60,8 @@ class _Mount:
             file, label = self._read_label()
             if not label and file.size() != self._capacity_bytes:
                 file.empty()  # or old blocks would stay where no wipe of the new cells reaches
+            elif label:
+                file.fill_holes()
             self.site.remember(_id_in(label) or self.node_id)
         if _id_in(label) in (b"", self.node_id):
             self.save_notes()

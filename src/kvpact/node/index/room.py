@@ -19,7 +19,7 @@ from kvpact.node.index.writes import Share, Writes
 from kvpact.node.memory.arena import Arena, Numbers, footprint, footprints
 from kvpact.node.memory.segment import Doubt, Persistence, block_sizes
 from kvpact.sizes import ALL_PLAIN
-from kvpact.timing import DOUBT_S, ORPHANED_S, TICK_S, VERDICT_S
+from kvpact.timing import COURIER_S, DOUBT_S, ORPHANED_S, TICK_S, VERDICT_S
 
 HARMLESS_SHARE = 1 / 16  # of the free room. Open offloads that take no more crowd nobody out
 
@@ -134,6 +134,9 @@ class Room:
             for starts, lengths in writes.room(size):
                 self._published.loans.free(starts, lengths)
             self._published.policy.taken_bytes -= writes.total_bytes(size)
+            # An offload may have failed before its tenant's erasure, and arrive only after it. Eras
+            # are dates, and no connection holds bytes for longer than this.
+            self._arena.spills += 0 < staging.origin.era > staging.origin.written_s - COURIER_S
 
     def _within_quota(self, staging: Staging, count: int, now: float) -> int:
         """How many of so many further blocks of an offload are, beside its tenant's other open

@@ -47,6 +47,7 @@ class Arena:
         self.capacity_bytes = self.space.free_bytes
         # The blocks in several extents, by start. Each extent is two numbers: a start and a length.
         self.scattered: dict[int, Numbers] = {}
+        self.spills = 0  # how often room was freed that may hold an erased tenant's late bytes
         self._taken_bytes = 0
 
     @property

@@ -26,6 +26,10 @@ class Erasures:
         self.sync: Sync = lambda done: done(None)
         self._node, self._erasing = node, node.index.published.revoked.erasing
         self._wiped = 0  # of those entries, in memory
+        self.buffers: list[
+            memoryview
+        ] = []  # that slices pass through, and are unused between turns
+        self._spills = 0  # of the arena's, that are wiped
         self._wipe: MemoryWipe | None = None
         self._steps: Iterator[float] | None = None
         self._due_s = -inf
@@ -39,7 +43,7 @@ class Erasures:
 
     def turn(self, now: float) -> float:
         """Returns how long the node may then sleep."""
-        if self._wiped == len(self._erasing):
+        if self._wiped == len(self._erasing) and self._spills == self._node.index.arena.spills:
             return inf
         if now >= self._due_s:
             self._steps = steps = self._steps or self._wipe_memory()
@@ -62,9 +66,12 @@ class Erasures:
 
     def _wipe_memory(self) -> Iterator[float]:
         index, entries = self._node.index, len(self._erasing)
+        spills = index.arena.spills
         if not index.is_blank:
             self._wipe = MemoryWipe(index, self._node.region.view)
             yield from self._wipe.steps()
+        for buffer in self.buffers:
+            buffer[:] = bytes(len(buffer))
         outcome: list[Exception | None] = []
         self.sync(outcome.append)
         while not outcome:
@@ -74,5 +81,5 @@ class Erasures:
             log.error("an erasure is not confirmed: %s", self._trouble)
             yield SWEEP_S
         else:
-            self._wiped = entries
+            self._wiped, self._spills = entries, spills
         self._wipe = self._steps = None

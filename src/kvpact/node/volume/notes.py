@@ -9,7 +9,7 @@ from msgspec import Raw
 
 from kvpact.notes import cache_path, write_note
 
-MEMBERS, LISTS = NAMES = "members", "lists"
+MEMBERS, LISTS, CLOCK, MODELS = NAMES = "members", "lists", "clock", "models"
 
 
 class Place(Protocol):
