@@ -112,3 +112,17 @@ def test_an_empty_node_that_cannot_reach_the_others_can_be_drained(world):
     world.part([leaver.host], [node.host for node in others], 100)
     world.drain(leaver)
     world.until(lambda: not leaver.alive, 30, "recovery", "the drain has not ended")
+
+
+def test_a_dead_leaver_that_returns_while_etcd_is_away_ends(world):
+    """K786. It misses the only map that makes it a member again."""
+    leaver = form(world, 3, durable=True)[0]
+    die(world, leaver)
+    world.drain(leaver)
+    world.wait(1)
+    world.etcd.down_until_s = world.clock.now + 8
+    again = world.start(leaver, world.new_host())
+    world.wait(7)
+    assert not again.writes()
+    world.edit(lambda draft: draft.forget(leaver.name))
+    world.until(lambda: not again.alive, 10, "recovery", "it has not ended")

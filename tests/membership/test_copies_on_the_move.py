@@ -130,3 +130,21 @@ def test_a_block_counts_as_short_while_its_missing_copy_is_on_the_way():
         assert one.node.stats().short_blocks == len(one.writes())
 
     simulate(0, story=story)
+
+
+@pytest.mark.parametrize("leaver_is_damaged", [False, True])
+def test_a_drain_keeps_the_sound_one_of_two_copies(leaver_is_damaged):
+    """K796. No reader has met the damage yet, and the damaged node is the quicker."""
+
+    def story(world):
+        world.racks, world.copies = 3, 2
+        damaged, sound, third = form(world, 3, durable=True, replicas=1)
+        world.wait(2)
+        memory = damaged.node.region.view
+        memory[:] = bytes(len(memory))
+        world.network.path_delays_s[sound.host, third.host] = 0.3
+        world.drain(damaged if leaver_is_damaged else sound)
+        world.settle(60)
+        world.require_all_blocks()
+
+    simulate(0, story=story)

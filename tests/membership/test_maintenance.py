@@ -39,7 +39,8 @@ def test_status_shows_shares_by_capacity_and_misses_a_dead_node_until_it_is_drai
     assert status() == (1, {large.address: "ok", small.address: "down"})
     eventually(lambda: small.address not in store.map.nodes, 30)
     assert status() == (1, {large.address: "ok", small.address: "evicted"})
-    assert main(["drain", small.address, "--store", store.url]) == 0
+    assert main(["drain", small.address, "--store", store.url]) == 1
+    assert main(["drain", "--gone", small.address, "--store", store.url]) == 0
     assert status() == (0, {large.address: "ok"})
     assert main(["status", "--store", store.url + "-mistyped"]) == 2
     assert "is its name right?" in capsys.readouterr().err

@@ -165,3 +165,15 @@ def test_a_drain_in_which_no_block_moves_is_not_awaited_for_ever(store, monkeypa
     monkeypatch.setattr(Admin, "snapshot", lambda _: replace(snapshot, map=stuck))
     with pytest.raises(TimeoutError, match="no block has moved"):
         store.admin.wait_drained(leaver.address, 0.5)
+
+
+@real
+def test_the_wait_for_a_drain_ends_when_that_is_undone(store):
+    """K789."""
+    leaver, _ = store.nodes(2)
+    leaver.pause()
+    store.admin.start_drain(leaver.address)
+    store.admin.end_drain(leaver.address)
+    leaver.resume()
+    with pytest.raises(ValueError, match="undone"):
+        store.admin.wait_drained(leaver.address, 1)

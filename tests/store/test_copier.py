@@ -21,7 +21,7 @@ from kvpact.protocol.copies import AskOwed, Check, Copy, Parcel, Roster
 from kvpact.protocol.expiries import Outlasting, expiries, with_lead
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.messages import Job
-from kvpact.protocol.revocations import HAS_PAIRS, erasure, withdrawal
+from kvpact.protocol.revocations import HAS_PAIRS, erasure, quota, withdrawal
 from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import OLDEST_LEVEL
 
@@ -242,3 +242,13 @@ def test_a_damaged_write_is_taken_back_only_once_its_reader_can_have_tried_the_o
     taker.date = giver.date = SHUNNED_S
     giver.give(taker)
     assert all(held(taker.index, blocks))
+
+
+def test_a_block_that_is_larger_than_the_takers_part_of_its_quota_holds_up_no_drain():
+    """K785."""
+    (giver, taker), blocks = pair(), run_of(Random(0), 1)
+    store(giver.index, blocks, 4096, terms=Terms(TENANT))
+    revoke(taker.index, quota(TENANT, 1, 2048))
+    taker.give(giver)
+    giver.give(taker)
+    assert giver.giver.is_idle

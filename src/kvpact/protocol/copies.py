@@ -62,6 +62,9 @@ class Known(Plain):
     ends_in_fork: bool = False
     on_disk: bool = False  # so the other node confirms them only once they are on one too
     in_doubt: bool = False
+    # With one for each block's stored bytes, the answer only says where they differ: CHECKSUM.
+    digests: list[int] = []  # noqa: RUF012 (msgspec copies it)
+    replaces: bool = False  # so the other node drops those
 
 
 class Check(Tagged, tag=55):

@@ -43,7 +43,6 @@ from kvpact.protocol import codes
 from kvpact.protocol.copies import Hand, Handed
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.stamps import first_stamp
-from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.timing import COMMIT_S, RECOVERY_S, TICK_S
 
 MAX_PASSED_ON = 1 << 19  # offloads; a node holds no more orphans than this
@@ -270,9 +269,7 @@ class Giver:
                 self._passed_on.popitem(last=False)
         outcome, terms = dict.fromkeys(writes, codes.MOVED), self._shelf.terms(writes)
 
-        # Earlier releases also call a block unwanted if it is too large, or over by their date.
-        is_later = owner.opened.result and owner.opened.result.level > TERMS_LEVEL
-        done_at = (KEPT, UNWANTED) if is_later else (KEPT,)
+        done_at = (KEPT, UNWANTED) if owner.means_unwanted else (KEPT,)
 
         def confirmed(found: bytes) -> None:
             if current is self._ranges.map:

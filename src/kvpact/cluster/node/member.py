@@ -250,7 +250,7 @@ class Member:
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.rise(current.first_level)
         name = self._record.volume.name
-        self._was_in |= name in names(current.members)
+        self._was_in |= name in names((*current.members, *current.absent))
         self._is_out = name in names(current.drained) - names((*current.members, *current.absent))
         self._out_s = min(self._out_s, self._loop.now) if self._is_out else inf
 

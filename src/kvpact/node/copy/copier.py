@@ -13,12 +13,12 @@ from kvpact.node.copy.chores import Chore, Chores, Pending, Permits
 from kvpact.node.copy.ends import Ends
 from kvpact.node.copy.moves import ENDLESS, Moves
 from kvpact.node.copy.outcomes import GONE, KEPT, PUT_OFF, SAVING, UNRETAINED, UNWANTED
-from kvpact.node.copy.pieces import Cargo, move_to
+from kvpact.node.copy.pieces import Cargo, digest_of, move_to, stored_sizes
 from kvpact.node.copy.receiver import Receiver
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import Lot, Write
 from kvpact.protocol import codes
-from kvpact.protocol.copies import Check, Parcel
+from kvpact.protocol.copies import Check, Known, Parcel
 from kvpact.protocol.messages import Answer
 from kvpact.timing import DRIVE_S, HEARTBEAT_S, LONGEST_WAIT_S, TICK_S
 
@@ -107,6 +107,23 @@ class Copier:
             self.moves.note(
                 to.address, distance * {KEPT, SAVING}.isdisjoint(outcome[n] for n in lacked)
             )
+        return bytes(outcome)
+
+    def compare(self, to: Sender, writes: Sequence[Write], replaces: bool) -> Chore[bytes]:
+        """As `Known.digests` asks. It goes a parcel's worth at a time, so that no turn is long."""
+        outcome, done, moved_s = bytearray([codes.NODE_UNHEALTHY]) * len(writes), 0, self.loop.now
+        while done < len(writes) and self.loop.now < moved_s + LONGEST_WAIT_S and not to.is_closed:
+            lot = self.shelf.lend(writes[done:], PARCEL_BYTES)
+            cargo, offset, asked = Cargo(lot.extents), 0, list[Known]()
+            for piece in lot.pieces:
+                asked.append(known := Known(piece.ids, piece.stamps, replaces=replaces))
+                for size in stored_sizes(piece):
+                    known.digests.append(digest_of(self.ends.region.view, cargo.part(offset, size)))
+                    offset += size
+            self.shelf.take_back(lot)
+            answer = yield to.ask(Check(0, b"", asked)) if asked else TICK_S / 25
+            _note(outcome, [done + number for number in lot.numbers], answer)
+            done, moved_s = done + lot.dealt, self.loop.now if lot.dealt else moved_s
         return bytes(outcome)
 
     def _carry(

@@ -1,10 +1,10 @@
 """Keeps two copies of the blocks that were written with two. Pure: the clock is given.
 
-One rule: a node offers each such block that it holds to its *keepers*, the owner and the second.
-If it is neither, the block is a *stray*, which it deletes once both have confirmed. It goes through
-all its blocks when the keepers change or one of them has restarted or lost a drive, and offers
-single ones again whenever they are used or amended. So the other copy ages no faster, and has the
-same terms.
+One rule: a node offers each such block that it holds to its *keepers*, the owner and the second. If
+it is neither, the block is a *stray*, which it deletes once both have confirmed, and one has the
+very same bytes. It goes through all its blocks when the keepers change or one of them has restarted
+or lost a drive, and offers single ones again whenever they are used or amended. So the other copy
+ages no faster, and has the same terms.
 
 A node that has just started, inherited ranges or lost a drive may lack blocks that others hold for
 it. It is *refilling*, and says so in its answers, until those others have said that they owe it
@@ -25,7 +25,7 @@ from kvpact.node.copy.chores import Chore
 from kvpact.node.copy.copier import Copier, Manner
 from kvpact.node.copy.layouts import Layout
 from kvpact.node.copy.moves import Outlets
-from kvpact.node.copy.outcomes import GONE, IN_DOUBT, KEPT, PUT_OFF, SAVING
+from kvpact.node.copy.outcomes import GONE, IN_DOUBT, KEPT, PUT_OFF, SAVING, UNWANTED
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import RETAINED, Write
 from kvpact.protocol import codes
@@ -296,6 +296,8 @@ class Pairs:
                 view = layout.view(taker) if route.is_stray else b""
                 manner = Manner(view, route.is_news, map_version=layout.version)
                 outcome = yield from self._copier.give(link, batch, manner)
+                if route.is_stray and layout.version and link.means_unwanted:
+                    outcome = outcome.replace(codes.whole(UNWANTED), codes.whole(KEPT))
             pairs = list(zip(batch, outcome, strict=True))
             unread.update([write for write, code in pairs if code in (GONE, IN_DOUBT)])
             left.update([write for write, code in pairs if code not in (KEPT, IN_DOUBT, GONE)])
@@ -305,12 +307,28 @@ class Pairs:
         if not route.takers:  # they count as short until another rack comes, or they go
             left.update(map(batch.__getitem__, self._shelf.describe(batch)[0]))
         if route.is_stray:
+            left.update([w for w in batch if not layout.is_asked_first(layout.key(w[0], 1))])
+            if len(route.takers) > 1:
+                given = [write for write in batch if write not in left and write not in unread]
+                left.update((yield from self._unlike_both(route, given)))
             is_current = layout is self.layout and self._state == routed_in
-            for write in batch:
-                if not (is_current and layout.is_asked_first(layout.key(write[0], 1))):
-                    left.add(write)
+            left.update(() if is_current else batch)
             self._shelf.drop([w for w in batch if w not in left and w not in unread], terms)
         return [write for write in batch if write in left]
+
+    def _unlike_both(self, route: _Route, writes: list[Write]) -> Chore[list[Write]]:
+        """Those that may be. One keeper may have filled the other, so this node may have the only
+        sound copy, which only a reader can tell. The second therefore makes way for it."""
+        unsure = list[Write]()
+        for taker in route.takers:
+            link, replaces = self._reach(taker), taker == route.takers[-1]
+            yield link.opened
+            pairs = list(
+                zip(writes, (yield from self._copier.compare(link, writes, replaces)), strict=True)
+            )
+            unsure += [write for write, code in pairs if code not in (KEPT, codes.CHECKSUM)]
+            writes = [write for write, code in pairs if code == codes.CHECKSUM]
+        return unsure + writes
 
     # Its partners.
 

@@ -5,6 +5,7 @@ from bisect import bisect
 from itertools import accumulate
 
 from msgspec.structs import replace
+from xxhash import xxh3_64
 
 from kvpact.keys.identity import ID_BYTES, TENANT_BYTES
 from kvpact.net.links import ProtocolError
@@ -35,6 +36,13 @@ class Cargo:
             found.append((start if start == DISCARD else start + skipped, length))
             at, offset, size_bytes = at + 1, offset + length, size_bytes - length
         return found
+
+
+def digest_of(memory: memoryview, extents: list[Extent]) -> int:
+    hashed = xxh3_64()
+    for start, length in extents:
+        hashed.update(memory[start : start + length])
+    return hashed.intdigest()
 
 
 def has_terms(piece: Piece) -> bool:

@@ -84,7 +84,11 @@ class Receiver:
         if check.view and check.view not in self.views:
             return codes.whole(codes.MOVED) * total
         self.is_checking = True
-        outcomes = [self._shelf.check(known, check.is_use) for known in check.writes]
+        shelf, memory = self._shelf, self._ends.region.view
+        outcomes = [
+            shelf.compare(known, memory) if known.digests else shelf.check(known, check.is_use)
+            for known in check.writes
+        ]
         self.is_checking = False
         return b"".join(outcomes)
 

@@ -84,6 +84,11 @@ class Sender:
         return bool(self.opened.result and self.opened.result.level >= TERMS_LEVEL)
 
     @property
+    def means_unwanted(self) -> bool:
+        """Earlier releases also call a block UNWANTED if it is too large, or over by their date."""
+        return bool(self.opened.result and self.opened.result.level > TERMS_LEVEL)
+
+    @property
     def silent_s(self) -> float:
         """For how long the other node has owed an answer and said nothing."""
         is_awaited = self._asked or self._handed or not self._link

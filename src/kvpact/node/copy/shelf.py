@@ -15,7 +15,7 @@ from typing import NamedTuple
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.net.transfer import DISCARD
 from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNRETAINED, UNWANTED
-from kvpact.node.copy.pieces import has_terms, stored_sizes
+from kvpact.node.copy.pieces import digest_of, has_terms, stored_sizes
 from kvpact.node.disk.layout import Entry
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
@@ -270,6 +270,19 @@ class Shelf:
                     outcome[at] = SAVING if state > 1 else UNRETAINED if at in unsaved else KEPT
         return bytes(outcome)
 
+    def compare(self, known: Known, memory: memoryview) -> bytes:
+        """As `Known.digests` asks, for the copies that are in memory."""
+        writes = list(zip(split_ids(known.ids), array("Q", known.stamps), strict=True))
+        outcome, arena = bytearray([KEPT]) * len(writes), self._index.arena
+        for at, segment, start, stop in self._find(writes[: len(known.digests)]):
+            for n, size in enumerate(segment.stored_sizes(start, stop)):
+                extents = arena.slices([segment.starts[start + n]], 0, size)
+                if digest_of(memory, extents) != known.digests[at + n]:
+                    outcome[at + n] = codes.CHECKSUM
+        if known.replaces and (others := list(compress(writes, map(KEPT.__ne__, outcome)))):
+            self.drop(others, self.terms(others))
+        return bytes(outcome)
+
     def reserve(self, piece: Piece, now: float, is_last_copy: bool = True) -> Berth:
         """A retained block that `is_last_copy` gets room only if it can be retained here too.
         Raises ProtocolError if the piece does not add up."""
@@ -342,13 +355,21 @@ class Shelf:
             self._index.abandon(berth.staging)
 
     def _refusal(self, piece: Piece) -> int:
-        """Never UNWANTED, since this node's date or size is no reason to delete another's copy."""
+        """This node's date or size is no reason to delete another's copy, but a quota is."""
         if has_terms(piece) and self._level() < TERMS_LEVEL:
             return codes.UNSUPPORTED
         clock_s = self._index.clock_s
         if piece.keeping and piece.keeping.on_arrival(clock_s).expires_s <= clock_s:
             return codes.INCOMPLETE_WRITE
-        return codes.STORE_FULL if footprint(max(stored_sizes(piece))) > self.capacity_bytes else 0
+        size_bytes, part_bytes = (
+            footprint(max(stored_sizes(piece))),
+            self.tenants.quota_bytes(piece.tenant),
+        )
+        if part_bytes is not None and part_bytes < min(footprints(stored_sizes(piece))):
+            is_retained = piece.keeping and piece.keeping.on_arrival(clock_s).retained_s > clock_s
+            if not (is_retained or self.tenants.is_moving or piece.unsettled):
+                return UNWANTED
+        return codes.STORE_FULL if size_bytes > self.capacity_bytes else 0
 
     def _amend(self, blocks: list[bytes], stamps: Numbers, terms: Amendment | None) -> list[int]:
         """Returns the numbers of those that it holds, but cannot retain for so long."""

@@ -88,7 +88,7 @@ class Tenants:
         self.is_adopting = False  # what is stored now comes from another node
         self._share = 1.0  # of the blocks with one copy
         self._paired_share: float | None = 1.0  # of the copies of the others
-        self._is_moving = True
+        self.is_moving = True
         self._former_share = 1.0  # the most that it has had during the moves that are under way
         self._moved_shares: dict[bytes, float] = {}  # the same, with the room that has moved
         self._idle: OrderedDict[bytes, None] = OrderedDict()
@@ -136,7 +136,7 @@ class Tenants:
             account.hits += is_hit * segment.count
             account.stored += (not is_hit) * segment.count
             is_new = not (is_hit or self.is_adopting)
-            if self._is_moving and is_new and (lost_share := self._lost_share) > 0:
+            if self.is_moving and is_new and (lost_share := self._lost_share) > 0:
                 # The nodes that have the lost share have stored so much meanwhile.
                 for_one = lost_share / max(self._most_share, lost_share / MOST_FOR_ONE)
                 self.move_room(tenant, -size * for_one, down_to=self._share)
@@ -183,7 +183,7 @@ class Tenants:
         if paired is None and (account := self.accounts.get(tenant)):
             paired = account.paired_bytes / max(account.used_bytes, 1)
         share = self._share_for(paired) if paired else self._share
-        if self._is_moving:
+        if self.is_moving:
             share = max(share, self._moved_shares.get(tenant, self._former_share))
         return round(quota.size_bytes * share)
 
@@ -195,21 +195,21 @@ class Tenants:
 
     def follow_share(self, share: float, paired_share: float | None, is_moving: bool) -> None:
         """The node's, of its store. `paired_share` is None while it is being worked out."""
-        if (share, paired_share, is_moving) == (self._share, self._paired_share, self._is_moving):
+        if (share, paired_share, is_moving) == (self._share, self._paired_share, self.is_moving):
             return
-        if not (self._is_moving and is_moving):
+        if not (self.is_moving and is_moving):
             self._former_share, self._moved_shares = self._most_share, {}
         elif self._most_share > self._former_share:
             self._former_share = self._most_share
         self._moved_shares = {
             t: max(own, self._most_share) for t, own in self._moved_shares.items()
         }
-        self._share, self._paired_share, self._is_moving = share, paired_share, is_moving
+        self._share, self._paired_share, self.is_moving = share, paired_share, is_moving
         self.review_quotas()
 
     def move_room(self, tenant: bytes, size_bytes: float, down_to: float = 0.0) -> None:
         """So much has come from other nodes, or if it is negative has gone to them."""
-        if self._is_moving and (quota := self.quotas.get(tenant)) and quota.size_bytes:
+        if self.is_moving and (quota := self.quotas.get(tenant)) and quota.size_bytes:
             own = self._moved_shares.get(tenant, self._former_share)
             self._moved_shares[tenant] = max(own + size_bytes / quota.size_bytes, min(own, down_to))
 
