@@ -7,7 +7,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 if TYPE_CHECKING:  # so that other commands start without them
-    from kvpact.store_option.locator import EtcdStore, Store
+    from kvpact.cli.identities import Listing
+    from kvpact.store_option.locator import EtcdStore, FixedStore, Store
 
 IN_USE_S = 60.0  # since the last request
 TIMEOUT_S = 5.0
@@ -39,7 +40,7 @@ def run(arguments: argparse.Namespace) -> int:
     from kvpact.client.generations import check_name
     from kvpact.executor.transfer.log_file import LogFile
     from kvpact.keys.identity import generation_id
-    from kvpact.protocol.revocations import retirement
+    from kvpact.protocol.revocations import identity_retirement, retirement
     from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 
     generation, model = arguments.generation, arguments.model
@@ -57,7 +58,13 @@ def run(arguments: argparse.Namespace) -> int:
         if done := (outcomes := retire(store, generation)).count(None):
             LogFile(arguments.store).add([entry])
         return _report(name, done, list(filter(None, outcomes)))
-    outcome = add_entry(store, entry)
+    # Only the nodes that a replica has told of an identity know its model.
+    implied = [
+        identity_retirement(bytes.fromhex(each.id))
+        for each in (_identities(store, generation, of_model).identities if of_model else ())
+    ]
+    others = [add_entry(store, each) for each in implied]
+    outcome = min([add_entry(store, entry), *others], key=lambda each: not each.unconfirmed)
     if outcome.confirmed or isinstance(store, EtcdStore):
         LogFile(arguments.store).add([entry])  # this machine's ranks bring it to the other nodes
     for error in await_wipes(outcome, entry, TIMEOUT_S):
@@ -90,9 +97,6 @@ def _entry_for(store: "Store", generation: str, model: str) -> bytes:
 
 def _use_of(store: "Store", generation: str, of_model: bytes | None) -> GenerationUse:
     """`of_model` is the entry that retires only one model."""
-    from kvpact.cli.identities import list_identities
-    from kvpact.keys.identity import generation_id
-    from kvpact.protocol.revocations import model_retirement
     from kvpact.store_option.locator import ValkeyStore
 
     if isinstance(store, ValkeyStore):
@@ -102,13 +106,24 @@ def _use_of(store: "Store", generation: str, of_model: bytes | None) -> Generati
         idle = [outcome for outcome in outcomes if isinstance(outcome, float)]
         unreached = [outcome for outcome in outcomes if isinstance(outcome, ConnectionError)]
         return GenerationUse(bool(idle), 0, min(idle, default=None), unreached)
+    identities, unreached = _identities(store, generation, of_model)
+    idle = [identity.idle_s for identity in identities if identity.idle_s is not None]
+    links = sum(identity.links for identity in identities)
+    return GenerationUse(bool(identities), links, min(idle, default=None), unreached)
+
+
+def _identities(
+    store: "FixedStore | EtcdStore", generation: str, of_model: bytes | None
+) -> "Listing":
+    from kvpact.cli.identities import Listing, list_identities
+    from kvpact.keys.identity import generation_id
+    from kvpact.protocol.revocations import model_retirement
+
     identities, unreached = list_identities(store, TIMEOUT_S, generation_id(generation))
     if of_model:
         named = partial(model_retirement, generation_id(generation))
         identities = [each for each in identities if named(each.description) == of_model]
-    idle = [identity.idle_s for identity in identities if identity.idle_s is not None]
-    links = sum(identity.links for identity in identities)
-    return GenerationUse(bool(identities), links, min(idle, default=None), unreached)
+    return Listing(identities, unreached)
 
 
 def _confirm(name: str, use: GenerationUse) -> None:

@@ -164,7 +164,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
-    from kvpact.node.volume.notes import LISTS, InCache, Notes, Place
+    from kvpact.node.volume.notes import LISTS, MODELS, InCache, Notes, Place
     from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.sites import Site
     from kvpact.node.volume.volume import NO_ID, NoVolume, Volume, only_id
@@ -253,6 +253,7 @@ def run(arguments: argparse.Namespace) -> None:
         network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
     )
     node.rack = rack
+    node.uses.keep(notes.read_note(MODELS), partial(notes.try_to_write, MODELS))
     node.erasures.buffers.append(loop.inbox)
     if directory:
         node.level.mark_with(directory.mark_level)

@@ -1,9 +1,12 @@
 """Which identities use a node, so that an operator can see who shares blocks with whom."""
 
 from collections import Counter, OrderedDict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from math import inf
+
+from msgspec import DecodeError, json
 
 from kvpact.node.index.listing import Holding
 from kvpact.protocol.messages import Identify
@@ -34,6 +37,20 @@ class Use:
 class Uses:
     def __init__(self) -> None:
         self._uses: OrderedDict[Key, Use] = OrderedDict()  # the last to be named comes last
+        # By identity, the entry that would retire its model. These outlast the process.
+        self._models: dict[bytes, bytes] = {}
+        self._save: Callable[[bytes], object] = lambda _: None
+        self._is_saved = True
+
+    def keep(self, saved: bytes, save: Callable[[bytes], object]) -> None:
+        with suppress(DecodeError, ValueError):
+            self._models = json.decode(saved, type=dict[bytes, bytes])
+        self._save = save
+
+    def save(self) -> None:
+        if not self._is_saved:
+            self._is_saved = True
+            self._save(json.encode(self._models))
 
     def named(self, request: Identify) -> Use:
         key = (request.generation, request.identity)
@@ -42,13 +59,19 @@ class Uses:
         self._uses.move_to_end(key)
         if len(self._uses) > MAX_REMEMBERED:
             self._uses.popitem(last=False)
+        self._is_saved &= self._models.pop(request.identity, None) is not None
+        self._models[request.identity] = model_retirement(request.generation, use.description)
+        if len(self._models) > MAX_REMEMBERED:
+            del self._models[next(iter(self._models))]
         return use
 
     def retirements(self, entries: list[bytes]) -> list[bytes]:
         """As `Use.retirements`, for all."""
         if not (models := {entry for entry in entries if entry[0] == MODEL_RETIREMENT}):
             return []
-        return [entry for use in self._uses.values() for entry in use.retirements(models)]
+        return [
+            identity_retirement(each) for each, model in self._models.items() if model in models
+        ]
 
     def report(
         self,

@@ -100,13 +100,13 @@ class Node:
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self.context = Context(network, region, index, self.clock)
         self.trials = Trials(clock, self.stalls, index.stats)
-        self.erasures, uses = Erasures(self.context), Uses()
-        self.logs.implied = uses.retirements
+        self.erasures, self.uses = Erasures(self.context), Uses()
+        self.logs.implied = self.uses.retirements
         self._inventories = Inventories(self.context)
         self._shortenings = Shortenings(self.context, self.logs)
         self._desk = Desk(
             self.logs,
-            uses,
+            self.uses,
             self.stats,
             self.trials,
             self._inventories,
@@ -157,6 +157,7 @@ class Node:
     def stop(self) -> None:
         """Take no more writes, and go on serving until `stopped`."""
         if not self.stopping:
+            self.uses.save()
             self.context.stopping, self._stop_by_s = True, self.loop.now + VERDICT_S
 
     def turn(self) -> float:
@@ -311,6 +312,7 @@ class Node:
         self._swept_s = now
         self.trials.sweep()
         self.logs.report_refusals()
+        self.uses.save()
         self.index.expire(now)
         self.context.note_lists()
         self.context.clients.begin_checks()
