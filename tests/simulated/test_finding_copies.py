@@ -5,6 +5,7 @@ from contextlib import contextmanager
 import pytest
 
 from kvpact import Kind
+from kvpact.keys.forms import stamp_of
 from kvpact.timing import NODE_SILENCE_S, RECOVERY_S
 from simulation.clock import Clock
 from simulation.faults import Faults
@@ -37,9 +38,9 @@ def store(world, chain, node=None, **terms):
     return offload.first.completion.exact_keys
 
 
-def store_twice(world, blocks, once=0):
+def store_twice(world, shared, blocks, once=0):
     """A chat whose prompt becomes a fork point after its match. Its end is stored only `once`."""
-    prompt = world.fresh_keys(8)
+    prompt = world.fresh_keys(shared)
     store(world, prompt)
     slow = call(world, Kind.MATCH, chat := prompt + world.fresh_keys(blocks))
     for _ in range(4):
@@ -91,6 +92,42 @@ def test_the_silences_of_a_blocks_nodes_do_not_add_up(spared):
 def test_a_match_asks_the_past_homes_of_every_run_that_may_go_on():
     """K765."""
     with store_of(8) as world:
-        chats = [store_twice(world, 56, once=24) for _ in range(4)]
+        chats = [store_twice(world, 8, 56, once=24) for _ in range(4)]
         name_racks(world, Faults(world))
         assert all(call(world, Kind.MATCH, chat).ok for chat in chats)
+
+
+@pytest.mark.parametrize("terms", [{"copies": 2}, {"retain_s": 600}], ids=str)
+def test_a_match_names_the_write_that_is_kept_best(terms):
+    """K687 and K688."""
+    with store_of(6, racks=3) as world:
+        kept = store(world, chat := store_twice(world, 16, 8), **terms)
+        for _ in range(12):
+            found = call(world, Kind.MATCH, chat + world.fresh_keys(1)).first.completion
+            assert list(map(stamp_of, found.keys[: len(chat)])) == list(map(stamp_of, kept))
+
+
+def test_a_match_names_the_home_at_which_a_shared_prompt_has_two_copies():
+    """K586."""
+    with store_of(6, racks=3) as world:
+        store(world, prompt := world.fresh_keys(8))
+
+        def first_keys():
+            for _ in range(14):
+                yield store(world, prompt + world.fresh_keys(1))[0]
+                wait(world, 0.7)
+
+        assert len(set(first_keys())) == 2
+        kept = store(world, prompt, copies=2)
+        assert set(first_keys()) == {kept[0]}
+
+
+def test_a_match_retains_its_hits_for_the_keys_of_earlier_matches_too():
+    """K766."""
+    with store_of(6, racks=3) as world:
+        store(world, prompt := world.fresh_keys(8))
+        for _ in range(14):
+            store(world, prompt + world.fresh_keys(1))
+            wait(world, 0.7)
+        assert all(call(world, Kind.MATCH, prompt, retain_s=600).first.completion.retained)
+        assert [s.retentions for node in world.nodes if (s := node.stats()).retentions] == [8, 8]

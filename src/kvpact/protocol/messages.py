@@ -417,6 +417,7 @@ class Reach(Tagged, tag=13):
     # For each block that is missing: why, as in `details.py`. 0 if the node has never heard of it.
     causes: bytes | None = None
     retained: int = 0  # the last block that is
+    paired: int = 0  # the last block that has two copies
 
 
 class Working(Tagged, tag=14):

@@ -34,8 +34,9 @@ def answer_fits(batch: Batch, answer: Answer) -> bool:
 
 
 def reach_fits(batch: Batch, reach: Reach) -> bool:
-    if reach.forks or reach.marks or reach.shared or reach.viral or reach.retained:
-        numbers = (*reach.forks, *reach.marks, reach.shared, reach.viral, reach.retained)
+    lasts = reach.shared, reach.viral, reach.retained, reach.paired
+    if reach.forks or reach.marks or any(lasts):
+        numbers = (*reach.forks, *reach.marks, *lasts)
         if min(numbers) < 0 or max(numbers) > len(reach.held):
             return False
     return (

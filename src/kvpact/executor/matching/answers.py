@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 from operator import attrgetter, itemgetter
 from typing import Protocol
 
@@ -266,12 +267,13 @@ class Answers:
         found = []
         for q in self.holders:
             retained_to = q.end_of(q.reach.retained) if q.reach else 0
+            paired_to = q.end_of(q.reach.paired) if q.reach else 0
             for held in () if q.spare else _held_stretches(q.holdings):
                 first, last = held.span()
-                cut = min(max(first, retained_to), last)
-                for start, stop, is_retained in (first, cut, True), (cut, last, False):
-                    if stamps := q.stamps(start, stop):
-                        found.append(Original(q.place, start, stop, stamps, is_retained))
+                cuts = [at for at in (retained_to, paired_to) if first < at < last]
+                for start, stop in pairwise(sorted({first, *cuts, last})):
+                    keeping = stop <= retained_to, stop <= paired_to
+                    found.append(Original(q.place, start, stop, q.stamps(start, stop), *keeping))
         told = {q.place for q in self.questions if not q.is_unsure} if self.spare_of else ()
         return found + [
             each for each in self.spare_of if each.place not in told and each not in found

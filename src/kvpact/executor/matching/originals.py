@@ -1,7 +1,7 @@
 """Which copy of a hit its key names. Pure: no I/O and no clock.
 
 A key may be kept for long, and may be offloaded again. So it names an *original*: a copy at a home,
-where every walk looks, and the retained one if there is such. The copy that is best to read at this
+where every walk looks, and the one that is kept best. The copy that is best to read at this
 moment is only a *shortcut* (see `transfer/shortcuts.py`).
 """
 
@@ -17,20 +17,26 @@ class Original(NamedTuple):
     stop: int
     stamps: bytes
     is_retained: bool
+    is_paired: bool
+
+    @property
+    def risk(self) -> tuple[bool, bool]:
+        """Of a loss. A pair comes first, since a match can retain a write, but not copy it."""
+        return not self.is_paired, not self.is_retained
 
     def stamps_of(self, start: int, stop: int) -> bytes:
         return self.stamps[8 * (start - self.start) : 8 * (stop - self.start)]
 
 
-def stamps_of_prefix(originals: Sequence[Original], end: int) -> bytes:
-    """One write of each block before `end`, or nothing if a block has no original. Where the homes
-    differ, it is the retained write, or else the one that comes first."""
-    at, stamps = 0, b""
-    originals = sorted(originals, key=lambda each: not each.is_retained)
+def stamps_of_prefix(originals: Sequence[Original], end: int, at: int = 0) -> bytes:
+    """One write of each block from `at` to `end`, or nothing if a block has no original. Where the
+    homes differ, it is the best-kept write, or else the one that comes first."""
+    stamps, originals = b"", sorted(originals, key=lambda each: each.risk)
     while at < end:
         if (found := next((o for o in originals if o.start <= at < o.stop), None)) is None:
             return b""
-        stamps += found.stamps_of(at, at := min(found.stop, end))
+        better = [each.start for each in originals if each.risk < found.risk and each.start > at]
+        stamps += found.stamps_of(at, at := min(found.stop, end, *better))
     return stamps
 
 
@@ -43,7 +49,10 @@ def name(
         some = [each for each in originals if each.start <= start < each.stop]
         same = (each for each in some if each.stamps_of(start, start + 1) == stamps[:8])
         chosen = next(same, some[0])
-        count = min(chosen.stop - start, len(stamps) // 8)
+        better = [
+            each.start for each in originals if each.risk < chosen.risk and each.start > start
+        ]
+        count = min(min([chosen.stop, *better]) - start, len(stamps) // 8)
         if not stamps.startswith(chosen.stamps_of(start, start + count)):
             count = 1
         yield chosen.place, start, start + count

@@ -96,15 +96,33 @@ def _sources(answers: Answers) -> list[_Source]:
         return sources
     if len(holders := answers.holders) > 1:
         holders = sorted(holders, key=partial(_preference, next(candidates(answers.hashes[-1]))))
+    kept = _kept(answers) if len(holders) > 1 else []
     while at < hits:
-        for question in holders:
-            if question.holdings[at] == HELD[0]:
-                break
-        rest = question.holdings[at:hits]
+        some = [question for question in holders if question.holdings[at] == HELD[0]]
+        # Of two writes of a block, only the one that is kept best will do.
+        if best := next((each for each in kept if each.start <= at < each.stop), None):
+            some = [q for q in some if q.stamps(at, at + 1) == best.stamps_of(at, at + 1)] or some
+        rest = (question := some[0]).holdings[at:hits]
         stop = at + len(rest) - len(rest.lstrip(HELD))
+        stop = min([stop, *[edge for each in kept for edge in each[1:3] if edge > at]])
+        if best and question.stamps(at, stop) != best.stamps_of(at, stop):
+            stop = at + 1
+        if sources and sources[-1][0] is question:
+            at = sources.pop()[1]
         sources.append((question, at, stop))
         at = stop
     return sources
+
+
+def _keeping_homes(answers: Answers) -> set[int]:
+    return {q.home for q in answers.holders if q.reach and (q.reach.retained or q.reach.paired)}
+
+
+def _kept(answers: Answers) -> list[Original]:
+    """Those that are retained or have two copies, the best first."""
+    originals = answers.originals() if _keeping_homes(answers) else ()
+    kept = [each for each in originals if each.is_paired or each.is_retained]
+    return sorted(kept, key=lambda each: each.risk)
 
 
 def _preference(salt: int, question: Question) -> tuple[float, bool, int]:
@@ -113,18 +131,18 @@ def _preference(salt: int, question: Question) -> tuple[float, bool, int]:
 
 def _name_hits(answers: Answers, sources: list[_Source]) -> tuple[list[Piece], list[Shortcut]]:
     """See `originals.py`."""
-    retaining = {q.home for q in answers.holders if q.reach and q.reach.retained}
-    if not any(q.spare or retaining - {q.home} for q, _, _ in sources):  # as for most matches
+    keeping = _keeping_homes(answers)
+    if not any(q.spare or keeping - {q.home} for q, _, _ in sources):  # as for most matches
         return [(question.place, stop - start) for question, start, stop in sources], []
     salt, usable = next(candidates(answers.hashes[-1])), answers.store.usable
     present, pieces, shortcuts = answers.originals(), list[Piece](), list[Shortcut]()
 
-    def cost(source: int, each: Original) -> tuple[bool, bool, bool, bool, int]:
+    def cost(source: int, each: Original) -> tuple[int, ...]:
         is_away, is_gone = not usable(each.place), each not in present
         return (
             is_away,
             is_gone,
-            not each.is_retained,
+            *each.risk,
             each.place != source,
             each.place * salt % 65521,
         )

@@ -121,6 +121,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         shared=max(reach.shared for reach in said),
         viral=max(reach.viral for reach in said),
         retained=max(reach.retained for reach in said),
+        paired=max(reach.paired for reach in said),
         remembered=any(reach.remembered for reach in said),
         offload_wait_s=last.offload_wait_s,
         reload_wait_s=last.reload_wait_s,

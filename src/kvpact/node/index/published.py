@@ -167,7 +167,7 @@ class Published(Listing):
     def _walk_held(
         self, blocks: list[bytes], held: bytes, successors: bytes, now: float, clock_s: float
     ) -> Reach:
-        used, forks, last, retained = [], [], held.rfind(HELD) + 1, 0
+        used, forks, last, retained, paired = [], [], held.rfind(HELD) + 1, 0, 0
         # Without the gaps between them, a lane's pieces stay one segment.
         numbers = list(compress(range(1, last + 1), held.replace(PENDING, b"\0")))
         found, stamps = [blocks[n - 1] for n in numbers], array("Q", bytes(8 * len(numbers)))
@@ -179,6 +179,8 @@ class Published(Listing):
             stamps[at : at + stop - start] = segment.stamps
             if segment.retained_s > clock_s:
                 retained = number
+            if segment.origin.pair:
+                paired = number
             if number == last:
                 branches = segment.branches = segment.branches or Branches()
                 if not branches.is_fork:
@@ -191,6 +193,8 @@ class Published(Listing):
             stamps[at], number = write.stamp, numbers[at]
             if write.keeping.retained_s > clock_s:
                 retained = max(retained, number)
+            if write.keeping.pair:
+                paired = max(paired, number)
             if write.is_fork or number == last or found[at] in self.absent.by_block:
                 branches = self.absent.of(found[at])
                 branches.is_fork |= write.is_fork
@@ -200,7 +204,7 @@ class Published(Listing):
                     insort(forks, (number, branches), key=itemgetter(0))
         reach = self._walks.reach(held, successors, forks, now)
         reach.on_disk = reach.restored = bool(on_disk)
-        reach.stamps, reach.retained = stamps.tobytes(), retained
+        reach.stamps, reach.retained, reach.paired = stamps.tobytes(), retained, paired
         if used:
             reach.restored |= any(map(self.policy.is_restored, used))
             reach.hot = self._walks.is_hot(used[0].tier, now)
