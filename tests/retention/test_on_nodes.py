@@ -7,13 +7,14 @@ import pytest
 from cluster import eventually, together_and_apart
 from disk.nodes import disk_flags, quiet_folder
 from durable import restart
+from msgspec.structs import replace
 from raw import GENERATION, RawClient, block_id, get_request
 from retention.prompts import Prompt, flood, replica_of, run, share
 
 from kvpact import Reason, Verdict
 from kvpact.node.volume.saved_logs import LogFile
 from kvpact.protocol import codes
-from kvpact.protocol.messages import Offload, Part, Put
+from kvpact.protocol.messages import Answer, Offload, Part, Put
 from kvpact.protocol.terms import Terms
 
 
@@ -199,3 +200,19 @@ def test_a_kill_undoes_no_reported_renewal_of_a_block_that_is_only_on_disk(clust
     restart(node)
     eventually(lambda: node.stats().drives_well)
     assert node.stats().disk_retained_bytes >= 4 * (16 << 10)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_all_parts_of_a_reload_of_release_0_9_get_an_expiring_block(cluster, is_first):
+    """K756. Only one part counts, and they come in any order."""
+    with RawClient(address := cluster.node().address) as one, RawClient(address) as other:
+        offload = Offload(bytes(16), GENERATION, 1, 1, 4, Terms(expire_s=300))
+        one.ask(Put(1, offload, Part((0,), (0,), 4), bytes(2), block_id(1)), [b"data"])
+        one.settle(offload.tag)
+        counting = get_request(99, block_id(1), 4)
+        parts = [(other, replace(counting, counts=False)), (one, counting)]
+        if not is_first:
+            assert one.ask(parts.pop()[1]).codes == codes.whole(codes.HIT)
+        for link, get in parts:
+            link.send(get)
+        assert all(link.receive(Answer).codes == codes.whole(codes.HIT) for link, _ in parts)

@@ -43,6 +43,7 @@ from kvpact.timing import RECOVERY_S, SUSPECT_S
 
 MIN_PROGRESS_BYTES = 1 << 20  # in RECOVERY_S, while one answer keeps blocks from being evicted
 MAX_COPIED_BYTES = 8 << 20  # in one answer, which takes them from the node's own memory
+MAX_OLD_RELOADS = 1 << 12  # that the node remembers
 EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
 
 
@@ -140,8 +141,16 @@ class Reloads:
         if get.part.slice_bytes < ZERO_COPY_BYTES:
             get.most_slices = min(get.most_slices, MAX_COPIED_BYTES // get.part.size)
         order = self._index.order
-        if not self._begin(get, order, get.patient):
-            self._await_verdicts(get, order, partial(self._begin, get, order))
+        if self._channel.level < TERMS_LEVEL and get.counts:
+            known, self._node.settled = self._node.old_reloads, True
+            known[get.job.name] = None
+            known.move_to_end(get.job.name)
+            if len(known) > MAX_OLD_RELOADS:
+                known.popitem(last=False)
+        if self._may_make_copies(get):
+            self._channel.attempt(partial(self._await_counting_part, get, order))
+        else:
+            self._start(get, order)
 
     def drop(self, drop: Drop) -> None:
         """The damage may have happened on the way, or in the reader's own memory."""
@@ -184,6 +193,23 @@ class Reloads:
         if oldest.progress is None or progress - oldest.progress >= MIN_PROGRESS_BYTES:
             oldest.progress, oldest.checked_s = progress, now
         return now - oldest.checked_s > RECOVERY_S
+
+    def _may_make_copies(self, get: Get) -> bool:
+        return self._channel.level < TERMS_LEVEL and not (
+            get.counts or get.job.name in self._node.old_reloads
+        )
+
+    def _await_counting_part(self, get: Get, order: int, may_wait: bool) -> bool:
+        blocks, wanted = _asked(get)
+        is_unsure = may_wait and self._may_make_copies(get)
+        if is_unsure and self._without_expiring(blocks, wanted, order) != blocks:
+            return False
+        self._start(get, order)
+        return True
+
+    def _start(self, get: Get, order: int) -> None:
+        if not self._begin(get, order, get.patient):
+            self._await_verdicts(get, order, partial(self._begin, get, order))
 
     def _leave_line(self, request_id: int) -> None:
         if found := self._transfers.pop(request_id, None):
@@ -313,7 +339,7 @@ class Reloads:
         if self._channel.link.closed:  # an echo has found it broken, and nobody would end the loan
             return False
         index, (blocks, wanted) = self._index, _asked(get, turn)
-        if self._channel.level < TERMS_LEVEL and not get.counts:
+        if self._may_make_copies(get):
             blocks = self._without_expiring(blocks, wanted, order)
         outcome, stamps, stretches = self._find(blocks, wanted, order)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
