@@ -54,7 +54,9 @@ class MatchResult(Struct, array_like=True, gc=False):
     plan: Plan
     copies: list[Copy]
     shortcuts: list[Shortcut] = []
-    sent_batches: int = 0  # by the walker, before this walk began
+    # The walker keeps these two to itself.
+    originals: list[Original] = []  # of the hits, if they are to be retained
+    sent_batches: int = 0  # before this walk began
 
     def drop_hits(self) -> None:
         plan = self.plan
@@ -83,6 +85,16 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
     copies.sort(key=lambda copy: copy.position)
     return MatchResult(plan, copies[:MAX_COPIES], shortcuts)
+
+
+def originals_of_hits(answers: Answers) -> list[Original]:
+    """With positions among the match's own blocks."""
+    first, found = answers.start, []
+    for each in answers.originals():
+        if (start := max(each.start, first)) < (stop := min(each.stop, answers.hits)):
+            stamps = each.stamps_of(start, stop)
+            found.append(each._replace(start=start - first, stop=stop - first, stamps=stamps))
+    return [each for each in found if answers.store.usable(each.place)]
 
 
 # Where the hits are read.

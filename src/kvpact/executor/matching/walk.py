@@ -24,7 +24,7 @@ from operator import itemgetter
 
 from kvpact.executor.matching.answers import Answers, Question, Store
 from kvpact.executor.matching.originals import stamps_of_prefix
-from kvpact.executor.matching.placing import MatchResult, conclude
+from kvpact.executor.matching.placing import MatchResult, conclude, originals_of_hits
 from kvpact.executor.matching.prompts import Prompt, Prompts
 from kvpact.executor.matching.spares import Spares
 from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, deal
@@ -120,6 +120,8 @@ class Walk:
             for place, at in answers.unmarked(marked):
                 self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
         result = conclude(answers, code if code and self._awaited() else 0)
+        if self._terms and self._terms.retain_s:
+            result.originals = originals_of_hits(answers)
         self._prefetch(result)
         self._done(result)
 

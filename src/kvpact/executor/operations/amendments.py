@@ -7,7 +7,7 @@ into the vote, and is agreed with it.
 
 from array import array
 from collections.abc import Sequence
-from itertools import chain, groupby, repeat
+from itertools import chain, count, groupby, islice, repeat
 
 from msgspec import Struct
 
@@ -15,11 +15,13 @@ from kvpact.agreement.messages import Vote
 from kvpact.backends.positions import pick, put_at
 from kvpact.backends.progress import Progress
 from kvpact.backends.task import EXPIRE, LOOKUP, Stretch, Task
+from kvpact.executor.matching.originals import Original
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes, details
 from kvpact.protocol.keeping import RETAINED_HIT
 from kvpact.protocol.messages import Identify
 from kvpact.protocol.terms import Terms
+from kvpact.sizes import MAX_KEYS
 
 
 class Amending(Struct, gc=False):
@@ -34,8 +36,9 @@ class Amending(Struct, gc=False):
         must_confirm = self.task.terms and self.task.terms.expire_s is not None
         for position in self.positions:
             retained[position] = details.RETAINED
-        for position, code in zip(self.positions, found, strict=True):
-            if code != RETAINED_HIT:
+        for at, (position, code) in enumerate(zip(self.positions, found, strict=True)):
+            # Beyond the call's own blocks come their other copies, which need not be there.
+            if code != RETAINED_HIT and (at < self.count or code != codes.ABSENT):
                 retained[position] = 0
             if must_confirm and code > codes.HIT:
                 if code != codes.ABSENT:
@@ -83,20 +86,27 @@ def of_match(
     handle: int,
     terms: Terms,
     plan: Plan,
+    originals: Sequence[Original],
     names: Sequence[bytes],
     identity: Identify | None,
     vote: Vote,
     progress: Progress,
 ) -> Amending | None:
-    """`names` ends with those of the match's blocks."""
+    """`names` ends with those of the match's blocks. An earlier match may have given the keys of
+    any of the `originals`, so all are retained."""
     if not plan.hits:
         return None
     places = [*chain(*[repeat(place, count) for place, count in plan.pieces])]
-    hits = zip(places[: plan.hits], names[-len(places) :], strict=False)
-    ids = b"".join([place.to_bytes(4, "little") + name for place, name in hits])
-    blocks = ids, _stretches(places[: plan.hits]), array("Q", plan.stamps), b"", identity
+    names = names[-len(places) :]
+    writes = [*zip(count(), places, array("Q", plan.stamps), strict=False)]
+    for each in originals:
+        writes += zip(count(each.start), repeat(each.place), array("Q", each.stamps), strict=False)
+    positions, homes, stamps = zip(*islice(dict.fromkeys(writes), MAX_KEYS), strict=True)
+    hits = zip(homes, positions, strict=True)
+    ids = b"".join([place.to_bytes(4, "little") + names[at] for place, at in hits])
+    blocks = ids, _stretches(homes), array("Q", stamps), b"", identity
     lookup = Task(handle, LOOKUP, *blocks, terms=terms, progress=progress)
-    return Amending(lookup, vote, range(plan.hits), plan.hits)
+    return Amending(lookup, vote, positions, plan.hits)
 
 
 def _stretches(places: Sequence[int]) -> list[Stretch]:

@@ -423,13 +423,14 @@ class Operations:
         del self._walks[operation.handle]
         crashpoints.reach("transferred")
         operation.sent_batches, result.sent_batches = result.sent_batches, 0
+        originals, result.originals = result.originals, []
         if result.copies and isinstance(call := operation.call, Submit):
             names = self._tasks.chain(call)[1]
             result.copies = order_copies(self._transfers.nodes, result.copies, names)
         vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
         if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
             names, progress = self._tasks.chain(call)[1], self._progress_of(operation)
-            found = result.plan, names, self._transfers.walks.identity
+            found = result.plan, originals, names, self._transfers.walks.identity
             operation.amending = of_match(operation.handle, call.terms, *found, vote, progress)
             due_s = self._wait_ends_s.get(operation.handle, operation.moved_s)
             if self._loop.now - due_s > NODE_SILENCE_S / 2:
