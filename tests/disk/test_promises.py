@@ -10,6 +10,7 @@ from indexes import Disk, hand_over, run_of
 
 from kvpact.node.copy.outcomes import KEPT
 from kvpact.node.copy.shelf import Shelf
+from kvpact.node.volume.ledger import Ledger
 from kvpact.protocol.copies import Known
 from kvpact.protocol.keeping import Amendment, Keeping
 from kvpact.protocol.terms import Terms
@@ -118,3 +119,13 @@ def test_a_retention_that_was_on_a_drive_is_taken_over_only_onto_a_drive(rng, is
     rig.restart()
     assert all(rig.retained_s(confirmed))
     assert is_sick or rig.stats.disk_retained_bytes > rig.stats.disk_retainable_bytes
+
+
+def test_a_drives_copy_takes_the_place_of_one_that_a_stale_ledger_shows(rng, monkeypatch):
+    """K704. The rig's restart keeps the ledger, and loses the bytes."""
+    rig = Rig(ledger=Disk(cells=600), drives=2)
+    writes = rig.store(run_of(rng, 4), terms=RETAINED) | rig.store(run_of(rng, 4))
+    load = Ledger.load
+    monkeypatch.setattr(Ledger, "load", lambda ledger: load(ledger)._replace(may_be_stale=True))
+    rig.rest(), rig.restart()
+    assert all(rig.reload(list(writes)))

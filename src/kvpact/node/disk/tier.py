@@ -20,6 +20,7 @@ from kvpact.node.disk.reader import Reader, Stream
 from kvpact.node.disk.retainer import Retainer
 from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.shares import Shares
+from kvpact.node.disk.stale import prefer_drive
 from kvpact.node.disk.writer import Writer
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import Holding
@@ -70,6 +71,8 @@ class Tier:
         self.writer = Writer(bays, index, memory, disks.allowance, self._gains, self.shares)
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
+        published = index.published
+        self._replacing = {b: prefer_drive(b, published) for b in bays if published.may_be_stale}
         index.published.below = self
 
     def _note_loss(self, entry: Entry) -> None:
@@ -123,6 +126,10 @@ class Tier:
         is_busy = self.shares.turn(now)
         for bay in self._bays:
             is_busy |= bay.turn(now)
+        for bay in [bay for bay in self._replacing if bay.is_indexed and bay.is_readable]:
+            is_busy = True
+            if next(self._replacing[bay], bay) is bay:
+                del self._replacing[bay]
         if self._awaited and any(b.has_saved(r, e) for b, r, e in self._awaited.values()):
             self._awaited.clear()
             self._wake()

@@ -87,6 +87,7 @@ class Listing:
         self.loans = Loans(arena)
         self.below: Below | None = None  # on a node with disks
         self.on_listed: Callable[[Segment], None] | None = None  # it can be found from now on
+        self.may_be_stale = False  # as in `Saved`
         self.work = 0  # so far
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         memory_bytes = int(capacity_bytes * MEMORY_SHARE) + EXTRA_MEMORY_BYTES
@@ -118,7 +119,7 @@ class Listing:
         assert self._persistence
         free_bytes = self._arena.free_bytes
         self._unread = Unread(saved, self._persistence, self._arena)
-        self._unread_blocks = saved.blocks
+        self._unread_blocks, self.may_be_stale = saved.blocks, saved.may_be_stale
         self._unread_bytes = free_bytes - self._arena.free_bytes
         self.policy.resume(self._unread_bytes)
         self._tidy_for(TURN_WORK)

@@ -254,6 +254,7 @@ class Saved(NamedTuple):
     blocks: int
     oldest_s: float  # when the first of them was written
     doubts: Sequence[int] = ()  # the records of writes that had no verdict
+    may_be_stale: bool = False  # as `disk/stale.py` says
 
 
 def common_length(one: Sequence[object], other: Sequence[object]) -> int:

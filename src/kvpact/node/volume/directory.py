@@ -231,7 +231,8 @@ class DataDirectory(ExitStack):
         self._check_readable(LEDGER)
         self._check_readable(DIGEST)
         self.ledger = self._map_ledger()
-        return self.ledger.load()
+        with self._folder.open(LEDGER) as file:
+            return self.ledger.load()._replace(may_be_stale=not is_in_memory(file.fileno()))
 
     def _check_readable(self, name: str) -> None:
         """Through a mapping, an error would kill the node. One that passes must cost nothing."""
