@@ -107,6 +107,19 @@ def test_a_start_trims_nothing_before_it_has_read_the_renewals(rng, monkeypatch)
     assert all(rig.has(list(kept)))
 
 
+def test_a_drive_that_cannot_be_trimmed_yet_costs_the_others_nothing(rng):
+    set_quota(rig := Rig(drives=2), 64)
+    chains = store_each(rig, rng, 100)
+    rig.rest()
+    at = rig.tier.reader.bays[0].label.header_at(0)
+    rig.devices[0].fail(["read"], at, at + 1)
+    rig.restart(), rig.rest()
+    rig.devices[0].fail([])
+    rig.rest()
+    assert all(all(rig.has(chain)) for chain in chains[-8:])
+    assert rig.tier.shares.used_bytes(TENANT) == 64 * 4096
+
+
 @pytest.mark.parametrize("how", ["retired", "withdrawn"])
 def test_revoked_blocks_give_back_their_room_for_retention(rng, how):
     """K727."""

@@ -37,6 +37,8 @@ class Shares:
             bay.index.reserved.quota_bytes = self._tenants.quota_bytes
             bay.index.reserved.under_one_quota = [each.index.reserved for each in bays]
         self._paired: dict[bytes, float] = {}  # the share of a tenant's bytes, when last counted
+        # Those that are being trimmed. Only they count, or they would pay for the others' excess.
+        self._indexes: list[DriveIndex] = []
         self._trimming: Iterator[None] | None = None
         self._now, self._trimmed_s = 0.0, -inf
         self._release_s, self._erasing = -inf, 0  # when the next search is due, and for which log
@@ -45,8 +47,7 @@ class Shares:
         return {tenant for bay in self._bays for tenant, _ in bay.index.tenant_bytes}
 
     def used_bytes(self, tenant: bytes) -> int:
-        key = tenant, self._log.eras.get(tenant, 0)
-        return sum([bay.index.tenant_bytes[key] for bay in self._bays])
+        return self._bytes_in([bay.index for bay in self._bays], tenant)
 
     def admits(self, tenant: bytes) -> bool:
         if not self._tenants.is_contested(tenant):
@@ -72,7 +73,8 @@ class Shares:
         return bool(log.quotas or log.erasing or log.has_withdrawals or floods.is_contested)
 
     def _trim(self) -> Iterator[None]:
-        indexes, erasing = [bay.index for bay in self._bays if bay.knows_terms], self._log.erasing
+        self._indexes = [bay.index for bay in self._bays if bay.knows_terms and not bay.is_lost]
+        indexes, erasing = self._indexes, self._log.erasing
         tenants = set(filter(self._is_over_quota, self._log.quotas))
         if self._now >= self._release_s or self._erasing < len(erasing):
             self._release_s, self._erasing = self._now, len(erasing)
@@ -131,7 +133,7 @@ class Shares:
 
     def _cut(self, tenant: bytes, sizes: Counter[_Rank]) -> tuple[_Rank, int]:
         """The highest rank of the blocks that must go, and how many bytes of that rank."""
-        left_bytes = self.used_bytes(tenant) - (self._quota_bytes(tenant) or 0)
+        left_bytes = self._bytes_in(self._indexes, tenant) - (self._quota_bytes(tenant) or 0)
         *lower, highest = sorted(sizes)[:MOST_RANKS]
         for rank in lower:
             if left_bytes <= sizes[rank]:
@@ -154,4 +156,8 @@ class Shares:
 
     def _is_over_quota(self, tenant: bytes) -> bool:
         quota_bytes = self._quota_bytes(tenant)
-        return quota_bytes is not None and self.used_bytes(tenant) > quota_bytes
+        return quota_bytes is not None and self._bytes_in(self._indexes, tenant) > quota_bytes
+
+    def _bytes_in(self, indexes: list[DriveIndex], tenant: bytes) -> int:
+        key = tenant, self._log.eras.get(tenant, 0)
+        return sum([index.tenant_bytes[key] for index in indexes])
