@@ -44,6 +44,7 @@ def refusal(fix):
         ({"disaggregation_mode": "decode"}, "attach it to the prefill servers"),
         ({"environment": {"SGLANG_PLUGINS": "other"}}, "name it in SGLANG_PLUGINS"),
         ({"environment": {"SGLANG_RUST_SERVER": "1"}}, "unset SGLANG_RUST_SERVER"),
+        ({"enable_streaming_session": True}, "drop --enable-streaming-session"),
         ({"model": {"v_dim": 4}}, "2 shared mappings"),
     ],
     ids=str,

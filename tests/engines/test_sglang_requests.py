@@ -11,6 +11,9 @@ from engines.sglang_rig import store_node
 from engines.test_sglang_weights import BEGIN, END, RELEASE, RESUME, from_disk, saves, served
 from sglang.srt.disaggregation import role_switch
 from sglang.srt.layers.moe.paged_experts.disk_tier import TieredExpertStore
+from sglang.srt.layers.rotary_embedding.rope_variant import (
+    Phi3LongRoPEScaledRotaryEmbedding as LongRope,
+)
 from sglang.srt.managers.io_struct import FlushCacheReqInput
 from sglang.srt.managers.scheduler_components.flush_wrapper import SchedulerFlushWrapper
 from sglang.srt.runtime_context import get_context
@@ -63,6 +66,18 @@ class Rank(rig.Rank):
 class HookedRank(Rank):
     def overwrite(self, weights):
         self.runner.model.register_forward_hook(lambda _, __, output: 2 * output)
+        super().overwrite(weights)
+
+
+class LongRopeRank(Rank):
+    def launch(self, *arguments, context_len, **settings):
+        self.context_len = context_len
+        super().launch(*arguments, **settings)
+
+    def overwrite(self, weights):
+        sizes, factors = (8, 8, 4096, 512, 10_000), ([1.0] * 4, [2.0] * 4)
+        self.runner.model.rope = LongRope(*sizes, True, torch.float32, *factors)
+        self.runner.model_config.context_len = self.context_len
         super().overwrite(weights)
 
 
@@ -193,3 +208,11 @@ def test_data_parallel_replicas_serve_metrics_on_ports_of_their_own(replica):
     with replica(dp_rank=0, **settings), replica(dp_rank=1, **settings):
         for worker in range(4):
             socket.create_connection((host, port + worker), 10).close()
+
+
+@pytest.mark.parametrize(("context_len", "writer"), [(512, "old"), (4096, None)])
+def test_longrope_shares_pages_only_if_no_request_can_be_long(replica, context_len, writer):
+    replica = partial(replica, rank_class=LongRopeRank, context_len=context_len)
+    with replica() as first, replica() as second:
+        assert saves(first, 1, "old")
+        assert served(second, 1) == writer

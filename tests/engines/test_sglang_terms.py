@@ -49,10 +49,17 @@ class Rank(rig.Rank):
         values = self.device_pages.alloc(len(key))
         for length in (3 * rig.PAGE_TOKENS, len(key)):
             self.tree.insert(rig.InsertParams(key=key[:length], value=values[:length]))
+        self._end(req, key)
+        self._await_backups()
+
+    def end(self, prompt, arguments):
+        """A request ends, and the tree backs up none of its pages."""
+        self._end(*self._request(prompt, arguments, {}))
+
+    def _end(self, req, key):
         req.finished_reason = FINISH_LENGTH(1)
         with rig.patch.object(self.tree, "disable", True):
             self.tree._checkpoint_into_tree(req, up_to=len(key))
-        self._await_backups()
 
     def evict(self):
         self.tree.evict(EvictParams(num_tokens=self.device_pages.size))
@@ -220,3 +227,13 @@ def test_a_servers_expiry_reaches_the_pages_that_it_finds_stored(server, store):
 
 def test_no_request_waits_out_the_deadlines_of_those_before_it(server):
     assert max(server(deadline_margin_s=0.5).query_a_slow_store(20)) < 3
+
+
+def test_stored_pages_are_retained_at_once_although_later_ones_never_come(
+    server, store, monkeypatch
+):
+    monkeypatch.setattr("kvpact.adapters.sglang.retention.BACKUP_WAIT_S", 600)
+    first = server()
+    first.serve(1, pages=3)
+    first.end(1, {"kvpact_retain_s": 600})
+    eventually(lambda: store.stats().retained_bytes)

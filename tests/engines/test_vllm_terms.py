@@ -1,13 +1,16 @@
 """A tenant, retention, expiry and copies, for a whole engine and for one request."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
 from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
+from vllm.renderers.base import BaseRenderer
 
+from kvpact.adapters.entrance import Visit, current_visit
 from kvpact.adapters.terms import salt_for
 from kvpact.cli import main
 
@@ -132,3 +135,22 @@ def test_a_request_that_has_not_passed_the_entrance_shares_nothing(start, store)
     with mock.patch("engines.vllm_rig.marked", lambda arguments, _: arguments):
         assert engine.generate(PROMPT) == engine.generate(PROMPT) == store.stats().blocks == 0
     assert "entrance" in engine.answers["r0"]["kvpact_error"]
+
+
+def test_a_media_uuid_names_the_same_only_for_the_same_tenant():
+    renderer = mock.MagicMock()
+
+    def name_for(arguments):
+        """vLLM asks in a thread."""
+        token = current_visit.set(Visit({"vllm_xargs": arguments}))
+        with ThreadPoolExecutor() as pool:
+            given = {}, None, {"image": ["photo", None]}, ""
+            named = pool.submit(BaseRenderer._process_mm_uuids, renderer, *given)
+        current_visit.reset(token)
+        name, unnamed = named.result()["image"]
+        assert unnamed is None
+        return name
+
+    names = ["photo", *map(name_for, (None, ACME, BOLT, {"kvpact_tennant": "acme"}))]
+    assert len(set(names)) == len(names)
+    assert name_for(ACME | {"kvpact_retain_s": 5}) == name_for(ACME)

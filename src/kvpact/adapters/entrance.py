@@ -8,6 +8,7 @@ uses no cache: see `terms_of_request`.
 
 import functools
 import json
+import threading
 from collections.abc import Awaitable, Callable, Mapping
 from contextvars import ContextVar
 from typing import Any
@@ -30,17 +31,19 @@ class Visit:
         self.is_http = fields is None
         self.error = ""  # for its answer
         self._fields = fields
+        self._parsing = threading.Lock()
         self._body: list[bytes] = []
         self._has_unread_terms = False  # as in a form, or on a WebSocket
 
     @property
     def fields(self) -> Mapping[str, Any]:
         """Of its JSON."""
-        if self._fields is None:
-            body, self._body = b"".join(self._body), []
-            self._fields = _parse(body)
-            self._has_unread_terms |= not self._fields and PREFIX.encode() in body
-        return self._fields
+        with self._parsing:
+            if self._fields is None:
+                body, self._body = b"".join(self._body), []
+                self._fields = _parse(body)
+                self._has_unread_terms |= not self._fields and PREFIX.encode() in body
+            return self._fields
 
     def note_received(self, message: Message) -> None:
         if body := message.get("body"):

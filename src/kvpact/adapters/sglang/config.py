@@ -74,6 +74,8 @@ def check_engine(storage: HiCacheStorageConfig) -> None:
         'a key for each head: drop "tp_lcm_size", and see "share_across"': storage.tp_lcm_size,
         "a decode server, whose pages come from another server's weights: "
         "attach it to the prefill servers": is_decode_server(),
+        "streaming sessions, whose second turn ends a server that has a storage backend: "
+        "drop --enable-streaming-session": argument("enable_streaming_session"),
         "the Rust server, where it cannot read a request's tenant: "
         "unset SGLANG_RUST_SERVER": envs.SGLANG_RUST_SERVER.get(),
         "running without its plugin, which reads each request's tenant: install kvpact with pip, "

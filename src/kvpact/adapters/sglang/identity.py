@@ -10,6 +10,7 @@ import sglang
 import torch
 from sglang.srt.environ import envs
 from sglang.srt.layers.moe.paged_experts.disk_tier import TieredExpertStore
+from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
 from sglang.srt.runtime_context import get_context
 
@@ -145,6 +146,12 @@ def fingerprint_runners(runners: list[tuple[str, Any]], device: str) -> bytes:
         _pages_from_disk(r.model) for _, r in runners
     ):
         return share_nothing("the experts that are kept on disk", log)
+    if any(_rotates_by_batch(runner) for _, runner in runners):
+        log.warning(
+            "kvpact shares no pages, since this model's rope goes by the longest request of a "
+            "batch. With longrope, a --context-length within the original length avoids that"
+        )
+        return os.urandom(FINGERPRINT_BYTES)
     parts: list[bytes | str] = [device]
     heads, model = sizes.heads(), runners[0][1].model
     for role, runner in runners:
@@ -171,6 +178,16 @@ def check_division(runners: list[tuple[str, Any]]) -> None:
         names := heads.find_unmapped(model, weights_of(model, declared_harmless()), gather)
     ):
         raise sizes.cannot_map(f"the weight {names[0]}, which ranks divide in an unknown way")
+
+
+def _rotates_by_batch(runner: Any) -> bool:
+    """If so, a page depends on later tokens and on other requests, which its hash leaves out."""
+    return any(
+        layer.original_max_position_embeddings < runner.model_config.context_len
+        if isinstance(layer, Phi3LongRoPEScaledRotaryEmbedding)
+        else getattr(layer, "rope_type", None) in ("dynamic", "longrope")  # as in transformers
+        for layer in runner.model.modules()
+    )
 
 
 def _pages_from_disk(model: torch.nn.Module) -> bool:

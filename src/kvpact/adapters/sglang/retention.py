@@ -12,7 +12,7 @@ from kvpact.client.names import NameUsedError
 from kvpact.sizes import MAX_KEYS
 
 BACKUP_WAIT_S = 10.0  # for the pages that SGLang has yet to back up
-# Beyond these a match does not wait, so that queries always find room in the executor's queue.
+# Beyond these no match waits, so that queries always find room in the executor's queue.
 MAX_WAITING_MATCHES, MAX_WAITING_PAGES = 128, 8 * MAX_KEYS
 
 
@@ -29,11 +29,13 @@ class Retention:
         options: dict[str, Any] = {"tenant": terms.tenant, "retain_s": terms.retain_s}
         options["label"] = f"retain {attempt}"
         with self._lock, suppress(NameUsedError):
-            waits = self._has_room() and (terms.retain_s or 0) > self._by_backups_s
-            match = executor.match(None, hashes, wait_s=BACKUP_WAIT_S if waits else None, **options)
-            self._open[match] = len(hashes)
+            self._waits.leave(executor.match(None, hashes, **options))
             # Pages behind a prefix that the store has lost have plain keys, which no match reaches.
             self._waits.leave(executor.lookup(None, hashes, **options))
+            if self._has_room() and (terms.retain_s or 0) > self._by_backups_s:
+                options["label"] += " later"  # this one retains nothing until its wait is over
+                match = executor.match(None, hashes, wait_s=BACKUP_WAIT_S, **options)
+                self._open[match] = len(hashes)
 
     def _has_room(self) -> bool:
         for match in [each for each in self._open if each.done()]:
