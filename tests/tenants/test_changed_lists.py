@@ -81,7 +81,7 @@ def test_a_list_that_is_taken_back_replaces_the_longer_one_only_after_a_while():
 
 
 @pytest.mark.slow
-def test_a_longer_list_takes_over_erasures_and_quotas(cluster):
+def test_a_longer_list_takes_over_eras_and_quotas(cluster):
     old, new = cluster.node(), cluster.node()
     used(cluster, old)[0].close()
     assert run(COMMANDS[0], old) == run("quota acme 4MiB", old) == 0
@@ -112,3 +112,15 @@ def test_a_replaced_lists_blocks_are_not_short_of_copies(cluster):
     eventually(lambda: kept.stats().short_blocks)
     used(cluster, kept, cluster.node())
     eventually(lambda: not kept.stats().short_blocks)
+
+
+@pytest.mark.slow
+def test_an_old_node_that_comes_late_to_a_longer_list_erases_nothing_new(cluster, tmp_path):
+    old, new = cluster.node("4MiB", "--data-dir", tmp_path), cluster.node()
+    used(cluster, old)[0].close()
+    assert run(COMMANDS[0], old) == 0
+    earlier, keys = used(cluster, new)
+    used(cluster, old, new)
+    eventually(lambda: ask_about(parse_store(new.address), ACME)[new.address].era)
+    assert hits(earlier, keys) == 16
+    assert run(COMMANDS[0], old, new) == 0 and not hits(earlier, keys)

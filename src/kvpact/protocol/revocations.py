@@ -35,6 +35,7 @@ UPGRADE = 7  # no subject; the number is the level that is in force from now on
 RACK = 8  # the subject is a node's position in a fixed list, and its rack; the number is a version
 # 9 and 11 are in `horizons.py`, and 20 and 21 in `lives.py`.
 PAIRS = 10  # no subject; a number stands for some tenants
+ERA = 30  # as an erasure, but it only begins the era, and leaves earlier writes alone
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 PAGE_ENTRIES = 2048  # in one message
 MAX_ENTRIES = 1 << 20
@@ -94,6 +95,10 @@ def erased_by(entries: Iterable[bytes]) -> list[bytes]:
     return [subject[:TENANT_BYTES] for kind, subject, _ in found if kind == ERASURE]
 
 
+def new_era(tenant: bytes, era: int) -> bytes:
+    return ENTRY.pack(ERA, _OF_TENANT.pack(tenant, era), 0)
+
+
 def quota(tenant: bytes, version: int, size_bytes: int) -> bytes:
     return ENTRY.pack(QUOTA, _OF_TENANT.pack(tenant, version), size_bytes)
 
@@ -148,6 +153,7 @@ class Log:
         self.retired: set[bytes] = set()  # generations
         self.retired_identities: set[bytes] = set()
         self.eras: dict[bytes, int] = {}  # by tenant. That of any other is 0
+        self._begun: dict[bytes, list[int]] = {}  # by tenant: the eras that erase nothing
         self.quotas: dict[bytes, Quota] = {}  # by tenant
         # The entries whose writes are to be overwritten, each with how many came before it.
         self.erasing: dict[bytes, int] = {}
@@ -196,6 +202,10 @@ class Log:
             elif kind == ERASURE:
                 tenant, era = _OF_TENANT.unpack(subject)
                 self.eras[tenant] = max(era, self.eras.get(tenant, 0))
+            elif kind == ERA:
+                tenant, era = _OF_TENANT.unpack(subject)
+                self._begun.setdefault(tenant, []).append(era)
+                self.eras.setdefault(tenant, 0)
             elif kind == QUOTA:
                 tenant, version = _OF_TENANT.unpack(subject)
                 given = Quota(version, number)
@@ -228,6 +238,11 @@ class Log:
             self._sum ^= self.passing.pop(until_s)
         self.entries = self._needed(self.entries)
         self._known = set(self.entries)
+
+    def live_eras(self, tenant: bytes) -> set[int]:
+        """Those that are not erased. A new write gets the latest."""
+        first = self.eras.get(tenant, 0)
+        return {first, *[era for era in self._begun.get(tenant, ()) if era > first]}
 
     def erases(self, write: Write) -> bool:
         """Whether it is retired or erased. Any thread may ask."""

@@ -159,5 +159,5 @@ class Shares:
         return quota_bytes is not None and self._bytes_in(self._indexes, tenant) > quota_bytes
 
     def _bytes_in(self, indexes: list[DriveIndex], tenant: bytes) -> int:
-        key = tenant, self._log.eras.get(tenant, 0)
-        return sum([index.tenant_bytes[key] for index in indexes])
+        eras = self._log.live_eras(tenant)
+        return sum([index.tenant_bytes[tenant, era] for index in indexes for era in eras])

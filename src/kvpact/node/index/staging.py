@@ -32,7 +32,7 @@ def origin_of(offload: Offload, identity: bytes, clock_s: float, log: Log) -> Or
     # beyond it, and the offload's amendment puts the true time into the log.
     if log.horizon_s and expires_s <= log.horizon_s:
         expires_s = log.horizon_s + 1 + SKEW_S
-    era = log.eras.get(terms.tenant, 0) if terms.era is None else terms.era
+    era = max(log.live_eras(terms.tenant)) if terms.era is None else terms.era
     return Origin(*plain, terms.tenant, era, offload.pair, expires_s)
 
 

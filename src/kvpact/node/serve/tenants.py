@@ -14,7 +14,9 @@ def report_tenants(request: AskTenants, node: Context) -> Tenants:
     rows = []
     for tenant in nsmallest(request.most, filter(request.first.__le__, known)):
         own, quota = tenants.accounts.get(tenant) or Account(), log.quotas.get(tenant)
-        row = HeldTenant(tenant, own.name, log.eras.get(tenant, 0), quota.version if quota else 0)
+        row = HeldTenant(
+            tenant, own.name, max(log.live_eras(tenant)), quota.version if quota else 0
+        )
         row.quota_bytes, row.floods = tenants.quota_bytes(tenant, 0), tenants.is_contested(tenant)
         row.blocks, row.used_bytes = own.blocks, own.used_bytes
         row.disk_bytes = shares.used_bytes(tenant) if shares else 0
