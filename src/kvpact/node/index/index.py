@@ -51,6 +51,7 @@ MAX_TOMBSTONES = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
 MAX_ORPHAN_POSITIONS = 1 << 19
 TIGHT_SHARE = 1 / 4  # of the capacity; if staged writes may need more, room is tight
+MAX_CHAINED_LOTS = 8  # of one verdict. Each queues all its chain again, which the last does for all
 MAX_RIVALS = 4096  # complete writes of one block that await their verdicts
 
 _STAGED, _STORED, _ABSENT = map(codes.whole, (codes.STAGED, codes.STORED, codes.ABSENT))
@@ -407,8 +408,10 @@ class Index(Finder):
             (w.ids, staging.stamps_at(w.positions)) for w in stored if 0 < w.retained_s < least_s
         ]
         # An offload that repeats a block is its own rival, and `add` takes an id only once.
-        for together in [[writes] for writes in stored] if any_rival else [stored]:
-            self.published.add(staging.segments(together), self.clock_s, staging.earlier or b"")
+        lots = [[writes] for writes in stored] if any_rival else [stored]
+        for at, together in enumerate(lots):
+            earlier = (staging.earlier or b"") if len(lots) - at <= MAX_CHAINED_LOTS else None
+            self.published.add(staging.segments(together), self.clock_s, earlier)
         for ids, stamps in aged:
             renewal = Keeping(retained_s=retained_until(self.clock_s, retain_s))
             self.keeper.amend(ids, stamps, renewal, is_promised=True)

@@ -35,8 +35,9 @@ class Published(Listing):
                 segment.branches.is_fork = True
                 self._record_fork(segment)
 
-    def add(self, segments: list[Segment], clock_s: float, earlier: bytes = b"") -> None:
-        """Publish blocks of one offload, whose ids differ. `earlier` has its chain's places."""
+    def add(self, segments: list[Segment], clock_s: float, earlier: bytes | None = b"") -> None:
+        """Publish blocks of one offload, whose ids differ. `earlier` has its chain's places.
+        With None, the rest of that chain stays where it is in the order of eviction."""
         parts, forks = [], []
         for segment in segments:
             if self._persistence:
@@ -50,7 +51,8 @@ class Published(Listing):
                 parts += self.policy.sort(new)
         if not parts:
             return
-        self.policy.add(parts, self._chain_at(earlier + parts[0].first_id[:PLACE_BYTES]))
+        places = b"" if earlier is None else earlier + parts[0].first_id[:PLACE_BYTES]
+        self.policy.add(parts, self._chain_at(places))
         for part in parts:
             self._list(part)
             if part.retained_s > clock_s:
