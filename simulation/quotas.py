@@ -10,7 +10,7 @@ def check_quotas(world):
     """In memory, and again on drives. Only blocks that were retained before may be over it.
 
     Nodes have equal parts, but second copies need not be spread equally. A node that has some may
-    therefore be over its part, by as much as the others are under theirs."""
+    therefore be over its part, but only by those, and as far as the others are under theirs."""
     history = world.history
     for name, (_, blocks) in history.quotas.items():
         tenant, part_bytes = tenant_id(name), blocks * world.setup.block_bytes
@@ -22,7 +22,7 @@ def check_quotas(world):
                 held_bytes = sum(size for size, _, _ in held)
                 if all(is_retained for _, is_retained, _ in held):
                     held_bytes = min(held_bytes, part_bytes)
-                is_kept = held_bytes <= part_bytes or any(pair for _, _, pair in held)
+                is_kept = held_bytes <= part_bytes + sum(size for size, _, pair in held if pair)
                 detail = f"{name} has {held_bytes} bytes of {part_bytes} in {node.name}'s {tier}"
                 world.checks.require(is_kept, "quota", detail)
                 history.counts[f"quotas judged in {tier}"] += bool(held)

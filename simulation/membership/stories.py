@@ -819,7 +819,9 @@ def stopped_leaver(world):
         for at_s in range(0, 60, 6):
             clock.after(at_s, other.pause, 4)
     elif kind == "newcomer":
-        world.part([world.join().host], [node.host for node in world.nodes], 20)
+        new = world.join()
+        world.until(lambda: new.name in world.map.shares(), 1, "recovery", "it has not joined")
+        world.part([new.host], [node.host for node in world.nodes], 20)
     world.drain(leaver)
     if kind in ("after", "crash"):
         leaver.stop() if kind == "after" else leaver.kill()
