@@ -237,3 +237,11 @@ def test_stored_pages_are_retained_at_once_although_later_ones_never_come(
     first.serve(1, pages=3)
     first.end(1, {"kvpact_retain_s": 600})
     eventually(lambda: store.stats().retained_bytes)
+
+
+def test_write_back_stores_no_page_of_an_earlier_generation(server):
+    first, reader = server(policy="write_back"), server()
+    first.serve(1)
+    first.name_weights("ckpt-2"), reader.name_weights("ckpt-2")
+    first.serve(2), first.evict()
+    assert (found(reader, 1), found(reader, 2)) == (COLD, STORED)

@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 from cluster import eventually
 from engines.vllm_rig import BLOCK, SAMPLED
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
 from kvpact import Kind
@@ -87,12 +88,17 @@ def test_a_consumer_says_that_it_makes_no_second_copy(start):
     assert "second copy" in engine.answers["r0"]["kvpact_error"]
 
 
-def test_an_idle_engine_repeats_an_expiry_until_the_store_is_back(start, store):
+@pytest.mark.parametrize(
+    "state", [PauseState.UNPAUSED, PauseState.PAUSED_ALL], ids=["idle", "paused"]
+)
+def test_an_engine_repeats_an_expiry_until_the_store_is_back(start, store, monkeypatch, state):
+    monkeypatch.setattr("kvpact.adapters.vllm.planner.PAUSE_S", -1)
     engine, woken = start(deadline_margin_s=0.2), threading.Event()
     engine.connector.bind_alarm(woken.set)
     start().generate(PROMPT)
     store.pause()
     engine.generate(PROMPT, arguments=AT_ONCE)
+    engine.scheduler.set_pause_state(state)
     store.resume()
 
     def is_gone():
@@ -130,3 +136,38 @@ def test_retention_reaches_spare_keys(with_spares, store, giver):
     else:
         with_spares().generate(START, arguments={"kvpact_retain_s": 600})
     assert store.stats().retained_bytes == (2 + 2 * 10 + 3) * block_bytes
+
+
+def test_copies_are_made_although_the_requests_own_offloads_are_shed(cluster, start, store):
+    nodes = [store, cluster.node()]
+    engine = start(pool_size=8 * 3072)
+    engine.generate(PROMPT)
+    with mock.patch.object(engine.planner._operations, "sheds_offloads", lambda: True):
+        engine.generate(PROMPT, arguments={"kvpact_copies": 2})
+    assert sum(node.stats().blocks for node in nodes) == 2 * 20
+    assert start().generate(PROMPT) == PREFIX and not any(engine.planner._operations._taken)
+
+
+def test_a_repeat_leaves_newer_writes_of_confirmed_keys_alone(start):
+    engine, writer = start(role="kv_consumer"), start()
+    with failing(Kind.LOOKUP, codes.NODE_UNHEALTHY, after=10):
+        engine.generate(PROMPT, arguments=AT_ONCE)
+    writer.generate(PROMPT)
+
+    def reused_after_a_step():
+        engine.step()
+        engine.evict_local_blocks()
+        return engine.generate(PROMPT)
+
+    eventually(lambda: reused_after_a_step() < PREFIX)
+    assert reused_after_a_step() == 10 * BLOCK
+
+
+def test_an_expiry_that_is_owed_before_the_first_step_waits_for_the_workers(start):
+    start(generation="second").generate(PROMPT)
+    engine = start(follow_weight_version=True)
+    engine.name_weights("second")
+    request = engine.add(PROMPT, arguments=AT_ONCE)
+    engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+    engine.generate([1, 2, 3])
+    assert start(generation="second").generate(PROMPT) == 0

@@ -8,10 +8,12 @@ import pytest
 from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
+from vllm import SamplingParams
 from vllm.renderers.base import BaseRenderer
+from vllm.v1.engine.async_llm import AsyncLLM
 
 from kvpact.adapters.entrance import Visit, current_visit
-from kvpact.adapters.terms import salt_for
+from kvpact.adapters.terms import EngineTerms, salt_for, terms_of_request
 from kvpact.cli import main
 
 PREFIX = 20 * BLOCK
@@ -154,3 +156,15 @@ def test_a_media_uuid_names_the_same_only_for_the_same_tenant():
     names = ["photo", *map(name_for, (None, ACME, BOLT, {"kvpact_tennant": "acme"}))]
     assert len(set(names)) == len(names)
     assert name_for(ACME | {"kvpact_retain_s": 5}) == name_for(ACME)
+
+
+def test_a_piece_of_streamed_input_passes_the_entrance():
+    piece = mock.Mock(resumable=True, sampling_params=SamplingParams(extra_args=ACME))
+    AsyncLLM._add_request(mock.Mock(), piece, None, None, 0, None).close()
+    assert terms_of_request(EngineTerms(), piece.sampling_params.extra_args).tenant == "acme"
+
+
+def test_a_server_that_would_not_load_the_plugin_is_refused(start, monkeypatch):
+    monkeypatch.setattr("vllm.envs.VLLM_PLUGINS", ["other"], raising=False)
+    with pytest.raises(ValueError, match="Add kvpact to VLLM_PLUGINS"):
+        start()

@@ -322,3 +322,7 @@ def test_no_block_passes_from_one_generation_to_the_next_through_vllms_cache(sta
     engine.name_weights("second")
     assert engine.generate(PROMPT) == 0
     assert start(generation="second").generate([*PROMPT, *[SAMPLED] * 100]) == PREFIX
+    chat = [*PROMPT, *[SAMPLED] * 100]
+    for turn in (1, 2):  # no block of the request that spanned the switch holds these up
+        engine.generate(chat := chat + [turn] * 2 * BLOCK)
+    assert start(generation="second").generate(chat) == len(chat) // BLOCK * BLOCK

@@ -27,7 +27,7 @@ from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
 
-from kvpact.adapters.sglang.hooks import ARRIVAL, name_of
+from kvpact.adapters.sglang.hooks import ARRIVAL, name_of, watch_weights
 from kvpact.adapters.terms import (
     EngineTerms,
     RareWarning,
@@ -133,6 +133,8 @@ class RequestTerms:
     def _is_timed(self, extra_key: str | None) -> bool:
         """Whether it matters when such pages are stored."""
         terms = self.of_pages(extra_key)
+        if len(watch_weights().weights.generations) > 1:  # they may be of an earlier one
+            return True
         return terms is not None and (terms.tenant, terms.expire_s) != (None, None)
 
     def insert(self, method: Callable[[Any, Any], Any], cache: Any, params: Any) -> Any:

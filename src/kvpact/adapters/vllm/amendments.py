@@ -1,7 +1,9 @@
-"""Gives a request's expiry and retention to those of its blocks that are stored already.
+"""Gives a request's terms to those of its blocks that are stored already.
 
-That takes no bytes, slot or role: a match finds the keys, and lookups carry the times to them and
+A time takes no bytes, slot or role: a match finds the keys, and lookups carry the times to them and
 to their spare keys. An amendment outlives its request, and is repeated until the store confirms it.
+A repeat names only the unconfirmed keys, since the others may have newer writes by then. It needs
+no step of the engine, so it goes on during a pause.
 """
 
 import logging
@@ -10,7 +12,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Generator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from vllm.v1.request import Request
@@ -19,8 +21,8 @@ from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.terms import EngineTerms, RareWarning
 from kvpact.adapters.vllm.chains import Chains, spare_of
 from kvpact.adapters.vllm.layout import ChainLayout
-from kvpact.adapters.vllm.messages import Outcome
-from kvpact.adapters.vllm.operations import OnAnswer, OpenOperations
+from kvpact.adapters.vllm.messages import Generation, Outcome
+from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.orders import Order
 from kvpact.adapters.vllm.weights import Weights
 from kvpact.sizes import MAX_KEYS
@@ -29,11 +31,12 @@ PIECE_BLOCKS = MAX_KEYS // 4
 MAX_OPEN_BLOCKS = 3 * PIECE_BLOCKS  # so the lookups of reloads find room in the executor's queue
 MAX_WAITING_BLOCKS = 1 << 18  # for a first attempt, and as many for another
 RETRY_GAP_S = 1.0
+LOOK_S = 0.05  # between looks at outcomes for which the engine makes no step
 BRIEF_RETRIES_S = 60.0  # for all but a request's own expiry
 
 UNCONFIRMED = "the store has not confirmed kvpact_expire_s for the blocks that it had already"
 
-_Calls = Generator[Callable[[OnAnswer], None], Outcome, bool]
+_Calls = Generator[Callable[..., None], Outcome, bool]
 
 
 @dataclass(eq=False, slots=True)
@@ -43,6 +46,9 @@ class _Amendment:
     generation: str
     fingerprint: bytes  # empty if the weights had never been read
     until: float  # it is repeated
+    copies: bool  # it is to make second copies too
+    confirmed: set[tuple[int, bool]] = field(default_factory=set)  # positions, and whether spare
+    needs_steps: bool = True
     has_failed: bool = False  # in its latest attempt
 
 
@@ -78,19 +84,13 @@ class Amendments:
         self._unstarted: dict[str, tuple[Request, Order]] = {}  # requests with an expiry
         self._of_running: dict[str, _Amendment] = {}
         self._new, self._failed = _Queue(), _Queue()
+        self._without_slots: deque[Callable[[Outcome], None]] = deque()
         self._room = MAX_OPEN_BLOCKS
-        self._retry_at = 0.0
+        self._retry_at = self._alarm_at = 0.0
         self._warn = RareWarning(
             logging.getLogger("vllm.kvpact"),
             "kvpact: stored blocks have not got a request's expiry or retention: %s",
         )
-
-    def are_due(self) -> bool:
-        is_owed = self._new.amendments or self._failed.amendments or self._room < MAX_OPEN_BLOCKS
-        if is_owed and self._operations.stalled:  # no step would learn that the stall is over
-            self._operations.collect()
-            self._come_back()
-        return self._next_queue() is not None
 
     def arrive(self, request: Request, order: Order) -> None:
         if order.terms.expire_s is not None and not order.mistake:
@@ -106,37 +106,51 @@ class Amendments:
             elif chain := self._chains.get(request_id):  # its offloads see to the other blocks
                 self._owe(request, order, chain.hits)
 
-    def finish(self, request: Request, order: Order) -> str:
+    def finish(self, request: Request, order: Order, *, copies: bool) -> str:
         """Covers the answer too, and a request that never ran. Returns what to tell its client."""
         self._unstarted.pop(request.request_id, None)
         first = self._of_running.pop(request.request_id, None)
+        blocks = self._layout.hashed_blocks(request)
+        if copies:  # by itself, since it may have to wait for slots
+            self._owe(request, order, blocks, copies=True)
         if order.named.isdisjoint(("expire_s", "retain_s")):
             return ""
-        last = self._owe(request, order, self._layout.hashed_blocks(request))
+        last = self._owe(request, order, blocks)
         in_doubt = last.has_failed or (first or last).has_failed or not self._failed.has_room(last)
         return UNCONFIRMED if in_doubt and "expire_s" in order.named else ""
 
-    def send(self) -> None:
+    def advance(self, *, may_step: bool) -> None:
+        """With `may_step`, a first attempt keeps the engine from being idle."""
+        if self._operations and not self._operations.need_steps():
+            self._operations.collect()
+        while self._without_slots and self._operations.free_slots(1):
+            self._without_slots.popleft()(Outcome(0))
         while queue := self._next_queue():
             amendment = queue.take()
             if amendment.generation != self._weights.generation.name:
                 self._warn("this server has left their generation")
                 continue
             self._room -= _width(amendment)
+            amendment.needs_steps = may_step and not amendment.has_failed
             calls = self._make_calls(amendment)
-            next(calls)(partial(self._go_on, amendment, calls))
+            next(calls)(partial(self._go_on, amendment, calls), needs_steps=amendment.needs_steps)
+        is_owed = self._new.amendments or self._failed.amendments or self._room < MAX_OPEN_BLOCKS
+        if is_owed and not self._operations.need_steps():
+            self._come_back()
 
-    def _owe(self, request: Request, order: Order, blocks: int) -> _Amendment:
-        until = math.inf if "expire_s" in order.named else time.monotonic() + BRIEF_RETRIES_S
+    def _owe(self, request: Request, order: Order, blocks: int, copies: bool = False) -> _Amendment:
+        is_lasting = "expire_s" in order.named and not copies
+        until = math.inf if is_lasting else time.monotonic() + BRIEF_RETRIES_S
         weights, hashes = self._weights, self._layout.hashes(request, 0, blocks)
-        owed = _Amendment(hashes, order.terms, weights.generation.name, weights.fingerprint, until)
+        fingerprint = weights.fingerprint if weights.have_been_read else b""
+        owed = _Amendment(hashes, order.terms, weights.generation.name, fingerprint, until, copies)
         if blocks and not self._new.add(owed):
             owed.has_failed = True
             self._warn("too many are waiting")
         return owed
 
     def _next_queue(self) -> _Queue | None:
-        if self._operations.stalled or not self._weights.fingerprint:
+        if self._operations.stalled or not self._weights.have_been_read:
             return None
         is_retry_due = self._failed.amendments and time.monotonic() >= self._retry_at
         queue = self._failed if is_retry_due else self._new
@@ -152,13 +166,31 @@ class Amendments:
             found = yield partial(operations.match, generation, piece, end, tenant)
             if (end := found.end) is None:
                 return False
-            is_confirmed &= found.is_confirmed
             has_window = self._layout.has_window
-            spares = [spare_of(each) for at, each in enumerate(piece, start) if has_window(at)]
-            for keys in filter(None, (found.keys, spares)):
-                amended = yield partial(operations.amend, generation, keys, terms)
-                is_confirmed &= amended.is_confirmed
+            placed = {(at, False): key for at, key in enumerate(found.keys, start)}
+            spares = {
+                (at, True): spare_of(each) for at, each in enumerate(piece, start) if has_window(at)
+            }
+            for keys in (placed, spares):
+                yield from self._amend(amendment, generation, keys)
+                is_confirmed &= amendment.confirmed >= keys.keys()
         return is_confirmed
+
+    def _amend(
+        self, amendment: _Amendment, generation: Generation, keys: dict[tuple[int, bool], bytes]
+    ) -> Generator[Callable[..., None], Outcome, None]:
+        left = [name for name in keys if name not in amendment.confirmed]
+        while left:
+            slots = self._operations.free_slots(len(left)) if amendment.copies else ()
+            if amendment.copies and not slots:
+                yield lambda go_on, **_: self._without_slots.append(go_on)
+                continue
+            count = len(slots or left)
+            some, left = left[:count], left[count:]
+            call = generation, [keys[name] for name in some], amendment.terms
+            outcome = yield partial(self._operations.amend, *call, slots=slots)
+            if outcome.unconfirmed is not None:
+                amendment.confirmed |= {*some} - {some[at] for at in outcome.unconfirmed}
 
     def _go_on(self, amendment: _Amendment, calls: _Calls, outcome: Outcome) -> None:
         try:
@@ -169,15 +201,16 @@ class Amendments:
             if amendment.has_failed:
                 is_kept = time.monotonic() < amendment.until and self._failed.add(amendment)
                 self._warn("it is tried again" if is_kept else "it is given up")
-                self._come_back()
+                if (now := time.monotonic()) >= self._retry_at:
+                    self._retry_at = now + RETRY_GAP_S
         else:
-            call(partial(self._go_on, amendment, calls))
+            call(partial(self._go_on, amendment, calls), needs_steps=amendment.needs_steps)
 
     def _come_back(self) -> None:
-        """An idle engine makes no step by itself."""
-        if (now := time.monotonic()) >= self._retry_at:
-            self._retry_at = now + RETRY_GAP_S
-            alarm = threading.Timer(RETRY_GAP_S, self.wake_engine)
+        """An idle engine calls `advance` only when it is woken."""
+        if (now := time.monotonic()) >= self._alarm_at:
+            self._alarm_at = now + LOOK_S
+            alarm = threading.Timer(LOOK_S, self.wake_engine)
             alarm.daemon = True
             alarm.start()
 

@@ -9,6 +9,7 @@ from typing import Any
 
 from vllm.entrypoints.pooling.base import serving as pooling
 from vllm.entrypoints.serve.engine import serving
+from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.input_processor import InputProcessor
 from vllm.v1.engine.output_processor import RequestOutputCollector
 
@@ -23,8 +24,9 @@ _EVENT = re.compile(rb"(?m)(?<=^data: )\{.*\}$")
 def watch_entrance() -> None:
     watch_http(lambda app: hasattr(getattr(app, "state", None), "engine_client"), _telling_errors)
     # Every request gets its id here, before the copies for `n` are made.
-    wrap(InputProcessor, "assign_request_id", _mark)
+    wrap(InputProcessor, "assign_request_id", _give_id)
     InputProcessor.assign_request_id = staticmethod(InputProcessor.assign_request_id)
+    wrap(AsyncLLM, "_add_request", _add_request)
     wrap(RequestOutputCollector, "__init__", _create_collector)
     wrap(RequestOutputCollector, "put", _note_error)
     for handler in {*_handlers_in(serving), *_handlers_in(pooling)}:
@@ -44,8 +46,20 @@ def _visit_without_http(method: Callable[..., Any], handler: Any, request: Any) 
     return method(handler, request)
 
 
-def _mark(method: Callable[[Any], None], request: Any) -> None:
+def _give_id(method: Callable[[Any], None], request: Any) -> None:
     method(request)
+    _mark(request)
+
+
+def _add_request(
+    method: Callable[..., Any], engine: Any, request: Any, *args: Any, **options: Any
+) -> Any:
+    if request.resumable:  # a piece of streamed input, which gets no id of its own
+        _mark(request)
+    return method(engine, request, *args, **options)
+
+
+def _mark(request: Any) -> None:
     if sampling := request.sampling_params:
         sampling.extra_args = marked(sampling.extra_args, _FIELD)
     else:

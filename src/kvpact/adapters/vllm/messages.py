@@ -47,6 +47,7 @@ class Amend(Struct, tag=True):
     generation: Generation
     keys: Sequence[bytes]
     terms: EngineTerms
+    slots: Sequence[int] = ()  # one for each key, if the hits are to get a second copy
 
 
 class PlannedReload(NamedTuple):
@@ -107,7 +108,7 @@ class Outcome(Struct, tag=True):
     not_retained: int = 0  # of `blocks`, although that was asked for. Likewise only from rank 0
     miss_cause: str | None = None  # of a match
     took_s: float = 0.0  # a reload, with its wait for the pool
-    is_confirmed: bool = False  # of a match or an `Amend`: the store has answered for every block
+    unconfirmed: Sequence[int] | None = None  # which of an `Amend`'s keys. None stands for all
 
 
 class Doubt(Struct, tag=True):

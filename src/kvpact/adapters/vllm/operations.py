@@ -53,6 +53,7 @@ class _Open:
     blocks: int  # the fewest that any rank has reported
     late: bool = False  # on any rank
     fillers: set[int] = field(default_factory=set)  # likewise
+    needs_steps: bool = True  # or else its caller collects the outcomes, and no pause waits
 
 
 class _Batch(NamedTuple):
@@ -89,6 +90,9 @@ class OpenOperations:
     def __len__(self) -> int:
         return len(self._open)
 
+    def need_steps(self) -> bool:
+        return not self.stalled and any(each.needs_steps for each in self._open.values())
+
     def greet(self, worker: WorkerGreeting) -> None:
         """Pipeline stages differ in their slices, so the smallest pool sets the limits."""
         self._line.connect(worker)
@@ -124,20 +128,30 @@ class OpenOperations:
         *,
         deadline_s: float | None = None,
         wait_s: float | None = None,
+        needs_steps: bool = True,
     ) -> None:
         """It leaves at once. `on_answer` is called once, when the outcome holds for every rank."""
         match = Match(self._take_ids(1), generation, hashes, after, deadline_s, self.reported_step)
         match.tenant, match.retain_s, match.wait_s = terms.tenant, terms.retain_s, wait_s
         self._add_room(match, -len(hashes))
-        self._add(match, len(hashes), on_answer)
+        self._add(match, len(hashes), on_answer).needs_steps = needs_steps
         self._line.send(match)
 
     def amend(
-        self, generation: Generation, keys: Sequence[bytes], terms: EngineTerms, on_answer: OnAnswer
+        self,
+        generation: Generation,
+        keys: Sequence[bytes],
+        terms: EngineTerms,
+        on_answer: OnAnswer,
+        *,
+        slots: Sequence[int] = (),
+        needs_steps: bool = True,
     ) -> None:
         """It leaves at once too. Whichever write has a key by then is meant."""
-        amend = Amend(self._take_ids(1), generation, list(map(inexact, keys)), terms)
-        self._add(amend, len(keys), on_answer)
+        amend = Amend(self._take_ids(1), generation, list(map(inexact, keys)), terms, list(slots))
+        for slot in slots:
+            self._taken[slot] = 1
+        self._add(amend, len(keys), on_answer).needs_steps = needs_steps
         self._line.send(amend)
 
     def reload(
@@ -235,6 +249,9 @@ class OpenOperations:
         operation = entry.operation
         if isinstance(operation, Match):
             self._add_room(operation, len(operation.hashes))
+        elif isinstance(operation, Amend):
+            for slot in operation.slots:
+                self._taken[slot] = 0
         elif isinstance(operation, PlannedOffload):
             slots = operation.slots
             self._taken[slots.start : slots.stop] = bytes(len(slots))
@@ -257,10 +274,11 @@ class OpenOperations:
         operation: Operation,
         blocks: int,
         on_answer: OnAnswer | None,
-    ) -> None:
+    ) -> _Open:
         allowed_s = STALL_S + (operation.deadline_s if isinstance(operation, PlannedReload) else 0)
         if isinstance(operation, Match):
             allowed_s += operation.wait_s or 0
         self._open[operation.op_id] = _Open(
             operation, on_answer, self._ranks, self.step, time.monotonic() + allowed_s, blocks
         )
+        return self._open[operation.op_id]

@@ -98,7 +98,7 @@ class Orders:
     def _read(self, request: Request) -> Order:
         sampling, usual = request.sampling_params, self._usual.terms
         arguments = sampling.extra_args if sampling else request.pooling_params.extra_kwargs
-        if arguments == {MARK: ""}:
+        if arguments == {MARK: ""} or request.abort_immediately:  # the latter is no client's
             return self._usual
         terms = terms_of_request(usual, arguments or {})
         named = frozenset(own_terms(arguments))

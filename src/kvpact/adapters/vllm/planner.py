@@ -28,7 +28,7 @@ from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
-from kvpact.adapters.vllm.orders import Orders
+from kvpact.adapters.vllm.orders import Order, Orders
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.remote import RemotePrefills, goes_to_decoder
@@ -91,9 +91,8 @@ class Planner:
 
     def has_work(self) -> bool:
         """Whether the engine should keep stepping although no request needs it to."""
-        moving = len(self._operations) > 0 and not self._operations.stalled
-        amending = self.amendments.are_due() and not self._has_paused_long()
-        return moving or amending or bool(self._reloads) or self._offloads.has_tails()
+        self.amendments.advance(may_step=not self._has_paused_long())
+        return self._operations.need_steps() or bool(self._reloads) or self._offloads.has_tails()
 
     def close(self) -> None:
         self._operations.close()
@@ -202,8 +201,7 @@ class Planner:
         self._remote.plan(scheduled_tokens)
         self._note_pause(computing=bool(scheduled_tokens))
         self.amendments.note_step(scheduled_tokens)
-        if not self._has_paused_long():
-            self.amendments.send()
+        self.amendments.advance(may_step=not self._has_paused_long())
         usable = not (self._weights.mixed or self._has_paused_long())
         self._offloads.plan_tails(usable=usable, held=True)  # first, since decoders wait for them
         if self._writes and not self._weights.mixed:
@@ -243,12 +241,23 @@ class Planner:
         self.inputs.forget(request_id)
         chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
         held = chain is not None and self._offloads.note_finished(chain, hold=sends)
-        error = self.amendments.finish(request, order) or order.mistake
+        error = (
+            self.amendments.finish(request, order, copies=self._owes_copies(chain, order))
+            or order.mistake
+        )
         if order.copies_hits and not self._writes:
             error = error or "a kv_consumer writes nothing, so it makes no second copy"
         if sends:
             return held, self._remote.params_for_decoder(chain)
         return held, {"kvpact_error": error} if error and self._alone else None
+
+    def _owes_copies(self, chain: Chain | None, order: Order) -> bool:
+        """Whether some of its stored blocks have not been offloaded again, and may never be."""
+        if not (order.copies_hits and self._writes):
+            return False
+        if chain is None or chain.end is None:
+            return True
+        return chain.offloaded < chain.hits or any(map(self._layout.has_window, range(chain.hits)))
 
     def _note_pause(self, *, computing: bool) -> None:
         """A pause ends only once the connector has no work, and tails may be the whole cache. The

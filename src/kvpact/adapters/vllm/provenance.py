@@ -51,7 +51,7 @@ class Provenance:
         # By block id. A block that is hashed again has another hash object, even if an equal one.
         self._sound_hashes: dict[int, bytes] = {}
         self._sound_prefixes: dict[str, float] = {}  # by request
-        self._disowned: set[str] = set()  # requests whose blocks are no other's to store
+        self._disowned: set[str] = set()  # requests whose blocks no other may hit
         self._asked: dict[str, _Admission] = {}
         self._admitted: dict[str, _Admission] = {}  # in this step
         self._unfilled: list[tuple[Request, list[_Hashed]]] = []  # in this step, in vLLM's order
@@ -128,15 +128,15 @@ class Provenance:
             )
             if block.block_hash is not None
         ]
+        if request.request_id in self._disowned:
+            self._pool.evict_blocks({each.block.block_id for each in hashed})
         # After a reload, and with asynchronous scheduling, the hash comes after the bytes.
-        if request.num_computed_tokens >= num_full_blocks * block_size:
+        elif request.num_computed_tokens >= num_full_blocks * block_size:
             self._vouch(request, hashed)
         else:
             self._unfilled.append((request, hashed))
 
     def _vouch(self, request: Request, filled: list[_Hashed]) -> None:
-        if request.request_id in self._disowned:
-            return
         tokens = min(self.sound_prefix(request.request_id), self._sound_tokens(request))
         self._sound_hashes |= {b.block_id: given for b, given, end in filled if end <= tokens}
 

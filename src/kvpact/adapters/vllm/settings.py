@@ -92,6 +92,13 @@ def has_divided_experts(config: VllmConfig) -> bool:
 
 def check_scheduler(scheduler: Any) -> None:
     """Only the scheduler knows this, since MultiConnector hides its own settings from ours."""
+    # With statistics, the API server loads the connector by itself.
+    if (
+        not getattr(scheduler, "log_stats", False)
+        and envs.VLLM_PLUGINS is not None
+        and "kvpact" not in envs.VLLM_PLUGINS
+    ):
+        raise refusal("Its plugin reads each request's tenant. Add kvpact to VLLM_PLUGINS.")
     if not scheduler.recompute_kv_load_failures:
         raise refusal(
             "A block evicted between match and reload would fail its request. "

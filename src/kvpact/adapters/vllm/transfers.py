@@ -11,8 +11,9 @@ from collections.abc import Sequence
 import torch
 import zmq
 
-from kvpact import Completion, Executor, Kind, Pressure, Reason, Submission
+from kvpact import Completion, Executor, Kind, Pressure, Submission
 from kvpact.adapters.terms import UnkeptTerms
+from kvpact.adapters.vllm.amending import WorkerAmends
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.line import WorkerEnd
 from kvpact.adapters.vllm.messages import (
@@ -32,7 +33,6 @@ logger = logging.getLogger("vllm.kvpact")
 
 OFFLOAD_SHARE = 0.75  # of the pool; the rest is for reloads
 SWITCH_WAIT_S = 0.25  # if the switch takes longer, the next operation tries again
-_ANSWERS = {None, Reason.ABSENT, Reason.RETIRED}
 
 
 class WorkerTransfers:
@@ -60,7 +60,7 @@ class WorkerTransfers:
         self._leaving: deque[tuple[PlannedOffload, Placement, int, Event]] = deque()
         self._declined: deque[int] = deque()
         self._retaining: set[int] = set()  # the open calls that have a `retain_s`
-        self._amends: dict[Submission, int] = {}  # with the scheduler's ids
+        self._amends = WorkerAmends(executor, self._line.send)
         self._unkept_terms = UnkeptTerms(logger)
         self._closing = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -148,21 +148,10 @@ class WorkerTransfers:
         self._note_submission(submission, match.retain_s)
 
     def _amend(self, amend: Amend) -> None:
-        """It has a label, since the lookups of a reload may come later with lower ids."""
         if self._enter(amend.generation):
-            terms = amend.terms
-            submission = self._executor.lookup(
-                None,
-                amend.keys,
-                tenant=terms.tenant,
-                retain_s=terms.retain_s,
-                expire_s=terms.expire_s,
-                label=str(amend.op_id),
-            )
-            if submission.accepted:
-                self._amends[submission] = amend.op_id
-                return
-        self._line.send(Outcome(amend.op_id))
+            self._amends.begin(amend)
+        else:
+            self._line.send(Outcome(amend.op_id))
 
     def _offload(self, offload: PlannedOffload, placement: Placement, updates: int) -> None:
         if updates != self._updates.count_updates() or not self._enter(offload.generation):
@@ -206,11 +195,10 @@ class WorkerTransfers:
                 logger.warning("kvpact: pressure is now %s", self._pressure or "gone")
 
     def _complete(self, done: Completion) -> None:
+        if self._amends.owns(done):
+            return self._amends.go_on(done)
         if done.kind is Kind.RELOAD:
             return self.reloads.note_completion(done)
-        is_confirmed = _ANSWERS.issuperset(done.reasons)
-        if op_id := self._amends.pop(done.submission, None):
-            return self._line.send(Outcome(op_id, is_confirmed=is_confirmed))
         if done.kind is Kind.LOOKUP:
             return self.reloads.note_lookup(done)
         assert done.op_id is not None
@@ -222,7 +210,6 @@ class WorkerTransfers:
             outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
         elif done.end.placed:
             outcome = Outcome(done.op_id, done.leading_hits, decisive=False)
-        outcome.is_confirmed = is_confirmed
         outcome.miss_cause = done.miss_cause and done.miss_cause.value
         if done.op_id in self._retaining:
             self._retaining.remove(done.op_id)

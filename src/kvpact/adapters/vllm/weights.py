@@ -52,6 +52,11 @@ class Weights:
     def in_doubt(self) -> bool:
         return min(self._checked_steps) < self._doubted_step
 
+    @property
+    def have_been_read(self) -> bool:
+        """By every worker, which has then greeted too."""
+        return all(self._digests)
+
     def doubt(self) -> None:
         """The weights may have changed since the last step was planned."""
         self._doubted_step = self._next_step
