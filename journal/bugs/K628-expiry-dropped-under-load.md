@@ -8,7 +8,7 @@ An independent test of the vLLM connector found it. Half of the stored blocks of
 
 **Fix.** A lookup can now carry the times. The scheduler sends a match and such lookups when a request begins to run and when it ends, and repeats them until the store confirms them. A repeat gives the whole time again: counting down would shorten the request's own new blocks too, and fill the store's log after each outage.
 
-What is still owed is lost when the server ends or changes generation, or beyond 262,144 blocks. A second copy still needs an offload, so it is dropped under load as offloads are.
+What is still owed is lost when the server ends or changes generation, or beyond 262,144 blocks. For copies, see [K802](K802-copies-dropped-under-load.md).
 
 **Test.** `tests/engines/test_vllm_amendments.py`
 

@@ -6,9 +6,7 @@ An independent test of the vLLM connector found it. With the same weights under 
 
 **Cause.** A new name gave new keys, but vLLM's cached blocks still counted as sound.
 
-**Fix.** A new generation takes every block out of vLLM's prefix cache, and what running requests add to it is unsound.
-
-SGLang's own cache still outlasts a new name. By its code, `write_back` can then store a page with no tenant under that name.
+**Fix.** A new generation takes every block out of vLLM's prefix cache, and running requests add none. For SGLang, see [K803](K803-sglang-pages-move-on.md).
 
 **Test.** `tests/engines/test_vllm_weights.py::test_no_block_passes_from_one_generation_to_the_next_through_vllms_cache`
 

@@ -245,3 +245,13 @@ def test_write_back_stores_no_page_of_an_earlier_generation(server):
     first.name_weights("ckpt-2"), reader.name_weights("ckpt-2")
     first.serve(2), first.evict()
     assert (found(reader, 1), found(reader, 2)) == (COLD, STORED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K803")
+def test_a_request_stores_no_page_of_an_earlier_generation(server):
+    first, reader = server(policy="write_back"), server()
+    first.serve(1)
+    first.name_weights("ckpt-2"), reader.name_weights("ckpt-2")
+    is_computed_again = found(first, 1) != LOCAL
+    first.serve(1)
+    assert is_computed_again or found(reader, 1) == COLD
