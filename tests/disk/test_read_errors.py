@@ -143,6 +143,20 @@ def test_a_wipe_leaves_the_summary_of_a_commit_that_failed_after_its_header_had_
     assert_all_come_back(rig, kept)
 
 
+@pytest.mark.parametrize("part", ["block", "header", "summary"])
+def test_no_write_waits_for_a_bad_sector_that_is_slow_to_fail(part):
+    rig, rng, kept = retaining()
+    rig.devices[0].fail(["read"], *sector_of(rig, next(iter(kept)), part))
+    rig.restart()
+    assert not all(rig.reload(list(kept)))
+    rig.now += DRIVE_REST_S
+    rig.turn()
+    rig.calls = [job for job in rig.calls if job[1] == rig.tier.reader.bays[0].drive.probe]
+    rig.store(new := run_of(rng, 4))
+    rig.rest(), rig.restart()
+    assert all(rig.reload(new))
+
+
 def test_a_bad_sector_in_one_label_does_not_make_the_drive_fail():
     rig, _, kept = retaining()
     rig.devices[0].fail(["read"])

@@ -18,7 +18,7 @@ from math import inf
 from operator import itemgetter
 from typing import Any, NamedTuple, TypeVar
 
-from kvpact.node.disk.drive import Block, Drive, Reading
+from kvpact.node.disk.drive import Block, Drive, Finding, Reading
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import ENTRY, SECTOR_BYTES, Change, Entry, Label, Region, Trailer, Wear
 from kvpact.node.disk.retries import Retries
@@ -33,7 +33,7 @@ from kvpact.protocol.revocations import Log
 from kvpact.timing import DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
 
 MOST_READS = 8  # at once
-MOST_CALLS = MOST_READS + 3  # with a write, a check, and one of the log
+MOST_CALLS = MOST_READS + 4  # with a write, a check, a retry, and one of the log
 MOST_FAILURES = 3  # in a row, before that kind of call rests
 # A drive's share for retention, over that of memory. Its ring copies those blocks at every round.
 DRIVES_PART = 0.5
@@ -112,7 +112,8 @@ class Bay:
         self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
         self._logging = _Lane("writes of its log", VERDICT_S)
         self._opening = _Lane("attempts to open it", RECOVERY_S)
-        self._retrying, self._retries = _Lane("repeated reads", VERDICT_S), Retries()
+        self._retrying, self._retries = _Lane("repeated reads", inf), Retries()
+        self._findings: dict[int, Finding] = {}  # of unread lists, until the drive has taken them
         self._checks, self._is_doubted = _Lane("checks", inf), False
         self._device: Device | None = None
         self._told = deque[Change]()  # by the drive, on the thread of a call
@@ -125,7 +126,7 @@ class Bay:
 
     @property
     def trouble(self) -> str:
-        lanes = self._opening, self._reads, self._writes, self._logging, self._retrying
+        lanes = self._opening, self._reads, self._writes, self._logging
         troubles = ", ".join(filter(None, [lane.trouble(self._now) for lane in lanes]))
         return troubles and f"{self._port.name}: {troubles}"
 
@@ -160,8 +161,7 @@ class Bay:
 
     @property
     def takes_blocks(self) -> bool:
-        is_well = self._writes.is_well(self._now) and self._retrying.is_well(self._now)
-        return self.is_indexed and self.is_readable and is_well
+        return self.is_indexed and self.is_readable and self._writes.is_well(self._now)
 
     @property
     def may_take_blocks(self) -> bool:
@@ -171,7 +171,7 @@ class Bay:
     @property
     def is_writing(self) -> bool:
         """Or it has yet to list what it wrote."""
-        return bool(self._writes.calls or self._retrying.calls or self._applying or self._told)
+        return bool(self._writes.calls or self._applying or self._told)
 
     @property
     def can_read_more(self) -> bool:
@@ -264,7 +264,11 @@ class Bay:
         )
         if self._device and self.unsaved:
             self._save_log(self._device)
-        if now >= self._retries.due_s and self.is_readable and not self.is_writing:
+        if self._findings:
+            if self.drive and not self.is_writing:
+                call = partial(self.drive.list_unread, self._findings)
+                self._run(self._writes, call, lambda _: self._findings.clear())
+        elif now >= self._retries.due_s and self.is_readable and not self._retrying.calls:
             self._retry()
         # The log comes first, or a reboot could list blocks that have been zeroed.
         is_due = self.wiped < len(self._revoked.erasing) and not self.lacks_records
@@ -352,30 +356,32 @@ class Bay:
         return self.drive.will_keep(region)
 
     def _retry(self) -> None:
-        """Reads the unread lists, and those of the unread blocks that have waited longest."""
+        """Reads the unread lists, and those of the unread blocks that have waited longest. No
+        write waits for that, since a bad sector may take seconds to fail."""
         drive, index, retries = self.drive, self.index, self._retries
         assert drive
         blocks = list(islice(index.unread.values(), RETRIED_BLOCKS))
         del blocks[RETRIED_BYTES // max([e.size for _, e in blocks], default=1) + 1 :]
         gives_up = retries.is_lasting and self.wiped < len(self._revoked.erasing)
-        readings, lists = list[tuple[Region, Entry, Reading]](), len(drive.unread)
+        readings, findings = list[tuple[Region, Entry, Reading]](), dict[int, Finding]()
+        began_s = self._now
 
         def call() -> bool:
             try:
-                drive.list_unread(gives_up)
+                findings.update(drive.read_unread(gives_up))
                 readings.extend((r, entry, drive.load(r, [entry])[0][1]) for r, entry in blocks)
             except OSError:
                 return False
             return True
 
         def tried(drive_reads: bool | Exception) -> None:
-            before = len(index.unread)
+            before, self._findings = len(index.unread), findings
             for each in readings:
                 self.note_reading(*each)
-            if not (index.unread or drive.unread or lists):  # a new list has yet to be applied
-                retries.due_s = inf
-            elif (len(index.unread), len(drive.unread)) == (before, lists):
-                retries.go_on(self._now, drive_reads is True)
+            if not (index.unread or drive.unread):
+                retries.due_s = retries.due_s if self._told or self._applying else inf
+            elif len(index.unread) == before and not findings:
+                retries.go_on(self._now, self._now - began_s, drive_reads is True)
 
         self._run(self._retrying, call, tried)
 

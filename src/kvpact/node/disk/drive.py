@@ -48,6 +48,8 @@ HEADERS_A_READ = 256
 Block = tuple[Entry, Trailer, Sequence[memoryview]]
 Reading = Trailer | OSError | None
 """What came of reading a block. None if it has gone or is damaged."""
+Finding = tuple[Header, bytes, int | None] | OSError | None
+"""What came of reading a list: a header, and what `_read_summary` gives. None if there is none."""
 
 log = logging.getLogger(__name__)
 
@@ -207,22 +209,34 @@ class Drive:
             for (entry, data), reading in zip(row, self.read(region, row), strict=True)
         ]
 
-    def list_unread(self, gives_up: bool) -> None:
-        """Those that can be read by now. It takes turns with `append` and `commit`."""
+    def read_unread(self, gives_up: bool) -> dict[int, Finding]:
+        """Those that can be read by now, by cell. Raises OSError if the whole drive fails."""
+        findings: dict[int, Finding] = {}
         for cell in list(self.unread):
             try:
-                for header in self._read_headers(cell, cell + 1):
-                    region = header.region
-                    owners = set(map(self._regions.get, range(region.first, region.stop)))
-                    if owners <= {None, region}:  # or a later one has taken its place
-                        self._list(header, self._notes)
-            except OSError:
+                header = next(iter(self._read_headers(cell, cell + 1)), None)
+                findings[cell] = header and (header, *self._read_summary(*header[:3]))
+            except OSError as error:
                 self.probe()
-                if not gives_up:
-                    continue
+                if gives_up:
+                    findings[cell] = error
+        return findings
+
+    def list_unread(self, findings: dict[int, Finding]) -> None:
+        """It takes turns with `append` and `commit`."""
+        for cell, found in findings.items():
+            if cell not in self.unread:
+                continue
+            if isinstance(found, OSError):
                 log.warning("giving up the blocks at cell %d of %s", cell, self._device.name)
                 with suppress(OSError):  # if this fails too, the next start tries the list again
                     self._write(self.label.header_at(cell), [_aligned(PAGE_BYTES)])
+            elif found:
+                region = found[0].region
+                owners = set(map(self._regions.get, range(region.first, region.stop)))
+                if owners <= {None, region}:  # or a later one has taken its place
+                    self._claim(region)
+                    self._list(*found, self._notes)
             del self.unread[cell]
         self._notes = self._notes if self.unread else b""
 
@@ -327,8 +341,10 @@ class Drive:
         may_lack_newest = bool(self.unread)
         for header in headers:
             region, _, _, self._earlier_bytes, self.wear = header
+            self._claim(region)
             try:
-                self._last, (self._summary, self._end) = region, self._list(header)
+                self._last, (self._summary, self._end) = region, self._read_summary(*header[:3])
+                self._list(header, self._summary, self._end)
             except OSError:
                 self.probe()
                 self.unread[region.first] = range(region.first, region.stop)
@@ -344,16 +360,13 @@ class Drive:
         """The next block begins a region after this one."""
         self._last, self._end, self._summary = last, None, b""
 
-    def _list(self, header: Header, notes: bytes = b"") -> tuple[bytes, int | None]:
-        """As `_read_summary`."""
-        self._claim(region := header.region)
-        summary, end = self._read_summary(*header[:3])
+    def _list(self, header: Header, summary: bytes, end: int | None, notes: bytes = b"") -> None:
+        region = header.region
         if end is None:
             log.warning("region %d of %s is damaged", region.number, self._device.name)
         else:
             self._committed[region], self._summaries[region] = end, header[1:3]
             self._tell(Change(region, summary, notes=notes, committed_s=header.wear.saved_s))
-        return summary, end
 
     def _read_summary(self, region: Region, length: int, check: int) -> tuple[bytes, int | None]:
         """With where the region's blocks end. Nothing and None if it is damaged."""

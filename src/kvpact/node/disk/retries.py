@@ -28,7 +28,7 @@ class Retries:
         self._failed_s, self._in_vain_s = now, 0.0
         self.due_s = min(self.due_s, now + DRIVE_REST_S)
 
-    def go_on(self, now: float, drive_reads: bool) -> None:
-        rest_s = min(max(self._in_vain_s * REST_SHARE, DRIVE_REST_S), MOST_REST_S)
+    def go_on(self, now: float, took_s: float, drive_reads: bool) -> None:
+        rest_s = min(max(self._in_vain_s * REST_SHARE, took_s, DRIVE_REST_S), MOST_REST_S)
         self._in_vain_s += rest_s * drive_reads
         self.due_s = now + rest_s
