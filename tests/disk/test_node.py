@@ -110,10 +110,10 @@ def test_blocks_that_leave_memory_while_a_reload_awaits_its_turn_are_read_again(
 
 
 def test_a_reload_misses_in_time_if_staged_writes_leave_no_room_to_read(cluster):
-    node, size = cluster.node("1MiB", *disk_flags(quiet_folder(cluster))), 64 << 10
+    node, size = cluster.node("1MiB", *disk_flags(quiet_folder(cluster))), 256 << 10
     store_on_disk(node, [0], size)
     with RawClient(node.address) as client:
-        tags = [client.put(block_id(name), bytes(size)) for name in range(1, 17)]
+        tags = [client.put(block_id(name), bytes(size)) for name in range(1, 5)]
         assert not node.stats().blocks
         client.send(get_request(99, block_id(0), size))
         replies = (client.receive(Answer | Working) for _ in range(8))  # one for each heartbeat

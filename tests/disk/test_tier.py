@@ -53,9 +53,15 @@ def test_a_reload_may_be_many_times_as_large_as_memory(rng):
     assert rig.stats.disk_bytes_read <= 200 * 4096
 
 
-@pytest.mark.xfail(reason="K572", strict=True, raises=AssertionError)
-def test_a_block_is_read_while_writes_without_a_verdict_fill_memory(rng):
-    rig, chain = Rig(), run_of(rng, 1)
+@pytest.mark.parametrize(
+    "memory_blocks",
+    [
+        32,
+        pytest.param(6, marks=pytest.mark.xfail(reason="K572", strict=True, raises=AssertionError)),
+    ],
+)
+def test_a_block_is_read_while_writes_without_a_verdict_fill_memory(rng, memory_blocks):
+    rig, chain = Rig(memory_blocks), run_of(rng, 1)
     rig.store(chain)
     push_out(rig, rng, chain)
     complete(rig.index, run_of(rng, rig.memory_blocks), 4096)

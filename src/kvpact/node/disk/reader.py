@@ -73,6 +73,7 @@ class Reader:
         self.ahead_bytes = min(AHEAD_BYTES, self.prefetch_bytes)
         self._index, self._memory, self._wake = index, memory, wake
         self._read_bytes = min(READ_BYTES, self.ahead_bytes // 2)
+        self.published.evictor.read_bytes = self._read_bytes
         self._lines = {bay: _Line() for bay in bays}
         self._fetches: dict[tuple[bytes, int], _Fetch] = {}  # by each of their ids and stamps
         self._now = 0.0

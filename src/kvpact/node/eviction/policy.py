@@ -240,6 +240,10 @@ class Policy:
         segments = self._ranking.segments(self._clock)
         return min(segments, key=lambda segment: (segment.published_at, segment.use_number))
 
+    def first_on_disk(self) -> Segment | None:
+        """However new it is."""
+        return next((each for each in self._ranking.segments(self._clock) if each.on_disk), None)
+
     def oldest_costly(self) -> Segment | None:
         """The costly segment that has been unused for longest, however new it is."""
         return min(self._costly_firsts(), key=lambda segment: segment.use_number, default=None)

@@ -19,6 +19,7 @@ from kvpact.protocol.queries import NodeStats
 AGE_SMOOTHING = 0.02
 LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
 MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
+MOST_READ_SHARE = 1 / 8  # of the capacity is kept for reads from drives
 # Work is counted in segments made or removed, of about 15 microseconds each.
 TURN_WORK = 128  # in one turn, for each job that can wait
 
@@ -50,6 +51,7 @@ class Evictor:
         memory_bytes: int,
     ) -> None:
         """`memory_bytes` is the most that the node may take of its own memory."""
+        self.read_bytes = 0  # that one read of a drive takes at most, unless a block is larger
         self._held: Held = proxy(held)  # which owns this
         self._policy, self._pins, self._tenants = held.policy, held.pins, held.tenants
         self._arena, self._stats, self._persistence = arena, stats, persistence
@@ -80,10 +82,20 @@ class Evictor:
             self._evict_tail(victim, incoming_bytes - self._arena.free_bytes, clock_s)
         return victim is not None
 
+    def writable_bytes(self, block_bytes: int) -> int:
+        """How much more may be staged in such blocks. No read could evict those or the retained
+        ones, so on a node with drives they leave room for one, unless it holds few blocks."""
+        arena, policy = self._arena, self._policy
+        kept_bytes = max(self.read_bytes, block_bytes)
+        if not self.read_bytes or kept_bytes > arena.capacity_bytes * MOST_READ_SHARE:
+            return arena.capacity_bytes
+        return arena.free_bytes + policy.held_bytes - policy.pinned_bytes - kept_bytes
+
     def make_room_to_read(self, size_bytes: int, clock_s: float) -> bool:
-        """For blocks from a disk. They do not count as written, so new blocks stay."""
+        """For blocks from a disk. They do not count as written, so new blocks stay, unless a
+        disk has them."""
         while (missing_bytes := size_bytes - self._arena.free_bytes) > 0:
-            if victim := self._policy.victim():
+            if victim := self._policy.victim() or self._policy.first_on_disk():
                 self._evict_tail(victim, missing_bytes, clock_s)
             elif not self.evict(0, clock_s):
                 return False

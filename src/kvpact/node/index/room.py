@@ -174,6 +174,11 @@ class Room:
         """How many of the blocks now fit."""
         arena, published = self._arena, self._published
         count = min(count, arena.capacity_bytes // block_bytes)
+        if (writable_bytes := published.evictor.writable_bytes(block_bytes)) < count * block_bytes:
+            self._clear_silent(
+                staging, arena.free_bytes + count * block_bytes - writable_bytes, now
+            )
+            count = min(count, max(published.evictor.writable_bytes(block_bytes), 0) // block_bytes)
         if arena.free_bytes + published.policy.held_bytes < count * block_bytes:
             self._clear_silent(staging, count * block_bytes, now)
             count = min(count, (arena.free_bytes + published.policy.held_bytes) // block_bytes)

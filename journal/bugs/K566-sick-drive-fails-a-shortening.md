@@ -1,0 +1,12 @@
+# K566: On a fixed list, a sick drive fails an offload that shortens an expiry
+
+State: Open
+
+**Found by** many seeds of the simulation. The offload ends as `node_unhealthy`.
+
+**Cause.** An earlier time is confirmed only once every drive has it. The sick drive may be all that a reboot leaves, and would then serve the block
+for too long.
+
+**Left to try.** No fix was tried. A listed node that catches up from its peers before it serves would not need to wait, except in a list of one.
+
+**Test.** `tests/simulated/test_found_by_seeds.py`.
