@@ -6,6 +6,8 @@ from math import inf
 import pytest
 
 from kvpact import Kind, Verdict
+from kvpact.executor.operations.life import Operations
+from kvpact.executor.operations.tasks import checksums
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol.revocations import erasure
 from kvpact.timing import VERDICT_S
@@ -113,3 +115,41 @@ def test_a_match_that_renews_ends_in_time_if_the_whole_store_pauses(after_ms):
         world.clock.after(after_ms / 1000, Faults(world).lose_nodes, world.nodes, "pause", 9)
         match = call(world, Kind.MATCH, chain, retain_s=60)
         assert match.ended_s - match.began_s < VERDICT_S
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_an_offload_waits_for_one_long_rival_after_another(seed):
+    """K758."""
+    setup = Setup(replicas=4, nodes=4, slice_sizes=(BLOCK_BYTES // 2,))
+    setup.node_bytes_per_s = 15 * BLOCK_BYTES
+    with running(Clock(seed, given={"shape": "together"}), setup) as world:
+        world.wait_healthy()
+        world.checks.throttled_until_s = inf
+        chain, offloads = world.fresh_keys(64), []
+        for replica, count in zip(world.replicas, (24, 40, 64, 64), strict=True):
+            keys = world.match(replica, chain[:count]).first.completion.keys
+            offloads.append(offload := world.history.new(replica, Kind.OFFLOAD, 1, keys))
+            offload.terms = {"copies": 2}
+            for rank in replica.ranks:
+                rank.submit(offload)
+            wait(world, 0.15)
+        assert all(world.finish(offload).ok for offload in offloads)
+
+
+def test_an_offload_waits_for_the_checksums_of_those_before_it(monkeypatch):
+    """K759."""
+    with running(Clock(0, given={"shape": "together"}), Setup(ranks_a_shard=2)) as world:
+
+        def slowly(*arguments):
+            until_s = world.clock.now + 0.5
+            while world.clock.now < until_s:
+                yield
+            yield from checksums(*arguments)
+
+        world.wait_healthy()
+        world.checks.throttled_until_s = inf
+        monkeypatch.setattr("kvpact.executor.operations.life.checksums", slowly)
+        monkeypatch.setattr(Operations, "due_s", property(lambda _: world.clock.now + 0.001))
+        (replica,) = world.replicas
+        offloads = [world.start(replica, Kind.OFFLOAD, world.fresh_keys(1)) for _ in range(4)]
+        assert all(world.finish(offload).ok for offload in offloads)

@@ -26,12 +26,13 @@ class Progress(Struct, gc=False):
     @property
     def patient_until_s(self) -> float:
         """Until when it waits for rivals: STILL_S from its call, or longer while it or a rival has
-        a long transfer under way.
+        a long transfer under way, and until the next rival can have shown that its own is long.
 
         After a fault it gets no extra time, or waits on one node after another would add up. A node
         is told OVERDUE_S more than this, and spends that only on rivals that make progress.
         """
-        return max(self.taken_s + STILL_S, 0.0 if self.troubled else self.long_transfer_s + QUIET_S)
+        longer_s = 0.0 if self.troubled else self.long_transfer_s + QUIET_S + OVERDUE_S
+        return max(self.taken_s + STILL_S, longer_s)
 
     def spare_s(self, now: float) -> float:
         """How long it may yet wait for silent seconds. Time that a rival or a fault has cost it

@@ -563,6 +563,8 @@ class Operations:
             return max(operation.moved_s, walk.moved_s())
         if (task := operation.last_task) is None:
             return operation.moved_s
+        if operation.handle in self._summing and operation.stage is WORKING and not task.batches:
+            return self._loop.now  # it waits for no node, and the line for checksums always moves
         return max(operation.moved_s, self._transfers.moved_s(task))
 
     def _give_up(self, operation: _Operation, code: int) -> None:
