@@ -47,16 +47,13 @@ class Terms:
         )
 
     def may_shorten_a_hit(self, write):
-        """Whether another offload has had its block, and its tenant has given a longer life."""
+        """Whether another offload has given its block a longer life."""
         offload, name = write.operation, hash_of(write.key)
-        others = [
-            each
+        return any(
+            _life_s(each) > _life_s(offload) and name in map(hash_of, each.keys)
             for each in self._history.operations
             if each.kind is Kind.OFFLOAD and each.tenant == offload.tenant
-            if each is not offload and each.began_s < offload.ended_s
-        ]
-        return any(_life_s(each) > _life_s(offload) for each in others) and any(
-            name in map(hash_of, each.keys) for each in others
+            if each.began_s < offload.ended_s
         )
 
     def expires_during(self, write):

@@ -6,7 +6,6 @@ from math import inf
 import pytest
 
 from kvpact import Kind, Verdict
-from kvpact.executor.operations.life import Operations
 from kvpact.executor.operations.tasks import checksums
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol.revocations import erasure
@@ -149,7 +148,8 @@ def test_an_offload_waits_for_the_checksums_of_those_before_it(monkeypatch):
         world.wait_healthy()
         world.checks.throttled_until_s = inf
         monkeypatch.setattr("kvpact.executor.operations.life.checksums", slowly)
-        monkeypatch.setattr(Operations, "due_s", property(lambda _: world.clock.now + 0.001))
+        monkeypatch.setattr("simulation.process.MAX_TURNS_WITHOUT_SLEEP", inf)
+        monkeypatch.setattr("simulation.process.MIN_SLEEP_S", 0.001)
         (replica,) = world.replicas
         offloads = [world.start(replica, Kind.OFFLOAD, world.fresh_keys(1)) for _ in range(4)]
         assert all(world.finish(offload).ok for offload in offloads)

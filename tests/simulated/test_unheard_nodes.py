@@ -101,7 +101,9 @@ BUGS = {
 
 
 @pytest.mark.parametrize("away", BUGS)
-def test_a_planted_bug_is_caught(away):
+def test_a_planted_bug_is_caught(away, monkeypatch):
+    """With no room in the executor, the log alone must do."""
+    monkeypatch.setattr("kvpact.executor.transfer.owed_expiries.MOST_OWED_BYTES", 0)
     assert_caught(*BUGS[away], partial(simulate, away=away), 3)
 
 
@@ -168,7 +170,7 @@ def test_it_reaches_a_node_to_which_no_executor_has_a_link():
 
 @pytest.mark.parametrize("how", ["death", "pause"])
 @pytest.mark.parametrize("expire_s", [60, 600])
-def test_only_a_hit_that_may_be_shortened_needs_all_nodes(expire_s, how):
+def test_only_a_hit_that_is_shortened_needs_all_nodes(expire_s, how):
     with store_of(3) as world:
         old, new, (own, away, _) = world.fresh_keys(1), world.fresh_keys(1), world.nodes
         assert all(store_on(world, own, old, expire_s=600).ok)
@@ -238,10 +240,43 @@ def test_a_debt_is_paid_only_once():
 
 
 @patch.multiple("kvpact.protocol.debts", MOST_DEBTS=8, ASSURED_DEBTS=0)
-def test_an_offload_is_not_confirmed_if_its_debt_has_no_room():
+def test_the_executor_keeps_the_debts_that_the_log_has_no_room_for():
     with store_of(2) as world:
-        own, away = world.nodes
+        first = store(world, chain := world.fresh_keys(20), world.replicas[0], expire_s=600)
+        Faults(world).restart_now(world.nodes[0], AWAY_S)
+        assert all(store_on(world, world.nodes[1], world.fresh_keys(9), expire_s=1).ok)
+        store(world, chain, world.replicas[0], expire_s=1)
+        wait(world, AWAY_S + RECOVERY_S)
+        assert not any(call(world, Kind.LOOKUP, first).first.completion.ok)
+
+
+@pytest.mark.parametrize("why", ["release 0.10", "census"])
+def test_the_executor_tells_a_node_for_which_the_log_gets_no_debt(why, monkeypatch):
+    if why == "census":
+        monkeypatch.setattr("kvpact.executor.transfer.expiry_rounds.MOST_DEBTS_IN_CENSUS", 0)
+    else:
+        monkeypatch.setattr("kvpact.backends.native.client.NAMES_LEVEL", 99)
+    with store_of(2) as world:
+        first = store(world, chain := world.fresh_keys(4), world.replicas[0])
+        (home,) = [node for node in world.nodes if node.stats().blocks]
+        Faults(world).restart_now(home, AWAY_S)
+        store(world, chain, world.replicas[0], expire_s=1)
+        wait(world, AWAY_S + RECOVERY_S)
+        assert not any(call(world, Kind.LOOKUP, first).first.completion.ok)
+
+
+@pytest.mark.parametrize("how", ["death", "pause"])
+def test_an_offload_that_shortens_nothing_needs_only_its_own_node(how):
+    """Though its tenant has stored another block for longer."""
+    with store_of(3) as world:
+        chain, (own, away, _) = world.fresh_keys(2), world.nodes
         store_on(world, own, world.fresh_keys(1), expire_s=600)
-        Faults(world).restart_now(away, 100)
-        offloads = [store_on(world, own, world.fresh_keys(4), expire_s=s) for s in (1, 1, 600)]
-        assert [set(each.reasons) for each in offloads] == [{None}, {Reason.STORE_FULL}, {None}]
+        store_on(world, own, chain[:1], expire_s=60)
+        match = call(world, Kind.MATCH, chain, replica := world.replicas[0])
+        keys = moved_to(own, match.first.completion.keys, match)
+        Faults(world).lose_nodes([away], how, AWAY_S)
+        offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys)
+        offload.terms, offload.deadline_s = {"expire_s": 60}, 0.15
+        for rank in replica.ranks:
+            rank.submit(offload)
+        assert world.finish(offload).ok and debts_of(own) == 2

@@ -196,6 +196,22 @@ class CopyMaker(ABC):
         """As `Copy`, with no answer."""
 
 
+class Shortener(ABC):
+    """A `NodeClient` whose node may be able to take an expiry for writes that nobody can name."""
+
+    @property
+    @abstractmethod
+    def shortens(self) -> bool:
+        """Known once the node has answered."""
+
+    @abstractmethod
+    def shorten(
+        self, blocks: bytes, expire_s: float, since_s: float, done: Callable[[bool], None]
+    ) -> None:
+        """As `Shorten`, for an offload at that time on the network's clock. `done` is given False
+        if the node must be asked again."""
+
+
 class Backend(Protocol):
     @property
     def nodes(self) -> Sequence[str]: ...

@@ -26,7 +26,8 @@ class Expire(Tagged, tag=100):
 
 class Expired(Tagged, tag=101):
     id: int
-    # HIT for each block whose time is saved. Empty if the node must be asked again, by this date.
+    # For each block HIT once its time is saved, or ABSENT if no write here needs one. Empty if the
+    # node must be asked again, by this date.
     codes: bytes
     date_s: _Date
     is_counted: bool = False  # its census is over, and it has announced the result

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from math import inf
 
-from kvpact.backends.base import Context, CopyMaker, Notice, TrialRunner
+from kvpact.backends.base import Context, CopyMaker, Notice, Shortener, TrialRunner
 from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.link import NodeLink
 from kvpact.backends.native.stripes import Stripes, is_large
@@ -28,6 +28,7 @@ from kvpact.protocol.messages import (
     Prefetch,
     Revoke,
     Settle,
+    Shorten,
     Trial,
 )
 from kvpact.protocol.version import NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
@@ -36,7 +37,7 @@ from kvpact.timing import OVERDUE_S
 PROBE_ID = 0
 
 
-class NativeClient(NodeLink, CopyMaker, TrialRunner):
+class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
     def __init__(
         self,
         node: str,
@@ -178,6 +179,16 @@ class NativeClient(NodeLink, CopyMaker, TrialRunner):
     def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:
         self._tell_list()
         self.tell(Copy(0, blocks, stamps, address, place))
+
+    @property
+    def shortens(self) -> bool:
+        return self.level_in_force >= TERMS_LEVEL
+
+    def shorten(
+        self, blocks: bytes, expire_s: float, since_s: float, done: Callable[[bool], None]
+    ) -> None:
+        when = self._network.clock() - since_s, self._context.dates.of(self.node, since_s)
+        self.tell(Shorten(self.expect(lambda said: done(not said.codes)), blocks, expire_s, *when))
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))

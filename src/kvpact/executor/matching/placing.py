@@ -54,7 +54,8 @@ class MatchResult(Struct, array_like=True, gc=False):
     plan: Plan
     copies: list[Copy]
     shortcuts: list[Shortcut] = []
-    # The walker keeps these two to itself.
+    # The walker keeps the rest to itself.
+    unheard: list[int] = []  # places at its homes that may have blocks of it
     originals: list[Original] = []  # of the hits, if they are to be retained
     sent_batches: int = 0  # before this walk began
 
@@ -84,7 +85,7 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
         tail.last_place = plan.pieces[-1][0]
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
     copies.sort(key=lambda copy: copy.position)
-    return MatchResult(plan, copies[:MAX_COPIES], shortcuts)
+    return MatchResult(plan, copies[:MAX_COPIES], shortcuts, [q.place for q in unheard])
 
 
 def originals_of_hits(answers: Answers) -> list[Original]:

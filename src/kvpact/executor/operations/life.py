@@ -427,6 +427,9 @@ class Operations:
         if result.copies and isinstance(call := operation.call, Submit):
             names = self._tasks.chain(call)[1]
             result.copies = order_copies(self._transfers.nodes, result.copies, names)
+        if result.unheard:
+            self._transfers.nodes.owed_expiries.note_match(result.plan.pieces, result.unheard)
+            result.unheard = []
         vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
         if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
             names, progress = self._tasks.chain(call)[1], self._progress_of(operation)

@@ -4,8 +4,9 @@ A chat may lie at several places, behind a fork point that nobody remembers, or 
 whose owner is empty. So each node looks for the blocks by name. Only a call that can shorten
 something makes such a *round*; see `protocol/lives.py`.
 
-A block that was a hit stays one only if all nodes confirm. Any other needs just one node, which
-enters a debt in the log for those that have not (`protocol/debts.py`).
+A hit whose time some node has shortened stays one only if all nodes confirm. Any other block needs
+just one node, which enters a debt in the log for those that have not (`protocol/debts.py`). If the
+log has no room, only `owed_expiries.py` is left for it: an absent node must not stop the store.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -21,7 +22,7 @@ from kvpact.protocol.terms import NO_TERMS, Terms
 from kvpact.timing import OVERDUE_S
 
 # For tenants that only a node which has missed the census may have longer lives of. With more, a
-# node that never returns would stop all offloads with an `expire_s`.
+# node that never returns would fill the log.
 MOST_DEBTS_IN_CENSUS = 1 << 13
 MOST_TRIES = 3  # of one request, if its node cannot tell when the call began
 
@@ -35,6 +36,7 @@ class _Round:
     is_owing: bool = False  # only the debt is left
     all_counted: bool = True  # of those that have answered
     heard: dict[str, bool] = field(default_factory=dict)  # with whether each has confirmed all
+    shortened: set[int] = field(default_factory=set)  # positions of hits
     unconfirmed: set[int] = field(default_factory=set)  # positions
     refused: set[int] = field(default_factory=set)  # positions for which a log has no room
 
@@ -68,8 +70,7 @@ class ExpiryRounds:
         """Its codes are those that the call has so far."""
         if not self._log.lives.are_kept:
             self.note_offload(task)
-        is_patient = codes.HIT in task.codes and not task.progress.troubled
-        until_s, maps = inf if is_patient else self._now() + OVERDUE_S, self._backend.maps
+        until_s, maps = self._soon_s(task), self._backend.maps
         version = maps.version if maps and not maps.is_moving else -1
         self._rounds[task] = _Round(bytes(task.codes), until_s, version)
         return _batches(task, self._backend.nodes, range(task.count))
@@ -84,11 +85,18 @@ class ExpiryRounds:
             where = batch.node, EXPIRE, batch.positions, batch.hop + 1
             return [Batch(batch.task, *where, is_owed=batch.is_owed)]
         own = self._rounds[batch.task]
-        own.heard[batch.node] = outcome.count(codes.HIT) == len(outcome)
+        own.heard[batch.node] = {codes.HIT, codes.ABSENT}.issuperset(outcome)
         own.all_counted &= batch.is_counted
         for position, code in zip(batch.positions, outcome, strict=True):
-            if code != codes.HIT:
-                (own.refused if code == codes.STORE_FULL else own.unconfirmed).add(position)
+            if code == codes.STORE_FULL:
+                if position in own.shortened or not batch.is_owed:
+                    own.refused.add(position)
+            elif code not in (codes.HIT, codes.ABSENT):
+                own.unconfirmed.add(position)
+            elif code == own.before[position] == codes.HIT:
+                own.shortened.add(position)
+        if own.shortened and not batch.task.progress.troubled:
+            own.until_s = inf
         return []
 
     def lost(self, batch: Batch, code: int) -> None:
@@ -105,7 +113,7 @@ class ExpiryRounds:
         if not (own.is_owing or task.stopped):
             # A block leaves a node only once the next has it, so it cannot slip through twice.
             if maps and maps.version != own.map_version and not own.is_final:
-                own.is_final, own.until_s = True, max(own.until_s, self._now() + OVERDUE_S)
+                own.is_final, own.until_s = True, max(own.until_s, self._soon_s(task))
                 own.unconfirmed.clear()
                 if batches := _batches(task, self._backend.nodes, range(task.count)):
                     return batches
@@ -116,16 +124,20 @@ class ExpiryRounds:
         task.fail(sorted(own.refused), codes.STORE_FULL)
         return []
 
+    def _soon_s(self, task: Task) -> float:
+        """It leaves time for a debt before the caller's deadline."""
+        return self._now() + min(OVERDUE_S, (task.progress.deadline_s - self._now()) / 2)
+
     def _owe(self, task: Task, own: _Round) -> list[Batch]:
         assert task.terms and task.terms.expire_s is not None
         lives, maps = self._log.lives, self._backend.maps
-        has_absent = bool(maps and maps.has_absent)  # which merge the log before they serve again
+        has_absent = bool(maps and maps.has_unreplaced)  # which merge the log before they serve
         owed = set(range(task.count)) if has_absent else own.unconfirmed
         is_census_long = self._log.debts.count >= MOST_DEBTS_IN_CENSUS
         if own.heard and own.all_counted and (is_census_long or not owed):
             self._nodes.revocations.learn([CENSUS_IS_OVER])
         if lives.exceed(task.terms.tenant, task.terms.expire_s):
-            own.unconfirmed = {at for at in own.unconfirmed if own.before[at] == codes.HIT}
+            own.unconfirmed = own.unconfirmed & own.shortened
             if own.unconfirmed:  # a lookup will be repeated, and each try would add its debts
                 own.unconfirmed |= {at for at in owed if own.before[at] == codes.ABSENT}
         else:

@@ -25,6 +25,7 @@ from kvpact.backends.task import CLAIM, Batch, Task
 from kvpact.executor.transfer.examined import MAX_YARDSTICKS, ExaminedNodes
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
+from kvpact.executor.transfer.owed_expiries import OwedExpiries
 from kvpact.health.contact import Contact
 from kvpact.health.exams import SLOW, Exams
 from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
@@ -121,6 +122,7 @@ class Nodes:
         self._report = report
         self._view = View({})
         self._sweep_s = self._poll_s = 0.0
+        self.owed_expiries = OwedExpiries(network.clock)
         self._network, self._dates = network, Dates()
         self._short_s = -inf  # when a shortage of descriptors was last logged
         self._ungreeted: list[str] = []  # of a large store, in random order
@@ -365,8 +367,17 @@ class Nodes:
         if now >= self._poll_s and not self.backend.grants_turns:
             self._poll_s = now + LOG_POLL_S
             self.revocations.poll(self._rng)
+        for address in list(self.owed_expiries.by_node):
+            self._send_expiries(address)
         if now >= self._sweep_s:
             self._sweep(now)
+
+    def _send_expiries(self, address: str) -> None:
+        node = self.in_use.get(address)
+        if address not in self.members:
+            self.owed_expiries.forget(address)
+        elif node and node.linked and self.owed_expiries.send(address, node.client):
+            self.written_to(address)
 
     def _sweep(self, now: float) -> None:
         self._sweep_s, own = now + min(IDLE_LINK_S, SWEEP_S), self.revocations.log
@@ -383,7 +394,7 @@ class Nodes:
         exchange, maps = self.revocations, self.backend.maps
         if not (entries and exchange.log.debts.any_before(horizon_of(entries))):
             exchange.learn(entries)
-        elif all(map(self.is_up, self.members)) and not (maps and maps.has_absent):
+        elif all(map(self.is_up, self.members)) and not (maps and maps.has_unreplaced):
             self.dial_ahead(self.backend.nodes)
             exchange.learn_once_paid(entries, self.backend.nodes)
 
@@ -434,6 +445,8 @@ class Nodes:
         node.heard_s = now
         if not self.revocations.is_informed(address):  # the probe lasts until it is
             return self.revocations.compare(address, node.client, partial(self.answered, address))
+        if not node.linked and self.owed_expiries.catch_up(address, node.client, self.answered):
+            return  # likewise
         node.probing, node.withdrawn = False, 0
         if node.contact.answered(now) and address not in self._exams.open:
             self._report(Healed(address))
@@ -441,6 +454,7 @@ class Nodes:
             node.linked, node.greeting, node.cause, node.turned_away = True, False, "", False
             self._note_standing(node)
             self.on_link(address)
+            self._send_expiries(address)
             for notice in node.owed:
                 self._send_verdict(node, notice)
         self._feed(node)

@@ -237,6 +237,9 @@ class Transfers:
         """The offload has ended. Give its verdict to its nodes, now or once they can be reached."""
         self._holds.forget(task)
         self.verdicts.give(task, verdict)
+        if task.terms and (expire_s := task.terms.expire_s) is not None and self.backend.owners:
+            routes = partial(route, self.backend)
+            self.nodes.owed_expiries.note_offload(task, verdict, expire_s, routes)
 
     def next_claims(self, task: Task) -> Sequence[Batch]:
         return self.claims.waiting(task)

@@ -162,7 +162,7 @@ class Session(Channel):
                 self._about_copies(request)
             case Expire():
                 shortenings.expire(self, request)
-            case Shorten():  # from release 0.10
+            case Shorten():
                 shortenings.shorten(self, request)
             case Revoke() | AskLog():
                 self._about_the_log(request)

@@ -70,7 +70,10 @@ class Shortenings:
         if request.is_owed:
             entries += self._owe(store_id, request.tenant, names, called_s, end)
         is_blind = self._node.is_reading_indexes and not request.is_owed
-        lives = self.census.hurry(store_id)
+        lives, outlasting = self.census.hurry(store_id), index.keeper.outlasting
+        shortened = {
+            *names_of(b for b in blocks if writes and outlasting([b], end.latest_s, called_s))
+        }
 
         def answer(may_wait: bool) -> bool:
             unsaved = logs.of(store_id).lacks(entries)
@@ -79,11 +82,10 @@ class Shortenings:
                 return False
             code = codes.NODE_UNHEALTHY if logs.are_in_force(entries) else codes.STORE_FULL
             if is_blind or (unsaved and request.is_owed):
-                failed = set(names)
+                outcome = codes.whole(code) * len(names)
             else:
-                left = (b for b in blocks if unsaved and index.keeper.outlasting([b], end.latest_s))
-                failed = set(names_of(left))
-            outcome = bytes(code if name in failed else codes.HIT for name in names)
+                code = code if unsaved else codes.HIT
+                outcome = bytes(code if name in shortened else codes.ABSENT for name in names)
             is_counted = lives is not None and not logs.of(store_id).lacks(lives)
             channel.send(Expired(request.id, outcome, self._node.clock(), is_counted))
             return True
