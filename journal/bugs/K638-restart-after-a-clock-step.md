@@ -5,7 +5,7 @@ Found by an independent test of scenarios from public reports. A node started 8 
 
 **Cause.** Times are saved on the node's own clock, and the next process read them by the date.
 
-**Fix.** A node notes how far its clock is from the date, and its next process goes on from there. After a reboot it does so only if it was ahead, since the date may have been set back again. The systemd unit waits for time-sync.target. X1 remains: a start with a date that is behind cannot be told from an earlier start.
+**Fix.** A node notes how far its clock is from the date, and its next process goes on from there. After a reboot it does so only if it was ahead, since the date may have been set back again. A date that continues the noted clock within 15 minutes is taken to be ahead again, since a first fix added the lead at every boot. The systemd unit waits for time-sync.target. X1 remains: a start with a date that is behind cannot be told from an earlier start.
 
 **Test.** tests/retention/test_stepped_dates.py.
 

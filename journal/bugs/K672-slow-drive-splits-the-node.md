@@ -5,7 +5,7 @@ Found by an independent test of the disk tier. A drive stalled for 4 s after a r
 
 **Cause.** The node made up an id, and saved it, while a drive was unread.
 
-**Fix.** While a drive is unread and no other folder has an id, the node goes by a guess, and writes zeros for its id. The guess is the id that the cache folder remembers for that drive. Zeros yield to any real id.
+**Fix.** While a drive is unread and no other folder has an id, the node goes by a guess, and writes zeros for its id. The guess is the id that the cache folder remembers for that drive. A guess is noted beside them, so it lasts. Zeros yield to any real id.
 
 **Test.** tests/disk/test_late_drives.py.
 

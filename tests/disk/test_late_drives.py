@@ -9,10 +9,14 @@ import pytest
 from cluster import eventually
 from disk.nodes import Stored, disk_flags, quiet_folder
 from membership.blocks import refusal, stop
+from msgspec import msgpack
+from raw import RawLink
 from searching import kvpact
 
 from kvpact.harness.cluster.drive import Drive, Sickness
 from kvpact.node.disk.file import LOG_NAME, NAME, DriveFile
+from kvpact.protocol.messages import NodeGreeting
+from kvpact.protocol.version import TERMS_LEVEL
 
 pytestmark = [pytest.mark.slow, pytest.mark.cores(2), pytest.mark.usefixtures("own_drives")]
 
@@ -124,3 +128,18 @@ def test_a_sparse_copy_of_a_drive_takes_its_space_again(cluster):
     node.start()
     eventually(lambda: node.stats().drives_well)
     assert (root / NAME).stat().st_blocks * 512 >= 32 << 20
+
+
+def test_a_node_with_a_dead_drive_keeps_its_guess_and_finishes_no_upgrade(
+    drive, cluster, own_cache_folder
+):
+    subprocess.run(["mount", "-o", "remount,ro", drive.folder], check=True)
+    node = cluster.node("1MiB", *disk_flags(drive.folder), "--data-dir", quiet_folder(cluster))
+
+    def greeting():
+        with RawLink(node.address) as link:
+            return msgpack.decode(link.shake_hands().greeting, type=NodeGreeting)
+
+    first = greeting()
+    stop(node), shutil.rmtree(own_cache_folder), node.start()
+    assert (greeting().volume, first.level_in_force) == (first.volume, TERMS_LEVEL)

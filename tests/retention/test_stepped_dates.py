@@ -9,8 +9,8 @@ WRONG = "import os, time\ntime.time = lambda date=time.time: date() + {} * os.pa
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("ahead_s", [30_000, -30_000])
-def test_its_blocks_keep_just_their_time(cluster, tmp_path, ahead_s):
+@pytest.mark.parametrize(("ahead_s", "again"), [(30_000, False), (-30_000, False), (30_000, True)])
+def test_its_blocks_keep_just_their_time(cluster, tmp_path, ahead_s, again):
     (patch := tmp_path / "sitecustomize.py").write_text(WRONG.format(ahead_s))
     flags = "--disk", quiet_folder(cluster), "--disk-capacity", "16MiB"
     node = cluster.node("8MiB", *flags, env={"PYTHONPATH": str(tmp_path)})
@@ -18,6 +18,9 @@ def test_its_blocks_keep_just_their_time(cluster, tmp_path, ahead_s):
     replica = replica_of(cluster, machines=1)
     kept, brief = Prompt(replica, expire_s=3000), Prompt(replica, expire_s=6)
     brief.wait_out(6)
-    stop(node), node.start()
+    stop(node)
+    if again:
+        patch.write_text(WRONG.format(ahead_s))
+    node.start()
     kept.replica = brief.replica = replica_of(cluster, machines=1)
     assert (kept.hits(), brief.hits()) == (4, 0)

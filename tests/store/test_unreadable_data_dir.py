@@ -28,6 +28,8 @@ def test_an_unreadable_block_does_not_kill_its_node(cluster, tmp_path, own_drive
     with drive.sick(Sickness(failing=True)), RawClient(node.address) as client:
         time.sleep(0.2)
         assert client.get(block_id("a"), 100) in (bytes(100), b"a" * 100)  # zeros fail the checksum
+    node.kill(), drive.cut_power(), drive.power_on()
+    assert b"a" * 100 in (drive.folder / BLOCKS).read_bytes()
 
 
 @pytest.mark.slow

@@ -48,6 +48,7 @@ def test_zeros_whose_sync_has_failed_are_written_again(tmp_path, own_drives):
         with DataDirectory(drive.folder, 1 << 20) as directory:
             directory.region.view[: len(SECRET)] = SECRET
             directory.sync_blocks()
+            assert directory.checked_bytes == 1 << 20  # which the command sees as progress
             directory.region.view[: len(SECRET)] = bytes(len(SECRET))
             with drive.sick(Sickness(failing=True)), pytest.raises(OSError, match="Input/output"):
                 time.sleep(0.2), os.fdatasync(directory.region.fd)

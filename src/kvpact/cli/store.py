@@ -164,7 +164,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
-    from kvpact.node.volume.notes import LISTS, MODELS, InCache, Notes, Place
+    from kvpact.node.volume.notes import GUESS, LISTS, MODELS, InCache, Notes, Place
     from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.sites import Site
     from kvpact.node.volume.volume import NO_ID, NoVolume, Volume, only_id
@@ -217,7 +217,8 @@ def run(arguments: argparse.Namespace) -> None:
     upgrade(data_dir, name, old_store)
     # A member learns its store's level before it serves. Old drives have any upgrade in their logs.
     labelled = [level for level, version in VERSIONS.items() if version in mounts.versions]
-    level = OLDEST_LEVEL if location else max(labelled, default=LEVEL)
+    unlabelled = TERMS_LEVEL if is_guess else LEVEL  # an unread drive may be of the last release
+    level = OLDEST_LEVEL if location else max(labelled, default=unlabelled)
     if site:
         with _room_for_threads(2 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(
@@ -246,8 +247,10 @@ def run(arguments: argparse.Namespace) -> None:
     mounts.give_to(volume.id)
     places: list[Place] = [place for place in (directory, disk_options and mounts) if place]
     notes = Notes([*places, InCache(volume.id)] if places else [])
+    if saved_id == NO_ID:
+        notes.try_to_write(GUESS, volume.id)
     disks = disk_options and Disks(saved_id, *disk_options, mounts.ports, mounts.records, version)
-    dates = Dates(network.date, Notes(places))
+    dates = Dates(network.date, notes)
     network.date = dates.own
     node = Node(
         network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
@@ -258,6 +261,7 @@ def run(arguments: argparse.Namespace) -> None:
     if directory:
         node.level.mark_with(directory.mark_level)
         node.erasures.sync = partial(run_once, "sync", loop.call_from_thread, directory.sync_blocks)
+        node.erasures.synced_bytes = lambda: directory.checked_bytes
     if location:
         lasting_id = volume.id if directory or disks else b""
         formerly = directory.earlier_address if directory else ""

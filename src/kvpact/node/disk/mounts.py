@@ -1,7 +1,8 @@
 """Finds out whose a node's `--disk` folders are, before it starts.
 
 A drive that has not answered may hold the node's id. If no other folder has one, the node goes by a
-*guess*, and writes NO_ID in place of it. So whatever that drive says later contradicts nothing.
+*guess*, which it only notes, and writes NO_ID for its id. So whatever that drive says later
+contradicts nothing.
 """
 
 import errno
@@ -21,8 +22,9 @@ from kvpact.node.disk.file import DriveFile
 from kvpact.node.disk.layout import Label
 from kvpact.node.disk.seam import Port, Record
 from kvpact.node.disk.worker import Workers
+from kvpact.node.volume.notes import GUESS
 from kvpact.node.volume.sites import Site
-from kvpact.node.volume.volume import NO_ID
+from kvpact.node.volume.volume import NO_ID, earlier_guess
 from kvpact.timing import RECOVERY_S
 
 SURVEY_S = 2.0  # the node then starts without the drives that have not answered
@@ -113,7 +115,8 @@ class Mounts:
         self._unread = [mount for mount in self._mounts if mount not in labels]
         unnamed = [mount for mount, label in labels.items() if label and not _id_in(label)]
         noted = filter(None, [mount.site.node_id for mount in self._unread + unnamed])
-        self.new_id = next(noted, os.urandom(ID_BYTES))  # for a node whose folders have none
+        # For a node whose folders have none.
+        self.new_id = earlier_guess(self.read_note(GUESS)) or next(noted, os.urandom(ID_BYTES))
 
     @property
     def are_all_read(self) -> bool:

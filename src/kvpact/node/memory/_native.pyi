@@ -11,6 +11,9 @@ def untrack(*objects: object) -> None:
 def mend_on_fault(view: memoryview, fd: int, /) -> None:
     """Of the mappings that `detach_on_fault` got, this one's unreadable pages become zeros."""
 
+def punch_page(at: int, /) -> bool:
+    """Makes a hole of it, in the file that `mend_on_fault` got. False if that fails."""
+
 def dirty_unless_equal(mapped: memoryview, other: memoryview | bytes, /) -> bool:
     """If they differ, it writes to each page of the first, without changing it."""
 

@@ -24,6 +24,7 @@ Sync = Callable[[Callable[[Exception | None], None]], None]
 class Erasures:
     def __init__(self, node: Context) -> None:
         self.sync: Sync = lambda done: done(None)
+        self.synced_bytes: Callable[[], int] = lambda: 0  # so far
         self._node, self._erasing = node, node.index.published.revoked.erasing
         self._wiped = 0  # of those entries, in memory
         self.buffers: list[
@@ -61,6 +62,7 @@ class Erasures:
         # A model's retirement erases through other entries, so it needs them all.
         number = self._erasing.get(request.entry, len(self._erasing) - 1)
         progress = (self._wiped + bool(wipe)) * index.arena.capacity_bytes - left_bytes
+        progress += self.synced_bytes()
         progress = (progress + (tier.wipe_progress if tier else 0)) // GRAIN_BYTES
         return Wiped(request.id, number < len(self._erasing) - self.unwiped, progress, trouble)
 

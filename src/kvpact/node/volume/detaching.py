@@ -4,8 +4,8 @@ ZFS, and btrfs after a snapshot, need new space to overwrite a page. A write thr
 then fail only by SIGBUS. So at that signal the node maps all its files again, privately. It keeps
 every byte, and goes on in memory. The files stay as a kill at that instant would have left them.
 
-A page that cannot be read raises that signal too. Among the blocks it becomes zeros, so that only
-those miss whose checksums then fail.
+A page that cannot be read raises that signal too. Among the blocks it then becomes zeros, so that
+only those miss whose checksums fail. The error may pass, so the files keep them.
 """
 
 import logging
@@ -17,9 +17,14 @@ from mmap import PAGESIZE, mmap
 
 from kvpact.linux import is_in_memory
 from kvpact.memory import Region
-from kvpact.node.memory._native import detach_on_fault, dirty_unless_equal, mend_on_fault
+from kvpact.node.memory._native import (
+    detach_on_fault,
+    dirty_unless_equal,
+    mend_on_fault,
+    punch_page,
+)
 from kvpact.node.volume.write_through import STEP_BYTES
-from kvpact.timing import DRIVE_REST_S
+from kvpact.timing import RECOVERY_S
 
 log = logging.getLogger(__name__)
 
@@ -38,11 +43,14 @@ class Detacher:
     def _detached(self, *_: object) -> None:
         for region in self._regions:
             region.is_shared = region.sendable = False
-        log.error("the data directory is full, so it keeps no more blocks until the next start")
+        log.error(
+            "the data directory is full or unreadable, so it keeps no more blocks until the next start"
+        )
 
 
 def mend_bad_sectors(blocks: Region) -> None:
-    """The kernel's own reads, as for a reload, raise no signal. So a thread looks for them."""
+    """The kernel's own reads, as for a reload, raise no signal. So a thread looks for pages that
+    stay unreadable, and takes them out of the file."""
 
     def search() -> None:
         at, failed_at, buffer = 0, -1, mmap(-1, STEP_BYTES)
@@ -51,10 +59,12 @@ def mend_bad_sectors(blocks: Region) -> None:
                 at += os.preadv(fd, [buffer], at) or STEP_BYTES
             except OSError as error:
                 if failed_at != (failed_at := at):  # it may pass
-                    time.sleep(DRIVE_REST_S)
+                    time.sleep(RECOVERY_S)
                     continue
                 log.warning("giving up the blocks' page at %d: %s", at, error.strerror)
-                dirty_unless_equal(blocks.view[at : (at := at + PAGESIZE)], b"")
+                if not punch_page(at):
+                    dirty_unless_equal(blocks.view[at : at + PAGESIZE], b"")  # for the signal
+                at += PAGESIZE
 
     if not is_in_memory(blocks.fd):
         fd = os.open(f"/proc/self/fd/{blocks.fd}", os.O_RDWR)

@@ -47,8 +47,9 @@ from kvpact.node.volume.ledger import (
     first_cells,
     ledger_bytes,
 )
+from kvpact.node.volume.notes import GUESS
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
-from kvpact.node.volume.volume import NO_ID, only_id
+from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
 from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import format_size
@@ -103,6 +104,7 @@ class DataDirectory(ExitStack):
     region: Region
     ledger: Ledger
     saved: Saved
+    checked_bytes = 0  # by all calls of `sync_blocks`
     logs: dict[bytes, list[bytes]]
 
     def __init__(
@@ -158,7 +160,8 @@ class DataDirectory(ExitStack):
 
     def sync_blocks(self) -> None:
         """Raises OSError. It may take long, and any thread may call it."""
-        write_through(self.region)
+        for count in write_through(self.region):
+            self.checked_bytes += count
         self._folder.check_reachable(BLOCKS, self.region.fd)
 
     def read_note(self, name: str) -> bytes:
@@ -175,7 +178,7 @@ class DataDirectory(ExitStack):
         own_id = bytes.fromhex(header.id) if header else NO_ID
         own = {} if own_id == NO_ID else {f"--data-dir {self.path}": own_id}
         known_id = only_id({**own, **disk_ids})
-        self.id = known_id or new_id
+        self.id = known_id or earlier_guess(self.read_note(GUESS)) or new_id
         self.saved_id = node_id = NO_ID if is_guess and not known_id else self.id
         if header and own_id != node_id:
             header.id = node_id.hex()

@@ -9,7 +9,7 @@ from msgspec import Raw
 
 from kvpact.notes import cache_path, write_note
 
-MEMBERS, LISTS, CLOCK, MODELS = NAMES = "members", "lists", "clock", "models"
+MEMBERS, LISTS, CLOCK, MODELS, GUESS = NAMES = "members", "lists", "clock", "models", "guess"
 
 
 class Place(Protocol):

@@ -27,6 +27,10 @@ class Volume(Protocol):
     def save_abstentions(self, abstentions: Abstentions) -> None: ...
 
 
+def earlier_guess(note: bytes) -> bytes:
+    return note if len(note) == ID_BYTES else b""
+
+
 def only_id(ids: Mapping[str, bytes]) -> bytes:
     """The node's, given those of its folders. Nothing if none has one."""
     if len(set(ids.values())) > 1:

@@ -9,6 +9,7 @@ So the file is read past the page cache, and whatever differs is written again.
 
 import errno
 import os
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from mmap import mmap
 
@@ -19,8 +20,8 @@ from kvpact.node.memory._native import dirty_unless_equal
 STEP_BYTES = 1 << 20
 
 
-def write_through(region: Region) -> None:
-    """Raises OSError. It may take long, and other threads may write to the region meanwhile."""
+def write_through(region: Region) -> Iterator[int]:
+    """Yields each step's bytes. Raises OSError. Other threads may write to the region meanwhile."""
     os.fdatasync(region.fd)
     if region.is_shared and is_in_memory(region.fd):
         return
@@ -39,4 +40,5 @@ def write_through(region: Region) -> None:
             is_due = dirty_unless_equal(shown, stored[:count]) and not region.is_shared
             if is_due and os.pwrite(region.fd, shown, at) < len(shown):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            yield len(shown)
     os.fdatasync(region.fd)

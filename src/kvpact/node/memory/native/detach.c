@@ -51,37 +51,20 @@ static off_t page_of_blocks(const char *address) {
     return offset < (size_t)blocks.view.len ? (off_t)(offset - offset % page_bytes) : -1;
 }
 
-/* Replaces a page that cannot be read by zeros, so that its blocks fail their checksums. */
-static int mend(off_t at) {
-    static atomic_flag is_busy = ATOMIC_FLAG_INIT;
-    static off_t mended_at = -1;
-    static int repeats;
-    int is_mended, how = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-    char byte;
-    while (atomic_flag_test_and_set(&is_busy)) {}
-    if (at == mended_at) /* other threads may have met it meanwhile */
-        is_mended = ++repeats < MAX_THREADS;
-    else if ((is_mended = pread(blocks.fd, &byte, 1, at) < 0 && !fallocate(blocks.fd, how, at, page_bytes)))
-        mended_at = at, repeats = 0;
-    atomic_flag_clear(&is_busy);
-    return is_mended;
-}
-
 static int map_zeros(off_t at) {
     int access = PROT_READ | PROT_WRITE, flags = MAP_PRIVATE | MAP_FIXED | MAP_ANONYMOUS;
     return mmap((char *)blocks.view.buf + at, page_bytes, access, flags, -1, 0) != MAP_FAILED;
 }
 
 /* On its return the access is made again. Each thread may have met one fault before the change, but
-   a page that can be neither read nor mended faults for ever. One of the ledger ends the process. */
+   a page that cannot even be read faults for ever. One of the ledger ends the process. */
 static void on_fault(int number, siginfo_t *info, void *context) {
     int shared = SHARED, saved_errno = errno, is_fatal = !is_ours(info->si_addr);
     off_t at = page_of_blocks(info->si_addr);
-    if (at >= 0 && mend(at))
-        is_fatal = 0;
-    else if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING))
+    char byte;
+    if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING))
         is_fatal = detach();
-    else if (state == PRIVATE && ++late_faults > MAX_THREADS)
+    else if (state == PRIVATE && (++late_faults > MAX_THREADS || (at >= 0 && pread(blocks.fd, &byte, 1, at) < 0)))
         is_fatal = at < 0 || !map_zeros(at);
     if (is_fatal) {
         signal(SIGBUS, SIG_DFL);
@@ -97,6 +80,15 @@ static PyObject *detach_on_fault(PyObject *module, PyObject *arguments) {
     state = SHARED;
     if (!count++ && sigaction(SIGBUS, &ours, &pythons)) return PyErr_SetFromErrno(PyExc_OSError);
     Py_RETURN_NONE;
+}
+
+static PyObject *punch_page(PyObject *module, PyObject *arguments) {
+    long long at;
+    if (!PyArg_ParseTuple(arguments, "L", &at)) return NULL;
+    PyThreadState *thread = PyEval_SaveThread();
+    int failed = fallocate(blocks.fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, page_bytes);
+    PyEval_RestoreThread(thread);
+    return PyBool_FromLong(!failed);
 }
 
 static PyObject *mend_on_fault(PyObject *module, PyObject *arguments) {
@@ -123,5 +115,6 @@ static PyObject *dirty_unless_equal(PyObject *module, PyObject *arguments) {
 
 PyMethodDef detach_functions[] = {
     {"detach_on_fault", detach_on_fault, METH_VARARGS, NULL},
+    {"punch_page", punch_page, METH_VARARGS, NULL},
     {"mend_on_fault", mend_on_fault, METH_VARARGS, NULL},
     {"dirty_unless_equal", dirty_unless_equal, METH_VARARGS, NULL}, {NULL}};
