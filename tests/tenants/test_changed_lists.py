@@ -90,7 +90,7 @@ def test_a_longer_list_takes_over_eras_and_quotas(cluster):
     def parts():
         return {(each.era > 0, each.quota_bytes) for each in ask_about(store, ACME).values()}
 
-    eventually(lambda: parts() == {(True, 2 << 20)})
+    eventually(lambda: parts() == {(True, 4 << 20)})
     write(replica, "acme", names(16), copies=2)
     eventually(lambda: old.stats().blocks == new.stats().blocks == 16)
 
@@ -124,3 +124,11 @@ def test_an_old_node_that_comes_late_to_a_longer_list_erases_nothing_new(cluster
     eventually(lambda: ask_about(parse_store(new.address), ACME)[new.address].era)
     assert hits(earlier, keys) == 16
     assert run(COMMANDS[0], old, new) == 0 and not hits(earlier, keys)
+
+
+def test_a_stray_part_of_a_list_does_not_replace_it_while_its_replicas_restart():
+    lists, part, whole = Lists(), store_id("a"), store_id("a,b")
+    lists.note_use([whole, part], 1)
+    lists.learn(["a", "b"], 0), lists.learn(["a"], 0)
+    lists.note_use([part], 4)
+    assert lists.beyond(part, ["a"]) == ["a", "b"]

@@ -169,7 +169,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.sites import Site
     from kvpact.node.volume.volume import NO_ID, NoVolume, Volume, only_id
     from kvpact.protocol.revocations import store_id
-    from kvpact.protocol.version import LEVEL, OLDEST_LEVEL
+    from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, TERMS_LEVEL
     from kvpact.timing import SUBMIT_S, TICK_S
 
     inherited.start_afresh()

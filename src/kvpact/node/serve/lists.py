@@ -14,8 +14,8 @@ from kvpact.protocol.copies import Roster
 from kvpact.protocol.revocations import store_id
 
 MAX_LISTS = 16
-# A list replaces a later one only after so long, since that one's replicas may just be restarting,
-# or have closed their idle links.
+# A list replaces a later one, or one that it is a part of, only after so long. That one's replicas
+# may just be restarting, or have closed their idle links.
 TAKING_BACK_S = 600.0
 
 
@@ -96,7 +96,8 @@ class Lists:
     def is_replaced(self, store: bytes, by: bytes) -> bool:
         if not ((old := self._lists.get(store)) and (new := self._lists.get(by))):
             return False
-        return new.used_s > old.used_s + TAKING_BACK_S * (new.number < old.number)
+        takes_back = new.number < old.number or {*new.nodes} < {*old.nodes}
+        return new.used_s > old.used_s + TAKING_BACK_S * takes_back
 
     def beyond(self, store: bytes, nodes: Sequence[str]) -> list[str] | None:
         """A list for which a command to these nodes is not enough, if any. It is empty if its

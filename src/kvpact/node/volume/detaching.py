@@ -44,7 +44,7 @@ class Detacher:
         for region in self._regions:
             region.is_shared = region.sendable = False
         log.error(
-            "the data directory is full or unreadable, so it keeps no more blocks until the next start"
+            "the data directory is full or unreadable, so it keeps no new block until a restart"
         )
 
 
