@@ -225,7 +225,7 @@ def run(arguments: argparse.Namespace) -> None:
                 site.path, capacity_bytes, mounts.ids, Detacher().watch, level, new_id, is_guess
             )
         site.remember(directory.id)
-        level, saved_id = directory.level, directory.saved_id
+        level, saved_id = max([directory.level, *labelled * (not location)]), directory.saved_id
         region, index = directory.region, Index(capacity_bytes, directory.ledger)
         index.restore(directory.saved)
         keep_few_pages_mapped(region)
