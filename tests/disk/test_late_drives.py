@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cluster import eventually
@@ -15,6 +16,7 @@ from searching import kvpact
 
 from kvpact.harness.cluster.drive import Drive, Sickness
 from kvpact.node.disk.file import LOG_NAME, NAME, DriveFile
+from kvpact.node.volume.volume import NO_ID
 from kvpact.protocol.messages import NodeGreeting
 from kvpact.protocol.version import TERMS_LEVEL
 
@@ -71,6 +73,8 @@ def test_a_bare_mount_point_is_not_taken_for_a_new_drive(drive, cluster):
     assert not list(drive.folder.iterdir())
     drive.power_on()
     assert serves(cluster, node, blocks)
+    data = Path(node.command[node.command.index("--data-dir") + 1])
+    assert NO_ID.hex() not in (data / "kvpact.json").read_text()  # which 0.10 would refuse
     stop(node)
     node.start()
     assert serves(cluster, node, blocks) and has_its_id()

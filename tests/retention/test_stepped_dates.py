@@ -19,6 +19,8 @@ def test_its_blocks_keep_just_their_time(cluster, tmp_path, ahead_s, again):
     kept, brief = Prompt(replica, expire_s=3000), Prompt(replica, expire_s=6)
     brief.wait_out(6)
     stop(node)
+    if ahead_s < 0:  # as if the drive were slow
+        (flags[1] / "kvpact.disk-note-clock").unlink()
     if again:
         patch.write_text(WRONG.format(ahead_s))
     node.start()

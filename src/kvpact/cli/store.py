@@ -244,7 +244,8 @@ def run(arguments: argparse.Namespace) -> None:
     addresses = [arguments.advertise] if arguments.advertise else []
     own_store = store_id(location.scope) if location else b""
     version = VERSIONS[level]
-    mounts.give_to(volume.id)
+    save_id = directory.save_id if directory else lambda: None
+    mounts.give_to(volume.id, partial(loop.call_from_thread, save_id))
     places: list[Place] = [place for place in (directory, disk_options and mounts) if place]
     notes = Notes([*places, InCache(volume.id)] if places else [])
     if saved_id == NO_ID:

@@ -44,6 +44,7 @@ class _Mount:
         self.site, self.node_id = Site(path), b""
         self._capacity_bytes, self._latest_notes = capacity_bytes, latest_notes
         self.is_behind = True  # with the notes, and will catch up without being asked
+        self.confirm_id: Callable[[], None] = lambda: None
         self._lock = Lock()
         self._file: DriveFile | None = None
         self.notes: dict[str, bytes] = {}  # as the drive has them
@@ -65,6 +66,8 @@ class _Mount:
             elif label:
                 file.fill_holes()
             self.site.remember(_id_in(label) or self.node_id)
+        if _id_in(label) == self.node_id:
+            self.confirm_id()
         if _id_in(label) in (b"", self.node_id):
             self.save_notes()
         return file
@@ -123,10 +126,10 @@ class Mounts:
         """If not, `new_id` is only a guess."""
         return not self._unread
 
-    def give_to(self, node_id: bytes) -> None:
-        """Before any port is opened."""
+    def give_to(self, node_id: bytes, confirm: Callable[[], None]) -> None:
+        """Before any port is opened. A drive that has this id calls `confirm`, on its thread."""
         for mount in self._mounts:
-            mount.node_id = node_id
+            mount.node_id, mount.confirm_id = node_id, confirm
         for mount in self._unread:  # so that the next guess is the same
             mount.site.remember(node_id)
 

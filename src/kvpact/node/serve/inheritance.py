@@ -8,7 +8,7 @@ era, and not the erasure, which would take the blocks that they have stored mean
 from kvpact.protocol.revocations import Log, new_era, quota
 
 
-def inherited(in_force: Log, old: Log, *_: object) -> list[bytes]:
+def inherited(in_force: Log, old: Log) -> list[bytes]:
     """They change nothing on a node of the old list, since the new one may be only a slip."""
     eras = [new_era(tenant, max(in_force.live_eras(tenant))) for tenant in in_force.eras]
     return eras + [quota(tenant, *given) for tenant, given in old.quotas.items()]

@@ -222,8 +222,7 @@ class Session(Channel):
                 self.node.index.published.revoked,
             )
             for old in lists.succeeded_by(new := self.store_id):
-                sizes = len(lists.nodes_of(old)), len(request.nodes)
-                logs.add(new, inherited(in_force, logs.of(old), logs.of(new), *sizes))
+                logs.add(new, inherited(in_force, logs.of(old)))
 
     def _about_the_log(self, request: Revoke | AskLog) -> None:
         if not self.store_id:

@@ -158,6 +158,14 @@ class DataDirectory(ExitStack):
             renumber(self._folder, FORMATS[level])
             self.level = level
 
+    def save_id(self) -> None:
+        """A drive has shown that it is no mere guess."""
+        with suppress(OSError):
+            if self.saved_id == NO_ID and (header := self._read_header()):
+                header.id = self.id.hex()
+                header.save(self._folder)
+                self.saved_id = self.id
+
     def sync_blocks(self) -> None:
         """Raises OSError. It may take long, and any thread may call it."""
         for count in write_through(self.region):

@@ -1,0 +1,12 @@
+# K819: read errors that pass destroy blocks in a data directory
+State: Fixed
+
+Found by an independent test of the fix of K709.
+
+**Cause.** The first error made a hole of the page, and 64 of 64 sound blocks went.
+
+**Fix.** Only a page that stays unreadable for 10 s leaves the file.
+
+**Test.** tests/store/test_unreadable_data_dir.py.
+
+**Cost.** See K709.

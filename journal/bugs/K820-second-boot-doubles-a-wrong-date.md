@@ -1,0 +1,12 @@
+# K820: a date that is ahead at every boot ends live blocks
+State: Fixed
+
+Found by an independent test of the fix of K638.
+
+**Cause.** The noted lead was added to a date that was ahead again.
+
+**Fix.** If the lead is over 30 minutes, the node notes its clock every minute, and takes a date as it is if that continues the note within 15 minutes. A longer stop still adds the lead.
+
+**Test.** tests/retention/test_stepped_dates.py.
+
+**Cost.** A stop that lasts just as long as the lead cannot be told from that, and blocks then last too long.
