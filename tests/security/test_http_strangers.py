@@ -65,3 +65,8 @@ def test_strangers_keep_no_router_out(cluster):
             assert link.recv(1)
         query = {"identity": SOME, "hashes": []}
         assert call("/peek", query, Authorization="Bearer sesame")[0] == 200
+
+
+def test_a_scraper_is_told_that_its_connection_ends(cluster):
+    cluster.node("1MiB", "--metrics", address := cluster.address())
+    assert b"Connection: close" in answers_to(address, PROBE + b"\r\n")

@@ -14,7 +14,7 @@ from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import parse_location
 from kvpact.cli import main
-from kvpact.keys.identity import tenant_id
+from kvpact.keys.identity import generation_id, tenant_id
 from kvpact.net.loop import Loop
 from kvpact.protocol.revocations import retirement
 from tests.valkey.steps import AT_ONCE, call, name, only_block, replicated, restart
@@ -167,3 +167,47 @@ def test_an_erasure_is_not_confirmed_while_a_replica_is_cut_off(start, capsys):
     assert erase(store) == 1 and "replicas" in capsys.readouterr().err
     spare.ask("CONFIG", "SET", "masterauth", "")
     assert erase(store) == 0
+
+
+def test_an_erasure_is_not_confirmed_until_the_append_only_file_is_synced(start, capsys):
+    store = start(1, "--appendonly", "yes", "--appendfsync", "no")
+    assert erase(store) == 1 and "not synced" in capsys.readouterr().err
+    store[0].ask("CONFIG", "SET", "appendfsync", "everysec")
+    assert erase(store) == 0
+
+
+def test_an_erasure_renews_a_snapshot_that_the_statistics_have_forgotten(start):
+    store = (server,) = start()
+    time.sleep(2)
+    server.ask("SAVE")
+    server.ask("CONFIG", "RESETSTAT")
+    assert erase(store) == 0
+    restart(server)
+    server.connect()
+    assert call(server, "era", tenant_id("acme").hex())
+
+
+def test_a_generation_that_another_release_offloads_is_in_use(start):
+    store, other = start(), b"kvpact_0123456789ab"
+    store[0].ask("FUNCTION", "LOAD", LIBRARY.replace(FUNCTION, other))
+    store[0].ask("FCALL", other, 0, "claim", "kvpact:{a}:", "1" * 16, generation_id("used"))
+    assert retire.idle_times(parse_location(store.url), "used") != [None]
+
+
+def test_a_saved_era_is_read_without_loading_a_library(start):
+    """A full server may have no room for one until the erasure has deleted blocks."""
+    location, tenant = parse_location((store := start()).url), tenant_id("acme")
+    retire.erase(location, tenant, 7)
+    store[0].ask("FUNCTION", "DELETE", FUNCTION)
+    assert retire.latest_era(location, tenant) == (7, [])
+    assert not store[0].ask("FUNCTION", "LIST", "LIBRARYNAME", FUNCTION)
+
+
+def test_a_full_server_without_config_is_swept_to_make_room(cluster, start):
+    flags = "--maxmemory-policy", "noeviction", "--rename-command", "CONFIG", "HIDDEN"
+    store = (server,) = start(1, *flags)
+    Prompt(replica := cluster.replica(1, 16, 1 << 20, store=store.url), 16, tenant="acme")
+    replica.close()
+    server.ask("FUNCTION", "FLUSH")
+    server.ask("HIDDEN", "SET", "maxmemory", "12mb")
+    assert erase(store) == 0 and not store.held()

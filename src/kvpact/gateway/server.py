@@ -102,4 +102,4 @@ def _probed(failure: str) -> Answer:
 
 
 def _json(status: int, content: object) -> Answer:
-    return Answer(status, json.encode(content), "application/json")
+    return Answer(status, json.encode(content), "application/json", keeps_alive=status < 400)

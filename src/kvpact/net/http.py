@@ -25,6 +25,7 @@ class Answer(NamedTuple):
     status: int
     body: bytes
     content_type: str
+    keeps_alive: bool = False
 
 
 class Caller:
@@ -76,7 +77,7 @@ class Caller:
         """False if the connection ends, as it does if some of the request is unread."""
         if self._http.their_state is h11.SEND_BODY:
             self._http.next_event()  # which ends a request that has no body
-        goes_on = self._http.their_state is h11.DONE
+        goes_on = answer.keeps_alive and self._http.their_state is h11.DONE
         headers = [("Content-Type", answer.content_type), ("Content-Length", str(len(answer.body)))]
         headers += [] if goes_on else [("Connection", "close")]
         reason = HTTPStatus(answer.status).phrase

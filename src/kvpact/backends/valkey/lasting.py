@@ -12,15 +12,24 @@ SNAPSHOT_PATIENCE_S = 1800
 
 def make_lasting(server: Server) -> None:
     """Raises ServerError. A server that has no file starts empty, and is made to write none."""
-    files = server.info("persistence")
+    files = server.info("persistence", "server")
     if files["aof_enabled"] == "1":
         _await_sync(server)
-    elif int(files["rdb_saves"]) or int(files["rdb_last_load_keys_loaded"]):
+    elif _has_snapshot(files):
         _take_snapshot(server)
     _await_replicas(server)
 
 
+def _has_snapshot(about: dict[str, str]) -> bool:
+    """CONFIG RESETSTAT zeroes the count of saves, but not the time of the last, which is the
+    start's until there has been one. Both times are in whole seconds."""
+    started_s = int(about["server_time_usec"]) // 10**6 - int(about["uptime_in_seconds"])
+    has_saved = about["rdb_saves"] != "0" or int(about["rdb_last_save_time"]) > started_s + 1
+    return has_saved or about["rdb_last_load_keys_loaded"] != "0"
+
+
 def _await_sync(server: Server) -> None:
+    server.write_something()  # WAITAOF waits only for what its own connection has written
     if not any(server.ask("WAITAOF", 1, 0, 1000)[0] for _ in range(PATIENCE_S)):
         raise ServerError("its append-only file is not synced, so a crash could undo this")
 

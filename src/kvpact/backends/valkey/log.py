@@ -35,12 +35,13 @@ def save(server: Server) -> None:
     while page := server.call("unsaved"):
         server.load_mark(_SAVED + hexlify(digest(page)), page)
         entries = split_entries(unhexlify(page))
-        for library in _of_other_releases(server):
+        for library in other_libraries(server):
             server.ask("FCALL", library, 0, "revoke", with_sums(entries), "saved")
         bring(server, entries, "saved")
 
 
-def _of_other_releases(server: Server) -> list[bytes]:
+def other_libraries(server: Server) -> list[bytes]:
+    """The names of other releases' libraries that have a log."""
     libraries = _libraries(server, b"kvpact_" + b"[0-9a-f]" * 12)
     return [name for name, code in libraries.items() if name != FUNCTION and _HAS_LOG in code]
 
@@ -57,7 +58,7 @@ def catch_up(server: Server) -> None:
     what is in force."""
     libraries_read, libraries, unsaved = server.call("log_state")
     if libraries_read != libraries:
-        bring(server, _saved(server), "saved")
+        bring(server, saved(server), "saved")
         bring(server, earlier.marked_retirements(server))
         _, _, unsaved = server.call("log_state", libraries)
     try:
@@ -68,7 +69,7 @@ def catch_up(server: Server) -> None:
             raise
 
 
-def _saved(server: Server) -> list[bytes]:
+def saved(server: Server) -> list[bytes]:
     codes = _libraries(server, _SAVED + b"*").values()
     try:
         return split_entries(unhexlify(b"".join(code.rpartition(b" ")[2] for code in codes)))

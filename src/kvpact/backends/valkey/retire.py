@@ -15,7 +15,7 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Command, Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
 from kvpact.keys.identity import generation_id
-from kvpact.protocol.revocations import erasure, retirement
+from kvpact.protocol.revocations import Log, erasure, retirement
 
 KEYS_A_SCAN = 500
 MOST_PASSES = 8
@@ -108,14 +108,14 @@ def _reach(location: ValkeyLocation, name: str, addresses: list[str]) -> Server:
 
 
 def _era(tenant: bytes, server: Server) -> int:
-    server.load_library()
-    log.catch_up(server)
-    return int(server.call("era", tenant.hex()))
+    in_force = int(server.call("era", tenant.hex())) if server.has_library(FUNCTION) else 0
+    return max(in_force, Log(log.saved(server)).eras.get(tenant, 0))
 
 
 def _idle_s(generation: bytes, server: Server) -> float | None:
-    idle_ms = server.call("idle", generation) if server.has_library(FUNCTION) else -1
-    return idle_ms / 1000 if idle_ms >= 0 else None
+    libraries = log.other_libraries(server) + [FUNCTION] * server.has_library(FUNCTION)
+    idle_ms = [int(server.ask("FCALL", name, 0, "idle", generation)) for name in libraries]
+    return min((each / 1000 for each in idle_ms if each >= 0), default=None)
 
 
 def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:

@@ -125,8 +125,11 @@ class Server:
     def load_mark(self, name: bytes, comment: bytes = b"") -> None:
         """A library that matters only by its name and its text. Valkey saves and replicates it with
         the keys, but never evicts it or moves it away. It wants a function in each."""
-        function = b"redis.register_function('%b', function() end)" % name
-        self.load(b"#!lua name=%b\n%b\n-- %b" % (name, function, comment))
+        self.load(_mark(name, comment))
+
+    def write_something(self) -> None:
+        """With no key, so that any primary takes it."""
+        self._ask_with_room(("FUNCTION", "LOAD", "REPLACE", _mark(b"kvpact_written", b"")))
 
     def has_library(self, name: bytes) -> bool:
         return bool(self.ask("FUNCTION", "LIST", "LIBRARYNAME", name))
@@ -146,9 +149,10 @@ class Server:
             try:
                 self.ask_all([(*setting, used + ROOM_BYTES), command, (*setting, limit)])
             except ServerError as again:
-                if not again.final:
-                    self._put_limit_back(used + ROOM_BYTES, limit)
-                raise (error if again.final else again) from None
+                if again.final or "unknown command" in str(again):  # CONFIG is not to be had
+                    raise error from None
+                self._put_limit_back(used + ROOM_BYTES, limit)
+                raise again from None
 
     def _put_limit_back(self, raised: int, limit: int) -> None:
         """The link may have broken in the middle of the send."""
@@ -212,3 +216,8 @@ class Server:
         else:
             return
         raise failure from None
+
+
+def _mark(name: bytes, comment: bytes) -> bytes:
+    function = b"redis.register_function('%b', function() end)" % name
+    return b"#!lua name=%b\n%b\n-- %b" % (name, function, comment)
