@@ -27,12 +27,25 @@ That takes a record of the whole set, which by 1 grows without bound. So one wis
 | An entry for each block's id | 4, then 1 | It must stay for good, and every executor brings it to every node. A tenant's 8,192 entries last 8 s at 1,000 blocks a second, though almost none names a write |
 | **The executor keeps the ids, and sends them ahead of its first work on that node** | 3, beyond 32 MiB and when the executor ends | No offload fails, no other block is lost, and the log gets entries only for writes that exist |
 
-Only the last was built. 32 MiB holds about a million blocks in offloads of 16. It costs nothing while every home answers.
+Release 0.10 had only the last. 32 MiB holds about a million blocks in offloads of 16. It costs nothing while every home answers.
+
+## By name, on every node
+
+That missed writes at places which no match had failed to hear (K627, K634, K635), and ended with the executor. Three parts now come before it:
+
+| Part | Rule |
+|---|---|
+| Lives | The log has each tenant's longest `expire_s`. A call that gives as much shortens nothing, and asks no other node. Stores without any `expire_s` keep none, so the first one begins a census of what the nodes hold |
+| The round | Any other call asks every node for the blocks by name. A hit that some node has shortened is confirmed only if all answer |
+| Debts | For other blocks, one node enters the names in the log. A node pays them before it saves them or serves those blocks. They leave once all nodes have saved them |
+
+An entry that all nodes must confirm before a tenant may skip the round would need no census. But a tenant that first came while a node was away could then never get one.
+Refusing blocks once the debts are full was tried, and let one dead node stop a tenant within seconds (K806).
 
 ## What I got wrong
 
 I meant to shorten all writes that the node has of those blocks. But a node that one replica cannot reach may serve the others, and they store a shared prompt anew.
 A late request would have ended that write. So it names the offload's time, both as an age and as a date of the node's, and the earlier counts.
-`models/unseen_writes.pml` shows that the age alone is not enough. A drive's index lacks the time of a write, so the node reads the few that are in question.
+`models/unseen_writes.pml` shows that the age alone is not enough. A drive's index lacks the time of a write. Reading it took too long (K636), so a write that is only there counts as earlier.
 
 [K541](bugs/K541-a-second-write-is-not-shortened.md) lists what is left.

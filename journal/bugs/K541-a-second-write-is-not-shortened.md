@@ -1,22 +1,25 @@
-# K541: An expiry does not always reach another write of the block on another node
+# K541: An expiry does not always reach another write of the block on a node that is away
 
-**Open in part.** The bytes that are served are right, but they are served after a time that a later offload gave the block.
+State: Open
+
+The bytes that are served are right, but they are served after a time that a later offload gave the block.
 
 **How it shows.** A prompt is stored with no expiry, or a late one. Its node goes away, and an offload with an earlier `expire_s` stores it anew on another.
 The first node returns, and serves the first write until that write's own expiry.
 
-**Cause.** An expiry belongs to a write, and an offload cannot name one that it cannot see.
+**Cause.** An expiry belonged to a write, and an offload cannot name one that it cannot see.
 
-**What is fixed.** The executor that made the match now [takes the time to the homes that it did not hear](../unseen-writes.md), once they answer.
+**What is fixed.** The store's log [keeps the time by the block's name](../unseen-writes.md). It outlasts the executor, and the node's being declared dead.
 
-**What is left.** The first write keeps its own time in these cases:
+**What is left.** In these cases the time reaches the node only if the executor still runs, and has under 32 MiB of such ids:
 
-- That executor ends first, or has 32 MiB of such ids already, or the tenant has no room in the log.
-- In etcd, the node is declared dead before it returns, or returns under another address.
-- The write is at no home that the match failed to hear. It may be a copy that has outlasted its original, or have raced with the offload, or lie on a failing drive or in a backup.
-- The store is Valkey.
+- The tenant has its share of the log's debts, which is at most 65,536 blocks.
+- Only the absent node knows that the tenant has longer lives, and the census has made its 8,192 debts.
+- The node runs release 0.10.
 
-Other replicas can also read it between the node's return and that executor's next probe, which takes up to 0.6 s. A write on a drive can be read until the node has found out its age.
-The journal's page shows why no design closes all of these. A tenant whose offloads all have the same `expire_s` is not affected: the first write then ends first.
+It does not reach a backup, a dead node whose address another has taken, an [unopened drive](K811-expiry-misses-unopened-drive.md), or Valkey.
+A reader that can reach only the absent node is served until the partition ends. The journal's page shows why no bounded store closes the first case.
 
 **Tests.** `tests/simulated/test_unheard_nodes.py` and `tests/retention/test_unseen_writes.py`. The first case is in `tests/known_bugs/test_expiries.py`, expected to fail.
+
+**Cost.** While a node is away, each block that may be shortened adds an entry to the log, and no earlier time leaves it.

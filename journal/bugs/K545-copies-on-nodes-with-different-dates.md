@@ -8,7 +8,7 @@ For a new write's second copy the giver now converts it, by the date in the take
 
 **What failed (K583).** At first every copy was converted. But a node that restarts with its date behind takes its expired blocks for live, and gave them years on healthy nodes: 120 of 160 were served again.
 
-**What is left.** A stored block that is copied or handed to a node whose date is ahead ends early there, or is refused. Or a block has copies on two nodes, and a later offload gives it an earlier expiry at the one whose date is an hour ahead. The other serves its copy for an hour longer.
+**What is left.** A stored block that is copied or handed to a node whose date is ahead ends early there, or is refused. Or a block has copies on two nodes, and a later offload gives it an earlier expiry at the one whose date is an hour ahead. The other serves its copy for an hour longer, if it was away during that offload. A node that answers sets the time by its own clock.
 If that date is behind, the other copy ends too soon.
 
 **Cause.** An entry of the log has one date for all copies, and no room to say whose clock that is. It reaches a node by any way and after any time, so no sender can convert it.

@@ -1,0 +1,14 @@
+# K659: A waiting match hits after `retire` has succeeded
+
+State: Fixed
+
+Found by an independent test of the client and the executor. At its deadline it gave the hits of a walk from up to 1 s before.
+
+**Cause.** The kept result was not checked again.
+
+**Fix.** The check of [K752](K752-long-reload-hits-after-retire.md), from the start of that walk. A kept result may still name a block that
+has expired since; its reload misses.
+
+**Test.** `tests/simulated/test_long_calls.py`.
+
+**Cost.** None.

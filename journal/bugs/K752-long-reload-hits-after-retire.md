@@ -1,0 +1,14 @@
+# K752: A queued reload hits after `retire` has succeeded
+
+State: Fixed
+
+Found by an independent test at the brief's sizes. A reload ended 2.2 s after the command, with the 11 blocks that had come before it.
+
+**Cause.** Only nodes checked the log, at each answer.
+
+**Fix.** The executor checks every read against its own log when it votes, for erasures too. Nodes announce a ban before they confirm it.
+They do not wait for executors, so one that no node can reach may still report blocks that it had got before.
+
+**Test.** `tests/simulated/test_long_calls.py`.
+
+**Cost.** A read that overlaps an erasure of its tenant loses all its hits.
