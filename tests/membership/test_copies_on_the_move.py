@@ -7,7 +7,7 @@ from kvpact.node.copy.service import Copying
 from kvpact.node.index.index import Index
 from kvpact.protocol.copies import AskOwed
 from kvpact.timing import RECOVERY_S
-from simulation.membership import simulate
+from simulation.membership import replica, simulate
 from simulation.membership.stories import form
 
 pytestmark = pytest.mark.slow
@@ -148,3 +148,27 @@ def test_a_drain_keeps_the_sound_one_of_two_copies(leaver_is_damaged):
         world.require_all_blocks()
 
     simulate(0, story=story)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_a_damaged_leaver_spoils_no_sound_copy(monkeypatch, is_encrypted, seed):
+    """K809. The store has made up for it while it was dead."""
+    monkeypatch.setattr(replica, "SLICE_BYTES", 4096)
+
+    def story(world):
+        world.racks, world.copies, world.is_encrypted = 3, 2, is_encrypted
+        damaged, one, _ = form(world, 3, durable=True, replicas=1)
+        world.disturb()
+        damaged.kill()
+        world.wait(2 * RECOVERY_S)
+        memory = damaged.node.region.view
+        memory[:] = bytes(len(memory))
+        world.drain(damaged)
+        again = world.start(damaged)
+        world.until(lambda: not again.alive, 30, "recovery", "the drain has not ended")
+        one.kill()
+        world.settle(2 * RECOVERY_S)
+        world.require_all_blocks()
+
+    simulate(seed, story=story)

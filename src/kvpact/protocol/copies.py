@@ -62,7 +62,8 @@ class Known(Plain):
     ends_in_fork: bool = False
     on_disk: bool = False  # so the other node confirms them only once they are on one too
     in_doubt: bool = False
-    # With one for each block's stored bytes, the answer only says where they differ: CHECKSUM.
+    # One for each block's stored bytes. The answer is then CHECKSUM for each copy that differs and
+    # may be damaged, and says nothing else.
     digests: list[int] = []  # noqa: RUF012 (msgspec copies it)
     replaces: bool = False  # so the other node drops those
 

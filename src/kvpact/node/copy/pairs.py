@@ -318,7 +318,7 @@ class Pairs:
 
     def _unlike_both(self, route: _Route, writes: list[Write]) -> Chore[list[Write]]:
         """Those that may be. One keeper may have filled the other, so this node may have the only
-        sound copy, which only a reader can tell. The second therefore makes way for it."""
+        sound copy. The second therefore makes way for it, unless a keeper's is surely sound."""
         unsure = list[Write]()
         for taker in route.takers:
             link, replaces = self._reach(taker), taker == route.takers[-1]

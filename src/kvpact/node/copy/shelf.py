@@ -12,7 +12,9 @@ from itertools import accumulate, compress, groupby
 from math import inf
 from typing import NamedTuple
 
+from kvpact.backends._blocks import salts
 from kvpact.keys.identity import ID_BYTES, split_ids
+from kvpact.net._pump import mix_stored_checksums
 from kvpact.net.transfer import DISCARD
 from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNRETAINED, UNWANTED
 from kvpact.node.copy.pieces import digest_of, has_terms, stored_sizes
@@ -277,7 +279,8 @@ class Shelf:
         for at, segment, start, stop in self._find(writes[: len(known.digests)]):
             for n, size in enumerate(segment.stored_sizes(start, stop)):
                 extents = arena.slices([segment.starts[start + n]], 0, size)
-                if digest_of(memory, extents) != known.digests[at + n]:
+                differs = digest_of(memory, extents) != known.digests[at + n]
+                if differs and not _is_surely_sound(segment, start + n, memory, extents):
                     outcome[at + n] = codes.CHECKSUM
         if known.replaces and (others := list(compress(writes, map(KEPT.__ne__, outcome)))):
             self.drop(others, self.terms(others))
@@ -438,6 +441,22 @@ class Shelf:
             era=origin.era,
             keeping=terms,
         )
+
+
+def _is_surely_sound(segment: Segment, at: int, memory: memoryview, extents: list[Extent]) -> bool:
+    """A node is not told where a block's slices begin, so it can check only those of one size."""
+    ranks = segment.origin.ranks
+    (slice_bytes, odd), own = (
+        divmod(segment.origin.size, ranks),
+        slice(at * ranks, (at + 1) * ranks),
+    )
+    sums, sizes = segment.sums[own], segment.sizes[own] or array("I", [slice_bytes]) * ranks
+    if odd or max(sizes) > slice_bytes:
+        return False
+    mix_stored_checksums(memory, extents, slice_bytes, sums, sizes)
+    return sums.tobytes() == salts(
+        segment.ids[at], segment.stamps[at : at + 1], bytes(range(ranks))
+    )
 
 
 def _apart(writes: Sequence[Write]) -> tuple[list[bytes], Numbers]:
