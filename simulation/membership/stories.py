@@ -805,7 +805,7 @@ def crossing(world):
     world.require_one_copy_of_each()
 
 
-def stopped_leaver(world):
+def stopped_leaver(world, lets_it_join=False):
     """A drain is not held up for long by a leaver that has stopped, a member that flaps, or a
     newcomer that reaches no other node."""
     (leaver, other, *_), clock = form(world, 4, durable=True), world.clock
@@ -819,8 +819,9 @@ def stopped_leaver(world):
         for at_s in range(0, 60, 6):
             clock.after(at_s, other.pause, 4)
     elif kind == "newcomer":
-        new = world.join()
-        world.until(lambda: new.name in world.map.shares(), 1, "recovery", "it has not joined")
+        new, cut_s = world.join(), clock.now
+        if lets_it_join:
+            world.until(lambda: new.name in world.map.shares(), 1, "recovery", "it has not joined")
         world.part([new.host], [node.host for node in world.nodes], 20)
     world.drain(leaver)
     if kind in ("after", "crash"):
@@ -830,6 +831,8 @@ def stopped_leaver(world):
         lambda: leaver.name not in world.map.shares(), limit_s, "recovery", "it is a member"
     )
     world.wait(60 * (kind == "flapping") + 2)
+    if kind == "newcomer":  # the drain may have ended before the cut
+        world.wait(max(cut_s + 20 - clock.now, 0))
     heal(world)
 
 

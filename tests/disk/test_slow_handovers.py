@@ -25,7 +25,6 @@ def test_no_block_is_lost_while_a_drive_takes_a_second(behind):
     while not giver.giver.is_idle:
         assert new.now < 600
         giver.step(taker)
-        taker.copying.turn(taker.loop.now)  # it finds that it has nothing to give
         for rig in (old, new):
             rig.settle(0.002 if new.now < 1 else TICK_S)
             rig.hung = rig.hung if new.now < 1 else set()

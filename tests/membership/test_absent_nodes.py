@@ -6,9 +6,9 @@ from msgspec import structs
 from kvpact.cluster.map.storemap import names
 from kvpact.cluster.node.member import Member
 from kvpact.protocol.version import LEVEL
-from simulation.membership import World
+from simulation.membership import World, simulate
 from simulation.membership.etcd import Server
-from simulation.membership.stories import SILENT_FAILOVER_S, form
+from simulation.membership.stories import SILENT_FAILOVER_S, form, stopped_leaver
 
 pytestmark = pytest.mark.slow
 
@@ -126,3 +126,8 @@ def test_a_dead_leaver_that_returns_while_etcd_is_away_ends(world):
     assert not again.writes()
     world.edit(lambda draft: draft.forget(leaver.name))
     world.until(lambda: not again.alive, 10, "recovery", "it has not ended")
+
+
+@pytest.mark.parametrize("seed", [6, 8])
+def test_a_drain_outlasts_the_cut_of_a_newcomer_that_is_its_heir(seed):
+    simulate(seed, story=lambda world: stopped_leaver(world, lets_it_join=True))

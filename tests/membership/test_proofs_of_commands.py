@@ -177,3 +177,12 @@ def test_the_wait_for_a_drain_ends_when_that_is_undone(store):
     leaver.resume()
     with pytest.raises(ValueError, match="undone"):
         store.admin.wait_drained(leaver.address, 1)
+
+
+@real
+def test_undoing_at_a_members_address_revives_no_earlier_node(store):
+    """K831."""
+    (node,) = store.nodes(1)
+    store.admin._edit(lambda draft: draft.drained.update(gone=Volume("gone", node.address)))
+    assert store.run("drain", "--undo", node.address) == 2
+    assert not store.map.absent

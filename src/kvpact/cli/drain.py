@@ -42,6 +42,9 @@ def run(arguments: argparse.Namespace) -> int:
     admin = Admin(location)
     if arguments.undo:
         drained = current.drained if (current := admin.existing().map) else ()
+        known = (*current.members, *current.absent) if current else ()
+        if any(volume.address == node for volume in known if volume not in drained):
+            drained = tuple(volume for volume in drained if volume.address != node)  # had it before
         if not any(node in (volume.name, volume.address) for volume in drained):
             others = ", ".join(sorted(volume.address for volume in drained)) or "none"
             raise ValueError(f"{node} was not drained; these were: {others}")

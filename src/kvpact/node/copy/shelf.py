@@ -112,7 +112,10 @@ class Shelf:
         return self._tier is not None and (self._tier.is_failing or self._tier.losses != losses)
 
     def free_share_with(self, pieces: Sequence[Piece]) -> float:
-        """Of the capacity, if these came too. Below 0 they would evict."""
+        """Of the capacity, if these came too. Below 0 they would evict. The memory above a drive
+        is always full, and `is_behind` keeps it from losing what the drive lacks."""
+        if self._tier and not self._tier.is_failing:
+            return 1.0
         size_bytes = sum([sum(footprints(stored_sizes(piece))) for piece in pieces])
         return (self._index.arena.free_bytes - size_bytes) / self.capacity_bytes
 
