@@ -4,13 +4,22 @@ node that keeps its accounts wrongly is caught too."""
 from collections import Counter
 
 from kvpact.keys.identity import tenant_id
+from kvpact.keys.seconds import listed, one_a_rack
+
+
+def _weight_of_pairs(world, node):
+    """How many times the mean number of copies the node is to keep."""
+    nodes = list(racks := {each.address: each.rack for each in world.nodes})
+    keepers = [
+        n for key in range(len(nodes)) for n in list(one_a_rack(listed(nodes, key), racks))[:2]
+    ]
+    return len(nodes) * keepers.count(node.address) / len(keepers)
 
 
 def check_quotas(world):
     """In memory, and again on drives. Only blocks that were retained before may be over it.
 
-    Nodes have equal parts, but second copies need not be spread equally. A node that has some may
-    therefore be over its part, but only by those, and as far as the others are under theirs."""
+    Nodes have equal parts. One that keeps twice its share of pairs counts those by half."""
     history = world.history
     for name, (_, blocks) in history.quotas.items():
         tenant, part_bytes = tenant_id(name), blocks * world.setup.block_bytes
@@ -22,7 +31,9 @@ def check_quotas(world):
                 held_bytes = sum(size for size, _, _ in held)
                 if all(is_retained for _, is_retained, _ in held):
                     held_bytes = min(held_bytes, part_bytes)
-                is_kept = held_bytes <= part_bytes + sum(size for size, _, pair in held if pair)
+                weight = _weight_of_pairs(world, node)
+                counted = sum(size / weight if pair else size for size, _, pair in held)
+                is_kept = counted <= part_bytes + 1 or all(each for _, each, _ in held)
                 detail = f"{name} has {held_bytes} bytes of {part_bytes} in {node.name}'s {tier}"
                 world.checks.require(is_kept, "quota", detail)
                 history.counts[f"quotas judged in {tier}"] += bool(held)

@@ -37,6 +37,7 @@ class Shares:
             bay.index.reserved.quota_bytes = self._tenants.quota_bytes
             bay.index.reserved.under_one_quota = [each.index.reserved for each in bays]
         self._paired: dict[bytes, float] = {}  # the share of a tenant's bytes, when last counted
+        self._counted_bytes: dict[bytes, int] = {}  # that it had then
         # Those that are being trimmed. Only they count, or they would pay for the others' excess.
         self._indexes: list[DriveIndex] = []
         self._trimming: Iterator[None] | None = None
@@ -75,6 +76,7 @@ class Shares:
     def _trim(self) -> Iterator[None]:
         self._indexes = [bay.index for bay in self._bays if bay.knows_terms and not bay.is_lost]
         indexes, erasing = self._indexes, self._log.erasing
+        yield from self._count_paired(indexes)
         tenants = set(filter(self._is_over_quota, self._log.quotas))
         if self._now >= self._release_s or self._erasing < len(erasing):
             self._release_s, self._erasing = self._now, len(erasing)
@@ -82,16 +84,12 @@ class Shares:
         if not tenants:
             return
         sizes = defaultdict[bytes, Counter[_Rank]](Counter)
-        all_bytes, paired_bytes = Counter[bytes](), Counter[bytes]()
         for _, ranked in self._scan(indexes, tenants):
             for rank, (entry, _, _) in ranked:
                 sizes[entry.tenant][rank] += entry.size
-                all_bytes[entry.tenant] += entry.size
-                paired_bytes[entry.tenant] += entry.size * bool(entry.pair)
                 if len(own := sizes[entry.tenant]) > 2 * MOST_RANKS:
                     sizes[entry.tenant] = Counter(dict(sorted(own.items())[:MOST_RANKS]))
             yield
-        self._paired |= {t: paired_bytes[t] / max(size, 1) for t, size in all_bytes.items()}
         cuts = {tenant: self._cut(tenant, own) for tenant, own in sizes.items()}
         for index, ranked in self._scan(indexes, set(filter(self._is_over_quota, cuts))):
             for rank, (entry, used_s, written_s) in ranked:
@@ -104,6 +102,21 @@ class Shares:
                 elif self._would_seem_old(written_s, used_s, cut[1]):
                     index.save_use(entry)
             yield
+
+    def _count_paired(self, indexes: list[DriveIndex]) -> Iterator[None]:
+        """For the tenants that have changed, and may be over their quotas by some mix."""
+        sizes = dict[bytes, Counter[bool]]()
+        for tenant in self._log.quotas:
+            least, most = sorted([self._tenants.quota_bytes(tenant, mix) or 0 for mix in (0, 1)])
+            used_bytes = self.used_bytes(tenant)
+            if least < min(most, used_bytes) and used_bytes != self._counted_bytes.get(tenant):
+                self._counted_bytes[tenant], sizes[tenant] = used_bytes, Counter()
+        for index in indexes if sizes else ():
+            for some in index.scan_tenants(set(sizes)):
+                for entry, _, _ in some:
+                    sizes[entry.tenant][bool(entry.pair)] += entry.size
+                yield
+        self._paired |= {tenant: own[True] / max(own.total(), 1) for tenant, own in sizes.items()}
 
     def _release(self, indexes: list[DriveIndex]) -> Iterator[None]:
         """Forgets the revoked blocks that take room from others, or count for an erased tenant."""
