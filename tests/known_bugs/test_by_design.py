@@ -59,3 +59,8 @@ def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals():
             clock.run(clock.now + 0.7)
         clock.run(clock.now + 5)
         world.judge_work()
+
+
+@pytest.mark.xfail(reason="K526", strict=True, raises=Violation)
+def test_racing_offloads_of_two_copies_succeed_with_no_fault():
+    simulate(23648)

@@ -103,3 +103,11 @@ def test_a_rank_with_a_secret_stores_nothing_on_a_server_that_proves_nothing(clu
     with contextlib.suppress(TimeoutError, ReplicaError):
         rank.wait_ready(timeout_s=5)
     assert not any(rank.offload(None, [b"key"], [0], if_absent=True).result(10).ok)
+
+
+@open_bug("K747")
+def test_a_replica_with_another_secret_deletes_no_block(cluster, start):
+    owner = protection.stored(cluster, url := start().url, secret="one")
+    other = cluster.replica(1, 4, protection.SIZE, store=url, secret="other")
+    protection.reason(other), protection.reason(other)  # the second follows any deletion
+    assert protection.reason(owner) is None
