@@ -12,6 +12,7 @@ from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
 from kvpact import Kind
+from kvpact.adapters.vllm.transfers import WorkerTransfers
 from kvpact.client.calls import OpenCalls
 from kvpact.protocol import codes
 
@@ -146,6 +147,17 @@ def test_copies_are_made_although_the_requests_own_offloads_are_shed(cluster, st
         engine.generate(PROMPT, arguments={"kvpact_copies": 2})
     assert sum(node.stats().blocks for node in nodes) == 2 * 20
     assert start().generate(PROMPT) == PREFIX and not any(engine.planner._operations._taken)
+
+
+def test_copies_are_made_although_the_requests_own_offloads_fail(cluster, start, store):
+    nodes = [store, cluster.node()]
+    start().generate(PROMPT)
+    engine = start()
+    with mock.patch.object(
+        WorkerTransfers, "_offload", lambda it, call, *_: it.decline(call.op_id)
+    ):
+        engine.generate(PROMPT, arguments={"kvpact_copies": 2})
+    assert sum(node.stats().blocks for node in nodes) == 2 * 20
 
 
 def test_a_repeat_leaves_newer_writes_of_confirmed_keys_alone(start):

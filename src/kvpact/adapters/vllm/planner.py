@@ -28,7 +28,7 @@ from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
-from kvpact.adapters.vllm.orders import Order, Orders
+from kvpact.adapters.vllm.orders import Orders
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.remote import RemotePrefills, goes_to_decoder
@@ -242,7 +242,7 @@ class Planner:
         chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
         held = chain is not None and self._offloads.note_finished(chain, hold=sends)
         error = (
-            self.amendments.finish(request, order, copies=self._owes_copies(chain, order))
+            self.amendments.finish(request, order, copies=order.copies_hits and self._writes)
             or order.mistake
         )
         if order.copies_hits and not self._writes:
@@ -250,14 +250,6 @@ class Planner:
         if sends:
             return held, self._remote.params_for_decoder(chain)
         return held, {"kvpact_error": error} if error and self._alone else None
-
-    def _owes_copies(self, chain: Chain | None, order: Order) -> bool:
-        """Whether some of its stored blocks have not been offloaded again, and may never be."""
-        if not (order.copies_hits and self._writes):
-            return False
-        if chain is None or chain.end is None:
-            return True
-        return chain.offloaded < chain.hits or any(map(self._layout.has_window, range(chain.hits)))
 
     def _note_pause(self, *, computing: bool) -> None:
         """A pause ends only once the connector has no work, and tails may be the whole cache. The
