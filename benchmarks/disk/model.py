@@ -63,6 +63,9 @@ class MemoryDevice:
     def read_log(self):
         return [], True
 
+    def add_to_log(self, records):
+        """Nothing here is revoked."""
+
 
 class NodesWithDisks(Nodes):
     def __init__(self, times, share):
@@ -91,8 +94,8 @@ class NodesWithDisks(Nodes):
                 else:
                     self._settle()
 
-    def offload(self, writes):
-        super().offload(writes)
+    def offload(self, writes, *how):
+        super().offload(writes, *how)
         self._settle()
 
     def _settle(self):
