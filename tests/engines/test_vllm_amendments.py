@@ -160,6 +160,16 @@ def test_copies_are_made_although_the_requests_own_offloads_fail(cluster, start,
     assert sum(node.stats().blocks for node in nodes) == 2 * 20
 
 
+def test_copies_are_made_once_the_blocks_node_is_back(cluster, start, store):
+    nodes = [store, cluster.node()]
+    start().generate(START)
+    engine, owner = start(deadline_margin_s=2), max(nodes, key=lambda node: node.stats().blocks)
+    owner.pause()
+    engine.generate(START, arguments={"kvpact_copies": 2})
+    owner.resume()
+    eventually(lambda: engine.step() or min(node.stats().blocks for node in nodes) >= 10, 30)
+
+
 def test_a_repeat_leaves_newer_writes_of_confirmed_keys_alone(start):
     engine, writer = start(role="kv_consumer"), start()
     with failing(Kind.LOOKUP, codes.NODE_UNHEALTHY, after=10):

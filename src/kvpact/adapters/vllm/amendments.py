@@ -14,9 +14,11 @@ from collections import deque
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 
 from vllm.v1.request import Request
 
+from kvpact import MissCause
 from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.terms import EngineTerms, RareWarning
 from kvpact.adapters.vllm.chains import Chains, spare_of
@@ -36,6 +38,7 @@ BRIEF_RETRIES_S = 60.0  # for all but a request's own expiry
 
 UNCONFIRMED = "the store has not confirmed kvpact_expire_s for the blocks that it had already"
 
+_OUT_OF_REACH = (MissCause.LOST, MissCause.NOT_READ)
 _Calls = Generator[Callable[..., None], Outcome, bool]
 
 
@@ -168,6 +171,9 @@ class Amendments:
                 return False
             has_window = self._layout.has_window
             placed = {(at, False): key for at, key in enumerate(found.keys, start)}
+            # Behind a node that is away, keys name other places. Only an expiry goes by name.
+            if found.miss_cause in _OUT_OF_REACH and (amendment.copies or terms.expire_s is None):
+                placed, is_confirmed = dict(islice(placed.items(), found.blocks)), False
             spares = {
                 (at, True): spare_of(each) for at, each in enumerate(piece, start) if has_window(at)
             }
