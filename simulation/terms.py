@@ -47,13 +47,19 @@ class Terms:
         )
 
     def may_shorten_a_hit(self, write):
-        """Whether another offload has given its block a longer life."""
+        """Whether another offload may have stored its block with a later expiry of its own."""
         offload, name = write.operation, hash_of(write.key)
+        erasures = self._history.erasures[offload.tenant]
         return any(
-            _life_s(each) > _life_s(offload) and name in map(hash_of, each.keys)
+            hash_of(key) == name and _may_be_stored(each, position)
             for each in self._history.operations
             if each.kind is Kind.OFFLOAD and each.tenant == offload.tenant
-            if each.began_s < offload.ended_s
+            if each.began_s < offload.ended_s and _life_s(each) > _life_s(offload)
+            if each.ended_s + _life_s(each) + self._lag_s > offload.began_s + _life_s(offload)
+            if not any(
+                each.ended_s < at_s and done_s < offload.began_s for at_s, done_s in erasures
+            )
+            for position, key in enumerate(each.keys)
         )
 
     def expires_during(self, write):
@@ -127,3 +133,8 @@ class Terms:
 
 def _life_s(offload):
     return inf if (expire_s := offload.terms.get("expire_s")) is None else expire_s
+
+
+def _may_be_stored(offload, position):
+    verdicts = offload.first.completion.verdicts[position : position + 1] if offload.first else ()
+    return Verdict.FAILED not in verdicts

@@ -11,4 +11,5 @@ with a short deadline.
 
 **Test.** `tests/simulated/test_unheard_nodes.py`.
 
-**Cost.** Other hits rest on a debt, as new blocks do.
+**Cost.** Other hits rest on a debt, as new blocks do. A block that was first stored with a later time needs all nodes at each repeat too,
+since its node cannot tell whether an earlier try was confirmed.

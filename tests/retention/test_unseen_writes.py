@@ -49,10 +49,10 @@ def test_an_earlier_time_from_a_node_whose_date_is_ahead_ends_the_other_copy(clu
     ahead, _ = cluster.node(env={"PYTHONPATH": str(tmp_path)}), cluster.node()
     prompt = Prompt(replica_of(cluster, machines=1), 32)
     eventually(lambda: all(prompt.offload(copies=2).ok))
+    kept = Prompt(prompt.replica, 32, copies=2)
     eventually(lambda: all(prompt.offload(expire_s=0.5).ok))
     ahead.kill()
     prompt.wait_out(0.5)
-    for turn in range(100):
-        if any(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok):
-            pytest.fail("the other copy is served")
-        prompt.wait_out(turn / 10)
+    assert not any(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok)
+    eventually(lambda: all(run(prompt.replica, "lookup", kept.stored.exact_keys).ok))
+    assert not any(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok)
