@@ -36,7 +36,7 @@ That missed writes at places which no match had failed to hear (K627, K634, K635
 | Part | Rule |
 |---|---|
 | Lives | The log has each tenant's longest `expire_s`. A call that gives as much shortens nothing, and asks no other node. Stores without any `expire_s` keep none, so the first one begins a census of what the nodes hold |
-| The round | Any other call asks every node for the blocks by name. A hit that some node has shortened is confirmed only if all answer |
+| The round | Any other call asks every node for the blocks by name. A hit is confirmed only if all answer |
 | Debts | For other blocks, one node enters the names in the log. A node pays them before it saves them or serves those blocks. They leave once all nodes have saved them |
 
 An entry that all nodes must confirm before a tenant may skip the round would need no census. But a tenant that first came while a node was away could then never get one.

@@ -47,18 +47,19 @@ class Terms:
         )
 
     def may_shorten_a_hit(self, write):
-        """Whether another offload may have stored its block with a later expiry of its own."""
+        """Whether its block may be stored, and its tenant has given a longer life. No executor can
+        tell which blocks an absent node has."""
         offload, name = write.operation, hash_of(write.key)
-        erasures = self._history.erasures[offload.tenant]
-        return any(
-            hash_of(key) == name and _may_be_stored(each, position)
+        others = [
+            each
             for each in self._history.operations
             if each.kind is Kind.OFFLOAD and each.tenant == offload.tenant
-            if each.began_s < offload.ended_s and _life_s(each) > _life_s(offload)
-            if each.ended_s + _life_s(each) + self._lag_s > offload.began_s + _life_s(offload)
-            if not any(
-                each.ended_s < at_s and done_s < offload.began_s for at_s, done_s in erasures
-            )
+            if each is not offload and each.began_s < offload.ended_s
+        ]
+        return any(_life_s(each) > _life_s(offload) for each in others) and any(
+            hash_of(key) == name and _may_be_stored(each, position)
+            for each in others
+            if each.ended_s + _life_s(each) + self._lag_s > offload.began_s
             for position, key in enumerate(each.keys)
         )
 

@@ -11,7 +11,7 @@ The first node returns, and serves the first write until that write's own expiry
 
 **What is fixed.** The store's log [keeps the time by the block's name](../unseen-writes.md). It outlasts the executor, and the node's being declared dead.
 
-**What is left.** In these cases the time reaches the node only if the executor still runs, and has under 32 MiB of such ids:
+**What is left.** In these cases the time reaches the node only if the executor still runs, has under 32 MiB of such ids, and the node is not declared dead:
 
 - The tenant has its share of the log's debts, which is at most 65,536 blocks.
 - Only the absent node knows that the tenant has longer lives, and the census has made its 8,192 debts.

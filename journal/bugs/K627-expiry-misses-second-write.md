@@ -11,5 +11,4 @@ Found by an independent check of clients' records under faults. Two replicas had
 
 **Test.** `tests/simulated/test_unheard_nodes.py`.
 
-**Cost.** A tenant with several values of `expire_s` pays one request to every node for each call that gives less than its longest. A hit
-that is shortened fails while any node is away. Not timed.
+**Cost.** A tenant with several values of `expire_s` pays one request to every node for each call that gives less than its longest. Its hits fail while any node is away. Not timed.

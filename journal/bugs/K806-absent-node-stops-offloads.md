@@ -4,11 +4,11 @@ State: Fixed
 
 Found by an independent test of the fix of K627. After 65,500 blocks, all failed as `store_full`. A node that came back empty did the same.
 
-**Cause.** That fix refused a block whose debt had no room, and counted a replaced node as absent.
+**Cause.** That fix refused every block whose debt had no room.
 
-**Fix.** Only a shortened hit is refused. For other blocks the executor keeps the debt, as [K541](K541-a-second-write-is-not-shortened.md)
-says. A dead node whose address another has taken is owed nothing.
+**Fix.** Only hits are refused. [K541](K541-a-second-write-is-not-shortened.md) says what that leaves for new blocks. Owing nothing to a dead node whose
+address another has taken was tried and undone: it returned under a new address, and served an expired chat.
 
-**Test.** `tests/simulated/test_unheard_nodes.py`. It has no case for the replaced node.
+**Test.** `tests/simulated/test_unheard_nodes.py`.
 
-**Cost.** Beyond the log's room, a debt lasts only as long as its executor.
+**Cost.** A node that came back empty counts as absent until `kvpact drain --gone`. Once the debts are full, hits of tenants with several lives fail until then.

@@ -7,9 +7,9 @@ with a short deadline.
 
 **Cause.** Every hit of a tenant with several lives needed all nodes, and the round did not look at the deadline.
 
-**Fix.** Only a hit that some node has shortened needs all. The round takes at most half the time that is left.
+**Fix.** The round takes at most half the time that is left, so new blocks are stored. Repeats still fail: confirming them was tried, and gave a
+[wrong answer](K834-hit-without-a-cut-off-node.md). An executor cannot tell whether the absent node has a longer write of the block.
 
 **Test.** `tests/simulated/test_unheard_nodes.py`.
 
-**Cost.** Other hits rest on a debt, as new blocks do. A block that was first stored with a later time needs all nodes at each repeat too,
-since its node cannot tell whether an earlier try was confirmed.
+**Cost.** While a node is away, no hit is confirmed whose `expire_s` is below its tenant's longest.

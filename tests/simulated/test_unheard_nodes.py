@@ -266,12 +266,11 @@ def test_the_executor_tells_a_node_for_which_the_log_gets_no_debt(why, monkeypat
 
 
 @pytest.mark.parametrize("how", ["death", "pause"])
-def test_an_offload_that_shortens_nothing_needs_only_its_own_node(how):
+def test_new_blocks_with_a_short_deadline_need_only_their_own_node(how):
     """Though its tenant has stored another block for longer."""
     with store_of(3) as world:
         chain, (own, away, _) = world.fresh_keys(2), world.nodes
         store_on(world, own, world.fresh_keys(1), expire_s=600)
-        store_on(world, own, chain[:1], expire_s=60)
         match = call(world, Kind.MATCH, chain, replica := world.replicas[0])
         keys = moved_to(own, match.first.completion.keys, match)
         Faults(world).lose_nodes([away], how, AWAY_S)
@@ -280,3 +279,13 @@ def test_an_offload_that_shortens_nothing_needs_only_its_own_node(how):
         for rank in replica.ranks:
             rank.submit(offload)
         assert world.finish(offload).ok and debts_of(own) == 2
+
+
+def test_a_repeat_is_no_hit_while_a_longer_write_may_be_on_a_node_that_is_away():
+    """K834."""
+    with store_of(2) as world:
+        chain, (own, away) = world.fresh_keys(2), world.nodes
+        store_on(world, away, chain, expire_s=600)
+        Faults(world).lose_nodes([away], "cut", AWAY_S)
+        assert all(store_on(world, own, chain, expire_s=60).ok)
+        assert set(store_on(world, own, chain, expire_s=60).reasons) == {Reason.NODE_UNHEALTHY}

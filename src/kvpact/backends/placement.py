@@ -31,10 +31,6 @@ class Maps(Protocol):
     def has_absent(self) -> bool:
         """Whether some node has been evicted, and may return with its blocks."""
 
-    @property
-    def has_unreplaced(self) -> bool:
-        """Whether there is such a node whose address no other has taken."""
-
     def holders(self, place: int) -> Sequence[str]:
         """The earlier owners that may still have blocks of this place, oldest first. All are among
         `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""

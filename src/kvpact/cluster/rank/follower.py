@@ -67,7 +67,6 @@ class Follower:
         self._succession: tuple[StoreMap, list[Succession]] | None = None  # once needed
         self.current: StoreMap | None = None
         self.origin, self.version, self.is_moving, self.has_absent = 0, 0, False, False
-        self.has_unreplaced = False
         self.obstacle = f"{location} has not answered yet"
         self.scope, self._store_id = location.scope, store_id(location.scope)
         self.maps = self
@@ -217,7 +216,6 @@ class Follower:
         self.since, self._holders = store_map.since, store_map.holders()
         self.current, self.racks = store_map, store_map.racks_by_address()
         self.is_moving, self.has_absent = bool(self._holders), bool(store_map.absent)
-        self.has_unreplaced = not {each.address for each in store_map.absent} <= set(nodes)
         log.info("map %d has %d store nodes", store_map.version, len(nodes))
         self._changed()
 

@@ -4,7 +4,7 @@ A chat may lie at several places, behind a fork point that nobody remembers, or 
 whose owner is empty. So each node looks for the blocks by name. Only a call that can shorten
 something makes such a *round*; see `protocol/lives.py`.
 
-A hit whose time some node has shortened stays one only if all nodes confirm. Any other block needs
+A hit stays one only if all nodes confirm: one that is cut off may still serve. Other blocks need
 just one node, which enters a debt in the log for those that have not (`protocol/debts.py`). If the
 log has no room, only `owed_expiries.py` is left for it: an absent node must not stop the store.
 """
@@ -36,7 +36,6 @@ class _Round:
     is_owing: bool = False  # only the debt is left
     all_counted: bool = True  # of those that have answered
     heard: dict[str, bool] = field(default_factory=dict)  # with whether each has confirmed all
-    shortened: set[int] = field(default_factory=set)  # positions of hits
     unconfirmed: set[int] = field(default_factory=set)  # positions
     refused: set[int] = field(default_factory=set)  # positions for which a log has no room
 
@@ -70,7 +69,10 @@ class ExpiryRounds:
         """Its codes are those that the call has so far."""
         if not self._log.lives.are_kept:
             self.note_offload(task)
-        until_s, maps = self._soon_s(task), self._backend.maps
+        is_patient = (
+            self._may_shorten(task) and codes.HIT in task.codes and not task.progress.troubled
+        )
+        until_s, maps = inf if is_patient else self._soon_s(task), self._backend.maps
         version = maps.version if maps and not maps.is_moving else -1
         self._rounds[task] = _Round(bytes(task.codes), until_s, version)
         return _batches(task, self._backend.nodes, range(task.count))
@@ -89,14 +91,11 @@ class ExpiryRounds:
         own.all_counted &= batch.is_counted
         for position, code in zip(batch.positions, outcome, strict=True):
             if code == codes.STORE_FULL:
-                if position in own.shortened or not batch.is_owed:
+                needs_all = own.before[position] == codes.HIT and self._may_shorten(batch.task)
+                if needs_all or not batch.is_owed:
                     own.refused.add(position)
             elif code not in (codes.HIT, codes.ABSENT):
                 own.unconfirmed.add(position)
-            elif code == own.before[position] == codes.HIT:
-                own.shortened.add(position)
-        if own.shortened and not batch.task.progress.troubled:
-            own.until_s = inf
         return []
 
     def lost(self, batch: Batch, code: int) -> None:
@@ -124,20 +123,23 @@ class ExpiryRounds:
         task.fail(sorted(own.refused), codes.STORE_FULL)
         return []
 
+    def _may_shorten(self, task: Task) -> bool:
+        assert task.terms and task.terms.expire_s is not None
+        return self._log.lives.exceed(task.terms.tenant, task.terms.expire_s)
+
     def _soon_s(self, task: Task) -> float:
         """It leaves time for a debt before the caller's deadline."""
         return self._now() + min(OVERDUE_S, (task.progress.deadline_s - self._now()) / 2)
 
     def _owe(self, task: Task, own: _Round) -> list[Batch]:
-        assert task.terms and task.terms.expire_s is not None
-        lives, maps = self._log.lives, self._backend.maps
-        has_absent = bool(maps and maps.has_unreplaced)  # which merge the log before they serve
+        maps = self._backend.maps
+        has_absent = bool(maps and maps.has_absent)  # which merge the log before they serve
         owed = set(range(task.count)) if has_absent else own.unconfirmed
         is_census_long = self._log.debts.count >= MOST_DEBTS_IN_CENSUS
         if own.heard and own.all_counted and (is_census_long or not owed):
             self._nodes.revocations.learn([CENSUS_IS_OVER])
-        if lives.exceed(task.terms.tenant, task.terms.expire_s):
-            own.unconfirmed = own.unconfirmed & own.shortened
+        if self._may_shorten(task):
+            own.unconfirmed = {at for at in own.unconfirmed if own.before[at] == codes.HIT}
             if own.unconfirmed:  # a lookup will be repeated, and each try would add its debts
                 own.unconfirmed |= {at for at in owed if own.before[at] == codes.ABSENT}
         else:

@@ -394,7 +394,7 @@ class Nodes:
         exchange, maps = self.revocations, self.backend.maps
         if not (entries and exchange.log.debts.any_before(horizon_of(entries))):
             exchange.learn(entries)
-        elif all(map(self.is_up, self.members)) and not (maps and maps.has_unreplaced):
+        elif all(map(self.is_up, self.members)) and not (maps and maps.has_absent):
             self.dial_ahead(self.backend.nodes)
             exchange.learn_once_paid(entries, self.backend.nodes)
 
