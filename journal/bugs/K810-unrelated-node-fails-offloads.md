@@ -13,3 +13,6 @@ with a short deadline.
 **Test.** `tests/simulated/test_unheard_nodes.py`.
 
 **Cost.** While a node is away, no hit is confirmed whose `expire_s` is below its tenant's longest.
+
+**A lead.** In `simulate(25, scenario=mixed, quota=20, pairing=0.5, flood=True)`, new blocks fail while one node does not answer, because their own node does not
+confirm the debt. Why it does not is untraced. The executor could then ask another node.
