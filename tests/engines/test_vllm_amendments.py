@@ -11,7 +11,7 @@ from engines.vllm_rig import BLOCK, SAMPLED
 from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
-from kvpact import Kind
+from kvpact import Completion, Kind, MissCause
 from kvpact.adapters.vllm.transfers import WorkerTransfers
 from kvpact.client.calls import OpenCalls
 from kvpact.protocol import codes
@@ -168,6 +168,15 @@ def test_copies_are_made_once_the_blocks_node_is_back(cluster, start, store):
     engine.generate(START, arguments={"kvpact_copies": 2})
     owner.resume()
     eventually(lambda: engine.step() or min(node.stats().blocks for node in nodes) >= 10, 30)
+
+
+def test_on_valkey_an_expiry_is_repeated_for_blocks_that_were_out_of_reach(start, store):
+    with mock.patch("kvpact.adapters.vllm.planner.ValkeyStore", object, create=True):
+        engine, writer = start(role="kv_consumer"), start()
+    with mock.patch.object(Completion, "miss_cause", MissCause.LOST):
+        engine.generate(PROMPT, arguments=AT_ONCE)
+    writer.generate(PROMPT)  # as if their server were back
+    eventually(lambda: engine.step() or not store.stats().blocks)
 
 
 def test_a_repeat_leaves_newer_writes_of_confirmed_keys_alone(start):

@@ -77,8 +77,16 @@ class _Queue:
 
 class Amendments:
     def __init__(
-        self, layout: ChainLayout, chains: Chains, weights: Weights, operations: OpenOperations
+        self,
+        layout: ChainLayout,
+        chains: Chains,
+        weights: Weights,
+        operations: OpenOperations,
+        *,
+        keeps_debts: bool,
     ) -> None:
+        """A store that `keeps_debts` takes an expiry by name, for nodes that are away too."""
+        self._keeps_debts = keeps_debts
         self.wake_engine: Callable[[], None] = lambda: None  # from any thread
         self._layout = layout
         self._chains = chains
@@ -171,8 +179,9 @@ class Amendments:
                 return False
             has_window = self._layout.has_window
             placed = {(at, False): key for at, key in enumerate(found.keys, start)}
-            # Behind a node that is away, keys name other places. Only an expiry goes by name.
-            if found.miss_cause in _OUT_OF_REACH and (amendment.copies or terms.expire_s is None):
+            # Behind a node that is away, keys name other places.
+            goes_by_name = self._keeps_debts and terms.expire_s is not None and not amendment.copies
+            if found.miss_cause in _OUT_OF_REACH and not goes_by_name:
                 placed, is_confirmed = dict(islice(placed.items(), found.blocks)), False
             spares = {
                 (at, True): spare_of(each) for at, each in enumerate(piece, start) if has_window(at)

@@ -36,6 +36,7 @@ from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
 from kvpact.adapters.vllm.stages import Miscomputed
 from kvpact.adapters.vllm.weights import Weights
+from kvpact.store_option.locator import ValkeyStore, parse_store
 
 PAUSE_S = 2.0  # for this much of a pause, finished requests' blocks are still offloaded
 
@@ -70,7 +71,10 @@ class Planner:
             layout, weights, self._operations, self._pace, self._orders, reads=self._reads
         )
         self._remote = RemotePrefills(layout, self._chains, settings.prefill_retain_s, self.counts)
-        self.amendments = Amendments(layout, self._chains, weights, self._operations)
+        on_valkey = isinstance(parse_store(settings.store), ValkeyStore)
+        self.amendments = Amendments(
+            layout, self._chains, weights, self._operations, keeps_debts=not on_valkey
+        )
         self._prefill_wait_s = settings.prefill_wait_s
         self._offloads = OffloadPlanner(layout, self._chains, self._operations, self.counts)
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
