@@ -5,8 +5,8 @@ Found by an independent test of the disk tier. It died of SIGBUS at each reload 
 
 **Cause.** Every such signal was taken for a full file system.
 
-**Fix.** The node goes on in memory, as on a full disk, with zeros for that page, so its blocks fail their checksums. The kernel's own reads raise no signal, so a thread reads the file once after the start, and makes a hole of each page that stays unreadable for 10 s. A first fix did that at the first error, and a test of it lost sound blocks. A sector that goes bad later under a large slice still closes the reader's link until its room is reused.
+**Fix.** The node tries the page for 10 s, and then makes a hole of it, so its blocks fail their checksums. The kernel's own reads raise no signal, so a thread reads the file once after the start, and makes a hole of each page that stays unreadable for 10 s. A first fix did that at the first error, and a test of it lost sound blocks. A sector that goes bad later under a large slice still closes the reader's link until its room is reused.
 
 **Test.** tests/store/test_unreadable_data_dir.py.
 
-**Cost.** A data directory on a disk is read once after each start. After such a signal the directory keeps no new block until the next start.
+**Cost.** A data directory on a disk is read once after each start. The node stands still while it tries a page.

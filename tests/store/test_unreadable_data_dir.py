@@ -2,14 +2,17 @@
 
 import errno
 import os
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from membership.blocks import stop
-from raw import RawClient, block_id
+from raw import RawClient, block_id, get_request
 
 from kvpact.harness.cluster.drive import Drive, Sickness
 from kvpact.node.volume.directory import BLOCKS, DataDirectory
+from kvpact.protocol.messages import Answer
 
 
 def store_one(node):
@@ -18,18 +21,25 @@ def store_one(node):
 
 
 @pytest.mark.slow
-def test_an_unreadable_block_does_not_kill_its_node(cluster, tmp_path, own_drives):
+def test_a_node_outlasts_a_read_error_with_its_blocks_and_its_files(cluster, tmp_path, own_drives):
     drive = cluster.enter_context(Drive(tmp_path / "drive", 40 << 20))
     store_one(node := cluster.node("1MiB", "--data-dir", drive.folder))
     stop(node), node.start(), node.stats()
     with (drive.folder / BLOCKS).open("rb") as file:
-        os.fsync(file.fileno())
+        subprocess.run(["sync", "-f", drive.folder], check=True)
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    with drive.sick(Sickness(failing=True)), RawClient(node.address) as client:
-        time.sleep(0.2)
-        assert client.get(block_id("a"), 100) in (bytes(100), b"a" * 100)  # zeros fail the checksum
-    node.kill(), drive.cut_power(), drive.power_on()
-    assert b"a" * 100 in (drive.folder / BLOCKS).read_bytes()
+    with RawClient(node.address) as client:
+        with drive.sick(Sickness(failing=True)):
+            time.sleep(0.2)
+            client.send(get_request(99, block_id("a"), 100))
+            time.sleep(0.5)
+        client.receive(Answer)
+        assert client.slices == [b"a" * 100]
+    assert b"rw-p" not in b"".join(
+        line
+        for line in Path(f"/proc/{node.process.pid}/maps").read_bytes().splitlines()
+        if line.endswith(BLOCKS.encode())
+    )
 
 
 @pytest.mark.slow

@@ -4,8 +4,8 @@ ZFS, and btrfs after a snapshot, need new space to overwrite a page. A write thr
 then fail only by SIGBUS. So at that signal the node maps all its files again, privately. It keeps
 every byte, and goes on in memory. The files stay as a kill at that instant would have left them.
 
-A page that cannot be read raises that signal too. Among the blocks it then becomes zeros, so that
-only those miss whose checksums fail. The error may pass, so the files keep them.
+A page that cannot be read raises that signal too. Among the blocks the node waits for it, and stays
+attached. After 10 s it becomes zeros, so that only those miss whose checksums then fail.
 """
 
 import logging

@@ -4,6 +4,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <string.h>
@@ -12,6 +13,8 @@
 #include <unistd.h>
 
 #define MAX_FILES 8
+#define RETRY_MS 500
+#define MAX_TRIES 20
 #define MAX_THREADS 1024
 #define GET_SEALS 1034 /* old C libraries lack F_GET_SEALS */
 enum { SHARED, DETACHING, PRIVATE };
@@ -51,6 +54,21 @@ static off_t page_of_blocks(const char *address) {
     return offset < (size_t)blocks.view.len ? (off_t)(offset - offset % page_bytes) : -1;
 }
 
+static int punch(off_t at) {
+    return !fallocate(blocks.fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, page_bytes);
+}
+
+/* Whether the access is worth making again. A read error is waited out, as a hung disk would be,
+   and only one that lasts costs the page. A lack of room shows as a second fault at a readable page. */
+static int outlast(off_t at) {
+    static _Atomic off_t retried_at = -1;
+    char byte;
+    int tries = 0;
+    for (; pread(blocks.fd, &byte, 1, at) < 0; poll(NULL, 0, RETRY_MS))
+        if (++tries > MAX_TRIES) return punch(at);
+    return tries || atomic_exchange(&retried_at, at) != at;
+}
+
 static int map_zeros(off_t at) {
     int access = PROT_READ | PROT_WRITE, flags = MAP_PRIVATE | MAP_FIXED | MAP_ANONYMOUS;
     return mmap((char *)blocks.view.buf + at, page_bytes, access, flags, -1, 0) != MAP_FAILED;
@@ -62,7 +80,9 @@ static void on_fault(int number, siginfo_t *info, void *context) {
     int shared = SHARED, saved_errno = errno, is_fatal = !is_ours(info->si_addr);
     off_t at = page_of_blocks(info->si_addr);
     char byte;
-    if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING))
+    if (at >= 0 && state == SHARED && outlast(at))
+        is_fatal = 0;
+    else if (!is_fatal && atomic_compare_exchange_strong(&state, &shared, DETACHING))
         is_fatal = detach();
     else if (state == PRIVATE && (++late_faults > MAX_THREADS || (at >= 0 && pread(blocks.fd, &byte, 1, at) < 0)))
         is_fatal = at < 0 || !map_zeros(at);
@@ -86,7 +106,7 @@ static PyObject *punch_page(PyObject *module, PyObject *arguments) {
     long long at;
     if (!PyArg_ParseTuple(arguments, "L", &at)) return NULL;
     PyThreadState *thread = PyEval_SaveThread();
-    int failed = fallocate(blocks.fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, page_bytes);
+    int failed = !punch(at);
     PyEval_RestoreThread(thread);
     return PyBool_FromLong(!failed);
 }
