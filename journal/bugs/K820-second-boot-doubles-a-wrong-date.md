@@ -5,8 +5,8 @@ Found by an independent test of the fix of K638.
 
 **Cause.** The noted lead was added to a date that was ahead again.
 
-**Fix.** If the lead is over 30 minutes, the node notes its clock every minute, and takes a date as it is if that continues the note within 15 minutes. A longer stop still adds the lead.
+**Fix.** If the lead is over 30 minutes, the node notes its clock every minute, and after a reboot takes a date as it is if that continues the note within 15 minutes. A longer stop still adds the lead.
 
 **Test.** tests/retention/test_stepped_dates.py.
 
-**Cost.** A stop that lasts just as long as the lead cannot be told from that, and blocks then last too long.
+**Cost.** A reboot that lasts just as long as the lead cannot be told from that, and blocks then last too long.

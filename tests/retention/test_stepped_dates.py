@@ -5,6 +5,7 @@ from disk.nodes import quiet_folder
 from membership.blocks import stop
 from retention.prompts import Prompt, replica_of
 
+REBOOTED = "\nimport kvpact.node.volume.dates as d\nd.BOOT_ID = d.BOOT_ID.with_name('uuid')"
 WRONG = "import os, time\ntime.time = lambda date=time.time: date() + {} * os.path.exists(__file__)"
 
 
@@ -22,7 +23,7 @@ def test_its_blocks_keep_just_their_time(cluster, tmp_path, ahead_s, again):
     if ahead_s < 0:  # as if the drive were slow
         (flags[1] / "kvpact.disk-note-clock").unlink()
     if again:
-        patch.write_text(WRONG.format(ahead_s))
+        patch.write_text(WRONG.format(ahead_s) + REBOOTED)
     node.start()
     kept.replica = brief.replica = replica_of(cluster, machines=1)
     assert (kept.hits(), brief.hits()) == (4, 0)

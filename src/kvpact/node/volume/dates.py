@@ -33,8 +33,8 @@ class Dates:
             self._noted_s, boot, last_s = json.decode(notes.read_note(CLOCK), type=_Note)
             # A reboot may have set the date back again, and to be behind twice would revive blocks.
             self._ahead_s = self._noted_s if boot == self._boot else max(self._noted_s, 0)
-            if 0 <= date() - last_s < REBOOT_S < self._ahead_s / 2:  # it is ahead at every boot
-                self._ahead_s = 0
+            if boot != self._boot and 0 <= date() - last_s < REBOOT_S < self._ahead_s / 2:
+                self._ahead_s = 0  # the date is ahead at every boot
         if abs(self._ahead_s) > LEAST_STEP_S:
             self._due_s = -inf
             self._warn()
