@@ -1,5 +1,5 @@
 # K638: after a corrected date, a restart revives expired blocks
-State: Fixed
+State: Open
 
 Found by an independent test of scenarios from public reports. A node started 8 hours ahead, and NTP set the date. After a restart all its expired blocks hit. The other way round, live ones ended.
 
@@ -10,3 +10,5 @@ Found by an independent test of scenarios from public reports. A node started 8 
 **Test.** tests/retention/test_stepped_dates.py.
 
 **Cost.** A restart no longer sets a wrong clock right, so K545 lasts until the node is emptied.
+
+**Remains.** A restart after a corrected date is fixed. A node that restarts with its date behind still serves expired blocks (X1). Shown by `test_a_node_that_restarts_with_its_date_behind_serves_no_expired_block` in tests/known_bugs/test_partly_fixed.py.

@@ -1,6 +1,6 @@
 # K659: A waiting match hits after `retire` has succeeded
 
-State: Fixed
+State: Open
 
 Found by an independent test of the client and the executor. At its deadline it gave the hits of a walk from up to 1 s before.
 
@@ -12,3 +12,5 @@ has expired since; its reload misses.
 **Test.** `tests/simulated/test_long_calls.py`.
 
 **Cost.** None.
+
+**Remains.** Retirements are fixed, but not expiry: a kept result can report a hit up to 1 s past the block's time. Shown by `test_a_waiting_match_has_no_hit_that_has_expired_since_its_last_walk` in tests/known_bugs/test_partly_fixed.py.

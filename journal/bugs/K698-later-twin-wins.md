@@ -1,5 +1,5 @@
 # K698: a copy of a directory replaces a paused node, and the original exits
-State: Fixed
+State: Open
 
 Found by an independent test of membership, etcd and racks. A third of the blocks missed.
 
@@ -11,3 +11,5 @@ The copy still serves during the pause, and takes along what it stored then. A p
 **Test.** tests/membership/test_absent_nodes.py.
 
 **Cost.** A node that moves starts up to 1 s later if its old address is silent.
+
+**Remains.** That is fixed for a short pause. After one of over about 12 s the copy keeps the place, and the original exits. Shown by `test_a_copy_gives_way_to_an_original_that_was_paused_for_long` in tests/known_bugs/test_partly_fixed.py.

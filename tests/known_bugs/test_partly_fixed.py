@@ -1,0 +1,79 @@
+"""What remains of bugs that are fixed in part. See docs/known-issues.md.
+
+Only a test's last line may fail. It has an error of its own, since the rigs assert too.
+"""
+
+import pytest
+from disk.nodes import quiet_folder
+from membership.blocks import stop
+from retention.prompts import Prompt, replica_of
+
+from kvpact import Kind
+from simulation.clock import Clock
+from simulation.membership import World
+from simulation.membership.stories import form
+from simulation.retention import _call as call
+from simulation.waits import start_waiting
+from simulation.world import Setup, running
+
+
+class RemainderError(Exception):
+    pass
+
+
+def remainder_of(bug, strict=True):
+    return pytest.mark.xfail(reason=bug, raises=RemainderError, strict=strict)
+
+
+def given(holds, otherwise):
+    if not holds:
+        pytest.fail(otherwise)
+
+
+def promised(holds, otherwise):
+    if not holds:
+        raise RemainderError(otherwise)
+
+
+@pytest.mark.slow
+@remainder_of("K698")
+def test_a_copy_gives_way_to_an_original_that_was_paused_for_long():
+    with World(0) as world:
+        first = form(world, 3, durable=True)[0]
+        world.disturb()
+        first.pause(15)
+        twin = world.start(first, world.new_host(), first.directory.copy(world.rng))
+        world.wait(25)
+        given(first.was_refused != twin.was_refused, "not just one of them has given way")
+        promised(twin.was_refused, "the original has exited")
+
+
+@remainder_of("K659")
+def test_a_waiting_match_has_no_hit_that_has_expired_since_its_last_walk():
+    with running(Clock(0, given={"shape": "together"}), Setup()) as world:
+        world.wait_healthy()
+        replica, chain = world.replicas[0], tuple(world.fresh_keys(4))
+        keys = call(world, Kind.MATCH, chain).first.completion.keys
+        offload = call(world, Kind.OFFLOAD, keys[:2], expire_s=0.4)
+        given(call(world, Kind.MATCH, chain).first.completion.leading_hits == 2, "not stored")
+        match = world.finish(start_waiting(world, replica, chain, wait_s=5, deadline_s=0.8))
+        given(match.ended_s > offload.ended_s + 0.6, "the match has not waited")
+        given(not call(world, Kind.MATCH, chain).first.completion.leading_hits, "not expired")
+        promised(not match.first.completion.leading_hits, "expired blocks hit")
+
+
+@pytest.mark.slow
+@remainder_of("K638")
+def test_a_node_that_restarts_with_its_date_behind_serves_no_expired_block(cluster, tmp_path):
+    flags = "--data-dir", quiet_folder(cluster)
+    node = cluster.node("8MiB", *flags, env={"PYTHONPATH": str(tmp_path)})
+    brief = Prompt(replica_of(cluster, machines=1), expire_s=6)
+    brief.replica.close()
+    stop(node)
+    brief.wait_out(6)
+    (tmp_path / "sitecustomize.py").write_text(
+        "import time\ntime.time = lambda date=time.time: date() - 3600\n"
+    )
+    node.start()
+    brief.replica = replica_of(cluster, machines=1)
+    promised(not brief.hits(), "expired blocks are served")
