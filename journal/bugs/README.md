@@ -1,10 +1,22 @@
 # Bugs
 
-One file for each bug that has been worked on: who found it, how it showed, its cause, its fix, its test and what
-the fix cost. *Open* means that some or all of it is among the [known issues](../../docs/known-issues.md).
-The ids have gaps. K394 to K400 have no file: [the review of the tests](../write-once-tests.md) names each one's test.
-Nor have [K405](../full-loop.md), [K411](../keepers.md), K412, and [K433 to K436](../checking-shared-executors.md).
-Of K445 and later ids, only those in the table have a file. The others are in the entries on their features, or in their tests.
+**Hand-in 1 of 4 in the round for correctness: 198 fixed, 67 open, 70 new (of which 64 are among the fixed). The next free id is K832.**
+
+Open, worst first:
+
+- Wrong answers and leaks: K541, K811, K812, K545, K803, K826, K827, K6, K550, K389, K1.
+- Stored blocks that miss: K584, K572, K701, K181, K748, K747, K15, K16, K396, K358.
+- Hangs, and work that fails: K22, K707, K604, K606, K306, K164, K513, K566, K732, K320, K37, K36, K270, K18, K377, K526, K99.
+- Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
+- Delays and waste: K605, K720, K721, K29, K208, K546, K412, K393, K531, K571, K738, K739, K795, K30, K751, K31, K183, K527, K577, K567.
+
+[What the fixes cost](../costs-0.11.md) has the timings, the lost availability and the checks that changed. [The caveats](../caveats.md) have a table of their own.
+
+Each bug's file says who found it, how it showed, its cause, its fix, its test and what
+the fix cost. *Open* means that some or all of it is among the [known issues](../../README.md#known-issues).
+The ids have gaps. Most of K394 to K400 have no file: [the review of the tests](../write-once-tests.md) names each one's test.
+Nor have [K411](../keepers.md), and [K433 to K436](../checking-shared-executors.md).
+Of K445 to K619, only those in the table have a file. The others are in the entries on their features, or in their tests.
 Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a full list of retirements](full-list-of-retirements.md).
 
 | Id | State | Bug |
@@ -317,21 +329,252 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K391](K391-cluster-without-config.md) | Fixed | An ACL user could not open a Valkey cluster that has no `CONFIG` |
 | [K392](K392-restart-just-before-an-upgrade.md) | Fixed | A Valkey server that restarted just after a link opened is emptied at the upgrade |
 | [K393](K393-late-completion-in-one-seed.md) | Open | In rare simulated seeds, a completion takes over 2 s |
+| [K396](K396-long-plain-prompt.md) | Open | A prompt of plain keys that is larger than the store evicts its own start |
 | [K401](K401-late-verdict-in-a-handover.md) | Fixed | A drain lost a write whose verdict was over 15 s late |
 | [K402](K402-verdict-for-another-node.md) | Fixed | After a swap of addresses, another node acknowledged a verdict |
 | [K403](K403-idle-link-dies-unnoticed.md) | Fixed | A link that had died while it was idle failed its next operation |
 | [K404](K404-rivals-in-a-drain.md) | Fixed | Replicas that race during a drain can each fail a block |
+| [K405](K405-late-reloads-on-a-full-executor.md) | Open | An executor with too many requests serves reloads late |
 | [K410](K410-empty-etcd-gets-revocations.md) | Fixed | A node brought its revocations to another, empty etcd |
+| [K412](K412-keepers-start-slowly.md) | Open | Calls take 2.5 s if an executor freezes with most of its keepers |
 | [K413](K413-offers-one-after-another.md) | Fixed | An offload to several slow nodes had a link closed as too slow |
+| [K470](K470-flood-in-a-small-store.md) | Open | A flood costs other tenants hits in a store that is far too small |
 | [K475](K475-tags-can-be-removed.md) | Fixed | On Valkey, a forger could remove a slice's tag. K550 is what remains |
 | [K492](K492-quota-in-a-handover.md) | Fixed | After lost racks returned, a tenant was far over its quota |
 | [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
+| [K525](K525-flood-on-full-links.md) | Open | A flood on full links turns other tenants' work away |
+| [K526](K526-rivals-with-two-copies.md) | Open | An offload of two copies fails behind a rival with no fault |
 | [K527](K527-an-eviction-moves-too-much.md) | Open | With racks, a node's eviction moves over twice its share |
-| [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not always reach another write of the block on another node |
+| [K531](K531-waits-for-a-second-add-up.md) | Open | A call with two copies takes just over 2 s |
+| [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not always reach another write of the block on a node that is away |
 | [K545](K545-copies-on-nodes-with-different-dates.md) | Open | Copies on nodes whose dates differ go by one node's date |
 | [K546](K546-a-distant-rival.md) | Open | An offload waits over 2 s behind a rival whose round trips are slow |
+| [K550](K550-store-passes-for-0.9.md) | Open | On Valkey, a forger can pass the store off as one of 0.9 |
 | [K551](K551-one-copy-is-damaged.md) | Fixed | A block missed if one of its two copies was damaged |
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |
-| [K576](K576-a-second-copy-in-doubt.md) | Open | A second copy that never heard its verdict is not given back to an empty owner |
+| [K566](K566-sick-drive-fails-a-shortening.md) | Open | On a fixed list, a sick drive fails an offload that shortens an expiry |
+| [K567](K567-second-copy-never-settled.md) | Open | A stand-in's second copy may never hear its verdict |
+| [K571](K571-slow-miss-after-a-start.md) | Open | A miss is slow on lossy links after a node's start |
+| [K572](K572-no-room-to-read.md) | Open | Blocks on drives miss while retention and unfinished offloads fill memory |
+| [K576](K576-a-second-copy-in-doubt.md) | Fixed | A second copy in doubt is not given back |
+| [K577](K577-copies-sent-in-vain.md) | Open | Second copies are sent in vain to a node whose quota is full |
 | [K582](K582-a-node-outlives-its-drive.md) | Fixed | Two copies in a handover (K581), and on a failed drive. |
+| [K584](K584-join-forgets-fork-points.md) | Open | A join forgets fork points, and matches stop short |
+| [K586](K586-late-copy-misses-other-home.md) | Fixed | Some keys of a prompt that got `copies=2` late miss while a rack is away |
+| [K604](K604-lossy-node-on-full-links.md) | Open | A lossy node is not told from healthy ones while all links are full |
+| [K605](K605-late-reloads-in-a-fleet.md) | Open | In a fleet with nearly full links, many reloads are late |
+| [K606](K606-trouble-in-a-large-fleet.md) | Open | In a large fleet, executors ended and healthy nodes were taken for sick |
+| [K607](K607-doubt-stays-on-the-old-server.md) | Fixed | On Valkey, a block missed just after `stored` if its hash slot had moved |
 | [K610](K610-reads-overtake-owed-expiries.md) | Fixed | Reads overtook the expiries that a node was owed, and a walk forgot a silent owner (K611) |
+| [K620](K620-beam-search-drops-terms.md) | Fixed | a beam search is stored with no tenant or expiry |
+| [K621](K621-scoring-and-pooling-drop-terms.md) | Fixed | scoring and pooling are stored with no tenant |
+| [K622](K622-sglang-endpoints-drop-terms.md) | Fixed | most of SGLang's endpoints store with no tenant |
+| [K623](K623-extra-key-spoils-adapter.md) | Fixed | a client stores the base model's pages as an adapter's |
+| [K624](K624-adapter-leaks-into-base-blocks.md) | Fixed | blocks of an adapter are stored as the base model's |
+| [K625](K625-two-lenders-of-one-slot.md) | Fixed | Two `AsyncExecutor`s on one pool lent the same slot |
+| [K626](K626-outgrown-list.md) | Fixed | `erase` and `retire` succeed with a list from before it grew |
+| [K627](K627-expiry-misses-second-write.md) | Fixed | An earlier expiry misses a chat's write at another place |
+| [K628](K628-expiry-dropped-under-load.md) | Fixed | a busy server drops a request's expiry |
+| [K629](K629-consumer-ignores-expiry.md) | Fixed | a consumer ignores a request's expiry |
+| [K630](K630-expiry-equal-to-servers.md) | Fixed | vLLM ignores an expiry that equals its server's |
+| [K631](K631-sglang-expiry-equal-to-servers.md) | Fixed | SGLang ignores an expiry that equals its server's |
+| [K632](K632-expiry-skips-partial-reload.md) | Fixed | an expiry misses the blocks of a partial reload |
+| [K633](K633-expiry-misses-spare-keys.md) | Fixed | an expiry misses spare keys |
+| [K634](K634-expiry-misses-unlinked-copy.md) | Fixed | On a large quiet list, an earlier expiry never reaches a copy's node |
+| [K635](K635-expiry-misses-second-copy.md) | Fixed | An earlier expiry misses a second copy while its owner refills |
+| [K636](K636-owed-expiry-late-on-drives.md) | Fixed | A returning node's drive serves expired blocks for seconds |
+| [K637](K637-snapshot-undoes-an-earlier-expiry.md) | Fixed | Valkey's restart from a snapshot undid an earlier expiry |
+| [K638](K638-restart-after-a-clock-step.md) | Fixed | after a corrected date, a restart revives expired blocks |
+| [K639](K639-dead-drive-promised-retention.md) | Fixed | After a drive had died, blocks were reported as retained and then evicted |
+| [K640](K640-write-back-stores-erased-tenant.md) | Fixed | write_back stores an erased tenant's pages |
+| [K641](K641-recompute-drops-tenant.md) | Fixed | a retracted request is stored with no tenant |
+| [K642](K642-blank-secret.md) | Fixed | A blank secret in a file with CRLF let in whoever gave a carriage return |
+| [K643](K643-metrics-callers-sicken-a-node.md) | Fixed | Callers of the metrics' port made a node sick, and took 1.2 GB |
+| [K644](K644-strangers-hold-the-gateways-seats.md) | Fixed | Callers with no token held all of the gateway's seats |
+| [K645](K645-strangers-fill-the-gateways-memory.md) | Fixed | Callers with no token filled the gateway's memory |
+| [K646](K646-body-runs-as-a-request.md) | Fixed | A GET's body ran as the next request |
+| [K647](K647-erase-in-a-full-data-dir.md) | Fixed | erased bytes stay in a data directory that was once full |
+| [K648](K648-sync-after-a-failed-one.md) | Fixed | an erasure trusts the sync after a failed one |
+| [K649](K649-wipe-misses-a-failed-sync.md) | Fixed | a drive's wipe overlooks a failed sync |
+| [K650](K650-erase-misses-late-drive.md) | Fixed | `erase` succeeds although a drive that was mounted late keeps the bytes |
+| [K651](K651-erasure-overlooks-an-undone-drain.md) | Fixed | `erase` passes over a node between `drain --undo` and its start |
+| [K652](K652-erasure-in-a-reshard.md) | Fixed | An erasure during a reshard left the blocks in Valkey |
+| [K653](K653-erased-bytes-in-buffers.md) | Fixed | erased bytes stay in a node's buffers |
+| [K654](K654-late-bytes-after-erase.md) | Fixed | a failed offload's bytes arrive after the erasure, and stay |
+| [K655](K655-end-of-a-shrunk-drive.md) | Fixed | erased bytes stay at the end of a drive that was shrunk |
+| [K656](K656-drive-file-of-another-user.md) | Fixed | a node writes blocks into another user's kvpact.disk |
+| [K657](K657-retire-skips-unopened-drive.md) | Fixed | `retire` passes over a drive that cannot be opened |
+| [K658](K658-no-home.md) | Fixed | With no home folder, bans were kept under the working folder |
+| [K659](K659-waiting-match-hits-after-retire.md) | Fixed | A waiting match hits after `retire` has succeeded |
+| [K660](K660-retired-blocks-move-on.md) | Fixed | vLLM's cache carries blocks into the next generation |
+| [K661](K661-restored-key-outlives-its-expiry.md) | Fixed | A key that `RESTORE` brought back was served after its expiry |
+| [K662](K662-divided-reload-skips-second.md) | Fixed | A large reload never asks the second copy while its owner refills |
+| [K663](K663-lost-rack-evicts-last-copies.md) | Fixed | when one of two racks dies, the other evicts last copies |
+| [K664](K664-returning-node-owns-nothing.md) | Fixed | a node that once rebooted returns from the dead owning nothing |
+| [K665](K665-join-evicts-a-tenant.md) | Fixed | a join evicts a tenant that is under its quota |
+| [K666](K666-giving-racks-evicts.md) | Fixed | giving racks to a running store evicts blocks |
+| [K667](K667-second-copies-overrun-a-part.md) | Fixed | with unequal racks, a tenant under its quota loses blocks |
+| [K668](K668-read-error-at-a-start.md) | Fixed | A moment of read errors at a start made a drive open as empty |
+| [K669](K669-read-error-in-a-wipe.md) | Fixed | One read error in an erasure zeroed another tenant's retained blocks |
+| [K670](K670-read-error-in-a-reload.md) | Fixed | One read error in a reload dropped sound retained blocks |
+| [K671](K671-bad-sector-and-neighbours.md) | Fixed | One bad sector cost up to 256 neighbouring blocks |
+| [K672](K672-slow-drive-splits-the-node.md) | Fixed | a drive that is slow at boot is rejected as another node's |
+| [K673](K673-late-mount-spoils-the-log.md) | Fixed | a drive that is mounted late has its log spoiled |
+| [K674](K674-failed-sync-not-made-up.md) | Fixed | The blocks of a failed sync were never written again |
+| [K675](K675-torn-log-emptied-a-drive.md) | Fixed | A torn append to its log emptied a whole drive |
+| [K676](K676-restart-trimmed-renewed-blocks.md) | Fixed | With a quota, a restart dropped blocks whose retention had been renewed |
+| [K677](K677-renewal-jammed-the-ring.md) | Fixed | One renewal stopped a full, healthy drive from taking any block |
+| [K678](K678-quota-dropped-the-used-prompt.md) | Fixed | At its quota, a tenant lost its most used prompt first |
+| [K679](K679-expired-blocks-held-quota.md) | Fixed | Expired blocks used up a quota on drives |
+| [K680](K680-quota-emptied-the-first-drive.md) | Fixed | A quota emptied the first drive before it touched the second |
+| [K681](K681-refused-erasure-strikes-later.md) | Fixed | an erasure that every node refused takes effect later |
+| [K682](K682-drain-of-a-silent-node-succeeds.md) | Fixed | `drain` succeeds for a node that has only fallen silent |
+| [K683](K683-emptied-etcd-ends-a-drain.md) | Fixed | `drain` succeeds if etcd is emptied meanwhile |
+| [K684](K684-hook-gives-up.md) | Fixed | a pause of etcd ends the chart's drain hook |
+| [K685](K685-copy-in-dead-nodes-rack.md) | Fixed | Matches miss a copy in the rack of its dead owner |
+| [K686](K686-one-copy-after-longer-list.md) | Fixed | after an erasure and a longer list, two copies are confirmed with one |
+| [K687](K687-match-names-single-write.md) | Fixed | A match names a chat's other write, which has one copy |
+| [K688](K688-match-names-unretained-write.md) | Fixed | A match names the write that is not retained |
+| [K689](K689-drive-missed-a-second-copy.md) | Fixed | A drive kept a block with two copies as single |
+| [K690](K690-join-hides-second-copies.md) | Fixed | A join while a rack is away hides second copies |
+| [K691](K691-retention-misses-spare-keys.md) | Fixed | retention misses spare keys |
+| [K692](K692-prefill-not-renewed-after-pause.md) | Fixed | a prefill that reaches a paused decoder is never renewed |
+| [K693](K693-retention-behind-lost-prefix.md) | Fixed | pages behind a lost prefix are not retained |
+| [K694](K694-retention-after-update.md) | Fixed | the first short request after an update is not retained |
+| [K695](K695-repeated-rid-misses.md) | Fixed | a request that comes again under its `rid` misses |
+| [K696](K696-slow-drive-missed.md) | Fixed | On a slow drive, reloads with no deadline missed |
+| [K697](K697-restarted-leaver-evicts-tenants.md) | Fixed | a draining node that restarts without etcd evicts every tenant with a quota |
+| [K698](K698-later-twin-wins.md) | Fixed | a copy of a directory replaces a paused node, and the original exits |
+| [K699](K699-drive-takes-bans-along.md) | Fixed | a rebooted node takes its bans to another etcd |
+| [K700](K700-wrong-store-name.md) | Fixed | one start under another store's name gives that store the node's blocks |
+| [K701](K701-old-erasure-takes-new-blocks.md) | Open | an old erasure that is brought back to an emptied store takes newer blocks |
+| [K702](K702-drain-took-retention-off-drives.md) | Fixed | A drain left retentions in memory alone that had been safe on drives |
+| [K703](K703-renewals-emptied-a-drive.md) | Fixed | Renewals alone pushed the blocks off a drive that was 2% full |
+| [K704](K704-stale-ledger-hid-drive-copies.md) | Fixed | After a power cut, a stale data directory made a drive's blocks miss once |
+| [K705](K705-ban-hits-another-model.md) | Fixed | `retire --model` hits another model too |
+| [K706](K706-repeated-key-stalls-a-node.md) | Fixed | an offload that repeats one key 4,096 times stops its node for 10 to 48 s |
+| [K707](K707-new-executor-forgets-the-cluster.md) | Open | After a scale-in, a replaced executor never finds the Valkey cluster |
+| [K708](K708-unmounted-drive-splits-the-node.md) | Fixed | after one start without its drive, a node refuses to start with it |
+| [K709](K709-bad-sector-kills-the-node.md) | Fixed | a bad sector in kvpact.blocks kills the node |
+| [K710](K710-bad-sector-in-the-ledger.md) | Fixed | a bad sector in the ledger kills the node at every start |
+| [K711](K711-restart-pinned-all-memory.md) | Fixed | After a restart without its drive, retention pinned all of a node's memory |
+| [K712](K712-old-node-in-an-upgraded-store.md) | Fixed | a node of an earlier release rejoins an upgraded store |
+| [K713](K713-saving-a-ban-freezes-the-executor.md) | Fixed | Shortening an expiry froze the executor if one Valkey server took no connections |
+| [K714](K714-backport-stops-executors.md) | Fixed | With an old backport such as `pathlib` installed, no executor started |
+| [K715](K715-reinstall-splits-an-executor.md) | Fixed | After a reinstall and a keeper's death, two executors shared one memory |
+| [K716](K716-endless-carrying.md) | Fixed | An idle node copied retained blocks without end |
+| [K717](K717-catalogs-thread-dies.md) | Fixed | One odd timeout killed a catalog's thread, and all its callers hung |
+| [K718](K718-rebooted-minority-evicts.md) | Fixed | once nodes have rebooted, a minority declares the rest dead |
+| [K719](K719-restore-revives-a-dead-node.md) | Fixed | a restored etcd gives a dead node its share |
+| [K720](K720-large-pool-outlasts-two-seconds.md) | Open | With large pools, calls end over 2 s after an executor's fault |
+| [K721](K721-late-rank-waits-for-failed-call.md) | Open | After an executor dies, a late rank waits for all of `peer_timeout_s` |
+| [K722](K722-renewing-match-waits-twice.md) | Fixed | A match with `retain_s` ends 2.7 s after the store pauses |
+| [K723](K723-slow-store-queues-requests.md) | Fixed | on a slow store, SGLang's requests wait out each other's deadlines |
+| [K724](K724-expiring-at-once-on-valkey.md) | Fixed | On Valkey, `expire_s=0` always failed in a replica across machines |
+| [K725](K725-gone-drains-a-live-node.md) | Fixed | a second `drain --gone` drains the healthy node at that address |
+| [K726](K726-bad-sector-in-a-log.md) | Fixed | A bad sector in its log kept a drive out for good |
+| [K727](K727-retired-blocks-kept-room.md) | Fixed | Retired blocks kept their room for retention on drives |
+| [K728](K728-retention-beat-the-quota.md) | Fixed | With eight drives, a tenant retained three times its quota |
+| [K729](K729-second-copies-exceed-the-share.md) | Open | With unequal racks, one tenant's second copies pin 80% of a node |
+| [K730](K730-quota-after-longer-list.md) | Fixed | after a list grows, the new nodes keep no quota |
+| [K731](K731-short-of-copies-for-good.md) | Fixed | after a list changes, blocks count as short of a copy for good |
+| [K732](K732-empty-node-finishes-the-upgrade.md) | Open | a listed node that starts empty during an upgrade finishes it alone |
+| [K733](K733-old-store-half-upgraded.md) | Fixed | a store of 0.8 gets the newest format without `kvpact upgrade` |
+| [K734](K734-new-store-forgets-nodes.md) | Fixed | a store that is founded anew forgets its dead and drained nodes |
+| [K735](K735-reboot-needs-etcd.md) | Fixed | a node that reboots while etcd is down serves nothing |
+| [K736](K736-new-etcd-addresses.md) | Fixed | nodes do not note etcd's new addresses |
+| [K737](K737-drive-fills-its-file-system.md) | Fixed | a drive that does not fit fills its file system every 3 s |
+| [K738](K738-waits-that-end-together.md) | Open | Thousands of waits that end together hold up other calls |
+| [K739](K739-wait-overlooks-stored-chain.md) | Open | A wait ends 0.95 s after its chain is stored |
+| [K740](K740-streams-hide-errors.md) | Fixed | a streamed answer has no `kvpact_error` |
+| [K741](K741-examples-raise-on-a-hit.md) | Fixed | Two examples of the manual raised on a hit |
+| [K742](K742-damage-raised-no-alert.md) | Fixed | Damaged blocks on a drive raised no alert |
+| [K743](K743-idle-gateway-stays-ready.md) | Fixed | An idle gateway stayed ready while all nodes were silent |
+| [K744](K744-tls-files-blamed-on-etcd.md) | Fixed | Unusable TLS files were blamed on etcd |
+| [K745](K745-line-end-in-a-path.md) | Fixed | a path that ends in a carriage return makes a new drive |
+| [K746](K746-token-with-a-bom.md) | Fixed | A token file with a BOM locked the routers out |
+| [K747](K747-secrets-delete-each-others-blocks.md) | Open | On Valkey, replicas with different secrets delete each other's blocks |
+| [K748](K748-audit-missed-stored-blocks.md) | Open | Two runs of the audit missed stored blocks |
+| [K749](K749-quota-with-part-of-a-list.md) | Fixed | `quota` and `upgrade` succeed with part of a fixed list |
+| [K750](K750-written-again-for-a-quota.md) | Fixed | A tenant was over its quota on a drive for 1 s in every 10 |
+| [K751](K751-two-copies-end-late.md) | Open | An offload of two copies ends after its deadline |
+| [K752](K752-long-reload-hits-after-retire.md) | Fixed | A queued reload hits after `retire` has succeeded |
+| [K753](K753-long-offload-shortens-late.md) | Fixed | An earlier expiry runs from a long offload's end |
+| [K754](K754-open-offloads-overrun-a-quota.md) | Fixed | the open offloads of a tenant with a quota evict other tenants' blocks |
+| [K755](K755-leaver-takes-second-copies-along.md) | Fixed | a node that is drained during an offload leaves with its second copies |
+| [K756](K756-old-replica-misses-expiring-blocks.md) | Fixed | A replica of 0.9 misses every large block with an expiry |
+| [K757](K757-long-offload-uses-up-retention.md) | Fixed | A long offload reports `retained` for a time that is over |
+| [K758](K758-second-wait-for-a-rival.md) | Fixed | Offloads of growing prefixes fail as `rival_write` |
+| [K759](K759-checksums-of-twins-fail-offloads.md) | Fixed | If ranks share a shard, a burst of offloads fails on healthy nodes |
+| [K760](K760-long-rivals-on-valkey.md) | Fixed | On Valkey, racing offloads of over 5 s failed each other's blocks |
+| [K761](K761-brief-expiry-with-two-copies.md) | Fixed | An offload of two copies fails if its blocks expire before it ends |
+| [K762](K762-idle-list-repairs-nothing.md) | Fixed | listed nodes that restart while no replica runs repair no copy |
+| [K763](K763-eviction-hides-second-copy.md) | Fixed | An owner that has evicted a block hides its second copy |
+| [K764](K764-idle-dead-drive.md) | Fixed | A dead drive that nobody read never counted as lost |
+| [K765](K765-past-home-behind-second-write.md) | Fixed | A match skips a past home behind a chat's second write |
+| [K766](K766-retention-misses-other-home.md) | Fixed | A match's retention misses the keys of earlier matches |
+| [K767](K767-ban-misses-another-releases-library.md) | Fixed | On Valkey, a replica of another release hit a generation after `retire` |
+| [K768](K768-valkeys-crash-undoes-an-erasure.md) | Fixed | A crash of Valkey undid an erasure that had been confirmed |
+| [K769](K769-sweep-expires-restored-blocks.md) | Fixed | An erasure on Valkey deleted other tenants' restored blocks |
+| [K770](K770-retire-overlooks-readers.md) | Fixed | On Valkey, `retire` did not see that a generation was being reloaded |
+| [K771](K771-drained-node-rejoins.md) | Fixed | a drained node rejoins when a reboot empties its directory |
+| [K772](K772-deleted-drive-file.md) | Fixed | a node whose drive file was deleted goes on promising retention |
+| [K773](K773-refused-command-writes-to-etcd.md) | Fixed | a command with a wrong secret fails, but takes effect through etcd |
+| [K774](K774-last-two-nodes-drained.md) | Fixed | two drains at once of the last two nodes are both accepted |
+| [K775](K775-new-secret-locks-routers-out.md) | Fixed | The documented change of the secret locked catalogs and gateways out |
+| [K776](K776-line-end-in-a-tenants-name.md) | Fixed | `erase` and `quota` succeed for a name that ends in a carriage return |
+| [K777](K777-silent-racks-add-up.md) | Fixed | With several racks silent, a reload takes 3 s |
+| [K778](K778-drain-evicts-a-tenant.md) | Fixed | a drain evicts a tenant that is under its quota |
+| [K779](K779-unreachable-leaver.md) | Fixed | the drain of an empty node with another secret never ends |
+| [K780](K780-retired-model-on-a-restarted-node.md) | Fixed | `retire --model` passes over a node that has restarted |
+| [K781](K781-upgrade-overlooks-a-drained-node.md) | Fixed | `upgrade` overlooks a drained node that runs the earlier release |
+| [K782](K782-newcomer-owns-before-it-serves.md) | Fixed | a joining node gets its share before it can serve |
+| [K783](K783-erasure-before-a-saved-era.md) | Fixed | On a restarted Valkey server, an erasure could erase nothing |
+| [K784](K784-sweep-resets-the-lru-order.md) | Fixed | An erasure made a full Valkey server evict its newest blocks |
+| [K785](K785-small-quota-hangs-a-drain.md) | Fixed | a drain never ends if a taker's part of a quota is under one block |
+| [K786](K786-returned-leaver-stays-up.md) | Fixed | a drained node that returns while etcd is away never exits |
+| [K787](K787-erasure-passes-over-a-replica.md) | Fixed | An erasure was confirmed while a Valkey replica was cut off |
+| [K788](K788-sparse-drive.md) | Fixed | a drive that is restored from a sparse copy does not take its space |
+| [K789](K789-drain-misses-its-undoing.md) | Fixed | a waiting `drain` that is undone says that it will go on |
+| [K790](K790-media-uuid-crosses-tenants.md) | Fixed | two tenants' media with one `uuid` are taken for the same |
+| [K791](K791-longrope-spoils-pages.md) | Fixed | with longrope, a long prompt spoils the pages of short ones |
+| [K792](K792-streaming-session-not-retained.md) | Fixed | a streaming session's pages are not retained |
+| [K793](K793-streaming-session-ends-server.md) | Fixed | a streaming session's second turn ends the server |
+| [K794](K794-retention-waits-for-last-page.md) | Fixed | retention waits for a request's last page |
+| [K795](K795-paused-node-prolongs-a-wait.md) | Open | A paused node prolongs a short wait |
+| [K796](K796-drain-spreads-damage.md) | Fixed | a drain deletes the only sound copy of a block |
+| [K797](K797-dead-drive-lost-retained-pairs.md) | Fixed | After a drive had died, retained blocks with two copies were evicted at their owner |
+| [K798](K798-repeated-expiry-ends-newer-writes.md) | Fixed | a repeated expiry ends newer writes |
+| [K799](K799-early-abort-ends-sharing.md) | Fixed | an expiry before the first step ends all sharing |
+| [K800](K800-switch-stops-a-chats-offloads.md) | Fixed | a chat that spans a new generation is no longer offloaded |
+| [K801](K801-pause-hides-a-lost-expiry.md) | Fixed | a paused server does not repeat an expiry |
+| [K802](K802-copies-dropped-under-load.md) | Fixed | a busy server drops `kvpact_copies` |
+| [K803](K803-sglang-pages-move-on.md) | Open | SGLang's cache carries pages into the next generation |
+| [K804](K804-streamed-input-loses-cache.md) | Fixed | streamed input no longer hits vLLM's own cache |
+| [K805](K805-plugin-list-turns-caches-off.md) | Fixed | a server without the plugin starts, and caches nothing |
+| [K806](K806-absent-node-stops-offloads.md) | Fixed | One absent node stops a tenant's expiring offloads |
+| [K807](K807-old-node-is-owed-nothing.md) | Fixed | A new replica owes a node of 0.10 no expiry |
+| [K808](K808-census-ends-without-a-node.md) | Fixed | An expiry misses a node that was away throughout the census |
+| [K809](K809-damaged-leaver-spoils-a-copy.md) | Fixed | a damaged leaver makes a keeper give up its sound copy |
+| [K810](K810-unrelated-node-fails-offloads.md) | Fixed | An unrelated node fails offloads that shorten nothing |
+| [K811](K811-expiry-misses-unopened-drive.md) | Open | An earlier expiry misses a drive that cannot be opened |
+| [K812](K812-old-replica-drops-debts.md) | Open | A replica of 0.10 drops unpaid debts from the log |
+| [K813](K813-longer-list-erases-new-blocks.md) | Fixed | after a list grows, an old erasure takes new blocks |
+| [K814](K814-unlisted-drive-emptied-another.md) | Fixed | A drive that could not be trimmed yet cost a tenant all its blocks on the others |
+| [K815](K815-retries-stopped-writes.md) | Fixed | Repeated reads of slow bad sectors kept a drive from writing |
+| [K816](K816-dead-drive-and-no-id.md) | Fixed | a node that has always had a dead drive gets a new id in each container |
+| [K817](K817-erase-times-out-on-a-data-dir.md) | Fixed | `erase` fails if a data directory takes over 19 s to read |
+| [K818](K818-slow-drive-finishes-the-upgrade.md) | Fixed | after a reboot with a slow drive, a listed node cannot go back to 0.10 |
+| [K819](K819-passing-error-punches-holes.md) | Fixed | read errors that pass destroy blocks in a data directory |
+| [K820](K820-second-boot-doubles-a-wrong-date.md) | Fixed | a date that is ahead at every boot ends live blocks |
+| [K821](K821-slow-drive-revives-expired.md) | Fixed | a slow drive hides the note of the clock, and expired blocks hit |
+| [K822](K822-stray-list-changes-the-quota.md) | Fixed | a replica with a wrong list changes a quota |
+| [K823](K823-stray-list-hides-a-node.md) | Fixed | a stray replica lets `erase` succeed with part of a list |
+| [K824](K824-waitaof-on-a-new-connection.md) | Fixed | An erasure did not wait for Valkey's append-only file |
+| [K825](K825-retire-overlooks-another-release.md) | Fixed | On Valkey, `retire` did not see replicas of another release |
+| [K826](K826-replicas-snapshot-undoes-an-erasure.md) | Open | A Valkey replica's own snapshot can undo an erasure |
+| [K827](K827-reset-statistics-hide-a-snapshot.md) | Open | After `CONFIG RESETSTAT`, an erasure can overlook Valkey's snapshot |
+| [K828](K828-full-valkey-cannot-be-erased.md) | Fixed | On a full Valkey server without `CONFIG`, an erasure deleted nothing |
+| [K829](K829-scrapers-connection-closes-silently.md) | Fixed | A scraper that reused its connection failed |
+| [K830](K830-moves-crawl-above-drives.md) | Fixed | moves crawl between nodes with drives |
+| [K831](K831-undo-revives-a-gone-node.md) | Fixed | a second `drain --undo` revives a node that was given up on |

@@ -1,4 +1,4 @@
-"""Open bugs that need no load: a default, a limit or a simulated run. See docs/known-issues.md."""
+"""Open bugs that need no load: a default, a limit or a simulated run. See the README."""
 
 import pytest
 from cluster import eventually, pause_executor, resume_executor

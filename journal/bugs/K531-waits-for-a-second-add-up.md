@@ -1,0 +1,11 @@
+# K531: A call with two copies takes just over 2 s
+
+State: Open
+
+**Found by** the simulation. Seed 14969 of 0.10 waited 2.09 s.
+
+**Cause.** [Its design entry](../waiting-for-a-second.md) has what is known, and what was tried.
+
+**Fix.** None has been tried since 0.10.
+
+**Test.** None. That seed now gives another run, which passes. That shows no fix.
