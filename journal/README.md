@@ -14,6 +14,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Prior art](prior-art.md)
 - [Where the manual promised less than the brief](weaker-promises.md)
 - [What is off by default](defaults.md)
+- [What the fixes of 0.11 cost](costs-0.11.md), and [the state of the manual's caveats](caveats.md)
 
 ## Ranks and their executor
 

@@ -1,5 +1,5 @@
 # K653: erased bytes stay in a node's buffers
-State: Fixed
+State: Open
 
 Found by an independent test of tenants. About 8 KB were found in its memory, outside the arena.
 

@@ -1,5 +1,5 @@
 # K709: a bad sector in kvpact.blocks kills the node
-State: Fixed
+State: Open
 
 Found by an independent test of the disk tier. It died of SIGBUS at each reload of that block.
 

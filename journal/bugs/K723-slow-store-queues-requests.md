@@ -1,6 +1,6 @@
 # K723: on a slow store, SGLang's requests wait out each other's deadlines
 
-State: Fixed
+State: Open
 
 An independent test of the SGLang backend found it. A burst of 40 requests was admitted at one for each deadline.
 

@@ -1,6 +1,6 @@
 # K810: An unrelated node fails offloads that shorten nothing
 
-State: Fixed
+State: Open
 
 Found by an independent test of the fix of K627. With one node away, offloads that repeated their `expire_s` failed, and so did new blocks
 with a short deadline.
@@ -10,9 +10,6 @@ with a short deadline.
 **Fix.** The round takes at most half the time that is left, so new blocks are stored. Repeats still fail: confirming them was tried, and gave a
 [wrong answer](K834-hit-without-a-cut-off-node.md). An executor cannot tell whether the absent node has a longer write of the block.
 
-**Test.** `tests/simulated/test_unheard_nodes.py`.
+**Test.** `tests/simulated/test_unheard_nodes.py`. For the repeats: its script runs in [test_scripts.py](../../tests/known_bugs/test_scripts.py), and is expected to fail.
 
 **Cost.** While a node is away, no hit is confirmed whose `expire_s` is below its tenant's longest.
-
-**A lead.** In `simulate(25, scenario=mixed, quota=20, pairing=0.5, flood=True)`, new blocks fail while one node does not answer, because their own node does not
-confirm the debt. Why it does not is untraced. The executor could then ask another node.

@@ -5,6 +5,7 @@ import json
 
 import pytest
 from cluster import eventually
+from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason, ReplicaError
 from tests.known_bugs.test_under_load import kvpact
@@ -111,3 +112,19 @@ def test_a_replica_with_another_secret_deletes_no_block(cluster, start):
     other = cluster.replica(1, 4, protection.SIZE, store=url, secret="other")
     protection.reason(other), protection.reason(other)  # the second follows any deletion
     assert protection.reason(owner) is None
+
+
+@open_bug("K835")
+def test_an_earlier_expiry_is_not_confirmed_past_a_paused_server(cluster, start):
+    replica = replica_of(cluster, store=(store := start(3)).url)
+    prompts = [Prompt(replica, 1, number) for number in range(24)]
+    store[1].pause()
+    ended = [p for p in prompts if p.offload(p.match().keys, expire_s=1).ok == (True,)]
+    store[1].resume()
+    ended[-1].wait_out(1)
+
+    def answered():
+        done = replica.run("lookup", [prompt.stored.exact_keys[0] for prompt in ended])
+        return Reason.NODE_UNHEALTHY not in done.reasons and done
+
+    assert not any(eventually(answered).ok)

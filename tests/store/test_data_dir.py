@@ -349,8 +349,10 @@ def publish(index, block):
     index.settle(offload.tag, bytes([codes.ABSENT, codes.STORED, codes.ABSENT]))
 
 
-def test_format_version_8(data):
+@pytest.mark.parametrize(("level", "version"), [(11, 8), (12, 9)])
+def test_the_format_of_each_level(data, level, version):
     """Written from the modules' descriptions. If it fails, the format needs a new version."""
+    DataDirectory(data, 4096, first_level=level).close()
     with opened(data, 4096) as index:
         publish(index, A)
     with DataDirectory(data, 4096) as volume:
@@ -359,7 +361,7 @@ def test_format_version_8(data):
         f"kvpact.{name}": 0o600 for name in ("json", "blocks", "ledger", "digest", "log")
     }
     assert json.loads((data / "kvpact.json").read_text()) == {
-        "kvpact_data_version": 9,
+        "kvpact_data_version": version,
         "id": volume.id.hex(),
         "capacity_bytes": 4096,
         "earlier_address": "",

@@ -23,10 +23,12 @@ async def scene(control):
         await rig.stop_node(home, signal.SIGTERM)
         await asyncio.sleep(1)
         assert (await rig.store_chain(0, chat, "t", expire_s=1))[1].ok
+        rig.ranks[0, 0].stdin.close()  # or this replica would bring the time itself
+        await rig.ranks[0, 0].wait()
         await asyncio.sleep(ceil((time.time() + 60) / 300) * 300 + 6 - time.time())
         await rig.start_node(home)
         await asyncio.sleep(8)
-        reload = await rig.call(0, "reload", chat, first.exact, "t")
+        reload = await rig.call(1, "reload", chat, first.exact, "t")
         print("minutes after expire_s=1:", reload)
         return "h" in reload.v
 

@@ -1,0 +1,49 @@
+# What the fixes of 0.11 cost
+
+Each [bug's file](bugs/README.md) has its own cost. These are the ones that a user may notice.
+
+## Availability and room
+
+| Fix | Cost |
+|---|---|
+| An earlier expiry reaches every write (K627) | While any node is away, a hit fails if its `expire_s` is below its tenant's longest (K810). Such offloads ask every node |
+| Commands need proof (K626, K651, K682, K768, K787) | They exit with 1 more often. On Valkey they may wait for a snapshot |
+| Moves evict nothing (K663) | A full node takes blocks later. A block that fits nowhere holds up a drain |
+| Second copies are always found (K662, K763) | A miss of a tenant that has pairs asks more nodes |
+| Quotas count open offloads (K754) | More fail as `store_full` |
+| A match retains both homes (K766) | Twice the room for a shared prompt |
+| Wipes trust no cache (K647, K709) | An erasure, and each start, read all of a data directory that is on a disk |
+| A node keeps its clock (K638) | A restart no longer sets a wrong one right |
+| Valkey logs every earlier expiry (K637) | Each takes an entry for good |
+| Engines store only what they can vouch for (K624, K791, K793) | Servers with LoRA start empty, long `longrope` contexts share nothing, and three set-ups are refused |
+
+Directories have format 9, and new drives version 3, once `kvpact upgrade` has run.
+
+## Speed
+
+`taskset -c 0-15 python -m benchmarks.targets 2MiB 64KiB 4KiB --only kvpact --repeats 1` ran on an idle 32-core AMD EPYC VM, on each commit in turn.
+Each figure is one run's blocks a second, in its best shape. That load has no tenants, expiry, second copies or drives, so **the cost on those paths is not measured**.
+
+| Slices | 451f76b (0.10) | 5c94cd99, with most of the fixes |
+|---|---|---|
+| 2 MiB | 1,296, 1,232, 1,296 | 1,483, 1,131, 1,255 |
+| 64 KiB | 28,061, 33,599, 36,512 | 28,554 (over the budget), 28,681, 30,530 (over the budget) |
+| 4 KiB | 74,925, 77,481, 75,700 | 88,663, 83,635, 76,260 |
+
+## Checks that changed
+
+An independent review read each of these, and accepted its last form.
+
+| Check | Change | Why |
+|---|---|---|
+| `simulation/success.py`, `tests/retention/test_on_nodes.py`, `tests/simulated/test_unheard_nodes.py` | **Looser:** a hit that may shorten a block can fail while a node is away. So they do not catch K810 | They demanded a confirmation that was false |
+| `simulation/quotas.py` | A node's bound allows for its second copies, and the store's total is bounded too | Equal parts were K667 |
+| The story `stopped_leaver` | It waits for its cut to end, and has a second form | Since K782's fix the drain ends before the cut does |
+| `tests/store/test_shelf.py` | A block that can never fit stays with its giver | It demanded that the only copy be deleted |
+| `tests/disk/test_node.py` | Larger blocks fill memory, and a drive has five files | K572's fix keeps room for the smaller ones |
+| `simulation/disks.py` | Stricter: a failed read excuses no miss. Its seeds now give other runs | K668 to K671 |
+| Two tests of `drain` | Draining a dead node exits with 1 | K682 |
+| Two tests of vLLM | They empty the store by an erasure | They relied on K660 |
+| `tests/valkey/test_retirements.py` | One case keeps its old snapshot by a patch | `retire` now renews it |
+
+At 3e4bc446, the 500 new seeds from 50,000 on all passed.
