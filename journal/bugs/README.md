@@ -1,14 +1,14 @@
 # Bugs
 
-**Hand-in 1 of 4 in the round for correctness: 198 fixed, 67 open, 70 new (of which 64 are among the fixed). The next free id is K832.**
+**Hand-in 1 of 4 in the round for correctness: 196 fixed, 77 open, 78 new (of which 68 are among the fixed). The next free id is K840.**
 
 Open, worst first:
 
-- Wrong answers and leaks: K541, K811, K812, K545, K803, K826, K827, K6, K550, K389, K1.
-- Stored blocks that miss: K584, K572, K701, K181, K748, K747, K15, K16, K396, K358.
-- Hangs, and work that fails: K22, K707, K604, K606, K306, K164, K513, K566, K732, K320, K37, K36, K270, K18, K377, K526, K99.
+- Wrong answers and leaks: K835, K541, K638, K811, K812, K545, K659, K803, K826, K827, K6, K550, K389, K1, K653.
+- Stored blocks that miss: K839, K584, K572, K698, K701, K181, K748, K747, K15, K16, K396, K358.
+- Hangs, and work that fails: K810, K836, K22, K707, K709, K604, K606, K306, K164, K513, K566, K732, K320, K37, K36, K270, K18, K377, K526, K99.
 - Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
-- Delays and waste: K605, K720, K721, K29, K208, K546, K412, K393, K531, K571, K738, K739, K795, K30, K751, K31, K183, K527, K577, K567.
+- Delays and waste: K605, K723, K720, K721, K29, K208, K546, K412, K393, K531, K571, K738, K739, K795, K30, K751, K31, K183, K527, K577, K567.
 
 [What the fixes cost](../costs-0.11.md) has the timings, the lost availability and the checks that changed. [The caveats](../caveats.md) have a table of their own.
 
@@ -384,7 +384,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K635](K635-expiry-misses-second-copy.md) | Fixed | An earlier expiry misses a second copy while its owner refills |
 | [K636](K636-owed-expiry-late-on-drives.md) | Fixed | A returning node's drive serves expired blocks for seconds |
 | [K637](K637-snapshot-undoes-an-earlier-expiry.md) | Fixed | Valkey's restart from a snapshot undid an earlier expiry |
-| [K638](K638-restart-after-a-clock-step.md) | Fixed | after a corrected date, a restart revives expired blocks |
+| [K638](K638-restart-after-a-clock-step.md) | Open | after a corrected date, a restart revives expired blocks |
 | [K639](K639-dead-drive-promised-retention.md) | Fixed | After a drive had died, blocks were reported as retained and then evicted |
 | [K640](K640-write-back-stores-erased-tenant.md) | Fixed | write_back stores an erased tenant's pages |
 | [K641](K641-recompute-drops-tenant.md) | Fixed | a retracted request is stored with no tenant |
@@ -399,13 +399,13 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K650](K650-erase-misses-late-drive.md) | Fixed | `erase` succeeds although a drive that was mounted late keeps the bytes |
 | [K651](K651-erasure-overlooks-an-undone-drain.md) | Fixed | `erase` passes over a node between `drain --undo` and its start |
 | [K652](K652-erasure-in-a-reshard.md) | Fixed | An erasure during a reshard left the blocks in Valkey |
-| [K653](K653-erased-bytes-in-buffers.md) | Fixed | erased bytes stay in a node's buffers |
+| [K653](K653-erased-bytes-in-buffers.md) | Open | erased bytes stay in a node's buffers |
 | [K654](K654-late-bytes-after-erase.md) | Fixed | a failed offload's bytes arrive after the erasure, and stay |
 | [K655](K655-end-of-a-shrunk-drive.md) | Fixed | erased bytes stay at the end of a drive that was shrunk |
 | [K656](K656-drive-file-of-another-user.md) | Fixed | a node writes blocks into another user's kvpact.disk |
 | [K657](K657-retire-skips-unopened-drive.md) | Fixed | `retire` passes over a drive that cannot be opened |
 | [K658](K658-no-home.md) | Fixed | With no home folder, bans were kept under the working folder |
-| [K659](K659-waiting-match-hits-after-retire.md) | Fixed | A waiting match hits after `retire` has succeeded |
+| [K659](K659-waiting-match-hits-after-retire.md) | Open | A waiting match hits after `retire` has succeeded |
 | [K660](K660-retired-blocks-move-on.md) | Fixed | vLLM's cache carries blocks into the next generation |
 | [K661](K661-restored-key-outlives-its-expiry.md) | Fixed | A key that `RESTORE` brought back was served after its expiry |
 | [K662](K662-divided-reload-skips-second.md) | Fixed | A large reload never asks the second copy while its owner refills |
@@ -444,7 +444,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K695](K695-repeated-rid-misses.md) | Fixed | a request that comes again under its `rid` misses |
 | [K696](K696-slow-drive-missed.md) | Fixed | On a slow drive, reloads with no deadline missed |
 | [K697](K697-restarted-leaver-evicts-tenants.md) | Fixed | a draining node that restarts without etcd evicts every tenant with a quota |
-| [K698](K698-later-twin-wins.md) | Fixed | a copy of a directory replaces a paused node, and the original exits |
+| [K698](K698-later-twin-wins.md) | Open | a copy of a directory replaces a paused node, and the original exits |
 | [K699](K699-drive-takes-bans-along.md) | Fixed | a rebooted node takes its bans to another etcd |
 | [K700](K700-wrong-store-name.md) | Fixed | one start under another store's name gives that store the node's blocks |
 | [K701](K701-old-erasure-takes-new-blocks.md) | Open | an old erasure that is brought back to an emptied store takes newer blocks |
@@ -455,7 +455,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K706](K706-repeated-key-stalls-a-node.md) | Fixed | an offload that repeats one key 4,096 times stops its node for 10 to 48 s |
 | [K707](K707-new-executor-forgets-the-cluster.md) | Open | After a scale-in, a replaced executor never finds the Valkey cluster |
 | [K708](K708-unmounted-drive-splits-the-node.md) | Fixed | after one start without its drive, a node refuses to start with it |
-| [K709](K709-bad-sector-kills-the-node.md) | Fixed | a bad sector in kvpact.blocks kills the node |
+| [K709](K709-bad-sector-kills-the-node.md) | Open | a bad sector in kvpact.blocks kills the node |
 | [K710](K710-bad-sector-in-the-ledger.md) | Fixed | a bad sector in the ledger kills the node at every start |
 | [K711](K711-restart-pinned-all-memory.md) | Fixed | After a restart without its drive, retention pinned all of a node's memory |
 | [K712](K712-old-node-in-an-upgraded-store.md) | Fixed | a node of an earlier release rejoins an upgraded store |
@@ -469,7 +469,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K720](K720-large-pool-outlasts-two-seconds.md) | Open | With large pools, calls end over 2 s after an executor's fault |
 | [K721](K721-late-rank-waits-for-failed-call.md) | Open | After an executor dies, a late rank waits for all of `peer_timeout_s` |
 | [K722](K722-renewing-match-waits-twice.md) | Fixed | A match with `retain_s` ends 2.7 s after the store pauses |
-| [K723](K723-slow-store-queues-requests.md) | Fixed | on a slow store, SGLang's requests wait out each other's deadlines |
+| [K723](K723-slow-store-queues-requests.md) | Open | on a slow store, SGLang's requests wait out each other's deadlines |
 | [K724](K724-expiring-at-once-on-valkey.md) | Fixed | On Valkey, `expire_s=0` always failed in a replica across machines |
 | [K725](K725-gone-drains-a-live-node.md) | Fixed | a second `drain --gone` drains the healthy node at that address |
 | [K726](K726-bad-sector-in-a-log.md) | Fixed | A bad sector in its log kept a drive out for good |
@@ -556,7 +556,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K807](K807-old-node-is-owed-nothing.md) | Fixed | A new replica owes a node of 0.10 no expiry |
 | [K808](K808-census-ends-without-a-node.md) | Fixed | An expiry misses a node that was away throughout the census |
 | [K809](K809-damaged-leaver-spoils-a-copy.md) | Fixed | a damaged leaver makes a keeper give up its sound copy |
-| [K810](K810-unrelated-node-fails-offloads.md) | Fixed | An unrelated node fails offloads that shorten nothing |
+| [K810](K810-unrelated-node-fails-offloads.md) | Open | An unrelated node fails offloads that shorten nothing |
 | [K811](K811-expiry-misses-unopened-drive.md) | Open | An earlier expiry misses a drive that cannot be opened |
 | [K812](K812-old-replica-drops-debts.md) | Open | A replica of 0.10 drops unpaid debts from the log |
 | [K813](K813-longer-list-erases-new-blocks.md) | Fixed | after a list grows, an old erasure takes new blocks |
@@ -578,3 +578,11 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K829](K829-scrapers-connection-closes-silently.md) | Fixed | A scraper that reused its connection failed |
 | [K830](K830-moves-crawl-above-drives.md) | Fixed | moves crawl between nodes with drives |
 | [K831](K831-undo-revives-a-gone-node.md) | Fixed | a second `drain --undo` revives a node that was given up on |
+| [K832](K832-failed-offload-makes-no-copy.md) | Fixed | a node's pause leaves a request's blocks with one copy |
+| [K833](K833-read-error-ends-the-data-dir.md) | Fixed | after one passing read error, a data directory keeps no later block |
+| [K834](K834-hit-without-a-cut-off-node.md) | Fixed | A hit is confirmed without a node that is cut off |
+| [K835](K835-expiry-passes-paused-valkey.md) | Open | on Valkey, an expiry passes over a paused server |
+| [K836](K836-one-node-fails-a-debt.md) | Open | New blocks fail if the node that is to log a debt cannot |
+| [K837](K837-reused-address-cancels-an-expiry.md) | Fixed | A dead node whose address was reused was owed no earlier expiry |
+| [K838](K838-stop-as-long-as-the-lead.md) | Fixed | A node that was stopped for as long as its clock was ahead revived expired blocks |
+| [K839](K839-new-racks-evict-from-drives.md) | Open | Moves evict blocks from drives that are nearly full |
