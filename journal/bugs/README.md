@@ -1,11 +1,11 @@
 # Bugs
 
-**Hand-in 1 of 4 in the round for correctness: 196 fixed, 77 open, 78 new (of which 68 are among the fixed). The next free id is K840.**
+**Hand-in 1 of 4 in the round for correctness: 195 fixed, 78 open, 78 new (of which 68 are among the fixed). The next free id is K840.**
 
 Open, worst first:
 
 - Wrong answers and leaks: K835, K541, K638, K811, K812, K545, K659, K803, K826, K827, K6, K550, K389, K1, K653.
-- Stored blocks that miss: K839, K584, K572, K698, K701, K181, K748, K747, K15, K16, K396, K358.
+- Stored blocks that miss: K839, K663, K584, K572, K698, K701, K181, K748, K747, K15, K16, K396, K358.
 - Hangs, and work that fails: K810, K836, K22, K707, K709, K604, K606, K306, K164, K513, K566, K732, K320, K37, K36, K270, K18, K377, K526, K99.
 - Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
 - Delays and waste: K605, K723, K720, K721, K29, K208, K546, K412, K393, K531, K571, K738, K739, K795, K30, K751, K31, K183, K527, K577, K567.
@@ -409,7 +409,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K660](K660-retired-blocks-move-on.md) | Fixed | vLLM's cache carries blocks into the next generation |
 | [K661](K661-restored-key-outlives-its-expiry.md) | Fixed | A key that `RESTORE` brought back was served after its expiry |
 | [K662](K662-divided-reload-skips-second.md) | Fixed | A large reload never asks the second copy while its owner refills |
-| [K663](K663-lost-rack-evicts-last-copies.md) | Fixed | when one of two racks dies, the other evicts last copies |
+| [K663](K663-lost-rack-evicts-last-copies.md) | Open | when one of two racks dies, the other evicts last copies |
 | [K664](K664-returning-node-owns-nothing.md) | Fixed | a node that once rebooted returns from the dead owning nothing |
 | [K665](K665-join-evicts-a-tenant.md) | Fixed | a join evicts a tenant that is under its quota |
 | [K666](K666-giving-racks-evicts.md) | Fixed | giving racks to a running store evicts blocks |
