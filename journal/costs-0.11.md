@@ -30,6 +30,16 @@ Each figure is one run's blocks a second, in its best shape. That load has no te
 | 64 KiB | 28,061, 33,599, 36,512 | 28,554 (over the budget), 28,681, 30,530 (over the budget) |
 | 4 KiB | 74,925, 77,481, 75,700 | 88,663, 83,635, 76,260 |
 
+On another such VM, with all the fixes:
+
+| Slices | 451f76b (0.10) | 2bd91161 |
+|---|---|---|
+| 2 MiB | 997 (over the budget), 1,358 (over the budget), 923 | 1,047, 1,274, 1,235 |
+| 64 KiB | 24,976, 27,558, 23,852 | 25,677 (over the budget), 33,341, 26,763 |
+
+The medians at 64 KiB are 0.85 of 0.10's in the first table, and 1.07 in the second. So these runs cannot tell a cost of that size from noise.
+Three of the six new runs at that size were over the budget, and none of 0.10's.
+
 ## Checks that changed
 
 An independent review read each of these, and accepted its last form.
@@ -46,4 +56,16 @@ An independent review read each of these, and accepted its last form.
 | Two tests of vLLM | They empty the store by an erasure | They relied on K660 |
 | `tests/valkey/test_retirements.py` | One case keeps its old snapshot by a patch | `retire` now renews it |
 
-At 3e4bc446, the 500 new seeds from 50,000 on all passed.
+## What was run afterwards
+
+- At 3e4bc446, the 500 new seeds from 50,000 on all passed.
+- At 2bd91161, the 140 scripts of the bugs found in 0.10 ran once each. 129 passed. Nine showed their bugs, which are open: K584, K701, K707, K720, K721, K729, K732, K738 and K739.
+  Those of K586 and K632 can no longer set their scenes. Mended copies had passed earlier, and were read by someone other than their authors.
+- At that commit, an independent checker judged three replays of the public chat trace under faults. Those on a full store (8,939 operations) and with failing drives (8,552) broke no rule.
+  The one with 8 ranks and slices of 2 MB (1,337, on four busy cores) had no wrong answer or loss. It had two polls of 1.1 and 2.3 ms, and one `store_full`, of a kind that 0.10 shows too and that is untraced.
+
+Not checked:
+
+- The tests of K789, K817, K819, K821 and K822 were not seen to fail without their fixes. K777's passes on 0.10 too. K775, K797 and K837 have no test of their own.
+- No independent test ran against the last fixes: K824, K825, K828 to K833 and K838. Many others were only read by one.
+- The simulation and the audit have learned few of the new faults.
