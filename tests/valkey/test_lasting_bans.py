@@ -7,7 +7,7 @@ import pytest
 from cluster import eventually
 from retention.prompts import Prompt, replica_of, run
 
-from kvpact import Verdict
+from kvpact import Catalog, Verdict
 from kvpact.backends.valkey import retire
 from kvpact.backends.valkey.jobs import Revoke
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
@@ -176,15 +176,67 @@ def test_an_erasure_is_not_confirmed_until_the_append_only_file_is_synced(start,
     assert erase(store) == 0
 
 
-def test_an_erasure_renews_a_snapshot_that_the_statistics_have_forgotten(start):
+@pytest.mark.parametrize("age_s", [0, 2])
+def test_an_erasure_renews_a_snapshot_that_the_statistics_have_forgotten(start, age_s):
     store = (server,) = start()
-    time.sleep(2)
+    time.sleep(age_s)
     server.ask("SAVE")
     server.ask("CONFIG", "RESETSTAT")
     assert erase(store) == 0
     restart(server)
     server.connect()
     assert call(server, "era", tenant_id("acme").hex())
+
+
+def test_an_erasure_makes_no_server_write_its_first_file(start):
+    store = (server,) = start()
+    assert erase(store) == 0 and not server.calls("bgsave")
+
+
+@pytest.mark.parametrize(("depth", "appends"), [(1, "no"), (2, "no"), (1, "yes"), (2, "yes")])
+def test_an_erasure_outlasts_a_failover_and_then_a_crash(cluster, start, depth, appends):
+    """K826. A full synchronisation leaves a replica a snapshot, whatever its settings."""
+    store = (last,) = start(1, *AT_ONCE)
+    Prompt(replica := replica_of(cluster, store=store.url), tenant="acme")
+    replica.close()
+    for _ in range(depth):
+        source, (last,) = last, start(1, *AT_ONCE, "--appendonly", appends)
+        last.ask("REPLICAOF", source.host, source.port)
+        replicated(last, source)
+    assert erase(store) == 0
+    store[0].kill()
+    last.ask("REPLICAOF", "NO", "ONE")
+    restart(last)
+    last.connect()
+    assert not last.ask("KEYS", "*") and call(last, "era", tenant_id("acme").hex())
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (("--appendonly", "yes", "--appendfsync", "no"), "not synced"),
+        (("--rename-command", "BGSAVE", "HIDDEN"), "its replica at"),
+    ],
+)
+def test_an_erasure_is_not_confirmed_while_a_replicas_file_lacks_it(start, capsys, options, cause):
+    store, (spare,) = start(1, *AT_ONCE), start(1, *options)
+    store[0].ask("SET", "key", "value")
+    spare.ask("REPLICAOF", store[0].host, store[0].port)
+    replicated(spare, store[0])
+    assert erase(store) == 1
+    assert cause in (said := capsys.readouterr().err) and "has deleted" not in said
+
+
+def test_a_generation_that_a_router_only_peeks_at_is_not_in_use(cluster, start):
+    store = start()
+    prompt = Prompt(replica := replica_of(cluster, store=store.url, generation="seen"))
+    prompt.wait_out(1)
+    with Catalog(store.url, replica.ranks[0].identity) as catalog:
+        began_s = time.monotonic()
+        (before_s,) = retire.idle_times(parse_location(store.url), "seen")
+        eventually(lambda: catalog.peek(prompt.hashes).leading_hits == 4)
+    (idle_s,) = retire.idle_times(parse_location(store.url), "seen")
+    assert idle_s >= before_s and idle_s > time.monotonic() - began_s
 
 
 def test_a_generation_that_another_release_offloads_is_in_use(start):

@@ -106,8 +106,10 @@ def _erase_on_valkey(
     if None in outcomes:
         own_log.add([erasure(tenant, era)])
     print(f"erased {name!r} on {outcomes.count(None)} of {len(outcomes)} nodes")
-    say(
-        "kvpact erase: Valkey has deleted the blocks, but cannot overwrite their bytes. Those stay "
-        "in its free memory, and in its RDB and AOF files until it rewrites them"
-    )
-    return list(filter(None, outcomes)) or untold  # one that is in a later era has ignored this
+    unconfirmed = list(filter(None, outcomes)) or untold  # one in a later era has ignored this
+    if not unconfirmed:
+        say(
+            "kvpact erase: Valkey has deleted the blocks, but cannot overwrite their bytes. Those "
+            "stay in its free memory, and in its RDB and AOF files until it rewrites them"
+        )
+    return unconfirmed

@@ -19,6 +19,7 @@ local CLAIMED, BEGUN, SETTLED = 1, 2, 3
 local fates = bounded_table(32768)
 
 local used_ms = bounded_table(4096) -- when each generation was last used, for `kvpact retire`
+local is_peeking = false -- a router's question is no use
 
 -- How many milliseconds ago generation `arguments[2]` was last offloaded or found, or -1.
 function requests.idle(arguments)
@@ -41,7 +42,7 @@ local function write_at(key)
   if not fields[1] then return end
   local has_expired = fields[5] and fields[5] ~= '' and tonumber(fields[5]) <= now_ms
   if not (has_expired or is_revoked(fields[1], fields[2], fields[4])) then
-    used_ms.set(fields[2], now_ms)
+    if not is_peeking then used_ms.set(fields[2], now_ms) end
     return fields[1], fields[3]
   end
   discard(key)

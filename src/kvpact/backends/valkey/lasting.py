@@ -4,6 +4,7 @@ import time
 
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.server import Server
+from kvpact.net.address import join_address
 
 POLL_S = 0.05
 PATIENCE_S = 10  # for the append-only file, and for replicas
@@ -11,30 +12,39 @@ SNAPSHOT_PATIENCE_S = 1800
 
 
 def make_lasting(server: Server) -> None:
-    """Raises ServerError. A server that has no file starts empty, and is made to write none."""
-    files = server.info("persistence", "server")
-    if files["aof_enabled"] == "1":
-        _await_sync(server)
-    elif _has_snapshot(files):
-        _take_snapshot(server)
-    _await_replicas(server)
+    """Raises ServerError. A server that surely has no file starts empty, and writes none."""
+    appends = _appends(server)
+    if not appends:
+        _renew_snapshot(server)
+    appending_replicas = _follow_up_replicas(server)
+    if appends or appending_replicas:
+        _await_syncs(server, int(appends), appending_replicas)
 
 
-def _has_snapshot(about: dict[str, str]) -> bool:
-    """CONFIG RESETSTAT zeroes the count of saves, but not the time of the last, which is the
-    start's until there has been one. Both times are in whole seconds."""
-    started_s = int(about["server_time_usec"]) // 10**6 - int(about["uptime_in_seconds"])
-    has_saved = about["rdb_saves"] != "0" or int(about["rdb_last_save_time"]) > started_s + 1
-    return has_saved or about["rdb_last_load_keys_loaded"] != "0"
+def _appends(server: Server) -> bool:
+    return server.info("persistence")["aof_enabled"] == "1"
 
 
-def _await_sync(server: Server) -> None:
+def _await_syncs(server: Server, own: int, replicas: int) -> None:
     server.write_something()  # WAITAOF waits only for what its own connection has written
-    if not any(server.ask("WAITAOF", 1, 0, 1000)[0] for _ in range(PATIENCE_S)):
-        raise ServerError("its append-only file is not synced, so a crash could undo this")
+    for _ in range(PATIENCE_S):
+        synced, synced_replicas = server.ask("WAITAOF", own, replicas, 1000)
+        if synced >= own and synced_replicas >= replicas:
+            return
+    whose = "its" if synced < own else "a replica's"
+    raise ServerError(f"{whose} append-only file is not synced, so a crash could undo this")
 
 
-def _take_snapshot(server: Server) -> None:
+def _may_have_snapshot(server: Server) -> bool:
+    """CONFIG RESETSTAT zeroes the count of saves, and is then the first command to be counted."""
+    about = server.info("persistence", "commandstats")
+    counts = about["rdb_saves"], about["rdb_last_load_keys_loaded"]
+    return counts != ("0", "0") or "cmdstat_config|resetstat" in about
+
+
+def _renew_snapshot(server: Server) -> None:
+    if not _may_have_snapshot(server):
+        return
     begun = int(_once_idle(server)["rdb_saves"])  # one that is under way is too old
     while int((files := _once_idle(server))["rdb_saves"]) == begun:
         try:
@@ -55,25 +65,46 @@ def _once_idle(server: Server) -> dict[str, str]:
     return files
 
 
-def _await_replicas(server: Server) -> None:
+def _follow_up_replicas(server: Server) -> int:
+    """Any may take over and then start from its own file, such as the one that its last full
+    synchronisation left. Returns how many have an append-only file instead."""
+    wanted, appending = server.info("replication"), 0
+    for address in _replicas(server, wanted):
+        try:
+            with server.dial(address) as replica:
+                _await_offset(replica, wanted)
+                if _appends(replica):
+                    appending += 1
+                else:
+                    _renew_snapshot(replica)
+                _follow_up_replicas(replica)
+        except ServerError as error:
+            cause = f"a failover to one of its replicas could undo this; its replica at {address}"
+            raise ServerError(f"{cause}: {error}") from None
+    return appending
+
+
+def _await_offset(replica: Server, wanted: dict[str, str]) -> None:
     until_s = time.monotonic() + PATIENCE_S
-    wanted = int(server.info("replication")["master_repl_offset"])
-    while any(offset < wanted for offset in _offsets(server)):
+    while True:
+        state = replica.info("replication")
+        is_level = int(state["master_repl_offset"]) >= int(wanted["master_repl_offset"])
+        is_its_own = state["role"] != "master" and state["master_replid"] == wanted["master_replid"]
+        if is_level and is_its_own:
+            return
         if time.monotonic() > until_s:
-            raise ServerError("one of its replicas is away or behind; a failover could undo this")
+            raise ServerError("it is cut off or behind")
         time.sleep(POLL_S)
 
 
-def _offsets(server: Server) -> list[int]:
-    state = server.info("replication")
-    count = max(int(state["connected_slaves"]), _replicas_in_cluster(server))
-    replicas = (state.get(f"slave{n}", "offset=0") for n in range(count))
-    return [int(replica.partition("offset=")[2].partition(",")[0]) for replica in replicas]
-
-
-def _replicas_in_cluster(server: Server) -> int:
-    """Connected or not. A lone server knows only those that are."""
-    if not (topology := server.topology()).clustered:
-        return 0
-    members = server.ask("CLUSTER", "NODES").decode().splitlines()
-    return sum(member.split()[3] == topology.myself for member in members)
+def _replicas(server: Server, state: dict[str, str]) -> list[str]:
+    """Their addresses. Only a cluster knows of those that are not connected."""
+    if server.is_clustered():
+        topology = server.topology()
+        members = map(str.split, server.ask("CLUSTER", "NODES").decode().splitlines())
+        names = {member[0] for member in members if member[3] == topology.myself}
+        return [address for name, address in topology.addresses.items() if name in names]
+    lines = (state.get(f"slave{n}", "") for n in range(int(state["connected_slaves"])))
+    found = [dict(field.split("=") for field in line.split(",")) for line in lines if line]
+    # A backup by `valkey-cli --rdb` is listed too, with no port.
+    return [join_address(each["ip"], int(each["port"])) for each in found if each["port"] != "0"]

@@ -169,8 +169,11 @@ class Server:
         lines = self.ask("INFO", *sections).decode(errors="replace").splitlines()
         return dict(line.split(":", 1) for line in lines if ":" in line)
 
+    def is_clustered(self) -> bool:
+        return self.info("cluster").get("cluster_enabled") == "1"
+
     def topology(self) -> Topology:
-        if self.info("cluster").get("cluster_enabled") == "1":
+        if self.is_clustered():
             nodes = self.ask("CLUSTER", "NODES").decode()
             return Topology.of_cluster(nodes, self.address, by_name=self.location.uses_tls)
         if self.location.seeds != (self.address,):

@@ -71,7 +71,7 @@ local function with_marks(answer, blocks, renews)
   return answer
 end
 
-local function walk(blocks, waits, is_peek)
+local function walk(blocks, waits)
   local forks, stamps, last_key, last_ways = {}, {}, nil, FORK
   for count, block in ipairs(blocks) do
     local key, stamp, ways = find_any(block)
@@ -83,7 +83,7 @@ local function walk(blocks, waits, is_peek)
     if last_ways == FORK then forks[#forks + 1] = count end
   end
   local held = #stamps
-  if is_peek then return with_marks({table.concat(stamps), 0, 0, 0, unpack(forks)}, blocks) end
+  if is_peeking then return with_marks({table.concat(stamps), 0, 0, 0, unpack(forks)}, blocks) end
   if last_ways ~= FORK and becomes_fork(blocks[held], last_key, last_ways, blocks[held + 1]) then
     forks[#forks + 1] = held
   end
@@ -112,7 +112,9 @@ function requests.walk(arguments)
   read_clock()
   local blocks = {}
   for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
-  local done, answer = pcall(walk, blocks, arguments[3] == 'wait', arguments[4] == 'peek')
+  is_peeking = arguments[4] == 'peek'
+  local done, answer = pcall(walk, blocks, arguments[3] == 'wait')
+  is_peeking = false
   if done then return answer end
   excuse(answer)
   return {0}
