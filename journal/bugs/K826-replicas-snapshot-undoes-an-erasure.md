@@ -1,13 +1,14 @@
 # K826: A Valkey replica's own snapshot can undo an erasure
 
-State: Open
+State: Fixed
 
-**Found by** an independent test of the fixes. After a failover and then a crash of the new primary, all 20 erased chains hit. Ranks on a machine that knows the ban bring it back.
+**Found by** an independent test of the fixes. After a failover and then a crash of the new primary, all 20 erased chains hit.
 
-**Cause.** K768's fix renews only the primaries' files. A replica has one from its last full synchronisation.
+**Cause.** K768's fix renewed only the primaries' files. A replica has one from its last full synchronisation.
 
-**Fix.** None tried. The command could dial each replica, and have it renew its file too.
+**Fix.** `erase` and `retire` dial each replica, and each replica of those, and have it renew its snapshot once it has the ban. `WAITAOF` now counts the replicas that have an append-only file.
+Valkey reports no sync for a replica's replica, and a lone server does not know a replica that is disconnected.
 
-**Test.** Its script runs in [test_scripts.py](../../tests/known_bugs/test_scripts.py), and is expected to fail.
+**Test.** [test_lasting_bans.py](../../tests/valkey/test_lasting_bans.py).
 
-**Cost.** None so far.
+**Cost.** The commands must reach every replica, and exit with 1 otherwise. Each replica that has a snapshot forks once.
