@@ -31,6 +31,9 @@ class Maps(Protocol):
     def has_absent(self) -> bool:
         """Whether some node has been evicted, and may return with its blocks."""
 
+    def names_of_absent(self, silent: Iterable[str]) -> list[str]:
+        """Those nodes, and the members at these addresses."""
+
     def holders(self, place: int) -> Sequence[str]:
         """The earlier owners that may still have blocks of this place, oldest first. All are among
         `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""

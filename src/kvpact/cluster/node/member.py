@@ -114,6 +114,10 @@ class Member:
     # For the node.
 
     @property
+    def name(self) -> str:
+        return self._record.volume.name
+
+    @property
     def map_version(self) -> int:
         return self._map_id.version
 

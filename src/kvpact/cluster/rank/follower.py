@@ -85,6 +85,12 @@ class Follower:
     def racks_since(self) -> int:
         return self.current.racks_since if self.current else 0
 
+    def names_of_absent(self, silent: Iterable[str]) -> list[str]:
+        assert self.current
+        addresses = set(silent)
+        members = [each for each in self.current.members if each.address in addresses]
+        return [each.name for each in (*members, *self.current.absent)]
+
     def holders(self, place: int) -> Sequence[str]:
         return self._holders.get(place % len(self.owners), ())
 

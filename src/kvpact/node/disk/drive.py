@@ -109,6 +109,12 @@ class Drive:
     def awaits_commit(self) -> bool:
         return bool(self._pending)
 
+    @property
+    def position(self) -> tuple[int, int]:
+        """A region's number and a sector. All blocks so far lie before it."""
+        number, end = self._last.number, self._end
+        return (number + 1, 0) if end is None else (number, end // SECTOR_BYTES)
+
     def has_committed(self, region: Region, entry: Entry) -> bool:
         """It makes no call."""
         return entry.end <= self._committed.get(region, 0)

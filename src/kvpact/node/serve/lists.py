@@ -40,6 +40,9 @@ class Lists:
     def nodes_of(self, store: bytes) -> list[str]:
         return self._lists[store].nodes if store in self._lists else []
 
+    def own_address(self, store: bytes) -> str:
+        return self._lists[store].own if store in self._lists else ""
+
     def note_use(self, stores: Collection[bytes], clock_s: float) -> None:
         """Of all the executors that are connected."""
         lists, is_new = self._lists, not all(self._list(store).used_s for store in stores)
@@ -59,7 +62,7 @@ class Lists:
             self._save(json.encode(self._lists))
 
     def lacks(self, store: bytes) -> bool:
-        return not (store in self._lists and self._lists[store].own)
+        return not self.own_address(store)
 
     def learn(self, nodes: list[str], own: int) -> bool:
         """True if that is news."""

@@ -16,6 +16,9 @@ class Member(Protocol):
     """The node calls it on its own loop."""
 
     @property
+    def name(self) -> str: ...
+
+    @property
     def map_version(self) -> int: ...
 
     @property
