@@ -8,13 +8,15 @@ import pytest
 from planted import assert_caught
 
 from kvpact import Kind
-from kvpact.executor.matching.waiting import QUESTIONS_PER_S, Wait
+from kvpact.executor.matching.waiting import QUESTIONS_AT_ONCE, QUESTIONS_PER_S, Wait
 from kvpact.executor.matching.walk import Walk
+from kvpact.executor.operations.life import Operations
 from kvpact.executor.transfer.walks import Walks
 from simulation.bugs import _edit
 from simulation.clock import Clock
+from simulation.retention import _call as call
 from simulation.scenarios import simulate
-from simulation.waits import start_waiting, waits
+from simulation.waits import PROMPT_S, start_waiting, waits
 from simulation.world import Setup, running
 
 
@@ -86,3 +88,70 @@ def test_a_wait_is_no_sign_that_a_slow_link_holds_operations_up():
         keys = world.match(replica, match.keys).first.completion.keys
         world.start(replica, Kind.OFFLOAD, keys)
         assert world.finish(match).ok
+
+
+@pytest.mark.parametrize("ending", ["deadline", "silence"])
+@pytest.mark.parametrize("expire_s", [0.4, 0.77])
+@pytest.mark.parametrize("is_shortened", [False, True])
+def test_a_wait_has_no_hit_that_has_expired_since_its_last_walk(is_shortened, expire_s, ending):
+    """K659."""
+    with running(clock := Clock(0, given={"shape": "together"}), Setup(delay_s=0.0005)) as world:
+        world.wait_healthy()
+        replica, chain = world.replicas[0], tuple(world.fresh_keys(4))
+        keys = call(world, Kind.MATCH, chain).first.completion.keys
+        assert call(world, Kind.OFFLOAD, keys[: 1 + is_shortened], expire_s=600).ok
+        began_s = call(world, Kind.OFFLOAD, keys[1:2], expire_s=expire_s).began_s
+        assert call(world, Kind.MATCH, chain).first.completion.leading_hits == 2
+        left_s = began_s + 0.8 - clock.now
+        times_s = (5, left_s) if ending == "deadline" else (left_s,)
+        match = start_waiting(world, replica, chain, *times_s)
+        for node in world.nodes if ending == "silence" else ():
+            clock.after(0.3, node.process.pause, 1)
+        hits = world.finish(match).first.completion.leading_hits
+        assert hits == 1 if ending == "deadline" else hits < 2
+
+
+def test_a_busy_executors_wait_has_no_hit_that_was_ended_meanwhile():
+    """K659."""
+    with running(clock := Clock(0), Setup(ranks=1, delay_s=0.0005, slots=200)) as world:
+        start_many(world, 300, 2.0)
+        replica, chain = world.replicas[0], tuple(world.fresh_keys(4))
+        keys = world.store_chain(replica, chain[:2]).keys
+        match = start_waiting(world, replica, chain, 5, 0.8)
+        clock.run(clock.now + 0.68)
+        assert call(world, Kind.OFFLOAD, keys[1:], expire_s=0.03).ok
+        assert world.finish(match).first.completion.leading_hits == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_wait_soon_finds_a_run_that_begins_at_a_new_fork_point(seed):
+    """K739."""
+    setup = Setup(ranks=1, replicas=2, nodes=9, delay_s=0.0005, slots=200, capacity_blocks=400)
+    with running(clock := Clock(seed), setup) as world:
+        world.wait_healthy()
+        (writer, reader), chain = world.replicas, tuple(world.fresh_keys(16))
+        assert world.store_chain(writer, chain[:8]).ok
+        match = start_waiting(world, reader, chain, 10)
+        clock.run(clock.now + 0.05)
+        for _ in range(4):
+            world.match(writer, (*chain[:3], *world.fresh_keys(2)))
+        keys = world.match(writer, chain[:3]).first.completion.extend(chain[3:])
+        offload = world.finish(world.start(writer, Kind.OFFLOAD, keys))
+        assert world.finish(match).ok and match.ended_s < offload.ended_s + PROMPT_S
+
+
+@pytest.mark.parametrize("deadline_s", [None, 0.5])
+def test_waits_that_end_together_begin_few_walks_in_one_turn(deadline_s):
+    """K738."""
+    with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
+        world.wait_healthy()
+        wait = partial(start_waiting, world, world.replicas[0], wait_s=0.6, deadline_s=deadline_s)
+        matches, begun = [wait(world.fresh_keys(2)) for _ in range(400)], [0]
+        clock.run(clock.now + 0.2)
+        start, work = Walk.start, Operations.work
+        with (
+            patch.object(Walk, "start", lambda walk: (begun.append(begun.pop() + 1), start(walk))),
+            patch.object(Operations, "work", lambda own: (begun.append(0), work(own))),
+        ):
+            list(map(world.finish, matches))
+        assert sum(begun) >= 400 and max(begun) <= QUESTIONS_AT_ONCE

@@ -418,6 +418,7 @@ class Reach(Tagged, tag=13):
     causes: bytes | None = None
     retained: int = 0  # the last block that is
     paired: int = 0  # the last block that has two copies
+    lasts_s: float | None = None  # for a match that waits: until the first HELD block expires
 
 
 class Working(Tagged, tag=14):

@@ -22,7 +22,7 @@ from kvpact.keys.chains import (
     lay_out,
     owner,
 )
-from kvpact.protocol import codes, details
+from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD
 from kvpact.timing import ALIKE_WAITS_S, LINK_QUEUE_S, SHORT_WAIT_S
 
@@ -59,10 +59,10 @@ class MatchResult(Struct, array_like=True, gc=False):
     originals: list[Original] = []  # of the hits, if they are to be retained
     sent_batches: int = 0  # before this walk began
 
-    def drop_hits(self) -> None:
+    def drop_hits(self, cause: int) -> None:
         plan = self.plan
-        plan.hits, plan.stamps, plan.miss, plan.cause = 0, b"", codes.ABSENT, details.REVOKED
-        self.copies, self.shortcuts = [], []
+        plan.hits, plan.stamps, plan.miss, plan.cause = 0, b"", codes.ABSENT, cause
+        self.copies, self.shortcuts, self.originals = [], [], []
 
 
 decode_match_result = msgpack.Decoder(MatchResult).decode

@@ -22,6 +22,8 @@ from itertools import groupby
 from math import inf
 from operator import itemgetter
 
+from msgspec.structs import replace
+
 from kvpact.executor.matching.answers import Answers, Question, Store
 from kvpact.executor.matching.originals import stamps_of_prefix
 from kvpact.executor.matching.placing import MatchResult, conclude, originals_of_hits
@@ -144,14 +146,41 @@ class Walk:
         hits = self._answers.hits
         return {q.place for q in self._answers.questions if q.covers(hits) and not q.spare}
 
-    def look_for_next(self, place: int, answered: Callable[[Reach | None], None]) -> None:
-        """After the walk has ended, ask about that block alone. `abandon` withdraws this too."""
-        hits = self._answers.hits
+    @property
+    def lasts_s(self) -> float:
+        """From its start, for how long none of its hits expires."""
+        reaches = [q.reach for q in self._answers.holders if q.reach]
+        return min([each.lasts_s for each in reaches if each.lasts_s is not None], default=inf)
+
+    def looks_for_next(self) -> list[Question]:
+        """To be asked after the walk has ended, like the next."""
+        spans = [(self._answers.hits, self._answers.hits + 1)]
+        return [Question(0, at, 0, at, spans, spare=False) for at in sorted(self.next_places())]
+
+    def looks_at_hits(self) -> list[Question]:
+        hits, looks = self._answers.hits, []
+        for q in self._answers.holders:
+            if spans := [(start, min(stop, hits)) for start, stop in q.spans if start < hits]:
+                looks.append(replace(q, spans=spans))
+        return looks
+
+    def look(self, look: Question, answered: Callable[[Reach | None], None]) -> None:
+        """It changes nothing on the node. `abandon` withdraws this too."""
         if answered not in self._callbacks:
             self._callbacks.append(answered)
-        block = place.to_bytes(4, "little") + self._names[hits]
+        names = [name for start, stop in look.spans for name in self._names[start:stop]]
+        ids = look.place.to_bytes(4, "little").join([b"", *names])
         peek = Terms(self._terms.tenant if self._terms else b"", is_peek=True)
-        self._store.walk(place, block, _NO_SUCCESSOR, answered, peek)
+        self._store.walk(look.place, ids, _NO_SUCCESSOR * len(names), answered, peek)
+
+    def is_outdated_by(self, look: Question, reach: Reach) -> bool:
+        """Whether a block has come or gone, or a run may now begin where the walk did not ask."""
+        answers = self._answers
+        held = b"".join([look.holdings[start:stop] for start, stop in look.spans])
+        if reach.held.count(HELD) != held.count(HELD):
+            return True
+        forks = set() if look.spare else set(map(look.end_of, reach.forks))
+        return not forks <= answers.forks | answers.marks
 
     def _prefetch(self, result: MatchResult) -> None:
         """No node can tell which of its blocks are part of the prefix, or which copy is read."""

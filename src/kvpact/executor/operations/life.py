@@ -285,8 +285,10 @@ class Operations:
             ended = partial(_dated, self._revocations.sent_batches, then)
             return Walk(store, self._prompts, *chain, after, ended, match.terms)
 
-        until_s = self._wait_ends_s.get(operation.handle)
-        walk = new_walk(done) if until_s is None else Wait(self._waits, new_walk, until_s, done)
+        if (until_s := self._wait_ends_s.get(operation.handle)) is None:
+            walk: Walk | Wait = new_walk(done)
+        else:
+            walk = Wait(self._waits, new_walk, until_s, operation.deadline_s, done)
         self._walks[operation.handle] = walk
         walk.start()
 
@@ -694,7 +696,7 @@ def _dated(sent_batches: int, then: Callable[[MatchResult], None], result: Match
 def _drop_hits(vote: Vote) -> None:
     if vote.plan:
         if (result := decode_match_result(vote.plan)).plan.hits:
-            result.drop_hits()
+            result.drop_hits(details.REVOKED)
             vote.plan, vote.details = _encode(result), b""
     elif codes.HIT in vote.codes:
         vote.codes = vote.codes.replace(_YES, codes.whole(codes.ABSENT))

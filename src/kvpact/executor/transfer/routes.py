@@ -131,6 +131,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         on_disk=any(reach.on_disk for reach in said),
         jammed=any(reach.jammed for reach in said),
         causes=bytes(map(max, zip_longest(*told, fillvalue=0))) if told else None,
+        lasts_s=min([reach.lasts_s for reach in said if reach.lasts_s is not None], default=None),
         capacity_blocks=last.capacity_blocks,
         stamps=b"".join(stamps[at] for at in sorted(stamps)),
     )

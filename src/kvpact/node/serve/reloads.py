@@ -125,7 +125,7 @@ class Reloads:
             reach.arriving = sorted(tags & node.inbound.jobs.keys())
             reach.pending = sorted(tags - node.inbound.jobs.keys()) if PENDING in held else []
         reach.jammed = HELD in held and node.outbound.is_jammed and not reach.pending
-        self._channel.send(reach)
+        self._send_reach(walk, blocks, reach)
         if reach.pending:
             self._await_verdicts(walk, order, partial(self._walk_again, walk, reach, order))
 
@@ -231,8 +231,15 @@ class Reloads:
         reach.held, reach.pending = self._index.holdings(blocks, order, ())[0], []
         reach.stamps = array("Q", filter(None, self._index.look_up(blocks, order)[1])).tobytes()
         reach.map_version = self._node.map_version
-        self._channel.send(reach)
+        self._send_reach(walk, blocks, reach)
         return True
+
+    def _send_reach(self, walk: Walk, blocks: list[bytes], reach: Reach) -> None:
+        if walk.terms and walk.terms.wait_s and (stamps := array("Q", reach.stamps)):
+            index, held = self._index, list(compress(blocks, map(HELD[0].__eq__, reach.held)))
+            own_s = [each.expires_s for each in index.keeper.keepings(held, stamps) if each]
+            reach.lasts_s = min([*own_s, *map(index.published.expiries.of, stamps)]) - index.clock_s
+        self._channel.send(reach)
 
     def _look_up(self, lookup: Lookup, order: int, may_wait: bool) -> bool:
         blocks, wanted = _asked(lookup)
