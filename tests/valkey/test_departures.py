@@ -1,10 +1,15 @@
 """Members that leave a cluster, fail, or come back."""
 
+import os
+import signal
 import time
 
 import pytest
 from cluster import eventually
 
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.members import Members
+from kvpact.notes import write_note
 from tests.valkey.steps import (
     AT_ONCE,
     KEYS,
@@ -107,3 +112,36 @@ def test_failed_members_do_not_hold_a_restarted_server_up(start):
     eventually(lambda: b"cluster_state:ok" in store[0].ask("CLUSTER", "INFO"))
     store[0].connect()
     assert time.monotonic() - began_s < 4
+
+
+def note_of_members(store):
+    return Members(parse_location(store.url)).path
+
+
+@pytest.mark.parametrize("then", ["runs on", "is stopped"])
+def test_a_new_executor_finds_a_cluster_that_has_lost_its_seed(cluster, start, then):
+    """K707."""
+    *others, seed = store = start(3, *STAYS_PRIMARY)
+    replica = join(cluster, url := f"valkey://{seed.address}")
+    exact_keys, store.url = write(replica, "kept"), url
+    eventually(note_of_members(store).exists)
+    migrate(seed, others[0], store)
+    remove(seed, others)
+    if then == "is stopped":
+        seed.kill()
+    os.kill(replica.ranks[0].stats().executor_pid, signal.SIGKILL)
+    assert_kept(replica, exact_keys)
+
+
+def test_a_new_executor_joins_no_other_cluster_at_a_noted_address(cluster, start):
+    store, strangers = start(2), start(2)
+    replica = join(cluster, store.url)
+    eventually(note_of_members(store).exists)
+    replica.close()
+    for server in store:
+        server.kill()
+    write_note(note_of_members(store), {"f" * 40: strangers[1].address})
+    (rank,) = cluster.replica(ranks=1, store=store.url, ready=False).ranks
+    with pytest.raises(TimeoutError):
+        rank.wait_ready(4)
+    assert strangers[1].calls("cluster|nodes") and not strangers[1].calls("fcall")

@@ -8,13 +8,15 @@ import pytest
 from cluster import eventually, slice_of, together_and_apart
 from xxhash import xxh3_64_intdigest
 
-from kvpact import Reason, ReplicaError
+from kvpact import Reason, ReplicaError, Verdict
 from kvpact.backends.valkey import tls
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import TAGS_VARIABLE, parse_location
 from kvpact.backends.valkey.server import Server
+from kvpact.backends.valkey.tags import TAGS_REQUIRED
 from kvpact.cli import main
+from kvpact.executor.transfer.log_file import LogFile
 from kvpact.harness.cluster import reserve_port
 from kvpact.net.address import split_address
 
@@ -127,6 +129,60 @@ def test_blocks_of_0_9_hit_until_the_upgrade_is_finished(cluster, start):
     assert reason(cluster.replica(1, 4, SIZE, store=store.url, secret="secret")) is Reason.CHECKSUM
     store[0].ask("FUNCTION", "DELETE", FUNCTION)  # so that it opens a new link
     eventually(lambda: reason(early, b"b") is Reason.CHECKSUM, 30)
+
+
+@pytest.mark.parametrize("reader", ["the writer", "on its machine", "on a new machine"])
+def test_a_new_store_cannot_be_passed_off_as_one_of_0_9(
+    cluster, start, monkeypatch, tmp_path, reader
+):
+    """K550."""
+    replica = stored(cluster, (store := start()).url, secret="secret")
+    eventually(lambda: TAGS_REQUIRED in LogFile(store.url).load())
+    if reader != "the writer":
+        replica.close()
+    if reader == "on its machine":
+        store[0].ask("FUNCTION", "FLUSH")
+    elif reader == "on a new machine":
+        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    connect_as_0_9(store)
+    server, key = forge(store)
+    server.ask("HDEL", key, "a00")
+    if reader != "the writer":
+        replica = cluster.replica(1, 4, SIZE, store=store.url, secret="secret")
+    assert reason(replica) is Reason.CHECKSUM
+
+
+@together_and_apart
+def test_replicas_with_different_secrets_each_keep_a_write_of_their_own(cluster, start):
+    """K747."""
+    url, chain, secrets = start().url, [b"a", b"b"], ["", "one", "two", "three"]
+    replicas = {each: cluster.replica(2, 4, SIZE, store=url, secret=each) for each in secrets}
+    exact_keys = {}
+    for secret, replica in replicas.items():
+        assert not (found := replica.run("match", chain)).leading_hits
+        for keys in (found.keys, *exact_keys.values()):
+            assert not any(replica.run("reload", keys, [1, 2]).ok)
+        replica.fill(0, secret)
+        done = replica.run("offload", found.keys, [0, 0])
+        assert set(done.verdicts) == {Verdict.STORED}
+        exact_keys[secret] = done.exact_keys
+    for secret, replica in replicas.items():
+        assert replica.run("match", chain).exact_keys == exact_keys[secret]
+        assert all(replica.run("reload", exact_keys[secret], [1, 2]).ok)
+        assert replica.holds(1, secret) and replica.holds(2, secret)
+
+
+def test_a_block_of_a_removed_secret_is_stored_again(cluster, start):
+    owner = stored(cluster, url := start().url, secret="old")
+    other = cluster.replica(1, 4, SIZE, store=url, secret="new")
+    assert reason(other) is reason(other) is Reason.CHECKSUM
+    assert other.run("lookup", [b"a"]).reasons == (Reason.ABSENT,)
+    assert reason(stored(cluster, url, secret="new")) is reason(other) is reason(owner) is None
+
+
+def test_encrypted_blocks_need_no_tag(cluster, start):
+    replica = stored(cluster, start().url, size=1, secret="secret", encryption_keys=OLD)
+    assert reason(replica) is None
 
 
 def test_required_tags_outlast_a_change_of_the_secret(cluster, start, monkeypatch):

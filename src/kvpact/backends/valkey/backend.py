@@ -17,6 +17,7 @@ from kvpact.backends.valkey.tags import Leniency
 from kvpact.backends.valkey.topology import Topology
 from kvpact.keys.chains import Groups
 from kvpact.keys.identity import split_ids
+from kvpact.net.endpoint import secret_of
 
 log = logging.getLogger(__name__)
 
@@ -35,14 +36,15 @@ class ValkeyBackend:
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
         self.racks: dict[str, str] = {}
-        self.leniency = Leniency(context.log)
+        self.leniency = Leniency(context.log, secret_of(context.network))
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop
         self._follower = TopologyFollower(
-            location, loop, self._worth_asking, self._adopt, self._reached
+            location, loop, lambda: self._topology, self._worth_asking, self._adopt, self._reached
         )
         self._forwarder = Forwarder(location, loop, lambda slot: self.owners[slot], self.redirected)
+        start_thread(self._follower.run)
 
     @property
     def can_reshard(self) -> bool:
@@ -91,13 +93,11 @@ class ValkeyBackend:
             self.context.listener.answered(node)
 
     def _adopt(self, topology: Topology) -> None:
-        if not topology.ranges:
+        if not (topology.ranges and self._follower.is_wanted):
             return
         if before := self._topology:  # until then an address may be a seed that leads to several
             topology = topology.moved(self._answering())
         self._topology = topology
-        if before is None:
-            start_thread(self._follower.run)
         if before is None or topology.ranges != before.ranges:
             self.owners, self.nodes = topology.owners(), topology.servers
             self.context.listener.nodes_changed()

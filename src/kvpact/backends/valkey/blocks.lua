@@ -3,6 +3,7 @@
 -- A write is one hash: two fields for each rank, and once it is complete its `stamp` and its
 -- `generation`. It is staged under the block's key and its ticket. A `stored` verdict renames it to
 -- the block's key. If another write is there already, it stays under the block's key and its stamp.
+-- The first write names it as its `spare`, and it names any earlier spare in turn.
 -- A tenant's write also has its `tenancy`, from its first slice on. One that `expires` has that Unix
 -- time in milliseconds, which release 0.10 left empty.
 --
@@ -10,7 +11,9 @@
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
 
 local STORE_FULL = '\7'
-local SHORTEN = '\253' -- as in jobs.py
+local FOREIGN, SHORTEN = '\252', '\253' -- as in jobs.py
+local MOST_WRITES = 8 -- of one block, that a search goes through
+local LONGEST_PLAIN_TAIL = 48 -- bytes, as in slices.py
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
 
@@ -49,11 +52,38 @@ local function write_at(key)
   return write_at(key)
 end
 
+local required_ids -- of this call; see tags.py
+
+-- The request from `arguments[3]` on passes over writes with no tag of the secrets in `arguments[2]`.
+-- Their writers may still use them, so the caller stores a write of its own beside them.
+function requests.tagged_by(arguments)
+  required_ids = arguments[2]
+  local done, answer = pcall(requests[arguments[3]], {unpack(arguments, 3)})
+  required_ids = nil
+  if not done then error(type(answer) == 'table' and answer or {err = answer}) end
+  return answer
+end
+
+-- An encrypted slice has its tag in its tail.
+local function is_foreign(key)
+  if not required_ids then return false end
+  local fields = call('HMGET', key, 'a00', 't00')
+  if fields[1] then return not find(required_ids, sub(fields[1], 1, 8), 1, true) end
+  return #(fields[2] or '') <= LONGEST_PLAIN_TAIL
+end
+
 -- The key, the stamp and the `ways` of a stored write of the block.
 local function find_any(block)
-  local stamp, ways = write_at(block)
-  if stamp then return block, stamp, ways end
-  return find_earlier(block)
+  local key = block
+  for _ = 1, MOST_WRITES do
+    local stamp, ways = write_at(key)
+    if stamp and not is_foreign(key) then return key, stamp, ways end
+    local spare = stamp and call('HGET', key, 'spare')
+    if not spare then break end
+    key = block .. spare
+  end
+  local earlier, stamp, ways = find_earlier(block)
+  if earlier and not is_foreign(earlier) then return earlier, stamp, ways end
 end
 
 -- The key of that very write. To know its stamp proves that it was stored, so it may be in doubt.
@@ -77,6 +107,7 @@ function steps.get(block, wanted, arguments)
   if wanted == '' or wanted == NO_STAMP then
     key, stamp = find_any(block)
     if not key and is_awaited(block) then return RIVAL_WRITE end
+    if not key and required_ids and write_at(block) then return FOREIGN end
   else
     key, stamp = find_exact(block, wanted), wanted
   end
@@ -225,6 +256,8 @@ function steps.publish(block, ticket)
     call('RENAME', write, block)
   else
     if stamp ~= ticket then call('RENAME', write, block .. stamp) end
+    local spare = call('HGET', block, 'spare')
+    if spare and spare ~= stamp then call('HSET', block .. stamp, 'spare', spare) end
     call('HSET', block, 'spare', stamp)
   end
   settle(block, ticket)
@@ -256,7 +289,7 @@ end
 -- The write with this stamp has failed its checksum.
 function steps.drop(block, stamp)
   local key = find_exact(block, stamp)
-  if key then discard(key) end
+  if key and not is_foreign(key) then discard(key) end
 end
 
 -- The arguments are the step's name, the blocks' keys with spaces between, and their tickets or

@@ -103,10 +103,19 @@ class ValkeyClient:
         task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
         slices = self._slices(task.slices.pools) if task.slices else ()
         leniency = self._cluster.leniency
-        if not leniency.is_settled and batch.step is Step.GET and slices[0].has_tags:
-            self._links[0].add(LookForEarlierReleases(leniency.note), leniency.settle)
-        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self._serial)
+        if not (leniency.is_settled or (task.terms and task.terms.is_peek)):
+            self._links[0].add(LookForEarlierReleases(leniency.note), self._settle_leniency)
+        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self._serial, leniency)
         self._links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
+
+    def _settle_leniency(self) -> None:
+        self._enter(self._cluster.leniency.settle())
+
+    def _enter(self, entries: list[bytes]) -> None:
+        """Into the log of this server, ahead of its next batch, and into those of all others."""
+        if new := self._context.log.lacks(entries):
+            self.revoke(b"".join(new), lambda: None)
+            self._listener.revoked(self.node, new)
 
     def settle(self, notice: Notice, done: Callable[[], None]) -> None:
         steps: defaultdict[bytes, list[int]] = defaultdict(list)
@@ -178,7 +187,8 @@ class ValkeyClient:
         if codes.CHECKSUM in job.codes:
             damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
             keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
-            self._links[0].add(WriteSteps([(b"drop", keys, [job.stamps[i] for i in damaged])]))
+            drop = b"drop", keys, [job.stamps[i] for i in damaged]
+            self._links[0].add(WriteSteps([drop], self._cluster.leniency.required_ids))
         self._listener.finished(batch, bytes(job.codes), job.stamps)
 
     def _log_expiries(self, job: LookupJob) -> None:

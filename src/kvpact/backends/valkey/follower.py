@@ -10,6 +10,7 @@ from queue import Empty, Full, Queue
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.location import ValkeyLocation
+from kvpact.backends.valkey.members import Members
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
 from kvpact.net.links import EventLoop
@@ -23,6 +24,7 @@ class TopologyFollower:
         self,
         location: ValkeyLocation,
         loop: EventLoop,
+        adopted: Callable[[], Topology | None],
         servers: Callable[[], list[str]],
         adopt: Callable[[Topology], None],
         reached: Callable[[str, str, float], None],
@@ -31,6 +33,7 @@ class TopologyFollower:
         answered there, and when it was dialled. It and `adopt` are called on the loop's thread."""
         self._location, self._call_loop = location, loop.call_from_thread
         self._servers, self._adopt, self._reached = servers, adopt, reached
+        self._adopted, self._members = adopted, Members(location)
         self._redirecting: Queue[str] = Queue(maxsize=1)
         self.is_wanted = True
 
@@ -40,7 +43,9 @@ class TopologyFollower:
             self._redirecting.put_nowait(address)
 
     def run(self) -> None:
-        while self.is_wanted:
+        self._find_cluster()
+        while self.is_wanted and (adopted := self._adopted()):
+            self._members.note(adopted)
             try:
                 addresses = [self._redirecting.get(timeout=random.uniform(*TOPOLOGY_GAP_S))]
             except Empty:  # a server that is gone cannot say so itself
@@ -54,4 +59,14 @@ class TopologyFollower:
                     if topology.myself not in topology.idle:
                         log.catch_up(server)
                     break
+            time.sleep(SHORTEST_GAP_S)
+
+    def _find_cluster(self) -> None:
+        """Returns once the executor has a topology, as it soon does if a seed answers."""
+        look_s = time.monotonic() + SHORTEST_GAP_S
+        while self.is_wanted and not self._adopted():
+            if time.monotonic() >= look_s:
+                if (topology := self._members.find()) and not self._adopted():
+                    self._call_loop(partial(self._adopt, topology))
+                look_s = time.monotonic() + random.uniform(*TOPOLOGY_GAP_S)
             time.sleep(SHORTEST_GAP_S)

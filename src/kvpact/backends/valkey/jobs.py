@@ -21,6 +21,7 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
+from kvpact.backends.valkey.tags import Leniency
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.migrations.valkey import SIGNS_OF_USE
 from kvpact.protocol import codes
@@ -35,6 +36,7 @@ MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its wa
 ELSEWHERE = 254  # the library's code for a hit that is not under the block's key
 GIVE_UP = 255  # and for a rival that is not worth waiting for
 SHORTEN = 253  # and for a hit whose earlier expiry must go into the log
+FOREIGN = 252  # and for a block of which no write has a tag of the reader's secrets
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 MAX_DETOURS = 4  # of a reload, after a write that is renamed each time just as it is fetched
 
@@ -147,15 +149,18 @@ class Revoke(LinkJob):
 class WriteSteps(LinkJob):
     """Publishes, aborts, drops or holds some writes."""
 
-    def __init__(self, calls: Sequence[tuple[bytes, list[bytes], Sequence[int]]]) -> None:
+    def __init__(
+        self, calls: Sequence[tuple[bytes, list[bytes], Sequence[int]]], required_ids: bytes = b""
+    ) -> None:
         """Each call is a step, the blocks' keys and the writes' tickets. A step is a name, and
         perhaps arguments of its own after spaces."""
         self.codes: list[bytes] = []  # for each call, one a write
-        self._calls = calls
+        self._calls, self._tagged = calls, _tagged_by(required_ids)
 
     def send(self, stream: Stream) -> None:
-        calls = [(step.split(), keys, tickets) for step, keys, tickets in self._calls]
-        stream.send([_call(s[0], *_writes(keys, tickets), *s[1:]) for s, keys, tickets in calls])
+        for step, keys, tickets in self._calls:
+            name, *more = step.split()
+            stream.send([_call(*self._tagged, name, *_writes(keys, tickets), *more)])
 
     def receive(self, stream: Stream) -> bool:
         self.codes = [stream.string()[: len(keys)] for _, keys, _ in self._calls]
@@ -173,10 +178,17 @@ class WriteSteps(LinkJob):
 
 
 class BatchJob(LinkJob):
+    _if_foreign: int = codes.ABSENT
+
     def __init__(
-        self, batch: Batch, slices: Sequence[SliceFields], queued_for_s: float, serial: Serial
+        self,
+        batch: Batch,
+        slices: Sequence[SliceFields],
+        queued_for_s: float,
+        serial: Serial,
+        leniency: Leniency,
     ) -> None:
-        self.batch, self._serial = batch, serial
+        self.batch, self._serial, self._leniency = batch, serial, leniency
         self.codes = bytearray(codes.whole(codes.RIVAL_WRITE) * len(batch.positions))
         self.stamps = [0] * len(batch.positions)
         self._task, self._slices = batch.task, slices
@@ -196,6 +208,9 @@ class BatchJob(LinkJob):
 
     def _patience_s(self, queued_for_s: float) -> float:
         return PATIENCE_S
+
+    def _request(self, *words: bytes) -> bytes:
+        return _on_link(self._serial, *_tagged_by(self._leniency.required_ids), *words)
 
     def _asked(self) -> tuple[list[int], list[bytes]]:
         self._asked_s = time.monotonic()
@@ -224,7 +239,7 @@ class BatchJob(LinkJob):
             raise ServerError("Valkey gave an answer of the wrong length")
         stamps = struct.unpack(f">{count}Q", unhexlify(answer[count:end]))
         for i, code, stamp in zip(self._open, answer[:count], stamps, strict=True):
-            self.codes[i], self.stamps[i] = code, stamp
+            self.codes[i], self.stamps[i] = self._if_foreign if code == FOREIGN else code, stamp
         if len(answer) == end:
             return {}
         indexes = [i for i in self._open if self.codes[i] in (ELSEWHERE, SHORTEN)]
@@ -256,7 +271,7 @@ class _Read(BatchJob):
     def _question(self, positions: list[int], keys: list[bytes]) -> bytes:
         wanted = pick(self._task.wanted, positions) if self._task.wanted else ()
         for_copy = [b"copy"] * (self._task.handle < 0)
-        return _on_link(self._serial, b"get", *_writes(keys, wanted), *for_copy)
+        return self._request(b"get", *_writes(keys, wanted), *for_copy)
 
 
 class LookupJob(_Read):
@@ -267,7 +282,7 @@ class LookupJob(_Read):
             end = End.of_call(0.0, max(time.monotonic() - self._called_s, 0.0), task.terms.expire_s)
             lives_s = end.latest_s, end.time_s, task.terms.expire_s
             lives_ms = [b"%d" % (life_s * 1000) for life_s in lives_s]
-            stream.send([_on_link(self._serial, b"shorten", *writes, *lives_ms, *_tenancy(task))])
+            stream.send([self._request(b"shorten", *writes, *lives_ms, *_tenancy(task))])
         else:
             stream.send([self._question(positions, keys)])
 
@@ -289,7 +304,7 @@ class ClaimJob(BatchJob):
         positions, keys = self._asked()
         assert self._task.offload
         writes = _writes(keys, tickets_at(self._task, positions))
-        stream.send([_on_link(self._serial, b"claim", *writes, self._task.offload.generation)])
+        stream.send([self._request(b"claim", *writes, self._task.offload.generation)])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
@@ -297,7 +312,7 @@ class ClaimJob(BatchJob):
 
 
 class GetJob(_Read):
-    _abandoned, _detours = False, 0
+    _abandoned, _detours, _if_foreign = False, 0, codes.CHECKSUM
     _elsewhere: Mapping[int, bytes] = {}  # as the last answer had it
 
     def send(self, stream: Stream) -> None:
@@ -375,7 +390,7 @@ class PutJob(BatchJob):
             fields = b"%d" % (self._slices[0].fields_a_slice * task.offload.ranks)
             details = task.offload.generation, fields, _hex(stamps if task.wanted else ())
             rest = b"again" * self.batch.repeated, _life_ms(task), *_tenancy(task)
-            stream.send([_on_link(self._serial, b"put", *_writes(keys, tickets), *details, *rest)])
+            stream.send([self._request(b"put", *_writes(keys, tickets), *details, *rest)])
 
     def receive(self, stream: Stream) -> bool:
         if not self._sent:
@@ -407,9 +422,9 @@ class WalkJob(_Read):
         patient = time.monotonic() < self._patient_until_s
         words = b"walk", keys, b"wait" if patient else b"go"
         if self._is_peek:
-            stream.send([_NO_TOUCH, _on_link(self._serial, *words, b"peek"), _TOUCH])
+            stream.send([_NO_TOUCH, self._request(*words, b"peek"), _TOUCH])
         else:
-            stream.send([_on_link(self._serial, *words)])
+            stream.send([self._request(*words)])
 
     def receive(self, stream: Stream) -> bool:
         if not self._is_peek:
@@ -463,6 +478,10 @@ def _call(*arguments: bytes) -> bytes:
 
 def _on_link(serial: Serial, *arguments: bytes) -> bytes:
     return _call(b"on_link", *_words(serial), *arguments)
+
+
+def _tagged_by(ids: bytes) -> tuple[bytes, ...]:
+    return (b"tagged_by", ids) if ids else ()
 
 
 def _writes(keys: list[bytes], numbers: Sequence[int]) -> tuple[bytes, bytes]:

@@ -71,7 +71,7 @@ class SliceFields:
     def __init__(self, pools: Pools, tags: Tags | None = None) -> None:
         size, ranks = pools.part.slice_bytes, pools.part.ranks
         self.count, self._pools, self._tags = len(ranks), pools, tags
-        self.has_tags, self.fields_a_slice = bool(tags), 3 if tags else 2
+        self.fields_a_slice = 3 if tags else 2
         self._body_bytes = max(0, size - self._most_in_tail)
         self._tail_bytes = size - self._body_bytes + TRAILER.size
         self._ranks: list[_Rank] = []

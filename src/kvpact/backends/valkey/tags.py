@@ -30,12 +30,13 @@ class Leniency:
     """Whether an executor takes slices that have no tag of its secrets.
 
     It does so only in a store that an earlier release has used, until the upgrade is finished. A
-    forger could feign such use, so no sign of it counts after the executor's first reload. And the
-    upgrade is an entry of the log, which an executor and its machine never forget."""
+    forger could feign such use, so an executor that has seen no sign of it by its first request
+    finishes that upgrade itself. That is an entry of the log, which no machine ever forgets."""
 
-    def __init__(self, log: Log) -> None:
-        self._log, mode = log, tags_mode()
+    def __init__(self, log: Log, secret: bytes) -> None:
+        self._log, mode = log, tags_mode() if secret else "optional"
         self._is_ordered = mode == "optional"
+        self._ids = b"".join(_keys_by_id(secret)) if secret else b""
         self._has_earlier_blocks = False
         self.is_settled = mode != "auto"
 
@@ -44,8 +45,15 @@ class Leniency:
         if has_earlier_blocks and not self.is_settled:
             self._has_earlier_blocks = True
 
-    def settle(self) -> None:
+    def settle(self) -> list[bytes]:
+        """Returns entries for the log."""
         self.is_settled = True
+        return [] if self._has_earlier_blocks else [TAGS_REQUIRED]
+
+    @property
+    def required_ids(self) -> bytes:
+        """Of the secrets that a write must have a tag of, end to end. Empty if any will do."""
+        return b"" if self.applies else self._ids
 
     @property
     def applies(self) -> bool:
@@ -54,7 +62,7 @@ class Leniency:
 
 class Tags:
     def __init__(self, secret: bytes, leniency: Leniency) -> None:
-        self._keys = dict(map(_id_and_key, (secret, *other_secrets())))
+        self._keys = _keys_by_id(secret)
         self._own_id = next(iter(self._keys))
         self._leniency = leniency
 
@@ -71,6 +79,10 @@ class Tags:
         derived = blake2b(start + label, key=self._keys[start[:ID_BYTES]], digest_size=32).digest()
         extents = pool.packed_spans, [slot]
         return start + tag_of(pool.region.view, extents, derived[:16], derived[16:])
+
+
+def _keys_by_id(secret: bytes) -> dict[bytes, bytes]:
+    return dict(map(_id_and_key, (secret, *other_secrets())))
 
 
 @lru_cache(4)
