@@ -20,6 +20,7 @@ def isolate(module, **variables):
     if os.getppid() == 1 and "AUDIT_ISOLATED" in os.environ:
         return
     variables |= {"AUDIT_ISOLATED": "", "KVPACT_SECRET": os.urandom(16).hex()}
+    variables |= {"KVPACT_TRUSTED_NETWORK": "1"}
     variables |= {"OPENBLAS_NUM_THREADS": "1", "XDG_CACHE_HOME": str(SCRATCH / "cache")}
     command = [*ISOLATED, MOUNTS, "sh", sys.executable, "-m", module, *sys.argv[1:]]
     os.execvpe(command[0], command, os.environ | variables)

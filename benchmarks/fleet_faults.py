@@ -115,6 +115,7 @@ def main():
         os.execvp("unshare", ["unshare", "-rn", *sys.orig_argv, "--has-own-network"])
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         os.environ.update(KVPACT_SECRET=os.urandom(16).hex(), XDG_CACHE_HOME=folder)
+        os.environ["KVPACT_TRUSTED_NETWORK"] = "1"
         with LocalStore() as store:
             result = getattr(Site(store, Path(folder), args.nodes), args.fault.replace("-", "_"))()
     print(json.dumps({"fault": args.fault, "nodes": args.nodes} | result))

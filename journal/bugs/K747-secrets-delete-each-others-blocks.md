@@ -1,11 +1,14 @@
 # K747: On Valkey, replicas with different secrets delete each other's blocks
 
-State: Open
+State: Fixed
 
-**Found by** a review of the manual (X24). A reload by one replica makes the other's block miss.
+**Found by** a review of the manual (X24). A reload by one replica made the other's block miss.
 
-**Cause.** A tag of an unknown secret counts as damage, which also lets a block be stored again after a change of secret. Leaving it would keep that block from ever being replaced, so this goes with K550.
+**Cause.** A tag of an unknown secret counted as damage, since only a deleted block could be stored again after a change of secret.
 
-**Fix.** None has been tried since 0.10.
+**Fix.** Each request names the secrets that its executor knows. The library passes over writes with another tag or none, so the caller stores its own beside them. Only a wrong tag of a known secret deletes a write.
+A block's spare writes now form a list, of which a search reads eight. Release 0.10 reads the first as before. This ends X24.
 
-**Test.** [test_valkey.py](../../tests/known_bugs/test_valkey.py), expected to fail.
+**Test.** [test_protection.py](../../tests/valkey/test_protection.py).
+
+**Cost.** With a secret, the server reads two more fields for each block. A block that is stored again takes its room twice while it is in use, and its reload one more round trip.

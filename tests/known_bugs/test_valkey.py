@@ -1,13 +1,12 @@
 """Open bugs and limits with Valkey as the store. See the README."""
 
-import contextlib
 import json
 
 import pytest
 from cluster import eventually
 from retention.prompts import Prompt, replica_of
 
-from kvpact import Reason, ReplicaError
+from kvpact import Reason
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
@@ -90,28 +89,17 @@ def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
 
 
 @open_bug("K550")
-def test_a_forger_gains_nothing_by_feigning_release_0_9_before_the_first_reload(cluster, start):
-    replica = protection.stored(cluster, (store := start()).url, secret="secret")
+def test_a_forger_gains_nothing_by_feigning_release_0_9_to_a_new_machine(
+    cluster, start, monkeypatch, tmp_path
+):
+    protection.stored(cluster, (store := start()).url, secret="secret").close()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    store[0].ask("FUNCTION", "FLUSH")
     protection.connect_as_0_9(store)
     server, key = protection.forge(store)
     server.ask("HDEL", key, "a00")
+    replica = cluster.replica(1, 4, protection.SIZE, store=store.url, secret="secret")
     assert protection.reason(replica) is Reason.CHECKSUM
-
-
-@open_bug("K389")
-def test_a_rank_with_a_secret_stores_nothing_on_a_server_that_proves_nothing(cluster, start):
-    (rank,) = cluster.replica(ranks=1, store=start().url, secret="secret" * 4, ready=False).ranks
-    with contextlib.suppress(TimeoutError, ReplicaError):
-        rank.wait_ready(timeout_s=5)
-    assert not any(rank.offload(None, [b"key"], [0], if_absent=True).result(10).ok)
-
-
-@open_bug("K747")
-def test_a_replica_with_another_secret_deletes_no_block(cluster, start):
-    owner = protection.stored(cluster, url := start().url, secret="one")
-    other = cluster.replica(1, 4, protection.SIZE, store=url, secret="other")
-    protection.reason(other), protection.reason(other)  # the second follows any deletion
-    assert protection.reason(owner) is None
 
 
 @open_bug("K835")

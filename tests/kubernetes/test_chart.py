@@ -19,6 +19,7 @@ VALUES = {
     "image": "kvpact:test",
     "store": "etcd://etcd:2379/prod",
     "secret": {"value": "a 'secret' of $(POD) the tests"},
+    "trustedNetwork": True,
     "rackLabel": LABEL,
     "memory": {"capacity": "16MiB"},
     "disks": {"capacity": "64MiB", "writes": "unlimited"},

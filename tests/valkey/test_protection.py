@@ -159,7 +159,8 @@ def test_replicas_with_different_secrets_each_keep_a_write_of_their_own(cluster,
     replicas = {each: cluster.replica(2, 4, SIZE, store=url, secret=each) for each in secrets}
     exact_keys = {}
     for secret, replica in replicas.items():
-        assert not (found := replica.run("match", chain)).leading_hits
+        found = replica.run("match", chain)
+        assert not found.leading_hits
         for keys in (found.keys, *exact_keys.values()):
             assert not any(replica.run("reload", keys, [1, 2]).ok)
         replica.fill(0, secret)

@@ -18,6 +18,9 @@ etcdTls:
   secret: ""
   # Whether that Secret also has a tls.crt and a tls.key for the nodes.
   clientCertificate: false
+# Without TLS, set this to say that no stranger can get onto the path to etcd. The engines then need
+# KVPACT_TRUSTED_NETWORK=1.
+trustedNetwork: false
 
 replicas: 3
 

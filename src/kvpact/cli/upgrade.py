@@ -20,6 +20,7 @@ def run(arguments: argparse.Namespace) -> int:
     from kvpact.cli.revoking import add_entry
     from kvpact.cli.survey import Survey, parse_own_store
     from kvpact.cluster.operator.admin import Admin
+    from kvpact.net.exposure import TOO_EARLY
     from kvpact.protocol.revocations import upgrade_to
     from kvpact.protocol.version import LEVEL
     from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
@@ -36,7 +37,10 @@ def run(arguments: argparse.Namespace) -> int:
                 "give --force"
             )
     if isinstance(store := parse_own_store(arguments.store), EtcdStore):
-        for record in Admin(store).snapshot().records.values():  # drained nodes have one too
+        records = (admin := Admin(store)).snapshot().records
+        if admin.client.is_spared:
+            raise ValueError(TOO_EARLY)
+        for record in records.values():  # drained nodes have one too
             if record.level < LEVEL:
                 raise ValueError(
                     f"{record.volume.address} still runs an earlier release; upgrade or stop it"
@@ -57,8 +61,7 @@ def _report(unconfirmed: Sequence[ConnectionError], nodes: int) -> int:
 
 def _finish_on_valkey(store: str) -> int:
     from kvpact.backends.valkey.location import parse_location
-    from kvpact.backends.valkey.retire import add_entry
-    from kvpact.backends.valkey.tags import TAGS_REQUIRED
+    from kvpact.backends.valkey.retire import finish_upgrade
 
-    outcomes = add_entry(parse_location(store), TAGS_REQUIRED)
+    outcomes = finish_upgrade(parse_location(store))
     return _report(list(filter(None, outcomes)), len(outcomes))

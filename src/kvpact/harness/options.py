@@ -286,6 +286,8 @@ def _spread(args: argparse.Namespace) -> Spread | None:
     loopback = all(host == "localhost" or host.startswith("127.") for host in ranks + nodes)
     if not loopback and not os.environ.get("KVPACT_SECRET"):
         raise HarnessError("off loopback, set KVPACT_SECRET to the same value on every machine")
+    if etcd:  # the run's own, which has no TLS
+        os.environ.setdefault("KVPACT_TRUSTED_NETWORK", "1")
     return Spread(ranks, nodes, args.first_port, args.start_at, etcd)
 
 

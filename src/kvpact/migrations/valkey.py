@@ -42,6 +42,7 @@ _RETIRED, _SIFTED = b"kvpact_retired_", b"kvpact_sifted"  # libraries that are m
 _USED = b"kvpact_untagged"  # a mark too, since an operator may delete the earlier libraries
 SIGNS_OF_USE = _USED, b"kvpact_a7d5d7126769", b"kvpact_a0a7f66402f6", *_LIBRARIES.values()
 """The libraries that show that release 0.9, 0.8 or an earlier one has used a server."""
+_LIBRARY_OF_0_10 = b"kvpact_a679d8353903"
 _LABEL = 16  # characters
 _WAIT_S, _POLL_S = 0.5, 0.02  # for another executor that sifts
 _MEMBER_S = 0.25  # for another server of the cluster to answer
@@ -104,11 +105,20 @@ def unmarked_retirements(server: Server, seeds: Sequence[str]) -> list[bytes]:
 
 def was_used(server: Server) -> bool:
     """By a release up to 0.9, whose slices have no tags."""
-    libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", b"kvpact_[^l]*")  # not the log's
-    signs = {fields[1] for fields in libraries}.intersection(SIGNS_OF_USE)
+    signs = _library_names(server).intersection(SIGNS_OF_USE)
     if signs and _USED not in signs:
         _mark_as_used(server)
     return bool(signs)
+
+
+def has_earlier_release(server: Server) -> bool:
+    """Whether one up to 0.10 has used it."""
+    return not _library_names(server).isdisjoint([_LIBRARY_OF_0_10, *SIGNS_OF_USE])
+
+
+def _library_names(server: Server) -> set[bytes]:
+    libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", b"kvpact_[^l]*")  # not the log's
+    return {fields[1] for fields in libraries}
 
 
 def _mark_as_used(server: Server) -> None:

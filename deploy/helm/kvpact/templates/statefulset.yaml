@@ -100,6 +100,9 @@ spec:
                   key: {{ . }}
                   optional: {{ ne . "KVPACT_SECRET" }}
             {{- end }}
+            {{- if .Values.trustedNetwork }}
+            - {name: KVPACT_TRUSTED_NETWORK, value: "1"}
+            {{- end }}
             {{- if .Values.etcdTls.secret }}
             - {name: KVPACT_ETCD_CACERT, value: /srv/etcd/ca.crt}
             {{- if .Values.etcdTls.clientCertificate }}

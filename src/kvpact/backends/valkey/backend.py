@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from kvpact.backends.base import Context
 from kvpact.backends.task import Task
 from kvpact.backends.valkey.client import ValkeyClient
+from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.follower import TopologyFollower
 from kvpact.backends.valkey.forwarder import Forwarder, Verdict
 from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
@@ -36,7 +37,8 @@ class ValkeyBackend:
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
         self.racks: dict[str, str] = {}
-        self.leniency = Leniency(context.log, secret_of(context.network))
+        self.leniency = Leniency(context.log, secret := secret_of(context.network))
+        self.exposure = Exposure(location, secret, context.log)
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop

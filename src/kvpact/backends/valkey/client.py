@@ -9,6 +9,7 @@ from typing import Protocol
 
 from kvpact.backends.base import Context, Notice
 from kvpact.backends.task import Batch, Step, Task
+from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
     JOBS,
@@ -45,6 +46,7 @@ class Cluster(Protocol):
     """Knows all the servers."""
 
     leniency: Leniency
+    exposure: Exposure
 
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
@@ -84,7 +86,8 @@ class ValkeyClient:
             count = 1 + (self._context.slice_bytes >= SEPARATE_LINK_BYTES)
             loop = self._context.network.loop
             assert isinstance(loop, Loop), "links use real sockets"
-            self._links = [ValkeyLink(self._location, self.node, loop, self) for _ in range(count)]
+            link = partial(ValkeyLink, self._location, self.node, loop, self)
+            self._links = [link(self._cluster.exposure.check) for _ in range(count)]
         elif self.setup:
             self._links[0].add(Check(), partial(self._listener.answered, self.node))
 
@@ -103,13 +106,19 @@ class ValkeyClient:
         task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
         slices = self._slices(task.slices.pools) if task.slices else ()
         leniency = self._cluster.leniency
-        if not (leniency.is_settled or (task.terms and task.terms.is_peek)):
-            self._links[0].add(LookForEarlierReleases(leniency.note), self._settle_leniency)
         job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self._serial, leniency)
-        self._links[-1 if batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
+        if leniency.is_settled or (task.terms and task.terms.is_peek):
+            self._start(job)
+        else:
+            look = LookForEarlierReleases(leniency.note)
+            self._links[0].add(look, partial(self._start_first, job))
 
-    def _settle_leniency(self) -> None:
+    def _start_first(self, job: BatchJob) -> None:
         self._enter(self._cluster.leniency.settle())
+        self._start(job)
+
+    def _start(self, job: BatchJob) -> None:
+        self._links[-1 if job.batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
 
     def _enter(self, entries: list[bytes]) -> None:
         """Into the log of this server, ahead of its next batch, and into those of all others."""

@@ -56,9 +56,15 @@ def start_thread(work: Callable[[], None]) -> None:
 
 class ValkeyLink:
     def __init__(
-        self, location: ValkeyLocation, address: str, loop: Loop, owner: LinkOwner
+        self,
+        location: ValkeyLocation,
+        address: str,
+        loop: Loop,
+        owner: LinkOwner,
+        check: Callable[[Server], None] = lambda _: None,
     ) -> None:
-        self._loop, self._owner = loop, owner
+        """`check` may refuse the server by raising ServerError, on the link's thread."""
+        self._loop, self._owner, self._check = loop, owner, check
         self._jobs: SimpleQueue[list[LinkJob]] = SimpleQueue()
         self._added: list[LinkJob] = []
         self.looking_up = True  # until the server's name has led to its last address
@@ -120,6 +126,7 @@ class ValkeyLink:
         try:
             with Server(location, address, on_last_address=self._found) as server:
                 self._found()
+                self._check(server)
                 setup = prepare(server)
                 stream = self._open(server)
                 self._report(partial(self._owner.opened, setup))

@@ -12,8 +12,10 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.keys.identity import digest
 from kvpact.migrations import valkey as earlier
-from kvpact.protocol.revocations import PAGE_ENTRIES, Log, split_entries
+from kvpact.protocol.revocations import PAGE_ENTRIES, Log, split_entries, upgrade_to
+from kvpact.protocol.version import NAMES_LEVEL
 
+UPGRADED = upgrade_to(NAMES_LEVEL)  # `kvpact upgrade` has said that no replica of 0.10 is left
 _SAVED = b"kvpact_log_"
 _HAS_LOG = b"function requests.revoke("  # as every library since release 0.8 has
 

@@ -8,13 +8,17 @@ from typing import TypeVar
 
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import FULL, ServerError
+from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN
 from kvpact.backends.valkey.lasting import make_lasting
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Command, Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
+from kvpact.backends.valkey.tags import TAGS_REQUIRED
 from kvpact.keys.identity import generation_id
+from kvpact.net.address import resolve_secret
+from kvpact.net.exposure import TOO_EARLY, is_exposed
 from kvpact.protocol.revocations import Log, erasure, retirement
 
 KEYS_A_SCAN = 500
@@ -57,9 +61,11 @@ def erase(location: ValkeyLocation, tenant: bytes, era: int) -> list[ConnectionE
     return _revoke(location, erasure(tenant, era), writes)
 
 
-def add_entry(location: ValkeyLocation, entry: bytes) -> list[ConnectionError | None]:
-    """Of the log, that leaves nothing to delete. Returns the outcome on each server."""
-    return _on_each_server(location, lambda server: _refuse(server, entry))
+def finish_upgrade(location: ValkeyLocation) -> list[ConnectionError | None]:
+    """The outcome on each server."""
+    if True in _on_each_server(location, lambda each: is_exposed(each.sock, resolve_secret(None))):
+        raise ValueError(TOO_EARLY)
+    return _on_each_server(location, lambda each: _refuse(each, TAGS_REQUIRED, log.UPGRADED))
 
 
 def latest_era(location: ValkeyLocation, tenant: bytes) -> tuple[int, list[ConnectionError]]:
@@ -126,6 +132,7 @@ def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
     for seed in location.seeds:
         try:
             with Server(location, seed) as server:
+                Exposure(location, resolve_secret(None), Log()).check(server)
                 topology = server.topology()
         except ServerError as error:
             cause = f"could not reach {seed}: {error}"
@@ -168,9 +175,9 @@ def _confirm(entry: bytes, writes: _Writes, server: Server) -> None:
     make_lasting(server)
 
 
-def _refuse(server: Server, entry: bytes) -> None:
+def _refuse(server: Server, *entries: bytes) -> None:
     server.load_library()
-    log.bring(server, [entry])
+    log.bring(server, entries)
     log.save(server)
 
 

@@ -8,7 +8,8 @@ from random import SystemRandom
 from typing import TypeVar
 
 from kvpact.cluster.errands import Errand, Errands
-from kvpact.cluster.etcd.client import Client, EtcdError
+from kvpact.cluster.etcd.client import EtcdError
+from kvpact.cluster.etcd.exposure import GuardedClient
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.etcd.log import EtcdLog
 from kvpact.cluster.etcd.store import Etcd
@@ -36,7 +37,8 @@ class Admin:
     def __init__(self, location: Location) -> None:
         self.store_id = store_id(location.scope)
         self._location = location
-        self._etcd = Etcd(Client(location), location.name)
+        self.client = GuardedClient(location, resolve_secret(None))
+        self._etcd = Etcd(self.client, location.name)
         self._latest = MapId()  # that it has seen
 
     def snapshot(self) -> Snapshot:

@@ -56,6 +56,7 @@ def enter_private_network() -> None:
         )
     os.environ[_OUTER_NETWORK] = os.readlink("/proc/self/ns/net")
     os.environ.setdefault("KVPACT_SECRET", secrets.token_hex())  # the links are not loopback
+    os.environ["KVPACT_TRUSTED_NETWORK"] = "1"  # nobody else is on it
     os.execvp("unshare", [*unshare, sys.executable, *sys.orig_argv[1:]])
 
 

@@ -148,6 +148,7 @@ class Rig:
             )
             env = os.environ | {
                 "KVPACT_SECRET": "a secret for this run alone 0123456789",
+                "KVPACT_TRUSTED_NETWORK": "1",
                 "XDG_CACHE_HOME": str(cache or self.dir / f"cache-{ip}"),
             }
             process = await asyncio.create_subprocess_exec(

@@ -186,6 +186,7 @@ class Rig:
                 | self.env
                 | {
                     "KVPACT_SECRET": "a secret for this run alone 0123456789",
+                    "KVPACT_TRUSTED_NETWORK": "1",
                     "XDG_CACHE_HOME": str(cache or self.dir / f"cache-{ip}"),
                 }
             )
