@@ -14,7 +14,7 @@ from kvpact.cluster.etcd.client import Client
 from kvpact.cluster.etcd.location import parse_location
 from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.map.registry import MAP, Change
-from kvpact.cluster.map.storemap import unpack_map
+from kvpact.cluster.map.storemap import encode_map, unpack_map
 from kvpact.net.exposure import VARIABLE
 from kvpact.protocol.version import TERMS_LEVEL
 from tests.valkey.conftest import binary, start  # noqa: F401
@@ -114,7 +114,7 @@ def test_a_store_of_0_10_in_etcd_needs_neither_until_its_upgrade(
     etcd = Etcd(Client(location), location.name)
     cluster.node("8MiB", "--join", url, env={VARIABLE: "1"})
     earlier = replace(unpack_map(eventually(etcd.recent_map)), first_level=TERMS_LEVEL)
-    etcd.commit(Change(put={MAP: earlier.packed}))
+    etcd.commit(Change(put={MAP: encode_map(earlier)}))
     assert main(["upgrade", "--store", url]) != 0 and VARIABLE in capsys.readouterr().err
     assert reason(running := stored(cluster, url)) is None
     with monkeypatch.context() as trusting:
