@@ -12,8 +12,3 @@ class Endpoint:
         self.pump = pump
         self.secrets = [secret, *other_secrets()]  # two sides need only one in common
         self.names = Names(loop)
-
-
-def secret_of(network: object) -> bytes:
-    """A simulated network has none."""
-    return network.secrets[0] if isinstance(network, Endpoint) else b""

@@ -25,3 +25,9 @@ def is_exposed(sock: socket.socket, secret: bytes) -> bool:
     if is_trusted or not secret or isinstance(sock, ssl.SSLSocket):
         return False
     return not ip_address(split_address(numeric_address(sock.getpeername()))[0]).is_loopback
+
+
+def secret_of(network: object) -> bytes:
+    """A simulated network has none."""
+    secrets: list[bytes] = getattr(network, "secrets", [b""])
+    return secrets[0]

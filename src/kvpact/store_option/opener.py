@@ -5,7 +5,7 @@ from functools import partial
 from kvpact.backends.base import Backend, Context
 from kvpact.backends.native.backend import NativeBackend
 from kvpact.backends.placement import FixedList
-from kvpact.net.endpoint import secret_of
+from kvpact.net.exposure import secret_of
 from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 
 

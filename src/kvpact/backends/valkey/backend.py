@@ -18,7 +18,7 @@ from kvpact.backends.valkey.tags import Leniency
 from kvpact.backends.valkey.topology import Topology
 from kvpact.keys.chains import Groups
 from kvpact.keys.identity import split_ids
-from kvpact.net.endpoint import secret_of
+from kvpact.net.exposure import secret_of
 
 log = logging.getLogger(__name__)
 

@@ -25,7 +25,7 @@ from kvpact.cluster.node.rounds import Rounds, step_aside
 from kvpact.cluster.rank.finder import read_seeds
 from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
 from kvpact.net.address import join_address, split_address
-from kvpact.net.endpoint import secret_of
+from kvpact.net.exposure import secret_of
 from kvpact.net.links import Network
 from kvpact.node.serve.node import Node
 from kvpact.node.volume.notes import MEMBERS, Notes
