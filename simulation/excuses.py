@@ -10,6 +10,7 @@ from simulation.places import nodes_of
 from simulation.terms import Terms
 
 VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
+FULL_SHARE = 15 / 16  # of a node. It frees the rest ahead of writes that are announced
 FLOOR_SHARE = 0.1  # of a node's capacity, that is written after a block before it may be evicted
 AFTERMATH_S = 10.0  # of a fault: promise 6 allows this long for recovery
 
@@ -144,9 +145,15 @@ class Excuses:
         blocks += self._deliveries.copied_blocks(host, from_s, until_s)
         floor = FLOOR_SHARE * self._setup.capacity_blocks
         return host in self._history.evicting_hosts and (
-            blocks - 1 >= floor
+            (blocks - 1 >= floor and self._may_be_full(host, until_s))
             or any(self.may_be_at_quota(write.operation, until_s) for write in _writes(whole))
         )
+
+    def _may_be_full(self, host, at_s):
+        """By all that it was ever sent."""
+        blocks = self._deliveries.unsettled_blocks(host, -inf, at_s)
+        blocks += self._deliveries.copied_blocks(host, -inf, at_s)
+        return blocks >= FULL_SHARE * self._setup.capacity_blocks
 
     def may_be_at_quota(self, operation, at_s):
         """Its tenant's own blocks then give way, however new."""

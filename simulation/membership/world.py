@@ -25,7 +25,7 @@ from kvpact.protocol.revocations import retirement
 from kvpact.timing import RECOVERY_S, TICK_S
 from simulation.checks import Violation
 from simulation.clock import Clock
-from simulation.drive import Drive
+from simulation.drive import ROOMY_BYTES, Drive
 from simulation.membership.etcd import Direct, Server
 from simulation.membership.node import (
     CAPACITY_BYTES,
@@ -61,6 +61,7 @@ class World(ExitStack):
         super().__init__()
         self.shape = shape
         self.has_drives = False  # nodes that join have little memory, a directory and a drive
+        self.over_a_drive_bytes, self.drive_bytes = CAPACITY_OVER_A_DRIVE_BYTES, ROOMY_BYTES
         self.store, self.copies = f"etcd://etcd:2379/{NAME}", 1  # as replicas are told
         self.capacity_bytes, self.is_encrypted = CAPACITY_BYTES, False
         self.racks = 0  # nodes are dealt to so many, in turn
@@ -119,8 +120,8 @@ class World(ExitStack):
         return f"rack{number % self.racks}" if self.racks else ""
 
     def join(self, durable=True, host=None, weight=1):
-        size = weight * (CAPACITY_OVER_A_DRIVE_BYTES if self.has_drives else self.capacity_bytes)
-        drives = [Drive(self.clock, "drive")] if self.has_drives else []
+        size = weight * (self.over_a_drive_bytes if self.has_drives else self.capacity_bytes)
+        drives = [Drive(self.clock, "drive", self.drive_bytes)] if self.has_drives else []
         directory = (durable or drives) and Directory(self.rng, size, drives)
         return self._run(host or self.new_host(), directory, size)
 

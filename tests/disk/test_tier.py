@@ -5,7 +5,7 @@ import random
 from array import array
 
 import pytest
-from disk.tiers import Rig
+from disk.tiers import SIZE, Rig
 from indexes import complete, hand_over, run_of, walk
 
 from kvpact.node.disk.bay import MOST_CALLS, MOST_READS
@@ -53,21 +53,27 @@ def test_a_reload_may_be_many_times_as_large_as_memory(rng):
     assert rig.stats.disk_bytes_read <= 200 * 4096
 
 
-@pytest.mark.parametrize(
-    "memory_blocks",
-    [
-        32,
-        pytest.param(6, marks=pytest.mark.xfail(reason="K572", strict=True, raises=AssertionError)),
-    ],
-)
-def test_a_block_is_read_while_writes_without_a_verdict_fill_memory(rng, memory_blocks):
+@pytest.mark.parametrize(("memory_blocks", "pages"), [(32, 1), (6, 1), (2, 1), (32, 12)])
+def test_a_block_is_read_while_writes_without_a_verdict_fill_memory(rng, memory_blocks, pages):
+    """K572."""
     rig, chain = Rig(memory_blocks), run_of(rng, 1)
-    rig.store(chain)
+    rig.store(chain, pages * SIZE)
     push_out(rig, rng, chain)
     complete(rig.index, run_of(rng, rig.memory_blocks), 4096)
     rig.tier.reader.prefetch(chain, None)
     rig.settle(), rig.settle(DRIVE_S)
     assert rig.serves(chain[0])
+
+
+def test_a_large_block_is_read_while_retention_has_all_its_room_in_memory(rng):
+    """K572."""
+    rig, chain = Rig(32, 512 << 10), run_of(rng, 1)  # too small a drive to retain
+    rig.store(chain, 24 * SIZE)
+    push_out(rig, rng, chain)
+    for _ in range(32):
+        rig.renew(rig.store(run_of(rng, 1)), 3600)
+    assert rig.published.policy.pinned_bytes and rig.reload(chain) == [True]
+    assert rig.store(run_of(rng, 1))
 
 
 def test_a_drive_takes_a_retained_block_though_the_date_is_before_1970(rng):

@@ -3,20 +3,13 @@
 Only a test's last line may fail. It has an error of its own, since the rigs assert too.
 """
 
-from random import Random
 
 import pytest
 from disk.nodes import quiet_folder
-from disk.tiers import Rig
-from indexes import run_of
 from membership.blocks import stop
 from retention.prompts import Prompt, replica_of
-from store.sides import VOLUMES, Side
 
 from kvpact import Kind
-from kvpact.cluster.map.shares import first_map
-from kvpact.node.disk.budget import Allowance
-from kvpact.timing import TICK_S
 from simulation.clock import Clock
 from simulation.membership import World
 from simulation.membership.stories import form
@@ -85,24 +78,3 @@ def test_a_node_that_restarts_with_its_date_behind_serves_no_expired_block(clust
     node.start()
     brief.replica = replica_of(cluster, machines=1)
     promised(not brief.hits(), "expired blocks are served")
-
-
-@remainder_of("K663")
-def test_a_move_evicts_no_block_that_the_drives_have_declined():
-    rng, rigs = Random(0), [Rig(256, 8 << 20, Allowance(1)) for _ in "ab"]
-    chains = [run_of(rng, 2) for _ in range(220)]
-    for number, chain in enumerate(chains):
-        rigs[number % 2].store(chain)
-    given(all(r.stats.disk_declined and not r.stats.evicted for r in rigs), "not just declined")
-    a, b = (Side(name, rig=rig) for name, rig in zip("ab", rigs, strict=True))
-    for side in (a, b):
-        side.follow(first_map(VOLUMES, Random(0)))
-    for tick in range(int(20 / TICK_S)):
-        a.step(b)
-        if tick * TICK_S > 1:
-            b.step(a)
-        for rig in rigs:
-            rig.settle(TICK_S)
-    given(all(rig.stats.copied_in_bytes for rig in rigs), "they have not swapped blocks")
-    held = [sum(sum(rig.has(chain)) for chain in chains) for rig in rigs]
-    promised(sum(held) >= 2 * len(chains), "blocks are lost")

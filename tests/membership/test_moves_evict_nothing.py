@@ -3,7 +3,9 @@
 import pytest
 
 from kvpact.keys.identity import tenant_id
+from kvpact.node.disk.layout import SECTOR_BYTES
 from kvpact.protocol.revocations import quota
+from simulation.disks import SAFE_S
 from simulation.membership import replica, simulate
 from simulation.membership.stories import FAILOVER_S
 
@@ -72,6 +74,39 @@ def test_nodes_that_are_given_racks_swap_their_blocks(seed):
             world.wait(3)
             world.settle(60)
         require_all(world)
+
+    simulate(seed, story=story)
+
+
+@pytest.mark.parametrize(("copies", "seed"), [(1, 0), (2, 0), (2, 1)])
+def test_drives_that_are_nearly_full_outlast_racks_a_join_and_a_drain(copies, seed):
+    """K839."""
+
+    def story(world):
+        block_bytes = SLICE_BYTES * len(world.replica().ranks)
+        world.has_drives, world.copies = True, copies
+        world.over_a_drive_bytes = NODE_BLOCKS * block_bytes // 2
+        world.drive_bytes = int(2 * NODE_BLOCKS * (block_bytes + SECTOR_BYTES) * 1.1)
+        nodes, racks = found(world, " " * 4, int(0.8 * 8 * NODE_BLOCKS / copies))
+        drives = [node.node.context.tier for node in nodes]
+        for node, tier in zip(nodes, drives, strict=True):
+            tier.count()
+            assert node.index.stats.disk_used_bytes > 0.65 * world.drive_bytes
+        for node, rack in zip(nodes, "abab", strict=True):
+            world.wait(SAFE_S)
+            world.disturb()
+            node.stop()
+            racks[node.name] = rack
+            leaver = world.start(node)
+            world.wait(3)
+            world.settle(120)
+        world.require_all_blocks()
+        world.rack_of = lambda name: racks.get(name, "b")
+        world.join()
+        world.settle(120)
+        world.drain(leaver)
+        world.settle(120)
+        world.require_all_blocks()
 
     simulate(seed, story=story)
 

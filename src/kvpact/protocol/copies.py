@@ -87,6 +87,12 @@ class Parcel(Tagged, tag=56):
     pieces: Annotated[list[Piece], Meta(min_length=1, max_length=MAX_PIECES)]
     is_urgent: bool  # a replica waits for it
     map_version: int = 0  # to a node with an earlier map, all are MOVED
+    is_refresh: bool = False  # of copies that are in use, and were evicted there
+
+    @property
+    def is_move(self) -> bool:
+        """Or else it may evict, as an offload does."""
+        return not (self.is_urgent or self.is_refresh)
 
 
 class Load(Tagged, tag=57):

@@ -34,7 +34,8 @@ class Manner(NamedTuple):
     view: bytes = b""  # as in `Check`. With one, the giver may delete what is KEPT
     is_use: bool = False  # as in `Check`. It then sends nothing, and puts off what the taker lacks
     place: int | None = None  # that the copies are to have, if not their own
-    map_version: int = 0  # as in `Parcel`
+    map_version: int = 0  # as in `Parcel`, like the next
+    is_refresh: bool = False
 
 
 class Copier:
@@ -174,6 +175,7 @@ class Copier:
             if manner.place is not None:
                 move_to(manner.place, piece)
         parcel = Parcel(0, manner.view, lot.pieces, to.is_urgent, manner.map_version)
+        parcel.is_refresh = manner.is_refresh
         reply = to.send(parcel, Cargo(lot.extents))
         reply.then(partial(self.shelf.take_back, lot))
         return reply

@@ -52,6 +52,7 @@ class _Line:
     later: dict[Write, None] = field(default_factory=dict)  # came since, or are to be tried again
     under_way: int = 0
     given_up: int = 0  # since a taker is silent. Its return, or its eviction, leads to a scan
+    is_move: bool = False  # a scan has found some of them
     has_failed: bool = False
     is_put_off: bool = False
     has_second: bool = False  # that has answered
@@ -200,7 +201,8 @@ class Pairs:
                 for some in self._shelf.scan():
                     for blocks, stamps, pair, worth in some:
                         for route, writes in self._sort(blocks, stamps, pair).items():
-                            self._line(route).scanned.add(writes, worth)
+                            (line := self._line(route)).scanned.add(writes, worth)
+                            line.is_move = True
                     yield self._shelf.scan_rest_s
                 self._scanned = state
             if self.layout.is_leaving:  # its orphans may have been reported `stored`
@@ -294,7 +296,8 @@ class Pairs:
             if link:
                 line.has_second |= taker == route.takers[-1]
                 view = layout.view(taker) if route.is_stray else b""
-                manner = Manner(view, route.is_news, map_version=layout.version)
+                is_refresh = not (line.is_move or route.is_stray)
+                manner = Manner(view, route.is_news, None, layout.version, is_refresh)
                 outcome = yield from self._copier.give(link, batch, manner)
                 if route.is_stray and layout.version and link.means_unwanted:
                     outcome = outcome.replace(codes.whole(UNWANTED), codes.whole(KEPT))

@@ -99,10 +99,10 @@ class Receiver:
             raise ProtocolError("too many unfinished requests")
         size = sum([sum(stored_sizes(piece)) for piece in parcel.pieces])
         arriving = giver.parcels[parcel.id] = _Arriving(peer, parcel, size)
-        if parcel.is_urgent:
-            self._admit(arriving)
-        else:
+        if not parcel.is_urgent:
             self._line[arriving] = None
+        elif not self._turn_away(arriving):
+            self._admit(arriving)
 
     def load(self, peer: Peer, load: Load, sums: Numbers, size: int) -> Payload:
         payload = Payload(self._ends.region, [(DISCARD, size)], size, sums)
@@ -134,7 +134,13 @@ class Receiver:
 
     def turn(self) -> None:
         while self._line and self._has_room():
-            self._admit(self._line.popitem(last=False)[0])
+            parcel = (arriving := next(iter(self._line))).parcel
+            if parcel.is_move and not self._shelf.knows_room(parcel.pieces):
+                return
+            if not self._turn_away(arriving):
+                if parcel.is_move and not self._shelf.make_room(parcel.pieces):
+                    return
+                self._admit(self._line.popitem(last=False)[0])
 
     def tick(self) -> None:
         """A giver that stalls loses its link, and so its room."""
@@ -165,20 +171,25 @@ class Receiver:
         singles = [piece for piece in parcel.pieces if not (piece.keeping and piece.keeping.pair)]
         return not any(self.elsewhere(split_ids(piece.ids)) for piece in singles)
 
-    def _admit(self, arriving: _Arriving) -> None:
-        parcel, size, now = arriving.parcel, arriving.size_bytes, self._loop.now
+    def _turn_away(self, arriving: _Arriving) -> bool:
+        """False if there is no reason to."""
+        parcel, now = arriving.parcel, self._loop.now
         if not self._belongs_here(parcel):
-            return self._finish(arriving)
+            self._finish(arriving)
+            return True
         if not parcel.is_urgent and (
             distance := self._moves.puts_off(self._shelf.free_share_with(parcel.pieces), now)
         ):
             self._end(arriving)
             outcome = _for_all(parcel, PUT_OFF)
-            return arriving.peer.send(Answer(parcel.id, outcome, distance.to_bytes(8)))
+            arriving.peer.send(Answer(parcel.id, outcome, distance.to_bytes(8)))
+            return True
+        return False
+
+    def _admit(self, arriving: _Arriving) -> None:
+        parcel, size, now = arriving.parcel, arriving.size_bytes, self._loop.now
         self._let_in[arriving] = None
-        arriving.berths = berths = [
-            self._shelf.reserve(piece, now, bool(parcel.view)) for piece in parcel.pieces
-        ]
+        arriving.berths = berths = self._shelf.reserve_all(parcel, now)
         if not any(berth.staging for berth in berths):
             return self._finish(arriving)
         giver, shed = self._givers[arriving.peer], partial(self._shed, arriving)
@@ -214,7 +225,8 @@ class Receiver:
         outcome = _for_all(parcel, codes.MOVED)
         if self._belongs_here(parcel):
             berths, arriving.berths = arriving.berths, []
-            outcome = b"".join([self._shelf.adopt(each, now, parcel.is_urgent) for each in berths])
+            how = now, parcel.is_urgent, parcel.is_move
+            outcome = b"".join([self._shelf.adopt(each, *how) for each in berths])
         self._end(arriving)
         arriving.peer.send(Answer(parcel.id, outcome))
 

@@ -16,17 +16,19 @@ from kvpact.backends._blocks import salts
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.net._pump import mix_stored_checksums
 from kvpact.net.transfer import DISCARD
+from kvpact.node.copy.moves import HEADROOM_SHARE
 from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNRETAINED, UNWANTED
 from kvpact.node.copy.pieces import digest_of, has_terms, stored_sizes
 from kvpact.node.disk.layout import Entry
 from kvpact.node.disk.tier import Tier
+from kvpact.node.disk.writer import Arrival
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import Stretch
 from kvpact.node.index.staging import Staging
 from kvpact.node.memory.arena import Numbers, footprint, footprints
 from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol import codes
-from kvpact.protocol.copies import MAX_PIECES, Known, Piece
+from kvpact.protocol.copies import MAX_PIECES, Known, Parcel, Piece
 from kvpact.protocol.keeping import Amendment, Keeping
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.sizes import Extent
@@ -113,11 +115,23 @@ class Shelf:
 
     def free_share_with(self, pieces: Sequence[Piece]) -> float:
         """Of the capacity, if these came too. Below 0 they would evict. The memory above a drive
-        is always full, and `is_behind` keeps it from losing what the drive lacks."""
-        if self._tier and not self._tier.is_failing:
-            return 1.0
-        size_bytes = sum([sum(footprints(stored_sizes(piece))) for piece in pieces])
-        return (self._index.arena.free_bytes - size_bytes) / self.capacity_bytes
+        is always full, so there it is the drive's room that counts."""
+        share = self._tier.writer.free_share_with([*map(_arrival, pieces)]) if self._tier else None
+        if share is None:
+            return (self._index.arena.free_bytes - _size_bytes(pieces)) / self.capacity_bytes
+        return share
+
+    def knows_room(self, pieces: Sequence[Piece]) -> bool:
+        """For these. If not, it is finding out."""
+        if not (tier := self._tier):
+            return True
+        return not tier.is_starting and (
+            self.free_share_with(pieces) >= HEADROOM_SHARE or tier.shares.forget_revoked()
+        )
+
+    def make_room(self, pieces: Sequence[Piece]) -> bool:
+        """As `Tier.make_room`."""
+        return not self._tier or self._tier.make_room(_size_bytes(pieces))
 
     # What it holds.
 
@@ -192,9 +206,9 @@ class Shelf:
             for _, held, start, stop in self._published.exactly(*_apart(writes)):
                 size_bytes = held.total_bytes * (stop - start) // held.count
                 self.tenants.move_room(held.origin.tenant, -size_bytes)
-        self._published.drop(*_apart(writes))
         if self._tier:
-            self._tier.discard(*_apart(writes))
+            self._tier.give_away(*_apart(writes))
+        self._published.drop(*_apart(writes))
 
     # The giver's side.
 
@@ -316,12 +330,20 @@ class Shelf:
             self._published.loans.lend(loan := writes.starts[:])
         return Berth(piece, [extent for each in extents for extent in each], staging, loan)
 
+    def reserve_all(self, parcel: Parcel, now: float) -> list[Berth]:
+        self._published.evictor.is_moving = parcel.is_move
+        berths = [self.reserve(piece, now, bool(parcel.view)) for piece in parcel.pieces]
+        self._published.evictor.is_moving = False
+        return berths
+
     def hold(self, berth: Berth, now: float) -> None:
         """Its bytes are still coming."""
         if berth.staging:
             self._index.hold(berth.staging.offload.tag, now)
 
-    def adopt(self, berth: Berth, now: float, is_awaited: bool = False) -> bytes:
+    def adopt(
+        self, berth: Berth, now: float, is_awaited: bool = False, is_move: bool = True
+    ) -> bytes:
         """Its bytes have come. Returns what has become of each block. A write in doubt becomes an
         orphan's, unless its verdict `is_awaited`."""
         index, piece = self._index, berth.piece
@@ -336,6 +358,8 @@ class Shelf:
             self.tenants.is_adopting = not is_awaited
             index.adopt(berth.staging, piece.depth)
             self.tenants.is_adopting = False
+            if self._tier and is_move:
+                self._tier.writer.note_arrival(_arrival(piece))
         if refusal := self._refusal(piece):
             return codes.whole(refusal) * len(blocks)
         unretained = self._amend(blocks, stamps, piece.keeping)
@@ -460,6 +484,15 @@ def _is_surely_sound(segment: Segment, at: int, memory: memoryview, extents: lis
     return sums.tobytes() == salts(
         segment.ids[at], segment.stamps[at : at + 1], bytes(range(ranks))
     )
+
+
+def _arrival(piece: Piece) -> Arrival:
+    return Arrival(piece.ids, stored_sizes(piece), piece.ranks)
+
+
+def _size_bytes(pieces: Sequence[Piece]) -> int:
+    """In memory."""
+    return sum([sum(footprints(stored_sizes(piece))) for piece in pieces])
 
 
 def _apart(writes: Sequence[Write]) -> tuple[list[bytes], Numbers]:

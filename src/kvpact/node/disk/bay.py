@@ -20,7 +20,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from kvpact.node.disk.drive import Block, Drive, Finding, Reading
 from kvpact.node.disk.index import DriveIndex
-from kvpact.node.disk.layout import ENTRY, SECTOR_BYTES, Change, Entry, Label, Region, Trailer, Wear
+from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
 from kvpact.node.disk.retries import Retries
 from kvpact.node.disk.ring import Ring
 from kvpact.node.disk.seam import Device, Port, Record
@@ -416,7 +416,7 @@ class Bay:
             if self.drive.unread:
                 self._retries.begin(self._now)
             self.index.cost_bytes, reserved = self.drive.cost_bytes, self.index.reserved
-            self.ring = Ring(label, self.drive.cost_bytes(SECTOR_BYTES + ENTRY.size))
+            self.ring = Ring(label, self.drive.cost_bytes)
             part_bytes = self.can_retain * DRIVES_PART * label.cells * label.cell_bytes
             reserved.limit_bytes = part_bytes * self._retained_share
             reserved.most_bytes = part_bytes * MOST_SHARE

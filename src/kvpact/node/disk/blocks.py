@@ -40,8 +40,11 @@ def blocks_of(
 
 def footprint_of(segment: Segment) -> int:
     """Of its largest block, on a drive."""
-    size = footprint(max(segment.stored_sizes(0, segment.count)))
-    return Entry(b"", 0, b"", b"", size, segment.origin.ranks).footprint
+    return footprint_on_drive(max(segment.stored_sizes(0, segment.count)), segment.origin.ranks)
+
+
+def footprint_on_drive(stored_bytes: int, ranks: int) -> int:
+    return Entry(b"", 0, b"", b"", footprint(stored_bytes), ranks).footprint
 
 
 def block_of_note(note: Entry) -> Block:

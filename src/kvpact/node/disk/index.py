@@ -18,7 +18,17 @@ from typing import NamedTuple
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.disk.groups import GROUP_BYTES, Group
-from kvpact.node.disk.layout import ENTRY, HOLDING, NEVER, WRITE, Change, Entry, Region, any_amended
+from kvpact.node.disk.layout import (
+    ENTRY,
+    HOLDING,
+    NEVER,
+    WRITE,
+    Change,
+    Entry,
+    Region,
+    any_amended,
+    round_up,
+)
 from kvpact.node.index.listing import PLACE_BYTES, Holding
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory._native import IdTable
@@ -26,6 +36,7 @@ from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.revocations import Log
 
 INSTANT_S = 1e-6  # keeps apart what happens in one turn
+SIZE_BITS = 5  # by which it tells sizes apart, since compressed blocks have very many
 _TENANT = Entry._fields.index("padded_tenant")
 
 
@@ -43,6 +54,9 @@ class DriveIndex:
     def __init__(self, revoked: Log, clock: Callable[[], float] = float) -> None:
         self.blocks = 0  # revoked ones too, since they keep their space
         self.evicted = 0  # blocks, so far
+        self.hole_bytes = 0  # of its regions' room, that notes and forgotten blocks have
+        self._holes = Counter[Region]()  # the same, for each
+        self.sizes = Counter[int]()  # of its blocks, rounded up
         self.holdings: dict[tuple[bytes, bytes], Holding] = {}  # by generation and identity
         self.tenant_bytes = Counter[tuple[bytes, int]]()  # by tenant and era
         self.on_overwrite: Callable[[bytes], None] = lambda _: None  # gets the packed ids
@@ -77,6 +91,7 @@ class DriveIndex:
             for group in self._groups.pop(region, []):
                 self._empty(group)
                 yield
+            self.hole_bytes -= self._holes.pop(region, 0)
             self.marked.pop(region, None)
             self.retaining.pop(region, None)
             return
@@ -218,7 +233,9 @@ class DriveIndex:
         self._count(packed := group.entries[at : at + ENTRY.size], -1)
         group.remove(at, at + ENTRY.size)
         self._unlist(block, group)
-        return group.region, Entry._make(ENTRY.unpack(packed))
+        entry = Entry._make(ENTRY.unpack(packed))
+        self._count_hole(group.region, entry, 1)
+        return group.region, entry
 
     def replace(self, holder: "DriveIndex", block: bytes, stamp: int) -> None:
         """This drive's new copy of that write takes the place of any that `holder` lists."""
@@ -252,6 +269,11 @@ class DriveIndex:
             entries = map(Entry._make, ENTRY.iter_unpack(group.entries))
             yield [entry for entry in entries if entry.retained_s > self._clock()]
 
+    def scan_revoked(self) -> Iterator[list[Entry]]:
+        """Or expired, a group at a time."""
+        for group in [group for groups in self._groups.values() for group in groups]:
+            yield [*filter(self._is_revoked, map(Entry._make, ENTRY.iter_unpack(group.entries)))]
+
     def discard_if_revoked(self, entry: Entry) -> bool:
         """Or expired."""
         return self._is_revoked(entry) and self.discard(*entry[:2]) is not None
@@ -269,6 +291,7 @@ class DriveIndex:
             if region in holder._groups:
                 list(holder.apply(Change(region, ENTRY.pack(*entry))))
                 holder.amend(block, stamp, lost[1].keeping)
+                holder._count_hole(region, entry, -1)
                 holder.relisted += 1
         if lost:
             self.on_loss(lost[1])
@@ -301,6 +324,7 @@ class DriveIndex:
         for entry in reversed([*map(Entry._make, ENTRY.iter_unpack(entries))]):
             if not entry.size:
                 self.amend(entry.id, entry.stamp, entry.keeping, is_saved=True)
+                self._count_hole(group.region, entry, 1)
                 self._latest_s += step_s
                 for own, at in self._places(WRITE.pack(entry.id, entry.stamp)):
                     own.note_written(at // ENTRY.size, self._latest_s, is_use=step_s > 0)
@@ -330,6 +354,14 @@ class DriveIndex:
             self.blocks += sign * count
             if not holding.blocks:
                 del self.holdings[generation, identity]
+            rounded = round_up(size, 1 << max(size.bit_length() - SIZE_BITS, 0))
+            self.sizes[rounded] += sign * count
+            if not self.sizes[rounded]:
+                del self.sizes[rounded]
+
+    def _count_hole(self, region: Region, entry: Entry, sign: int) -> None:
+        self._holes[region] += (size_bytes := sign * self.cost_bytes(entry.footprint))
+        self.hole_bytes += size_bytes
 
     def _tick(self) -> float:
         self._latest_s = max(self._latest_s + INSTANT_S, self._clock())

@@ -73,7 +73,7 @@ class Reader:
         self.ahead_bytes = min(AHEAD_BYTES, self.prefetch_bytes)
         self._index, self._memory, self._wake = index, memory, wake
         self._read_bytes = min(READ_BYTES, self.ahead_bytes // 2)
-        self.published.evictor.read_bytes = self._read_bytes
+        self.published.pins.read_bytes = self._most_bytes
         self._lines = {bay: _Line() for bay in bays}
         self._fetches: dict[tuple[bytes, int], _Fetch] = {}  # by each of their ids and stamps
         self._now = 0.0
@@ -121,6 +121,12 @@ class Reader:
         for bay, line in self._lines.items() if self._fetches else ():
             self._advance(bay, line.urgent, may_begin=True)
             self._advance(bay, line.ahead, may_begin=not line.urgent)
+
+    def _most_bytes(self) -> int:
+        """Of one read. A block that is larger than memory is never read."""
+        capacity_bytes = self._index.arena.capacity_bytes
+        sizes = [size for bay in self.bays for size in bay.index.sizes if size <= capacity_bytes]
+        return max([self._read_bytes, *sizes])
 
     def _advance(self, bay: Bay, queue: deque[_Fetch], may_begin: bool) -> None:
         while queue:

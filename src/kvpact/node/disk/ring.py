@@ -1,9 +1,19 @@
 """A drive's regions, as the node's loop has been told of them. Pure: no I/O and no clock."""
 
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Callable, Collection
 from itertools import pairwise
 
-from kvpact.node.disk.layout import ENTRY, Change, Label, Region, any_amended, notes_in
+from kvpact.node.disk.layout import (
+    ENTRY,
+    SECTOR_BYTES,
+    Change,
+    Entry,
+    Label,
+    Region,
+    any_amended,
+    notes_in,
+)
 
 # Of the ring. So early a use earns no second round: most of the first is left.
 UNMARKED_SHARE = 0.25
@@ -13,13 +23,16 @@ FREE_REGIONS = 3
 
 
 class Ring:
-    def __init__(self, label: Label, note_bytes: int = 0) -> None:
-        """`note_bytes` is the room that a note takes."""
+    def __init__(self, label: Label, cost_bytes: Callable[[int], int] = int) -> None:
+        """`cost_bytes` is as `Drive.cost_bytes`."""
         self.newest = Region(0, 0, 0)
         self.used_bytes = 0
-        self._label, self._note_bytes = label, note_bytes
+        self._label, self._least_bytes = label, cost_bytes(SECTOR_BYTES)
+        self._note_bytes = cost_bytes(SECTOR_BYTES + ENTRY.size)
         self._notes: dict[Region, int] = {}  # how many each has
         self._all_notes = 0
+        self._sizes = Counter[int]()  # of the regions
+        self._entries = self._rest_bytes = 0  # of the newest
         self._overwritten = 0  # the highest number of a region that has gone
 
     @property
@@ -32,6 +45,22 @@ class Ring:
     def is_mostly_notes(self) -> bool:
         return 2 * self._all_notes * self._note_bytes >= self._label.capacity_bytes
 
+    @property
+    def unused_bytes(self) -> int:
+        return self._label.cells * self._label.cell_bytes - self.used_bytes + self._rest_bytes
+
+    @property
+    def widest_bytes(self) -> int:
+        """Of the regions."""
+        return max(+self._sizes, default=0)
+
+    def within(self, size_bytes: int) -> list[Region]:
+        """Those that it comes to before it has written so much, the nearest first."""
+        newest, label = self.newest, self._label
+        cells = (size_bytes - self._rest_bytes) / label.cell_bytes
+        ahead = (((r.first - newest.stop) % label.cells, r) for r in self._notes if r != newest)
+        return [region for _, region in sorted(each for each in ahead if each[0] < cells)]
+
     def follow(self, change: Change) -> bool:
         """True if it brings a region that is older than others."""
         region, entries, is_new = change.region, change.entries, change.region not in self._notes
@@ -40,8 +69,16 @@ class Ring:
                 self._all_notes -= self._notes.pop(region)
                 self._overwritten = max(self._overwritten, region.number)
                 self.used_bytes -= self._size_bytes(region)
+                self._sizes[self._size_bytes(region)] -= 1
             return False
-        self.newest = max(self.newest, region)
+        if region > self.newest:
+            self.newest, self._entries = region, 0
+        if region == self.newest and entries:
+            self._entries += len(entries) // ENTRY.size
+            end = Entry._make(ENTRY.unpack_from(entries)).end
+            taken_bytes = max(end + self._entries * ENTRY.size, self._entries * self._least_bytes)
+            self._rest_bytes = 0 if change.are_lost else self._size_bytes(region) - taken_bytes
+        self._sizes[self._size_bytes(region)] += is_new
         self.used_bytes += is_new * self._size_bytes(region)
         has_notes = any_amended(entries) and not change.are_lost
         notes = len(notes_in(entries)) // ENTRY.size if has_notes else 0

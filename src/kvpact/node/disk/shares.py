@@ -41,7 +41,8 @@ class Shares:
         # Those that are being trimmed. Only they count, or they would pay for the others' excess.
         self._indexes: list[DriveIndex] = []
         self._trimming: Iterator[None] | None = None
-        self._now, self._trimmed_s = 0.0, -inf
+        self._forgetting: Iterator[None] | None = None
+        self._now, self._trimmed_s, self._forget_s = 0.0, -inf, -inf
         self._release_s, self._erasing = -inf, 0  # when the next search is due, and for which log
 
     def tenants(self) -> set[bytes]:
@@ -58,15 +59,23 @@ class Shares:
             most_bytes = int(share * self._index.stats.disk_capacity_bytes)
         return self.used_bytes(tenant) < most_bytes
 
+    def forget_revoked(self) -> bool:
+        """So that their room counts as free. False until that has been done lately."""
+        if self._now >= self._forget_s:
+            self._forgetting = self._forgetting or self._forget()
+        return not self._forgetting
+
     def turn(self, now: float) -> bool:
         """True if the next should follow at once."""
         self._now = now
+        if self._forgetting and next(self._forgetting, self) is self:
+            self._forgetting = None
         if self._trimming:
             if next(self._trimming, self) is self:
                 self._trimming, self._trimmed_s = None, now
         elif now - self._trimmed_s >= SWEEP_S and self._may_have_work:
             self._trimming = self._trim()
-        return self._trimming is not None
+        return bool(self._trimming or self._forgetting)
 
     @property
     def _may_have_work(self) -> bool:
@@ -132,6 +141,16 @@ class Shares:
                     self._discard_if_revoked(index, entry)
                 self._release_s += REST_S_A_GROUP
                 yield
+
+    def _forget(self) -> Iterator[None]:
+        rest_s = SWEEP_S
+        for bay in self._bays:
+            for entries in bay.index.scan_revoked():
+                for entry in entries:
+                    self._discard_if_revoked(bay.index, entry)
+                rest_s += REST_S_A_GROUP
+                yield
+        self._forget_s = self._now + rest_s
 
     def _scan(
         self, indexes: list[DriveIndex], tenants: set[bytes]

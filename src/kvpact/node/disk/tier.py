@@ -21,7 +21,7 @@ from kvpact.node.disk.retainer import Retainer
 from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.shares import Shares
 from kvpact.node.disk.stale import prefer_drive
-from kvpact.node.disk.writer import Writer
+from kvpact.node.disk.writer import BATCH_BLOCKS, Arrival, Writer
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import Holding
 from kvpact.node.memory.arena import Numbers
@@ -71,6 +71,7 @@ class Tier:
         self.writer = Writer(bays, index, memory, disks.allowance, self._gains, self.shares)
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
+        self._unsaved: int | None = None  # as `Evictor.unsaved`, since a move waits for room
         published = index.published
         self._replacing = {b: prefer_drive(b, published) for b in bays if published.may_be_stale}
         index.published.below = self
@@ -177,16 +178,43 @@ class Tier:
         """Whether all records have reached the drives."""
         return not any(b.lacks_records and (on_sick_drives or not b.trouble) for b in self._bays)
 
+    def make_room(self, size_bytes: int) -> bool:
+        """In memory, for a move. False while it must wait for the drives to take what it displaces,
+        whatever their budget. That would be in vain where offloads evict such blocks meanwhile."""
+        evictor, wanted_bytes = self._index.published.evictor, 2 * size_bytes
+        victim = evictor.make_room_to_move(size_bytes, self._index.clock_s)
+        if not (victim and self._may_save(victim) and self._unsaved in (None, evictor.unsaved)):
+            self._unsaved = None
+            return True
+        self._unsaved = evictor.unsaved
+        for _ in range(0 if self.writer.has_handed else BATCH_BLOCKS):
+            sizes = victim.stored_sizes(0, victim.count)
+            self.writer.note_arrival(Arrival(victim.packed_ids, sizes, victim.origin.ranks))
+            self.writer.offer_handed(victim.packed_ids, victim.stamps)
+            if (wanted_bytes := wanted_bytes - victim.total_bytes) <= 0 or not victim.behind:
+                break
+            victim = victim.behind
+        return False
+
+    def _may_save(self, segment: Segment) -> bool:
+        size_bytes = max(segment.stored_sizes(0, segment.count)) + 2 * PAGE_BYTES
+        return any(bay.may_take_blocks and bay.label.fits(size_bytes) for bay in self._bays)
+
+    def give_away(self, blocks: list[bytes], stamps: Numbers) -> None:
+        """As `discard`, for a move."""
+        before = [bay.index.hole_bytes for bay in self._bays]
+        self.discard(blocks, stamps)
+        for bay, size_bytes in zip(self._bays, before, strict=True):
+            if freed_bytes := bay.index.hole_bytes - size_bytes:
+                self.writer.note_departure(bay, freed_bytes)
+
     def secure(self, blocks: list[bytes], stamps: Numbers) -> bytes:
         """Hurries writes that were handed over onto the drives. It answers as `Handed.kept`. If no
         drive has taken blocks for long, memory must do."""
-        hopeful = any(bay.may_take_blocks for bay in self._bays)
         kept = bytearray(len(blocks))
         for at, segment, start, stop in self._index.published.exactly(blocks, stamps):
-            fits = self._bays[0].label.fits(
-                max(segment.stored_sizes(0, segment.count)) + 2 * PAGE_BYTES
-            )
-            kept[at : at + stop - start] = [SAVING if hopeful and fits else True] * (stop - start)
+            state = SAVING if self._may_save(segment) else True
+            kept[at : at + stop - start] = [state] * (stop - start)
         spots = dict(self.find(blocks, stamps, range(len(blocks))))
         for at, (bay, region, entry) in spots.items():
             kept[at] = True if bay.has_saved(region, entry) or not bay.may_take_blocks else SAVING

@@ -6,14 +6,15 @@ waste the budget, since most of that never returns. `merit.py` says which offers
 A drive overwrites its oldest blocks. Those that were offered again meanwhile are *carried*: copied
 forward just before. So it keeps about what an LRU would. Retained blocks are always carried, and
 new blocks wait for that, though for one round at most. Where renewals have filled most of the ring
-with notes, all blocks are carried in that way, since the drive is not full.
+with notes, all blocks are carried in that way, since the drive is not full. So they are after a
+move: see `compaction.py`.
 
 Nothing waits for a write, and a block that leaves memory before its turn is skipped.
 """
 
 from array import array
-from collections import deque
-from collections.abc import Iterator
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from heapq import nsmallest
@@ -22,8 +23,9 @@ from math import inf
 from typing import NamedTuple
 
 from kvpact.node.disk.bay import Bay, find
-from kvpact.node.disk.blocks import block_of_note, blocks_of, footprint_of
+from kvpact.node.disk.blocks import block_of_note, blocks_of, footprint_of, footprint_on_drive
 from kvpact.node.disk.budget import Allowance
+from kvpact.node.disk.compaction import Compaction
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
 from kvpact.node.disk.layout import Entry, Region
@@ -51,6 +53,14 @@ MARKS_A_MERIT = 15  # so that any fits a byte
 CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
 
 
+class Arrival(NamedTuple):
+    """Blocks of one run."""
+
+    packed_ids: bytes
+    sizes: Sequence[int]  # as they are stored
+    ranks: int
+
+
 class _Offer(NamedTuple):
     packed_ids: bytes
     stamps: Numbers
@@ -75,6 +85,7 @@ class _Line:
 
     bay: Bay
     spending: Spending
+    compaction: Compaction
     queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
     commit_s: float = inf
     carries_up_to: Region | None = None  # the newest, when new blocks began to wait for carrying
@@ -118,6 +129,11 @@ class Writer:
         blocks = sum(len(offer.stamps) for offer in waiting)
         return blocks > min(self._published.blocks / 32, MOST_OFFERS / 4)
 
+    @property
+    def has_handed(self) -> bool:
+        """Whether any such blocks wait."""
+        return any(line.queues[0] for line in self._lines.values())
+
     def spare_bytes(self) -> float:
         return sum([line.spending.wear.spare_bytes for line in self._lines.values()])
 
@@ -136,6 +152,30 @@ class Writer:
         """Another node had these on a disk, and is about to forget them."""
         self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT))
 
+    def free_share_with(self, arrivals: list[Arrival]) -> float | None:
+        """Of the fullest drive that these would go to. None if one of them would go to none."""
+        costs = self._costs(arrivals)
+        staged_bytes = self._stats.staged_bytes / len(self._bays)
+        shares = [
+            (own.spare_bytes - own.coming_bytes - staged_bytes - cost) / bay.label.capacity_bytes
+            for bay, cost in costs.items()
+            if bay and (own := self._lines[bay].compaction)
+        ]
+        return None if None in costs else min(shares)
+
+    def note_arrival(self, arrival: Arrival) -> None:
+        """These need room on a drive because of a move."""
+        for bay, cost_bytes in self._costs([arrival]).items():
+            if bay:
+                self._lines[bay].compaction.coming_bytes += cost_bytes
+                self._lines[bay].compaction.note_move(cost_bytes)
+
+    def note_departure(self, bay: Bay, size_bytes: int) -> None:
+        """A start forgets what has arrived, but gives away again what had gone. A drive that evicts
+        anyway is not worth rewriting for that."""
+        if bay in self._lines and not bay.index.evicted:
+            self._lines[bay].compaction.note_move(size_bytes)
+
     def offer_retained(self, segment: Segment) -> None:
         """Only blocks that their drive can retain are worth exceeding the budget for."""
         bay, tenant = self._bay_for(segment.packed_ids), segment.origin.tenant
@@ -144,7 +184,7 @@ class Writer:
 
     def hurry(self, packed_ids: bytes, stamps: Numbers) -> None:
         """Another node waits for these to be committed. A first attempt may have failed."""
-        if not any(line.queues[0] for line in self._lines.values()):
+        if not self.has_handed:
             for line in self._lines.values():
                 line.commit_s = 0 if line.commit_s < inf else inf
             for _, held, start, stop in self._published.exactly(shared_ids(packed_ids), stamps):
@@ -162,7 +202,9 @@ class Writer:
         """True if the next should follow at once."""
         for bay in self._bays:
             if bay not in self._lines and bay.drive:
-                self._lines[bay] = _Line(bay, Spending(bay.drive, self._allowance, self._index))
+                spending = Spending(bay.drive, self._allowance, self._index)
+                compaction = Compaction(bay, min(BATCH_BYTES, bay.label.cell_bytes))
+                self._lines[bay] = _Line(bay, spending, compaction)
         is_busy = self._catch_up(now)
         for bay, line in self._lines.items():
             if not bay.takes_blocks:
@@ -172,6 +214,8 @@ class Writer:
             elif line.has_work and not bay.is_writing:
                 self._write(line, now, is_ending)
                 is_busy |= any(line.queues) and not bay.is_writing
+            if not (any(line.queues) or bay.is_writing):
+                line.compaction.coming_bytes = 0
         return is_busy
 
     @property
@@ -188,6 +232,17 @@ class Writer:
         if not bays[number % len(bays)].takes_blocks:
             bays, number = [bay for bay in bays if bay.takes_blocks], number // len(bays)
         return bays[number % len(bays)] if bays else None
+
+    def _costs(self, arrivals: list[Arrival]) -> Counter[Bay | None]:
+        """The room that they take, by their drives."""
+        costs = Counter[Bay | None]()
+        for packed_ids, sizes, ranks in arrivals:
+            bay, each = self._bay_for(packed_ids), [footprint_on_drive(s, ranks) for s in sizes]
+            if bay in self._lines and bay.drive and bay.label.fits(max(each)):
+                costs[bay] += sum(map(bay.drive.cost_bytes, each))
+            else:
+                costs[None] += sum(each)
+        return costs
 
     def _line_up(self, offer: _Offer) -> None:
         if not (bay := self._bay_for(offer.packed_ids)) or not (line := self._lines.get(bay)):
@@ -251,16 +306,30 @@ class Writer:
                     return carried
         return carried
 
-    def _carry_retained(self, line: _Line, now: float) -> bool:
+    def _compact(self, line: _Line, now: float, last: Region) -> bool:
+        """As `_carry_retained`. It takes one region at a time, whose blocks fit where they were."""
+        due = [region for region in line.compaction.due() if region <= last]
+        return any(self._carry(line, now, [region], line.bay.index.served_in) for region in due)
+
+    def _carry_retained(self, line: _Line, now: float, last: Region) -> bool:
         """Those that the next write could come to. False if there are none."""
-        bay, most_bytes = line.bay, min(BATCH_BYTES, line.bay.label.cell_bytes)
-        carried, count, size_bytes = dict[Region, list[Entry]](), 0, 0
-        index, ring = bay.index, bay.ring
-        last = line.carries_up_to = line.carries_up_to or ring.newest
+        index, ring = line.bay.index, line.bay.ring
+        most_bytes = min(BATCH_BYTES, line.bay.label.cell_bytes)
         regions = sorted(index.regions if ring.is_mostly_notes else index.retaining)
         kept_in = index.served_in if ring.is_mostly_notes else index.retained_in
         coming_bytes = (CARRIED_BATCHES + 1) * most_bytes
         due = takewhile(lambda r: r <= last and ring.goes_soon(r, coming_bytes), regions)
+        return self._carry(line, now, due, kept_in)
+
+    def _carry(
+        self,
+        line: _Line,
+        now: float,
+        due: Iterable[Region],
+        kept_in: Callable[[Region], Iterator[Entry]],
+    ) -> bool:
+        bay, most_bytes = line.bay, min(BATCH_BYTES, line.bay.label.cell_bytes)
+        carried, count, size_bytes = dict[Region, list[Entry]](), 0, 0
         for region, entry in ((r, entry) for r in due for entry in kept_in(r)):
             carried.setdefault(region, []).append(entry)
             count, size_bytes = count + 1, size_bytes + entry.footprint
@@ -275,12 +344,10 @@ class Writer:
 
     def _write(self, line: _Line, now: float, is_ending: bool) -> None:
         index = line.bay.index
-        if (
-            (index.retaining or line.bay.ring.is_mostly_notes)
-            and (any(line.queues) or index.notes)
-            and self._carry_retained(line, now)
-        ):
-            return
+        if any(line.queues) or index.notes:
+            last = line.carries_up_to = line.carries_up_to or line.bay.ring.newest
+            if self._compact(line, now, last) or self._carry_retained(line, now, last):
+                return
         batch, looked_at, line.carries_up_to = _Batch(), 0, None
         for queue in line.queues:
             while queue and looked_at < BATCH_BLOCKS and batch.size_bytes < self._batch_bytes:
@@ -296,7 +363,8 @@ class Writer:
         if commits or batch.blocks:
             line.commit_s = inf if commits else line.commit_s
             wear = line.spending.wear
-            old = self._carried(line, batch.size_bytes) if batch.blocks else {}
+            may_evict = batch.blocks and not line.compaction.is_on
+            old = self._carried(line, batch.size_bytes) if may_evict else {}
             line.bay.write(old, batch.blocks, wear, commits, partial(self._written, line, batch))
         elif batch.parts:  # the drives have them already
             self._written(line, batch, None)
@@ -340,6 +408,7 @@ class Writer:
     def _written(self, line: _Line, batch: _Batch, error: Exception | None) -> None:
         self._published.take_back(batch.loan)
         line.spending.settle()
+        line.compaction.note_write([entry for entry, _, _ in batch.blocks])
         self._stats.disk_bytes_written = sum(b.drive.written_bytes for b in self._bays if b.drive)
         if error:
             self._has_left_some = True

@@ -19,7 +19,6 @@ from kvpact.protocol.queries import NodeStats
 AGE_SMOOTHING = 0.02
 LEAST_EVICTION_SHARE = 1 / 1024  # of the capacity; a block at a time would cost a split each
 MOST_AHEAD_SHARE = 1 / 16  # of the capacity is freed before the writes that need it have begun
-MOST_READ_SHARE = 1 / 8  # of the capacity is kept for reads from drives
 # Work is counted in segments made or removed, of about 15 microseconds each.
 TURN_WORK = 128  # in one turn, for each job that can wait
 
@@ -51,7 +50,8 @@ class Evictor:
         memory_bytes: int,
     ) -> None:
         """`memory_bytes` is the most that the node may take of its own memory."""
-        self.read_bytes = 0  # that one read of a drive takes at most, unless a block is larger
+        self.is_moving = False  # the room that is being made is for a move
+        self.unsaved = 0  # blocks that have made room, and that no disk had
         self._held: Held = proxy(held)  # which owns this
         self._policy, self._pins, self._tenants = held.policy, held.pins, held.tenants
         self._arena, self._stats, self._persistence = arena, stats, persistence
@@ -84,11 +84,11 @@ class Evictor:
 
     def writable_bytes(self, block_bytes: int) -> int:
         """How much more may be staged in such blocks. No read could evict those or the retained
-        ones, so on a node with drives they leave room for one, unless it holds few blocks."""
+        ones, so on a node with drives they leave room for one, unless none could be staged."""
         arena, policy = self._arena, self._policy
-        kept_bytes = max(self.read_bytes, block_bytes)
-        if not self.read_bytes or kept_bytes > arena.capacity_bytes * MOST_READ_SHARE:
+        if not (read_bytes := self._pins.read_bytes()):
             return arena.capacity_bytes
+        kept_bytes = min(max(read_bytes, block_bytes), arena.capacity_bytes - block_bytes)
         return arena.free_bytes + policy.held_bytes - policy.pinned_bytes - kept_bytes
 
     def make_room_to_read(self, size_bytes: int, clock_s: float) -> bool:
@@ -100,6 +100,15 @@ class Evictor:
             elif not self.evict(0, clock_s):
                 return False
         return True
+
+    def make_room_to_move(self, size_bytes: int, clock_s: float) -> Segment | None:
+        """It evicts only what a disk has. Returns the next victim, if that is not enough."""
+        while (missing_bytes := size_bytes - self._arena.free_bytes) > 0:
+            if not (self._held.tidy_for_room() or self._pins.lapse(clock_s)):
+                if not (victim := self._policy.victim(size_bytes)) or not victim.on_disk:
+                    return victim
+                self._evict_tail(victim, missing_bytes, clock_s)
+        return None
 
     def evict_costly(self, clock_s: float, even_new: bool = False) -> bool:
         """One step towards room in the ledger. False if nothing may go."""
@@ -145,6 +154,7 @@ class Evictor:
             and arena.free_bytes < most_free_bytes
             and self._held.work < enough
             and (victim := self._policy.victim())
+            and (victim.on_disk or not self.is_moving)
         ):
             if not self._evict_for_staged(wanted_bytes, clock_s):
                 self._evict_tail(victim, wanted_bytes, clock_s)
@@ -202,6 +212,7 @@ class Evictor:
         weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
+        self.unsaved += 0 if victim.on_disk or is_exact else victim.count
         if tenant := victim.origin.tenant:
             self._tenants.accounts[tenant].evicted += victim.count
             stats.evicted_for_flooding += victim.count * self._tenants.is_contested(tenant)

@@ -10,6 +10,7 @@ from math import ceil, floor, log2
 
 from kvpact.node.eviction.policy import Policy
 from kvpact.node.index.reserved import DEFAULT_SHARE, Reserved
+from kvpact.node.memory.arena import footprint
 from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol.version import TERMS_LEVEL
 
@@ -34,7 +35,8 @@ class Pins:
         self.reserved = Reserved(capacity_bytes * DEFAULT_SHARE)  # writes in doubt count too
         self.reserved.most_bytes = capacity_bytes * MOST_SHARE
         self.may_lack_some = False  # since a drive may have lost promises that it had taken over
-        self._policy, self._cost_bytes = policy, cost_bytes
+        self.read_bytes: Callable[[], int] = int  # that one read of a drive takes at most
+        self._policy, self._cost_bytes, self._capacity_bytes = policy, cost_bytes, capacity_bytes
         self._by_time: dict[float, dict[Segment, None]] = {}
         self._times: list[float] = []  # a heap, which may have others too
 
@@ -49,6 +51,10 @@ class Pins:
         """How many more blocks like these may be retained. Another node may have `is_promised`."""
         self.reserved.lapse(clock_s)
         room_bytes = self.reserved.room_bytes(origin.tenant, is_promised)
+        if read_bytes := self.read_bytes():  # which must fit beside them, and beside an offload
+            kept_bytes = max(read_bytes, footprint(origin.size)) + footprint(origin.size)
+            left_bytes = self._capacity_bytes - kept_bytes - self.reserved.held_bytes
+            room_bytes = max(min(room_bytes, left_bytes), 0)
         return int(room_bytes // self._cost_bytes(origin)) * self.is_offered
 
     def reserve(self, origin: Origin, until_s: float, blocks: int) -> None:
