@@ -110,15 +110,15 @@ def test_blocks_that_leave_memory_while_a_reload_awaits_its_turn_are_read_again(
 
 
 def test_a_reload_misses_in_time_if_staged_writes_leave_no_room_to_read(cluster):
-    node, size = cluster.node("1MiB", *disk_flags(quiet_folder(cluster))), 256 << 10
+    node, size = cluster.node("1MiB", *disk_flags(quiet_folder(cluster))), 768 << 10
     store_on_disk(node, [0], size)
     with RawClient(node.address) as client:
-        tags = [client.put(block_id(name), bytes(size)) for name in range(1, 5)]
+        tag = client.put(block_id(1), bytes(size))
         assert not node.stats().blocks
         client.send(get_request(99, block_id(0), size))
         replies = (client.receive(Answer | Working) for _ in range(8))  # one for each heartbeat
         assert any(isinstance(reply, Answer) for reply in replies) and not client.slices
-        client.settle(tags[0], codes.CANCELLED)
+        client.settle(tag, codes.CANCELLED)
         assert client.get(block_id(0), size) == bytes(size)
 
 

@@ -67,7 +67,7 @@ def test_a_block_is_read_while_writes_without_a_verdict_fill_memory(rng, memory_
 
 def test_a_large_block_is_read_while_retention_has_all_its_room_in_memory(rng):
     """K572."""
-    rig, chain = Rig(32, 512 << 10), run_of(rng, 1)  # too small a drive to retain
+    rig, chain = Rig(32, 1 << 20), run_of(rng, 1)  # too small a drive to retain
     rig.store(chain, 24 * SIZE)
     push_out(rig, rng, chain)
     for _ in range(32):

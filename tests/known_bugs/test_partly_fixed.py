@@ -3,7 +3,6 @@
 Only a test's last line may fail. It has an error of its own, since the rigs assert too.
 """
 
-
 import pytest
 from disk.nodes import quiet_folder
 from membership.blocks import stop

@@ -111,6 +111,27 @@ def test_drives_that_are_nearly_full_outlast_racks_a_join_and_a_drain(copies, se
     simulate(seed, story=story)
 
 
+def test_a_repair_waits_for_drives_that_hang_briefly():
+    """K847."""
+
+    def story(world):
+        world.has_drives, world.copies = True, 2
+        world.over_a_drive_bytes = 1 << 20
+        (emptied, other), _ = found(world, "ab", NODE_BLOCKS)
+        world.disturb()
+        emptied.kill()
+        emptied.directory.lose_power()
+        emptied.directory.drives[0].resize(0)
+        other.directory.drives[0].hang(6)
+        emptied = world.start(emptied)
+        world.wait(5)
+        assert other.node.copying.short_blocks
+        world.wait(15)
+        assert len(set(emptied.writes())) == NODE_BLOCKS
+
+    simulate(0, story=story)
+
+
 def test_nodes_that_are_too_full_to_swap_do_not_wait_for_each_other():
     def story(world):
         nodes, racks = found(world, " " * 4, 5 * NODE_BLOCKS)

@@ -304,11 +304,13 @@ class Pairs:
             pairs = list(zip(batch, outcome, strict=True))
             unread.update([write for write, code in pairs if code in (GONE, IN_DOUBT)])
             left.update([write for write, code in pairs if code not in (KEPT, IN_DOUBT, GONE)])
-            has_failed |= not {KEPT, IN_DOUBT, GONE, SAVING}.issuperset(outcome)
+            left.update(sick := self._shelf.on_drives([w for w, code in pairs if code == GONE]))
+            has_failed |= bool(sick) or not {KEPT, IN_DOUBT, GONE, SAVING}.issuperset(outcome)
             line.is_put_off |= PUT_OFF in outcome
         line.has_failed = has_failed
         if not route.takers:  # they count as short until another rack comes, or they go
             left.update(map(batch.__getitem__, self._shelf.describe(batch)[0]))
+            left.update(self._shelf.on_drives(batch))
         if route.is_stray:
             left.update([w for w in batch if not layout.is_asked_first(layout.key(w[0], 1))])
             if len(route.takers) > 1:

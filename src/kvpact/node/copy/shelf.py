@@ -151,6 +151,10 @@ class Shelf:
                 found, count = [], 0
         yield found
 
+    def on_drives(self, writes: Sequence[Write]) -> list[Write]:
+        """As `Tier.listed`."""
+        return [writes[at] for at in self._tier.listed(*_apart(writes))] if self._tier else []
+
     def unsettled(self) -> set[bytes]:
         """The blocks with a write whose verdict is still expected."""
         return self._index.unsettled()

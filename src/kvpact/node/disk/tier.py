@@ -239,6 +239,11 @@ class Tier:
             if not bay.is_lost:
                 yield from bay.index.scan()
 
+    def listed(self, blocks: list[bytes], stamps: Numbers) -> set[int]:
+        """The numbers of those that a `scan` would find, on a drive that is briefly sick too."""
+        indexes = [bay.index for bay in self._bays if bay.is_indexed and not bay.is_lost]
+        return {at for index in indexes for at, _, _ in index.find(blocks, stamps)}
+
     # As `Below`.
 
     def holds_any(self, blocks: list[bytes]) -> bool:
