@@ -2,6 +2,7 @@
 
 from array import array
 from collections import Counter, defaultdict
+from cProfile import Profile
 from dataclasses import dataclass
 from itertools import groupby, pairwise
 from operator import itemgetter
@@ -9,6 +10,7 @@ from random import Random
 
 import pytest
 from indexes import store
+from msgspec.structs import replace
 
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.spares import first_entries
@@ -16,6 +18,7 @@ from kvpact.executor.matching.walk import NARROW_CUTS, Walk
 from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
 from kvpact.keys.identity import split_ids
 from kvpact.node.index.index import Index
+from kvpact.node.index.published import Published
 from kvpact.node.memory.arena import footprint
 from kvpact.protocol import codes
 from kvpact.protocol.messages import SUCCESSOR_BYTES
@@ -429,3 +432,18 @@ def test_a_chain_that_is_read_again_and_again_leaves_a_crowded_node():
     moved = [old for old, new in zip(places, reads[3], strict=True) if old != new]
     assert moved == [places[20]] * 160
     assert sum(index.stats.published for index in nodes.indexes) == 640 + 160
+
+
+def test_a_long_retained_prompt_takes_a_few_calls_for_each_block(monkeypatch):
+    """K848."""
+    walk = Published.walk
+
+    def all_retained(published, blocks, held, *rest):
+        return replace(walk(published, blocks, held, *rest), retained=held.rfind(b"\1") + 1)
+
+    monkeypatch.setattr(Published, "walk", all_retained)
+    nodes = Nodes(8)
+    nodes.serve(chain := nodes.names(4096))
+    with Profile() as profile:
+        assert nodes.match(chain).hits == len(chain)
+    assert sum(entry.callcount for entry in profile.getstats()) < 20 * len(chain)

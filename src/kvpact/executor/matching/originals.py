@@ -5,8 +5,11 @@ where every walk looks, and the one that is kept best. The copy that is best to 
 moment is only a *shortcut* (see `transfer/shortcuts.py`).
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
+
+from kvpact.keys.chains import PIECE_BLOCKS
 
 
 class Original(NamedTuple):
@@ -28,14 +31,34 @@ class Original(NamedTuple):
         return self.stamps[8 * (start - self.start) : 8 * (stop - self.start)]
 
 
+class ByPosition:
+    """A long chain has hundreds of originals, and each of its pieces concerns only a few."""
+
+    def __init__(self, originals: Sequence[Original]) -> None:
+        self._originals, self._numbers = originals, defaultdict[int, list[int]](list)
+        for number, each in enumerate(originals):
+            for piece in _pieces(each.start, each.stop):
+                self._numbers[piece].append(number)
+
+    def within(self, start: int, stop: int) -> list[Original]:
+        """Those that have any of these blocks, in their order."""
+        numbers = sorted({n for piece in _pieces(start, stop) for n in self._numbers[piece]})
+        near = map(self._originals.__getitem__, numbers)
+        return [each for each in near if each.start < stop and start < each.stop]
+
+
+def _pieces(start: int, stop: int) -> range:
+    return range(start // PIECE_BLOCKS, (stop - 1) // PIECE_BLOCKS + 1)
+
+
 def stamps_of_prefix(originals: Sequence[Original], end: int, at: int = 0) -> bytes:
     """One write of each block from `at` to `end`, or nothing if a block has no original. Where the
     homes differ, it is the best-kept write, or else the one that comes first."""
-    stamps, originals = b"", sorted(originals, key=lambda each: each.risk)
+    stamps, ranked = b"", ByPosition(sorted(originals, key=lambda each: each.risk))
     while at < end:
-        if (found := next((o for o in originals if o.start <= at < o.stop), None)) is None:
+        if (found := next(iter(ranked.within(at, at + 1)), None)) is None:
             return b""
-        better = [each.start for each in originals if each.risk < found.risk and each.start > at]
+        better = [each.start for each in ranked.within(at, found.stop) if each.risk < found.risk]
         stamps += found.stamps_of(at, at := min(found.stop, end, *better))
     return stamps
 

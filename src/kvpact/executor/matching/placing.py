@@ -10,7 +10,7 @@ from msgspec import Meta, Struct, msgpack
 
 from kvpact.executor.matching.answers import NOT_HELD, Answers, Question
 from kvpact.executor.matching.causes import cause_of_miss
-from kvpact.executor.matching.originals import Original, name
+from kvpact.executor.matching.originals import ByPosition, Original, name
 from kvpact.keys.chains import (
     LANE_BLOCKS,
     PLACES,
@@ -109,15 +109,16 @@ def _sources(answers: Answers) -> list[_Source]:
         return sources
     if len(holders := answers.holders) > 1:
         holders = sorted(holders, key=partial(_preference, next(candidates(answers.hashes[-1]))))
-    kept = _kept(answers) if len(holders) > 1 else []
+    kept = ByPosition(ranked := _kept(answers) if len(holders) > 1 else [])
     while at < hits:
         some = [question for question in holders if question.holdings[at] == HELD[0]]
         # Of two writes of a block, only the one that is kept best will do.
-        if best := next((each for each in kept if each.start <= at < each.stop), None):
+        if best := next(iter(ranked and kept.within(at, at + 1)), None):
             some = [q for q in some if q.stamps(at, at + 1) == best.stamps_of(at, at + 1)] or some
         rest = (question := some[0]).holdings[at:hits]
         stop = at + len(rest) - len(rest.lstrip(HELD))
-        stop = min([stop, *[edge for each in kept for edge in each[1:3] if edge > at]])
+        near = ranked and kept.within(at, stop)
+        stop = min([stop, *[edge for each in near for edge in each[1:3] if edge > at]])
         if best and question.stamps(at, stop) != best.stamps_of(at, stop):
             stop = at + 1
         if sources and sources[-1][0] is question:
@@ -148,7 +149,8 @@ def _name_hits(answers: Answers, sources: list[_Source]) -> tuple[list[Piece], l
     if not any(q.spare or keeping - {q.home} for q, _, _ in sources):  # as for most matches
         return [(question.place, stop - start) for question, start, stop in sources], []
     salt, usable = next(candidates(answers.hashes[-1])), answers.store.usable
-    present, pieces, shortcuts = answers.originals(), list[Piece](), list[Shortcut]()
+    held, pieces, shortcuts = answers.originals(), list[Piece](), list[Shortcut]()
+    present, known = set(held), ByPosition([*held, *answers.spare_of])
 
     def cost(source: int, each: Original) -> tuple[int, ...]:
         is_away, is_gone = not usable(each.place), each not in present
@@ -161,7 +163,7 @@ def _name_hits(answers: Answers, sources: list[_Source]) -> tuple[list[Piece], l
         )
 
     for question, first, last in sources:
-        originals = sorted([*present, *answers.spare_of], key=partial(cost, question.place))
+        originals = sorted(known.within(first, last), key=partial(cost, question.place))
         for place, start, stop in name(originals, first, question.stamps(first, last)):
             pieces.append((place, stop - start))
             if place != question.place:

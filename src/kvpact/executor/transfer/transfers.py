@@ -292,6 +292,8 @@ class Transfers:
         task.progress.answered(now, batch.rival_still_s if contested else 0.0)
         if batch.final:
             task.progress.lost_blocks()
+        if found:
+            task.progress.outlasted_rival(now)
         if claims and contested:
             task.progress.follow_long_transfer(now - batch.rival_long_s)
             for node in self._holds.to_tell_of_progress(task):
