@@ -116,7 +116,7 @@ def test_a_match_that_renews_ends_in_time_if_the_whole_store_pauses(after_ms):
         assert match.ended_s - match.began_s < VERDICT_S
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(8))
 def test_an_offload_waits_for_one_long_rival_after_another(seed):
     """K758."""
     setup = Setup(replicas=4, nodes=4, slice_sizes=(BLOCK_BYTES // 2,))

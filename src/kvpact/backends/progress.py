@@ -21,7 +21,7 @@ class Progress(Struct, gc=False):
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
     _unwatched_s: float = 0.0
-    _was_long: bool = False  # a transfer of its own
+    _was_long: bool = False  # a transfer of its own, or of a rival that it has waited out
 
     @property
     def patient_until_s(self) -> float:
@@ -51,7 +51,7 @@ class Progress(Struct, gc=False):
 
     def moved(self, at_s: float, sending_since_s: float = inf) -> None:
         self.moved_s = max(self.moved_s, at_s)
-        if sending_since_s < self.moved_s - SHORT_WAIT_S:
+        if sending_since_s < (inf if self._was_long else self.moved_s - SHORT_WAIT_S):
             self.long_transfer_s, self._was_long = self.moved_s, True
 
     def copied(self, at_s: float, heartbeats: int) -> None:
@@ -67,6 +67,12 @@ class Progress(Struct, gc=False):
 
     def follow_long_transfer(self, rivals_s: float) -> None:
         self.met_rival, self.long_transfer_s = True, max(self.long_transfer_s, rivals_s)
+
+    def outlasted_rival(self, now: float) -> None:
+        """If that one's transfer was long, this offload's own continue it. Those behind it could
+        not otherwise bridge the time in which a transfer shows that it is long."""
+        if self.met_rival and now - self.long_transfer_s < QUIET_S:
+            self.moved_s, self.long_transfer_s, self._was_long = now, now, True
 
     def waited_in_vain(self) -> None:
         """There is one wait for each operation, and not one for each batch."""
