@@ -1,5 +1,7 @@
 """Blocks change nodes in a simulated store that is nearly full, or whose tenant is."""
 
+import errno
+
 import pytest
 
 from kvpact.keys.identity import tenant_id
@@ -128,6 +130,39 @@ def test_a_repair_waits_for_drives_that_hang_briefly():
         assert other.node.copying.short_blocks
         world.wait(15)
         assert len(set(emptied.writes())) == NODE_BLOCKS
+
+    simulate(0, story=story)
+
+
+@pytest.mark.parametrize("fault", ["its blocks fail", "it hangs", "it cannot be opened"])
+def test_a_drain_waits_for_a_sick_drive(monkeypatch, fault):
+    """K857."""
+
+    def story(world):
+        world.has_drives, world.over_a_drive_bytes = True, 1 << 20
+        (leaver, _), _ = found(world, "  ", 2 * NODE_BLOCKS)
+        (drive,), seconds = leaver.directory.drives, 30
+        read, until_s = drive.read, world.clock.now + seconds
+
+        def read_only_labels(at, buffers):
+            if len(buffers) > 1 and world.clock.now < until_s:
+                raise OSError(errno.EIO, "EIO")
+            read(at, buffers)
+
+        world.disturb()
+        if fault == "its blocks fail":
+            monkeypatch.setattr(drive, "read", read_only_labels)
+        elif fault == "it hangs":
+            drive.hang(seconds)
+        else:
+            leaver.stop()
+            drive.fail(["read"], seconds)
+            leaver = world.start(leaver)
+        world.drain(leaver)
+        world.wait(seconds - 1)
+        assert not leaver.has_left
+        world.settle(60)
+        world.require_all_blocks()
 
     simulate(0, story=story)
 

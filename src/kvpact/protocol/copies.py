@@ -53,6 +53,13 @@ class Piece(Plain):
     keeping: Amendment | None = None
 
 
+class Wish(Plain):
+    """A retention that is only asked for. A node that lacks the blocks goes by these."""
+
+    tenant: Annotated[bytes, Meta(max_length=12)]
+    block_bytes: Annotated[int, Meta(ge=1)]
+
+
 class Known(Plain):
     """Some writes that a node holds, and what may have changed about them."""
 
@@ -66,6 +73,7 @@ class Known(Plain):
     # may be damaged, and says nothing else.
     digests: list[int] = []  # noqa: RUF012 (msgspec copies it)
     replaces: bool = False  # so the other node drops those
+    wish: Wish | None = None  # unless their retention has been promised
 
 
 class Check(Tagged, tag=55):

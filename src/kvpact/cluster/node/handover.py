@@ -111,6 +111,7 @@ class Giver:
         self._scanned: object = None  # the state that the last scan began in, unless it found some
         self._listed_in = -1, 0  # `Ranges.closed`, and the count of ranges, as of `_strays`
         self._clean_since = -1  # `Ranges.closed`, when it had nothing left to give
+        self._whole_since = -1  # the same, when it also waited for no drive
         self._returns = 0  # of the shelf's drives, as of the last scan
         self._closing: dict[str, Pending] = {}  # chores by address, like the next
         self._giving: dict[str, Pending] = {}
@@ -126,7 +127,11 @@ class Giver:
 
     @property
     def is_idle(self) -> bool:
-        pairs = self._copying.pairs_of(self._store_id)
+        pairs, shelf = self._copying.pairs_of(self._store_id), self._shelf
+        if self._is_moving and (
+            shelf.returns != self._returns or shelf.awaits_drives(self._ranges.is_drained)
+        ):
+            return False
         return not (self._outlets() or (pairs and pairs.may_have_strays))
 
     def report(self) -> Report:
@@ -157,7 +162,14 @@ class Giver:
                 for address in self._strays:
                     if address not in self._giving:
                         self._giving[address] = start(self._give(address))
+                if self._whole_since != self._ranges.closed and self.is_idle:
+                    self._whole_since = self._ranges.closed
             yield HURRIED_ROUND_S
+
+    @property
+    def _is_moving(self) -> bool:
+        """Or else a drive that falls sick has nothing to give."""
+        return self._ranges.is_drained or self._whole_since != self._ranges.closed
 
     def _outlets(self) -> Outlets:
         ranges = self._ranges
@@ -197,7 +209,7 @@ class Giver:
         becomes an orphan's, or when a drive returns."""
         ranges, shelf, closed = self._ranges, self._shelf, self._ranges.closed
         if shelf.returns != self._returns:
-            self._returns, self._scanned = shelf.returns, None
+            self._returns, self._scanned, self._clean_since = shelf.returns, None, -1
         if not (is_listed := self._is_listed(current) and not self._have_other_owners(current)):
             self._listed_by, self._listed_in = current, (-1, 0)
         if is_listed and (self._strays or self._scanned == (closed, set(), [])):

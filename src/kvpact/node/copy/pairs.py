@@ -13,7 +13,7 @@ for the ranges that are concerned. A damaged block counts as a lost drive does.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
@@ -31,7 +31,7 @@ from kvpact.node.copy.shelf import RETAINED, Write
 from kvpact.protocol import codes
 from kvpact.protocol.copies import AskOwed
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer
-from kvpact.timing import BRIEF_WAIT_S, RECOVERY_S, SWEEP_S
+from kvpact.timing import BRIEF_WAIT_S, OVERDUE_S, RECOVERY_S, SWEEP_S
 
 PARTNERS_A_SWEEP = 8  # that are asked whether they are still there, and the same process
 KEYS_A_TURN = 128  # whose keepers are worked out for the node's share
@@ -179,6 +179,16 @@ class Pairs:
         for route, writes in self._sort(blocks, stamps, pair).items():
             line = self._line(route._replace(is_news=bool(route.takers) and not route.is_stray))
             line.later.update(dict.fromkeys(writes))
+
+    def other_keepers(self, pairs: Mapping[Write, int]) -> list[tuple[Sender, list[Write]]]:
+        """The links to those of these writes, but for nodes that are silent."""
+        by_node = defaultdict[str, list[Write]](list)
+        for (block, stamp), pair in pairs.items():
+            for route in self._sort([block], [stamp], pair):
+                for taker in route.takers:
+                    by_node[taker].append((block, stamp))
+        links = [(self._reach(n), own) for n, own in by_node.items() if n not in self._silent_s]
+        return [(link, own) for link, own in links if link.silent_s < OVERDUE_S]
 
     def owes(self, ask: AskOwed) -> bool:
         if ask.address in self.layout.nodes:

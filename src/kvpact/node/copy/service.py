@@ -169,6 +169,9 @@ class Copying:
         def tell(outcome: bytes) -> None:
             nonlocal told
             if len(outcome) > told:
+                if UNRETAINED in outcome[told:]:  # as `seconding.py` says
+                    numbers = [n for n in range(told, len(outcome)) if outcome[n] == UNRETAINED]
+                    self.copier.shelf.forgo_retention([writes[n] for n in numbers])
                 stamps = copy.stamps[8 * told : 8 * len(outcome)]
                 peer.answer(Answer(copy.id, outcome[told:].translate(_FOR_EXECUTORS), stamps, told))
                 told = len(outcome)

@@ -28,7 +28,7 @@ from kvpact.node.index.staging import Staging
 from kvpact.node.memory.arena import Numbers, footprint, footprints
 from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol import codes
-from kvpact.protocol.copies import MAX_PIECES, Known, Parcel, Piece
+from kvpact.protocol.copies import MAX_PIECES, Known, Parcel, Piece, Wish
 from kvpact.protocol.keeping import Amendment, Keeping
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.sizes import Extent
@@ -108,6 +108,11 @@ class Shelf:
     def damaged(self) -> int:
         """As `Damage.count`."""
         return self._published.damage.count
+
+    def awaits_drives(self, is_leaving: bool) -> bool:
+        """Whether a move must wait for some. A node that stays can give their blocks later."""
+        tier = self._tier
+        return tier is not None and (tier.may_hide_blocks if is_leaving else tier.is_failing)
 
     def has_lost_more(self, losses: int) -> bool:
         """Whether blocks have gone out of reach since there were so many."""
@@ -216,13 +221,42 @@ class Shelf:
 
     # The giver's side.
 
-    def describe(self, writes: Sequence[Write]) -> tuple[list[int], list[Known]]:
-        """Those that it holds: their numbers among the writes, and what a `Check` says of them."""
+    def published_pairs(self, writes: Sequence[Write]) -> dict[Write, int]:
+        """Those that have their verdict and are to have two copies, each with its pair."""
+        doubted = self._index.keeper.doubted([block for block, _ in writes])
+        terms = self.terms([write for write in writes if write not in doubted])
+        return {write: own.pair for write, own in terms.items() if own and own.pair}
+
+    def unretainable(self, writes: Sequence[Write]) -> list[Write]:
+        """Those for whose retention neither memory nor their drives have room."""
+        pins, clock_s, (blocks, stamps) = self._published.pins, self._clock(), _apart(writes)
+        kept, taken = self._tier.retainable(blocks, stamps) if self._tier else set(), 0
+        for at, segment, start, stop in self._published.exactly(blocks, stamps):
+            numbers = [n for n in range(at, at + stop - start) if n not in kept]
+            if not segment.pinned:
+                del numbers[max(pins.room_for(segment.origin, clock_s) - taken, 0) :]
+                taken += len(numbers)
+            kept.update(numbers)
+        return [write for at, write in enumerate(writes) if at not in kept]
+
+    def forgo_retention(self, writes: Sequence[Write]) -> None:
+        """As `Finder.forgo_retention`."""
+        self._index.forgo_retention(*_apart(writes))
+
+    def describe(
+        self, writes: Sequence[Write], wished_s: float = 0.0
+    ) -> tuple[list[int], list[Known]]:
+        """Those that it holds: their numbers among the writes, and what a `Check` says of them.
+        That may ask for a retention until `wished_s`."""
+        wished = Keeping(retained_s=wished_s)
         numbers, described, (blocks, stamps) = list[int](), list[Known](), _apart(writes)
         for at, segment, start, stop in self._find(writes):
             numbers += range(at, at + stop - start)
             ids, own = segment.ids[start:stop], segment.stamps[start:stop]
-            known = Known(b"".join(ids), own.tobytes(), self._on_wire(segment.keeping))
+            known = Known(
+                b"".join(ids), own.tobytes(), self._on_wire(segment.keeping.amended(wished))
+            )
+            known.wish = Wish(segment.origin.tenant, segment.origin.size) if wished_s else None
             known.ends_in_fork = stop == segment.count and segment.is_fork
             known.on_disk = self._tier is not None and self._tier.holds_any(ids)
             known.in_doubt = self._index.doubt_about(segment, start, stop) is not None
@@ -231,8 +265,10 @@ class Shelf:
             for at, (_, _, entry) in self._tier.find(blocks, stamps, range(len(writes))):
                 if at not in in_memory:
                     numbers.append(at)
-                    write, terms = (entry.id, stamps[at : at + 1].tobytes()), entry.keeping
-                    described.append(Known(*write, self._on_wire(terms), entry.is_fork, True))
+                    write = entry.id, stamps[at : at + 1].tobytes()
+                    terms = self._on_wire(entry.keeping.amended(wished))
+                    wish = Wish(entry.tenant, entry.size) if wished_s else None
+                    described.append(Known(*write, terms, entry.is_fork, True, wish=wish))
         return numbers, described
 
     def lend(self, writes: Sequence[Write], most_bytes: int) -> Lot:
@@ -274,6 +310,8 @@ class Shelf:
         for at, stamp in enumerate(stamps) if self.damaged and codes.ABSENT in outcome else ():
             if outcome[at] == codes.ABSENT and self._published.damage.shuns(stamp, index.clock_s):
                 outcome[at] = codes.OVERLOADED  # so the giver tries again
+        if known.wish and known.keeping:
+            return self._grant(blocks, stamps, known.wish, known.keeping.on_arrival(index.clock_s))
         if known.in_doubt:
             return bytes(outcome).replace(codes.whole(KEPT), codes.whole(IN_DOUBT))
         for at, segment, start, stop in index.find(blocks, index.order, stamps)[1]:
@@ -321,7 +359,7 @@ class Shelf:
         )
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
         if (retained_s := keeping.retained_s) and not is_last_copy:
-            room_for = self._published.pins.room_for(origin, index.clock_s, is_promised=True)
+            room_for = self._published.pins.room_for(origin, index.clock_s, not piece.unsettled)
             retained_s *= room_for >= len(sizes)
         how = now, bool(piece.unsettled), array("I", piece.sizes), retained_s
         staging, loan, sums = None, array("Q"), array("Q", piece.sums)
@@ -366,7 +404,13 @@ class Shelf:
                 self._tier.writer.note_arrival(_arrival(piece))
         if refusal := self._refusal(piece):
             return codes.whole(refusal) * len(blocks)
-        unretained = self._amend(blocks, stamps, piece.keeping)
+        unretained, is_new = (
+            self._amend(blocks, stamps, piece.keeping),
+            is_awaited and piece.unsettled,
+        )
+        if is_new and unretained:  # their time has counted since they got their room
+            held = index.keeper.keepings(blocks, stamps)
+            unretained = [at for at, own in enumerate(held) if own and not own.retained_s]
         self._published.mark_forks(list(compress(blocks, piece.forks)))
         kept = IN_DOUBT if piece.unsettled else KEPT
         if self._tier and piece.on_disk and not piece.unsettled:
@@ -379,7 +423,8 @@ class Shelf:
             for is_lacked, code in zip(lacked, found, strict=True)
         )
         for at in unretained:
-            outcome[at] = UNRETAINED if outcome[at] in (KEPT, SAVING) else outcome[at]
+            if outcome[at] in (KEPT, SAVING) or (is_new and outcome[at] == IN_DOUBT):
+                outcome[at] = UNRETAINED
         return bytes(outcome)
 
     def abandon(self, berth: Berth) -> None:
@@ -404,6 +449,21 @@ class Shelf:
             if not (is_retained or self.tenants.is_moving or piece.unsettled):
                 return UNWANTED
         return codes.STORE_FULL if size_bytes > self.capacity_bytes else 0
+
+    def _grant(self, blocks: list[bytes], stamps: Numbers, wish: Wish, wanted: Keeping) -> bytes:
+        """Those that it lacks, or has in doubt, will be brought with the promise."""
+        keeper, pins = self._index.keeper, self._published.pins
+        keeper.amend(blocks, stamps, wanted)
+        pins.reserved.lapse(self._index.clock_s)
+        room_bytes, outcome = pins.reserved.room_bytes(wish.tenant), bytearray()
+        are_held = self._published.has(blocks, stamps)
+        for own, is_held in zip(keeper.keepings(blocks, stamps), are_held, strict=True):
+            if own and own.retained_s >= min(wanted.retained_s, own.expires_s):
+                outcome.append(KEPT)
+            else:
+                room_bytes -= 0 if is_held else wish.block_bytes
+                outcome.append(UNRETAINED if is_held or room_bytes < 0 else KEPT)
+        return bytes(outcome)
 
     def _amend(self, blocks: list[bytes], stamps: Numbers, terms: Amendment | None) -> list[int]:
         """Returns the numbers of those that it holds, but cannot retain for so long."""

@@ -160,6 +160,12 @@ class Bay:
         return self._retries.is_hopeful(self._now) or not (self.is_readable or self.is_lost)
 
     @property
+    def may_hide_blocks(self) -> bool:
+        """Whether it may have sound blocks that cannot be read now. Bad sectors do not count."""
+        has_unread = self._retries.due_s < inf and not self._retries.is_lasting
+        return has_unread or not self.is_indexed or (self.index.blocks > 0 and not self.is_readable)
+
+    @property
     def takes_blocks(self) -> bool:
         return self.is_indexed and self.is_readable and self._writes.is_well(self._now)
 

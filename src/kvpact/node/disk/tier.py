@@ -6,7 +6,7 @@ search the second. Whatever else befalls a drive, it can only hold too little.
 """
 
 from array import array
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 from math import inf
@@ -108,6 +108,10 @@ class Tier:
     def is_failing(self) -> bool:
         """As `Bay.is_failing`."""
         return any(bay.returns and bay.is_failing for bay in self._bays)
+
+    @property
+    def may_hide_blocks(self) -> bool:
+        return any(bay.may_hide_blocks for bay in self._bays)
 
     @property
     def trouble(self) -> str:
@@ -230,6 +234,15 @@ class Tier:
             if bay.amend(region, entry, keeping, True) and bay.has_saved(region, entry):
                 unsaved.remove(at)
         return unsaved
+
+    def retainable(self, blocks: list[bytes], stamps: Numbers) -> set[int]:
+        """The numbers of those that their drives retain, or have room to."""
+        numbers, taken = set[int](), Counter[Bay]()
+        for at, (bay, _, entry) in self.find(blocks, stamps, range(len(blocks))):
+            taken[bay] += (is_new := entry.retained_s <= self._index.clock_s)
+            if not is_new or taken[bay] <= bay.index.room_for(entry.tenant, entry.footprint):
+                numbers.add(at)
+        return numbers
 
     def scan(self) -> Iterator[list[Entry]]:
         """All that stay meanwhile, a few at a time. None while a drive is starting."""

@@ -180,6 +180,24 @@ class Finder:
                 return Unsettled(writes.tag, self._by_tag[writes.tag].offload.count, positions)
         return None
 
+    def promise_retention(self, blocks: list[bytes], stamps: Numbers) -> None:
+        """A caller is told of that of these writes in doubt."""
+        for writes in self._doubts_with(blocks, stamps):
+            writes.is_promised = True
+
+    def forgo_retention(self, blocks: list[bytes], stamps: Numbers) -> None:
+        """That of these writes in doubt and of all that came with them, unless it is promised."""
+        for writes in self._doubts_with(blocks, stamps):
+            if writes.retained_s and not writes.is_promised:
+                origin = self._by_tag[writes.tag].origin
+                self.published.pins.release(origin, writes.retained_s, len(writes.ids))
+                writes.retained_s = 0.0
+
+    def _doubts_with(self, blocks: list[bytes], stamps: Numbers) -> list[Writes]:
+        doubts = dict.fromkeys(w for block in blocks for w in self._in_doubt.get(block, ()))
+        wanted, by_tag = set(stamps), self._by_tag
+        return [w for w in doubts if not wanted.isdisjoint(by_tag[w.tag].stamps_at(w.positions))]
+
     def _is_awaited(self, writes: Writes, order: int) -> bool:
         """Nobody waits for an orphan, nor for a write that became complete after the question."""
         return writes.order <= order and writes.tag in self._stagings

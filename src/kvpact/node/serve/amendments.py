@@ -1,6 +1,10 @@
 """A `Lookup` that amends the writes which it names."""
 
+from array import array
+from itertools import compress
+
 from kvpact.net.links import ProtocolError
+from kvpact.node.copy.seconding import Seconding
 from kvpact.node.index.pins import retained_until
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
@@ -13,7 +17,7 @@ from kvpact.protocol.messages import Answer, Lookup
 
 
 class Amending:
-    """An `Attempt`. It waits only for the drives."""
+    """An `Attempt`. It waits only for the drives, and for the nodes with second copies."""
 
     def __init__(
         self,
@@ -37,14 +41,22 @@ class Amending:
         self._entries = [] if amendment.expire_s is None else self._shorten(shortenings)
         is_unsaved = logs.of(channel.store_id).lacks(self._entries)
         self._needs_entry = [*map(self._is_shortened, self._blocks, stamps)] if is_unsaved else []
+        self._writes, copying = list(zip(self._blocks, stamps, strict=True)), channel.node.copying
+        pairs = copying.pairs_of(channel.store_id) if self._until_s else None
+        self._seconding = Seconding(copying.copier, pairs, self._writes, self._until_s, self._wake)
 
     def __call__(self, may_wait: bool) -> bool:
         channel, logs, keeper = self._channel, self._logs, self._index.keeper
+        if may_wait and self._seconding.awaited:
+            return False
+        granted = [write not in self._seconding.refused for write in self._writes]
         if self._until_s and self._index.published.pins.is_offered:
-            keeper.amend(self._blocks, self._stamps, Keeping(retained_s=self._until_s))
-        keepings = keeper.keepings(self._blocks, self._stamps)
-        writes = zip(self._blocks, self._stamps, strict=True)
-        are_new = map(keeper.doubted(self._blocks).__contains__, writes)
+            writes = [*compress(self._blocks, granted)], array("Q", compress(self._stamps, granted))
+            keeper.amend(*writes, Keeping(retained_s=self._until_s))
+            self._index.promise_retention(*writes)
+        held = zip(keeper.keepings(self._blocks, self._stamps), granted, strict=True)
+        keepings = [keeping if is_granted else None for keeping, is_granted in held]
+        are_new = map(keeper.doubted(self._blocks).__contains__, self._writes)
         outcome = bytes(map(self._code, self._found, keepings, are_new))
         may_wait |= 0 < channel.node.loop.now - self._asked_s < SYNC_WAIT_S
         if self._until_s and (unsaved := set(keeper.unsaved(self._blocks, self._stamps))):
@@ -65,6 +77,9 @@ class Amending:
             self._index.stats.retentions_refused += outcome.count(codes.HIT)
         channel.answer(Answer(self._id, outcome, self._stamps.tobytes()))
         return True
+
+    def _wake(self) -> None:
+        self._channel.node.settled = True
 
     def _shorten(self, shortenings: Shortenings) -> list[bytes]:
         writes, expires_s = self._outlasting(self._blocks), self._end.latest_s
