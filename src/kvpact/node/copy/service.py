@@ -37,7 +37,7 @@ class Copying:
         self.receiver = self.copier.receiver
         self.replaced: set[bytes] = set()  # fixed lists whose blocks nobody asks for any more
         self._rack, self._log = rack, log
-        self._layouts: dict[bytes, Layout] = {}  # by store, like the next
+        self.layouts: dict[bytes, Layout] = {}  # by store, like the next
         self._pairs: dict[bytes, Pairs] = {}  # only once the log says that there are any
         self._orders, self._shared_s = 0, -inf
         self._hot: set[tuple[int | None, bytes]] = set()  # under way: their places and blocks
@@ -55,21 +55,21 @@ class Copying:
         return sum([self._pairs[store].short_blocks for store in {*self._pairs} - self.replaced])
 
     def pairs_of(self, store: bytes) -> Pairs | None:
-        if store not in self._pairs and store in self._layouts and self._log.has_pairs:
+        if store not in self._pairs and store in self.layouts and self._log.has_pairs:
             self.copier.shelf.watch(self._used, self._changed)
             reach = partial(self._reach, store, is_urgent=False)
-            self._pairs[store] = Pairs(self.copier, store, self._layouts[store], reach)
+            self._pairs[store] = Pairs(self.copier, store, self.layouts[store], reach)
             self.copier.moves.sources.append(self._pairs[store].outlets)
         return self._pairs.get(store)
 
     def follow(self, store: bytes, layout: Layout, has_inherited: bool) -> None:
-        if earlier := self._layouts.get(store):
+        if earlier := self.layouts.get(store):
             self.receiver.views.discard(earlier.view(earlier.own))
             if layout.shape(frozenset()) != earlier.shape(frozenset()):
                 self.copier.moves.begin(layout.share != earlier.share, self.copier.loop.now)
         if layout.own in layout.nodes:
             self.receiver.views.add(layout.view(layout.own))
-        self._layouts[store], self.receiver.map_version = layout, layout.version
+        self.layouts[store], self.receiver.map_version = layout, layout.version
         if pairs := self._pairs.get(store):
             pairs.follow(layout, has_inherited)
         self._share_quotas(self.copier.loop.now)
@@ -78,7 +78,7 @@ class Copying:
         self.follow(store, Listed(store, roster.nodes, roster.own, self._rack()), True)
 
     def turn(self, now: float) -> None:
-        if self._log.has_pairs and len(self._pairs) < len(self._layouts):
+        if self._log.has_pairs and len(self._pairs) < len(self.layouts):
             self._all_pairs()
             self._shared_s = -inf
         self.copier.turn(now)
@@ -88,8 +88,8 @@ class Copying:
     def _share_quotas(self, now: float) -> None:
         """A node of several lists has the largest of their parts."""
         self._shared_s, shares, paired = now, list[float](), list[float]()
-        for store in self._layouts.keys() - self.replaced:
-            shares.append((layout := self._layouts[store]).share * layout.quota_parts)
+        for store in self.layouts.keys() - self.replaced:
+            shares.append((layout := self.layouts[store]).share * layout.quota_parts)
             own = self._pairs[store].share if store in self._pairs else layout.share
             paired += [] if own is None else [own * layout.quota_parts]
         paired_share = max(paired, default=1.0) if len(paired) == len(shares) else None
@@ -118,7 +118,7 @@ class Copying:
                 self.receiver.announce(peer, request)
             case Copy():
                 self._order(peer, store, request)
-            case Roster() if store not in self._layouts:
+            case Roster() if store not in self.layouts:
                 if request.own >= len(request.nodes) or store_id(",".join(request.nodes)) != store:
                     raise ProtocolError("a list that is not that of the link's store")
                 self.follow_list(store, request)
@@ -129,18 +129,18 @@ class Copying:
                 peer.send(Answer(request.id, codes.whole(codes.STAGED) * owes, losses))
 
     def _all_pairs(self) -> list[Pairs]:
-        return list(filter(None, map(self.pairs_of, self._layouts)))
+        return list(filter(None, map(self.pairs_of, self.layouts)))
 
     def _reach(self, store: bytes, address: str, is_urgent: bool) -> Sender:
         """A listed node is told its list first, since no executor may have done so."""
-        sender, layout = self.copier.sender(store, address, is_urgent), self._layouts[store]
+        sender, layout = self.copier.sender(store, address, is_urgent), self.layouts[store]
         if isinstance(layout, Listed) and not sender.introduction:
             sender.introduction = Roster(0, list(layout.nodes), layout.nodes.index(address))
         return sender
 
     def _order(self, peer: Peer, store: bytes, copy: Copy) -> None:
         """It calls no address but those of its store."""
-        count, layout = count_writes(copy.blocks, copy.stamps), self._layouts.get(store)
+        count, layout = count_writes(copy.blocks, copy.stamps), self.layouts.get(store)
         is_known = layout is not None and copy.address in layout.nodes
         if copy.place is not None:
             if (
