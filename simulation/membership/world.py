@@ -4,7 +4,6 @@ import gc
 import logging
 from collections import Counter, defaultdict
 from contextlib import ExitStack
-from functools import partial
 from itertools import count
 from math import inf
 from types import SimpleNamespace
@@ -19,7 +18,7 @@ from kvpact.cluster.map.shares import Draft, is_even
 from kvpact.cluster.map.storemap import names
 from kvpact.cluster.node import attendance
 from kvpact.cluster.operator.confirmations import confirm, who_must_confirm
-from kvpact.cluster.rank import follower
+from kvpact.cluster.rank import finder
 from kvpact.keys.identity import generation_id
 from kvpact.protocol.revocations import retirement
 from kvpact.timing import RECOVERY_S, TICK_S
@@ -86,8 +85,7 @@ class World(ExitStack):
         self.enter_context(patch.multiple(log, handlers=[_ToTrace(self.clock)], propagate=False))
         self.callback(log.setLevel, log.level)
         log.setLevel(logging.INFO if trace else logging.CRITICAL)
-        following = partial(follower.Follower, make_finder=partial(Finder, self))
-        self.enter_context(patch.object(follower, "Follower", following))
+        self.enter_context(patch.object(finder, "Finder", lambda *how, secret: Finder(self, *how)))
         self._watch()
 
     def make_large(self):

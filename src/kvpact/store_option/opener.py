@@ -16,9 +16,7 @@ def open_backend(store: str, context: Context) -> Backend:
         from kvpact.cluster.rank.follower import Follower
 
         finder = partial(Finder, secret=secret_of(context.network))
-        follower = Follower(
-            parsed, context.network, context.listener.nodes_changed, make_finder=finder
-        )
+        follower = Follower(parsed, context.network, context.listener.nodes_changed, finder)
         return NativeBackend(follower, context)
     if isinstance(parsed, ValkeyStore):
         from kvpact.backends.valkey.backend import ValkeyBackend
