@@ -31,13 +31,14 @@ Release 0.10 had only the last. 32 MiB holds about a million blocks in offloads 
 
 ## By name, on every node
 
-That missed writes at places which no match had failed to hear (K627, K634, K635), and ended with the executor. Three parts now come before it:
+That missed writes at places which no match had failed to hear (K627, K634, K635), and ended with the executor. These parts now come before it:
 
 | Part | Rule |
 |---|---|
 | Lives | The log has each tenant's longest `expire_s`. A call that gives as much shortens nothing, and asks no other node. Stores without any `expire_s` keep none, so the first one begins a census of what the nodes hold |
 | The round | Any other call asks every node for the blocks by name. A hit is confirmed only if all answer |
 | Debts | For other blocks, one node enters the names in the log. A node pays them before it saves them or serves those blocks. They leave once all nodes have saved them |
+| Blankets | Once the debts are full, wish 2 gives way: the absent node drops the tenant's writes that outlast the earliest time. It drops only its own copies, since entries for them all would fill the log |
 
 An entry that all nodes must confirm before a tenant may skip the round would need no census. But a tenant that first came while a node was away could then never get one.
 Refusing blocks once the debts are full was tried, and let one dead node stop a tenant within seconds (K806).

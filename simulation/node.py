@@ -6,6 +6,7 @@ from functools import partial
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.index.index import Index
 from kvpact.node.serve.node import Node
+from kvpact.node.volume.dates import Dates
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.node.volume.volume import NoVolume
 from kvpact.timing import HEARTBEAT_S
@@ -15,6 +16,17 @@ from simulation.process import Process, new_region
 
 LEDGER_CELLS = 1 << 14
 NOTICED_S = 1.5  # by when a node has acted on the end of a retention
+
+
+class _Notes(dict):
+    def read_note(self, name):
+        return self.get(name, b"")
+
+    try_to_write = dict.__setitem__
+
+
+class _Dates(Dates):
+    save_later = Dates.save
 
 
 class NodeHost:
@@ -30,6 +42,7 @@ class NodeHost:
         self._frame_cost_s = 0.0
         self._ledger = None
         self.rack = ""
+        self._notes, self._dates, self._boots = _Notes(), None, 1
         self._volume = NoVolume(network.clock.rng.randbytes(ID_BYTES))
         if durable:
             sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
@@ -45,13 +58,27 @@ class NodeHost:
             if not self.drives:
                 self._volume.id = network.rng.randbytes(ID_BYTES)
         kept = {"volume": self._volume, "disks": disks_of(self.drives, self._volume.id, process)}
+        if self._dates:
+            kept["date"] = self.keep_clock(network).clock
+        self._endpoint = network
         self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
         self._node.rack = self.rack
+        if self._dates and self._dates.has_lost_time:
+            self._node.shortenings.end_all_expiring()
         process.turn, process.frame_cost_s = partial(self._turn, network), self._frame_cost_s
         process.rouse()
 
+    def keep_clock(self, network=None):
+        """From now on its clock outlasts its process, and does not start at the date."""
+        network = network or self._endpoint
+        self._dates = _Dates(network.date, network.clock, self._notes, str(self._boots))
+        self._dates.save()
+        return self._dates
+
     def _turn(self, network):
         """With what the real node's main loop measures."""
+        if self._dates:
+            self._dates.follow()
         self._node.stalls.look(network.clock(), HEARTBEAT_S)
         self._node.trials.wanted_cores = float(self.process.wants_more_cpu)
         self._node.context.has_read(everything=not self.process.has_unread)
@@ -73,6 +100,7 @@ class NodeHost:
 
     def lose_power(self):
         """While the node is down. Its data directory is in memory, so only its drives are left."""
+        self._boots += 1
         for drive in self.drives:
             drive.lose_unsynced()
         self._region, self._volume.abstentions = new_region(self._capacity_bytes), []

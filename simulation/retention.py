@@ -72,9 +72,9 @@ def _set_ahead(world, faults, ahead_s):
     world.clock.run(world.clock.now + 0.1)
 
 
-def _call(world, kind, keys, replica=None, **terms):
+def _call(world, kind, keys, replica=None, tenant=None, **terms):
     replica = replica or world.clock.rng.choice(world.replicas)
-    operation = world.history.new(replica, kind, next(replica.ids), keys)
+    operation = world.history.new(replica, kind, next(replica.ids), keys, tenant)
     operation.terms = terms
     for rank in replica.ranks:
         rank.submit(operation)

@@ -6,6 +6,7 @@ from unittest.mock import patch
 from kvpact import Kind
 from kvpact.backends.native.client import NativeClient
 from kvpact.timing import EXPIRY_S
+from simulation.absences import absences
 from simulation.ailing import ailing
 from simulation.busy import busy, flooded
 from simulation.clock import Clock
@@ -123,6 +124,7 @@ SCENARIOS = {
     flooded: 0,
     written_between_reads: 0,
     repeats: 0,
+    absences: 0,
     repeated_prompts: 0,
 }
 # In percent of all seeds. They are drawn apart, so the other seeds run as they would without them.

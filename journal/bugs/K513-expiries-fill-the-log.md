@@ -14,3 +14,6 @@ On Valkey one tenant could take all 262,144 entries, and so fail the others' off
 Until then a tenant avoids it by giving all its offloads an `expire_s`.
 
 **Test.** `tests/known_bugs/test_expiries.py`, expected to fail.
+
+Argument: In one run no copy of the write is left. In the other a backup with it is put back a year later, and must serve its other blocks but not this one. The store sees the same until then,
+so it must keep the entry in both, and its room is bounded. It refuses further calls, and confirms none that it cannot keep. This is X7.

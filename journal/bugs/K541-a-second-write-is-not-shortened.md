@@ -2,24 +2,29 @@
 
 State: Open
 
-The bytes that are served are right, but they are served after a time that a later offload gave the block.
+Found by an independent test of expiry. A prompt's node goes away, and an offload with an earlier `expire_s` stores it anew on another.
+The first node returned, and served the first write until that write's own expiry.
 
-**How it shows.** A prompt is stored with no expiry, or a late one. Its node goes away, and an offload with an earlier `expire_s` stores it anew on another.
-The first node returns, and serves the first write until that write's own expiry.
+**Cause.** The log [keeps that time by the block's name](../unseen-writes.md), but only for 65,536 blocks of a tenant, or 8,192 if only the absent node knew of its longer lives.
+Further calls were confirmed with no record.
 
-**Cause.** An expiry belonged to a write, and an offload cannot name one that it cannot see.
+**What is fixed.** Beyond those, one *blanket* names the tenant, the node and the earliest time. That node drops every write of the tenant that would outlast it, from memory and, by a mark in
+each drive's log, from its drives. The census no longer ends without a node.
 
-**What is fixed.** The store's log [keeps the time by the block's name](../unseen-writes.md). It outlasts the executor, and the node's being declared dead.
+**What is left.**
 
-**What is left.** In these cases the time reaches the node only if the executor still runs, has under 32 MiB of such ids, and the node is not declared dead:
+- A backup that is put back after its block has left the node. No entry names that write, and the node has paid the debts already. This is what remains of X3.
+- A node of 0.10 pays nothing, nor does one that returns after `drain --gone`, or after another has answered at its listed address.
+- A reader that can reach only the absent node is served until the partition ends. The call is then `stored`, and no hit is confirmed.
+- A keeper that has not yet heard of a blanket's receipt relies on that blanket. That matters only if the node stored the block and went away again in that time.
+- A power cut may undo the removal from a data directory that is on a disk.
 
-- The tenant has its share of the log's debts, which is at most 65,536 blocks.
-- Only the absent node knows that the tenant has longer lives, and the census has made its 8,192 debts.
-- The node runs release 0.10.
+Argument: In one run the cut-off node has no write of the block, and in the other it has one that another replica reads. The offload's executor sees the same in both, and must store new blocks in the first.
+The node sees the same whether or not that offload was made. This excuses only the third case.
 
-It does not reach a backup, a dead node whose address another has taken, an [unopened drive](K811-expiry-misses-unopened-drive.md), or Valkey.
-A reader that can reach only the absent node is served until the partition ends. The journal's page shows why no bounded store closes the first case.
+**Left to try.** A node that sees that its directory or drive was put back could drop the blocks of all tenants with several lives.
 
-**Tests.** `tests/simulated/test_unheard_nodes.py` and `tests/retention/test_unseen_writes.py`. The first case is in `tests/known_bugs/test_expiries.py`, expected to fail.
+**Tests.** `tests/simulated/test_absences.py`, and the simulation's scenario `absences`. The backup is in `tests/known_bugs/test_expiries.py`, expected to fail.
 
-**Cost.** While a node is away, each block that may be shortened adds an entry to the log, and no earlier time leaves it.
+**Cost.** A node that misses that many calls of a tenant with several lives loses that tenant's longer-lived blocks, also retained ones that no call named. At 1,000 such blocks a second, that takes about a minute.
+New blocks of such tenants fail once the log has 32,768 blankets. A node of a list whose addresses take over 50 KiB is not told its own, and can save no blanket.

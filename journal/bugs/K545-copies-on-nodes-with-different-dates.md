@@ -1,6 +1,8 @@
 # K545: Copies on nodes whose dates differ go by one node's date
 
-**Open in part.** Before any fix, with clocks up to 50 s apart, `audit.terms --skew-s 50` saw 228 late hits in 9,785 operations, the latest by 49 s.
+State: Open
+
+Before any fix, with clocks up to 50 s apart, `audit.terms --skew-s 50` saw 228 late hits in 9,785 operations, the latest by 49 s.
 And 17 offloads failed as `no_second_copy`, most of them with an `expire_s` under that difference.
 
 **What is fixed.** A write's own expiry travels as the time that is left and as a date, so that a message which is held up adds no time. The date was the giver's, so a taker that was ahead ended the copy early, or refused it.
@@ -8,10 +10,14 @@ For a new write's second copy the giver now converts it, by the date in the take
 
 **What failed (K583).** At first every copy was converted. But a node that restarts with its date behind takes its expired blocks for live, and gave them years on healthy nodes: 120 of 160 were served again.
 
-**What is left.** A stored block that is copied or handed to a node whose date is ahead ends early there, or is refused. Or a block has copies on two nodes, and a later offload gives it an earlier expiry at the one whose date is an hour ahead. The other serves its copy for an hour longer, if it was away during that offload. A node that answers sets the time by its own clock.
-If that date is behind, the other copy ends too soon.
+**A node that was away** took an earlier time by the date of the node that kept the debt. If that was behind, it took none. An executor now measures how the clocks differ, and the debt is entered for each absent node's clock.
 
-**Cause.** An entry of the log has one date for all copies, and no room to say whose clock that is. It reaches a node by any way and after any time, so no sender can convert it.
-The other keeper could add an entry of its own. But the earliest holds everywhere, so a second that is behind would then end the owner's block.
+**What is left.** A stored block that is copied or handed to a node whose date is ahead ends early there, or is refused. An earlier time is one date for all copies of a write. So the slowest clock among their nodes ends
+them all, and a shortened block that then moves to a node that is behind lasts longer there. A debt for a node that its executor has never heard goes by the other nodes' clocks. This is X6.
 
-**Tests.** `tests/retention/test_wrong_dates.py`, and for K583 `tests/store/test_copier.py`. What is left is in `tests/known_bugs/test_expiries.py`, expected to fail.
+Argument: In one run the taker's date is an hour ahead. In the other the giver has rebooted with its date an hour behind ([K638](K638-restart-after-a-clock-step.md)), and the block has expired. The two nodes see the same, so the copy misses.
+This excuses the early end of a copy, and not the late end of a shortened block.
+
+**Left to try.** A copy could carry its earlier time as its own expiry.
+
+**Tests.** `tests/retention/test_wrong_dates.py`, `tests/simulated/test_absences.py`, and for K583 `tests/store/test_copier.py`. The early end is in `tests/known_bugs/test_expiries.py`, expected to fail.

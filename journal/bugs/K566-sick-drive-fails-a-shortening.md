@@ -10,3 +10,8 @@ for too long.
 **Left to try.** No fix was tried. A listed node that catches up from its peers before it serves would not need to wait, except in a list of one.
 
 **Test.** `tests/simulated/test_found_by_seeds.py`.
+
+Argument: In one run the drive recovers. In the other the power fails first, the node's memory and cache folder are lost, and it starts from that drive while the list's other nodes are down, for a new replica.
+Nothing then knows the earlier time, and a listed node must be able to serve alone. The node cannot tell the runs apart when it answers, so it refuses.
+
+A drive that cannot be opened fails no call ([K811](K811-expiry-misses-unopened-drive.md)).

@@ -13,3 +13,7 @@ with a short deadline.
 **Test.** `tests/simulated/test_unheard_nodes.py`. For the repeats: its script runs in [test_scripts.py](../../tests/known_bugs/test_scripts.py), and is expected to fail.
 
 **Cost.** While a node is away, no hit is confirmed whose `expire_s` is below its tenant's longest.
+
+Argument: In one run the absent node has no write of the block. In the other it is cut off with a replica that has just stored the block there for the tenant's longest life, and reads it after the shorter one.
+The executor hears nothing from that node in either. `hit` is right in the first and false in the second, so it refuses. This does not excuse a tenant whose longer writes have all expired long ago:
+a life never leaves the log, and letting it lapse is left to try.

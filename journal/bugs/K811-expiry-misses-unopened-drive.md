@@ -1,12 +1,15 @@
 # K811: An earlier expiry misses a drive that cannot be opened
 
-State: Open
+State: Fixed
 
-Found by an independent test of the fix of K627. The node confirmed the time, and served the chat once the drive answered. This is the
-caveat X3.
+Found by an independent test of the fix of K627. The node confirmed the time, and served the chat once the drive answered.
 
 **Cause.** A node searches only the drives whose indexes it has read.
 
-**Left to try.** Not tried. The node could keep such debts in a file of its own, until each drive has paid them.
+**Fix.** While a drive is unopened, has an unread list or is left out of the flags, the node keeps each such call as a debt in a log of its own. The drive pays those that its own log lacks
+as soon as it is listed, and saves them only then. This ends X3 for drives.
 
-**Test.** Its script in `tests/known_bugs/scripts`, expected to fail.
+**Test.** `tests/simulated/test_absences.py`, and `tests/retention/test_unseen_writes.py` for a drive that is left out.
+
+**Cost.** Such a node syncs its log for each of those calls, until a [blanket](K541-a-second-write-is-not-shortened.md) stands for them. The drive then loses that tenant's longer-lived blocks.
+The census waits for the drive. A node knows only how many drives it has had, so one that was replaced and is then put back counts as a backup.

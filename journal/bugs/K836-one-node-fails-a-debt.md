@@ -1,13 +1,13 @@
 # K836: New blocks fail if the node that is to log a debt cannot
 
-State: Open
+State: Fixed
 
-**Found by** the simulation. With two nodes away, new blocks on a third failed as `node_unhealthy`.
+Found by the simulation. With two nodes away, new blocks on a third failed as `node_unhealthy`.
 
-**Cause.** K627's fix has one node log the time for those that are away. If that node has not saved it within half a second, no other is asked. Why it had not in this run is untraced.
+**Cause.** K627's fix has one node log the time for those that are away. If that node had not saved it within half a second, no other was asked.
 
-**Fix.** None tried. The executor could ask the next node that has answered.
+**Fix.** The executor then asks a second node. A third would hold up the verdict.
 
-**Test.** [test_by_design.py](../../tests/known_bugs/test_by_design.py), expected to fail.
+**Test.** `tests/simulated/test_absences.py`, which has the seed too.
 
-**Cost.** None so far.
+**Cost.** Such a call takes half a second longer.

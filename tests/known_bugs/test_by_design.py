@@ -7,7 +7,6 @@ from raw import RawClient, block_id
 from kvpact import Kind
 from simulation.checks import Violation
 from simulation.clock import Clock
-from simulation.mixed import mixed
 from simulation.scenarios import flooded, simulate
 from simulation.world import Setup, running
 
@@ -65,8 +64,3 @@ def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals():
 @pytest.mark.xfail(reason="K526", strict=True, raises=Violation)
 def test_racing_offloads_of_two_copies_succeed_with_no_fault():
     simulate(23648)
-
-
-@pytest.mark.xfail(reason="K836", strict=True, raises=Violation)
-def test_new_blocks_are_stored_though_one_node_cannot_log_their_expiry():
-    simulate(25, scenario=mixed, quota=20, pairing=0.5, flood=True)

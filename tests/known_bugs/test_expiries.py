@@ -1,11 +1,20 @@
 """Open bugs of `expire_s`."""
 
+import shutil
+import time
+
 import pytest
 from cluster import eventually
 from disk.nodes import quiet_folder
-from retention.prompts import Prompt, replica_of, run
+from membership.blocks import stop
+from raw import RawClient
+from retention.prompts import Prompt, flood, replica_of, run
+from retention.test_stepped_dates import REBOOTED, WRONG, restart_behind
 
 from kvpact import Reason
+from kvpact.protocol.horizons import horizon
+from kvpact.protocol.messages import Revoke
+from kvpact.protocol.revocations import store_id
 
 
 @pytest.mark.xfail(reason="K513", strict=True, raises=pytest.fail.Exception)
@@ -22,44 +31,62 @@ def test_entries_for_blocks_that_had_no_expiry_leave_the_log(cluster, tmp_path):
         pytest.fail("the log is full")
 
 
-def store_again_while_away(cluster, home, prompt):
-    """With an earlier time. The replica ends before `home` is back."""
-    home.kill()
-    eventually(lambda: all(prompt.offload(prompt.match().keys, expire_s=0.5).ok))
-    prompt.wait_out(0.5)
-    prompt.replica.close()
-    home.start()
-    replica = replica_of(cluster, machines=1)
+def open_bug(bug):
+    return pytest.mark.xfail(reason=bug, strict=True, raises=pytest.fail.Exception)
 
-    def reasons():
-        found = set(run(replica, "lookup", prompt.stored.exact_keys).reasons)
-        return found <= {None, Reason.ABSENT} and found
 
-    if None in eventually(reasons):
+@pytest.mark.slow
+@open_bug("K541")
+def test_an_earlier_time_reaches_a_write_that_only_a_backup_has(cluster, tmp_path):
+    node = cluster.node("2MiB", "--data-dir", folder := quiet_folder(cluster))
+    prompt = Prompt(replica_of(cluster, machines=1))
+    stop(node)
+    shutil.copytree(folder, tmp_path / "backup")
+    node.start()
+    eventually(lambda: flood(prompt.replica, 8) or not prompt.hits(), 60)
+    assert all(prompt.offload(expire_s=0).ok)
+    stop(node)
+    shutil.copytree(tmp_path / "backup", folder, dirs_exist_ok=True)
+    node.start()
+    if prompt.hits():
         pytest.fail("the earlier write is served")
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "other_node",
-    [
-        pytest.param(
-            code,
-            id=bug,
-            marks=pytest.mark.xfail(reason=bug, strict=True, raises=pytest.fail.Exception),
-        )
-        for bug, code in {
-            "K541": "from kvpact.protocol import debts\ndebts.MOST_DEBTS = 0\n",
-            "K545": "import time\ntime.time = lambda date=time.time: date() + 3600\n",
-        }.items()
-    ],
-)
-def test_an_earlier_time_reaches_a_node_that_was_away(cluster, tmp_path, other_node):
-    """Though the other has no room for debts, or a date that is ahead."""
-    (tmp_path / "sitecustomize.py").write_text(other_node)
-    cluster.node(env={"PYTHONPATH": str(tmp_path)})
-    home = cluster.node("2MiB", "--data-dir", quiet_folder(cluster))
-    prompt = Prompt(replica := replica_of(cluster, machines=1))
-    while not home.stats().blocks:
-        prompt = Prompt(replica)
-    store_again_while_away(cluster, home, prompt)
+@open_bug("K545")
+def test_a_node_whose_date_is_behind_ends_no_other_copy_early(cluster, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(WRONG.format(-3600))
+    _, right = cluster.node(env={"PYTHONPATH": str(tmp_path)}), cluster.node()
+    prompt = Prompt(replica_of(cluster, machines=1))
+    eventually(lambda: all(prompt.offload(copies=2).ok) and right.stats().blocks == 4, 30)
+    eventually(lambda: all(prompt.offload(expire_s=600).ok))
+    for _ in range(100):
+        if not right.stats().blocks:
+            pytest.fail("its copy has expired")
+        time.sleep(0.1)
+
+
+@pytest.mark.slow
+@open_bug("K638")
+def test_a_reboot_with_the_date_a_little_behind_adds_no_time(cluster, tmp_path):
+    *_, (prompt,) = restart_behind(cluster, tmp_path, WRONG.format(-15) + REBOOTED, 25)
+    if prompt.hits():
+        pytest.fail("expired blocks are served")
+
+
+@pytest.mark.slow
+@open_bug("K863")
+def test_new_blocks_need_no_entries_once_dates_that_were_far_ahead_are_right(cluster, tmp_path):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from kvpact.protocol import expiries\nexpiries.MOST_PASSING = expiries.ASSURED = 1\n"
+    )
+    address = cluster.node(env={"PYTHONPATH": str(tmp_path)}).address
+    with RawClient(address, greeting=store_id(address)) as replica_that_was_ahead:
+        replica_that_was_ahead.ask(Revoke(1, horizon(int(time.time()) + 10**6)))
+    replica = replica_of(cluster, machines=1)
+    done = [
+        run(replica, "offload", [key], [0], if_absent=True, expire_s=60) for key in (b"a", b"b")
+    ]
+    assert all(done[0].ok)
+    if Reason.STORE_FULL in done[1].reasons:
+        pytest.fail("the log is full")

@@ -4,9 +4,6 @@ Only a test's last line may fail. It has an error of its own, since the rigs ass
 """
 
 import pytest
-from disk.nodes import quiet_folder
-from membership.blocks import stop
-from retention.prompts import Prompt, replica_of
 
 from kvpact import Kind
 from simulation.clock import Clock
@@ -60,20 +57,3 @@ def test_a_waiting_match_has_no_hit_that_has_expired_since_its_last_walk():
         given(match.ended_s > offload.ended_s + 0.6, "the match has not waited")
         given(not call(world, Kind.MATCH, chain).first.completion.leading_hits, "not expired")
         promised(not match.first.completion.leading_hits, "expired blocks hit")
-
-
-@pytest.mark.slow
-@remainder_of("K638")
-def test_a_node_that_restarts_with_its_date_behind_serves_no_expired_block(cluster, tmp_path):
-    flags = "--data-dir", quiet_folder(cluster)
-    node = cluster.node("8MiB", *flags, env={"PYTHONPATH": str(tmp_path)})
-    brief = Prompt(replica_of(cluster, machines=1), expire_s=6)
-    brief.replica.close()
-    stop(node)
-    brief.wait_out(6)
-    (tmp_path / "sitecustomize.py").write_text(
-        "import time\ntime.time = lambda date=time.time: date() - 3600\n"
-    )
-    node.start()
-    brief.replica = replica_of(cluster, machines=1)
-    promised(not brief.hits(), "expired blocks are served")

@@ -1,9 +1,16 @@
-"""A node whose machine's date was set right while it ran, and which is then restarted."""
+"""A node whose machine's date is stepped, while it runs or while it is down."""
+
+import time
 
 import pytest
+from cluster import eventually
 from disk.nodes import quiet_folder
 from membership.blocks import stop
 from retention.prompts import Prompt, replica_of
+
+from kvpact.node.volume.dates import Dates
+from kvpact.node.volume.notes import Notes
+from kvpact.timing import RAMP_S
 
 REBOOTED = "\nimport kvpact.node.volume.dates as d\nd.BOOT_ID = d.BOOT_ID.with_name('uuid')"
 WRONG = "import os, time\ntime.time = lambda date=time.time: date() + {} * os.path.exists(__file__)"
@@ -27,3 +34,70 @@ def test_its_blocks_keep_just_their_time(cluster, tmp_path, ahead_s, again):
     node.start()
     kept.replica = brief.replica = replica_of(cluster, machines=1)
     assert (kept.hits(), brief.hits()) == (4, 0)
+
+
+def restart_behind(cluster, tmp_path, code, *lives_s):
+    """The first life ends while the node is down. Returns the node, its patch and the prompts."""
+    patch = tmp_path / "sitecustomize.py"
+    flags = "--disk", quiet_folder(cluster), "--disk-capacity", "16MiB"
+    node = cluster.node("8MiB", *flags, env={"PYTHONPATH": str(tmp_path)})
+    replica = replica_of(cluster, machines=1)
+    prompts = [Prompt(replica, expire_s=life_s) for life_s in lives_s]
+    stop(node)
+    prompts[0].wait_out(lives_s[0])
+    patch.write_text(code)
+    node.start()
+    return node, patch, prompts
+
+
+@pytest.mark.slow
+def test_a_restart_with_the_date_behind_revives_nothing(cluster, tmp_path):
+    """K638."""
+    *_, prompts = restart_behind(cluster, tmp_path, WRONG.format(-3600), 6, 3000)
+    assert [prompt.hits() for prompt in prompts] == [0, 4]
+
+
+@pytest.mark.slow
+def test_after_a_reboot_with_the_date_behind_all_that_expires_is_gone_for_good(cluster, tmp_path):
+    code = WRONG.format(-3600) + REBOOTED
+    node, patch, prompts = restart_behind(cluster, tmp_path, code, 6, 3000, None)
+    assert [prompt.hits() for prompt in prompts] == [0, 0, 4]
+    eventually(lambda: all(prompts[2].offload().ok))
+    time.sleep(RAMP_S)
+    prompts.append(Prompt(prompts[0].replica, expire_s=9000))
+    stop(node)
+    patch.write_text(code)
+    node.start()
+    assert [prompt.hits() for prompt in prompts] == [0, 0, 4, 4]
+
+
+class Machine(dict):
+    """As the place of a node's notes."""
+
+    date_s, uptime_s = 1e9, 100.0
+    write_note, __hash__ = dict.__setitem__, object.__hash__
+
+    def read_note(self, name):
+        return self.get(name, b"")
+
+    def start(self, boot):
+        dates = Dates(lambda: self.date_s, lambda: self.uptime_s, Notes([self]), boot)
+        dates.follow(), dates.save()
+        return dates
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_clock_that_came_through_a_reboot_follows_the_date_forward_but_not_back(restarts):
+    (machine := Machine()).start("first")
+    machine.date_s += 60  # though it was down for an hour
+    for _ in range(1 + restarts):
+        dates = machine.start("second")
+    for step_s in (3540, -500):
+        machine.date_s += step_s
+        dates.follow()
+        assert dates.clock() == 1e9 + 3600 and not dates.has_lost_time
+
+
+def test_a_note_without_the_uptime_is_read():
+    machine = Machine(clock=b'[30000.0, "first", 1000030000.0]')
+    assert machine.start("first").clock() == 1e9 + 30_000

@@ -3,7 +3,8 @@
 import pytest
 from cluster import eventually
 from disk.nodes import quiet_folder
-from retention.prompts import Prompt, replica_of, run
+from membership.blocks import stop
+from retention.prompts import Prompt, flood, replica_of, run
 
 from kvpact import Reason
 
@@ -56,3 +57,60 @@ def test_an_earlier_time_from_a_node_whose_date_is_ahead_ends_the_other_copy(clu
     assert not any(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok)
     eventually(lambda: all(run(prompt.replica, "lookup", kept.stored.exact_keys).ok))
     assert not any(run(prompt.replica, "lookup", prompt.stored.exact_keys).ok)
+
+
+def store_again_while_away(cluster, home, prompt):
+    """With an earlier time. The replica ends before `home` is back."""
+    home.kill()
+    eventually(lambda: all(prompt.offload(prompt.match().keys, expire_s=0.5).ok))
+    prompt.wait_out(0.5)
+    prompt.replica.close()
+    home.start()
+    replica = replica_of(cluster, machines=1)
+
+    def reasons():
+        found = set(run(replica, "lookup", prompt.stored.exact_keys).reasons)
+        return found <= {None, Reason.ABSENT} and found
+
+    if None in eventually(reasons):
+        pytest.fail("the earlier write is served")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "other_node",
+    [
+        "from kvpact.protocol import debts\ndebts.MOST_DEBTS = 0\n",
+        "import time\ntime.time = lambda date=time.time: date() + 3600\n",
+        "import time\ntime.time = lambda date=time.time: date() - 3600\n",
+    ],
+    ids=["no room", "ahead", "behind"],
+)
+def test_an_earlier_time_reaches_a_node_that_was_away(cluster, tmp_path, other_node):
+    """Though the other has no room for debts, or a wrong date."""
+    (tmp_path / "sitecustomize.py").write_text(other_node)
+    cluster.node(env={"PYTHONPATH": str(tmp_path)})
+    home = cluster.node("2MiB", "--data-dir", quiet_folder(cluster))
+    prompt = Prompt(replica := replica_of(cluster, machines=1))
+    while not home.stats().blocks:
+        prompt = Prompt(replica)
+    store_again_while_away(cluster, home, prompt)
+
+
+@pytest.mark.slow
+def test_an_earlier_time_reaches_a_drive_that_was_left_out(cluster):
+    """K811."""
+    kept = "--data-dir", quiet_folder(cluster)
+    drive = "--disk", quiet_folder(cluster), "--disk-capacity", "64MiB"
+    node = cluster.node("2MiB", *kept, *drive)
+    prompt, untouched = (Prompt(replica) for replica in [replica_of(cluster, machines=1)] * 2)
+    eventually(lambda: node.stats().disk_blocks == 8)
+    stop(node)
+    whole, node.command = node.command, node.command[: -len(drive)]
+    node.start()
+    eventually(lambda: flood(prompt.replica, 8) or not prompt.hits(), 60)
+    assert all(prompt.offload(expire_s=0).ok)
+    stop(node)
+    node.command = whole
+    node.start()
+    assert (prompt.hits(), untouched.hits()) == (0, 4)

@@ -15,6 +15,7 @@ pytestmark = pytest.mark.slow
 
 AHEAD = "import time\ntime.time = lambda date=time.time: date() + 10**6\n"
 QUICK = "from kvpact.protocol import expiries\nexpiries.ROUND_S, expiries.SKEW_S = 1, 0\n"
+FORGETFUL = "from kvpact.node.volume.dates import Dates\nDates._go_on_from = lambda *_: None\n"
 
 
 @pytest.fixture(autouse=True)
@@ -66,7 +67,7 @@ def test_once_all_dates_are_set_right_new_blocks_last_for_just_their_time(cluste
     shorten_on(node, replica := replica_of(cluster, machines=1))
     eventually(horizon_s, 60)
     replica.close()
-    patch.write_text(QUICK)
+    patch.write_text(QUICK + FORGETFUL)
     node.kill(), node.start()
     replica = replica_of(cluster, machines=1)
     kept, brief = Prompt(replica, expire_s=3000), Prompt(replica, expire_s=0.5)

@@ -115,18 +115,19 @@ def store_of(nodes, shape="together", **more):
         yield world
 
 
-def store_on(world, node, chain, **terms):
-    match = call(world, Kind.MATCH, chain, world.replicas[0])
+def store_on(world, node, chain, tenant=None, **terms):
+    match = call(world, Kind.MATCH, chain, world.replicas[0], tenant)
     keys = moved_to(node, match.first.completion.keys, match)
-    return call(world, Kind.OFFLOAD, keys, world.replicas[0], **terms).first.completion
+    return call(world, Kind.OFFLOAD, keys, world.replicas[0], tenant, **terms).first.completion
 
 
 def wait(world, seconds):
     world.clock.run(world.clock.now + seconds)
 
 
-def hits(world, stored):
-    return sum(call(world, Kind.RELOAD, stored.exact_keys, world.replicas[1]).first.completion.ok)
+def hits(world, stored, tenant=None):
+    reload = call(world, Kind.RELOAD, stored.exact_keys, world.replicas[1], tenant)
+    return sum(reload.first.completion.ok)
 
 
 def debts_of(node):
@@ -253,7 +254,7 @@ def test_the_executor_keeps_the_debts_that_the_log_has_no_room_for():
 @pytest.mark.parametrize("why", ["release 0.10", "census"])
 def test_the_executor_tells_a_node_for_which_the_log_gets_no_debt(why, monkeypatch):
     if why == "census":
-        monkeypatch.setattr("kvpact.executor.transfer.expiry_rounds.MOST_DEBTS_IN_CENSUS", 0)
+        monkeypatch.setattr("kvpact.protocol.debts.MOST_DEBTS_IN_CENSUS", 0)
     else:
         monkeypatch.setattr("kvpact.backends.native.client.NAMES_LEVEL", 99)
     with store_of(2) as world:

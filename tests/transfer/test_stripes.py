@@ -65,7 +65,7 @@ class Link:
 
 
 class Rig:
-    date = staticmethod(lambda: 0.0)
+    date = clock = staticmethod(lambda: 0.0)
 
     def __init__(self, slice_bytes=LARGE):
         self.links, self.listener, self.slice_bytes = [], Mock(), slice_bytes

@@ -120,7 +120,7 @@ def test_an_offloads_stamps_follow_its_first(seed):
 
 def open_client():
     """Its link is a stand-in. Requests 1 to 4 are a lookup, a claim, a walk and one for the log."""
-    network = SimpleNamespace(loop=SimpleNamespace(now=0.0), dial=Mock())
+    network = SimpleNamespace(loop=SimpleNamespace(now=0.0), dial=Mock(), clock=float)
     listener, pages = Mock(), []
     context = Context(network, 1, 1, listener, None, None)
     client = NativeClient("n", b"", context, Occupants({}), {}, checks_address=False)

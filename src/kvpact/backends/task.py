@@ -146,6 +146,9 @@ class Batch(Struct, eq=False, gc=False):
     second: str = ""  # of a COPY: the address to copy to
     silence_s: float = NODE_SILENCE_S  # likewise, as in `Copy`
     heartbeats: int = 0  # answers with no code
-    is_owed: bool = False  # as in `Expire`
+    asked_s: float = 0.0  # of an EXPIRE, on the network's clock
+    is_owed: bool = False  # its node is to enter debts
+    owed_to: tuple[bytes, ...] = ()  # as in `Expire`, like the next
+    leads_s: tuple[float, ...] = (0.0,)
     is_counted: bool = False  # as in `Expired`
     is_refilling: bool = False  # as in the last `Answer`

@@ -164,7 +164,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
-    from kvpact.node.volume.notes import GUESS, LISTS, MODELS, InCache, Notes, Place
+    from kvpact.node.volume.notes import DRIVES, GUESS, LISTS, MODELS, InCache, Notes, Place
     from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.sites import Site
     from kvpact.node.volume.volume import NO_ID, NoVolume, Volume, only_id
@@ -251,11 +251,27 @@ def run(arguments: argparse.Namespace) -> None:
     if saved_id == NO_ID:
         notes.try_to_write(GUESS, volume.id)
     disks = disk_options and Disks(saved_id, *disk_options, mounts.ports, mounts.records, version)
-    dates = Dates(network.date, notes)
-    network.date = dates.own
+    dates = Dates(network.date, network.clock, notes)
+    network.date = dates.clock
     node = Node(
-        network, listener, region, index, network.clock, addresses, volume, own_store, disks, level
+        network,
+        listener,
+        region,
+        index,
+        network.clock,
+        addresses,
+        volume,
+        own_store,
+        disks,
+        level,
+        date=dates.clock,
     )
+    if dates.has_lost_time:
+        node.shortenings.end_all_expiring()
+    dates.follow()
+    dates.save()
+    save_drives = partial(notes.try_to_write, DRIVES)
+    node.shortenings.arrears.count_drives(notes.read_note(DRIVES), save_drives)
     node.rack = rack
     node.uses.keep(notes.read_note(MODELS), partial(notes.try_to_write, MODELS))
     node.erasures.buffers.append(loop.inbox)
@@ -288,7 +304,7 @@ def run(arguments: argparse.Namespace) -> None:
     while True:
         if signals or (agent and agent.member.has_left):
             node.stop()
-        dates.follow(node.clock)
+        dates.follow()
         sleep_s = node.turn()
         # Only blocks in files outlive the process, so only they are worth waiting for.
         if node.stopped if data_dir or disks else node.stopping:
@@ -297,5 +313,6 @@ def run(arguments: argparse.Namespace) -> None:
         node.stalls.look(network.clock())
     if agent:
         agent.leave()
+    dates.save()
     logs.drain()
     os._exit(0)  # workers may be in mid-copy

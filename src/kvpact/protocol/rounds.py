@@ -4,10 +4,13 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from kvpact.protocol.debts import NAME_BYTES
 from kvpact.protocol.messages import Age, Blocks, Tagged
 from kvpact.protocol.terms import Tenant
 
 _Date = Annotated[float, Meta(ge=-2e12, le=2e12)]  # Unix time, by the node's clock
+_Name = Annotated[bytes, Meta(min_length=NAME_BYTES, max_length=NAME_BYTES)]
+MOST_LEADS = 4
 
 
 class Expire(Tagged, tag=100):
@@ -21,7 +24,9 @@ class Expire(Tagged, tag=100):
     age_s: Age  # of the call
     date_s: _Date  # that had passed when it began
     is_repeated: bool = False  # so that date is fresh
-    is_owed: bool = False  # to other nodes, for which this one is to enter debts
+    owed_to: tuple[_Name, ...] = ()  # other nodes, for which this one is to enter debts
+    # How far their clocks are ahead of its own.
+    leads_s: Annotated[tuple[_Date, ...], Meta(min_length=1, max_length=MOST_LEADS)] = (0.0,)
 
 
 class Expired(Tagged, tag=101):

@@ -81,6 +81,7 @@ class NodeLink(ABC):
         self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
         self._network, self._listener = context.network, context.listener
         self._introduction, self._dates = introduction, context.dates
+        self._dialled_s = 0.0  # on the network's clock
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
@@ -123,7 +124,8 @@ class NodeLink(ABC):
 
     def dial(self) -> None:
         """It may be called again while an attempt is under way."""
-        attempts = self._attempts
+        if not (attempts := self._attempts):
+            self._dialled_s = self._network.clock()
         if not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
             opened = partial(self._opened, len(attempts))
             attempts.append(
@@ -158,6 +160,8 @@ class NodeLink(ABC):
         self._attempts, self._link = [winner], link
         self._unasked_bytes = said.unasked_bytes
         self.level, self.level_in_force = said.level, said.level_in_force
+        if said.date_s is not None:
+            self._dates.measure(self.node, said.date_s, self._dialled_s, self._network.clock())
         self._greeted(said)
 
     # Signs of life.
@@ -234,7 +238,7 @@ class NodeLink(ABC):
                 self.tell(requests.ask(request_id, batch, now))
             self.put_bytes += requests.size_bytes(batch)
         elif step is EXPIRE:
-            age_s = now - task.called_s
+            age_s, batch.asked_s = now - task.called_s, self._network.clock()
             date_s = self._dates.of(self.node, self._network.clock() - age_s)
             self.tell(requests.expire(request_id, batch, age_s, date_s))
         else:
@@ -343,7 +347,8 @@ class NodeLink(ABC):
             outcome = reply.codes or codes.whole(codes.STAGED) * len(batch.positions)
             if batch.step is not EXPIRE or len(outcome) != len(batch.positions):
                 raise ProtocolError("an answer that does not match its request")
-            batch.is_counted = reply.is_counted
+            batch.is_counted, clock_s = reply.is_counted, self._network.clock()
+            self._dates.measure(self.node, reply.date_s, batch.asked_s, clock_s)
             self._forget(batch)
             receiver.finished(batch, outcome, ())
 

@@ -5,8 +5,7 @@ whose owner is empty. So each node looks for the blocks by name. Only a call tha
 something makes such a *round*; see `protocol/lives.py`.
 
 A hit stays one only if all nodes confirm: one that is cut off may still serve. Other blocks need
-just one node, which enters a debt in the log for those that have not (`protocol/debts.py`). If the
-log has no room, only `owed_expiries.py` is left for it: an absent node must not stop the store.
+one *keeper*, which enters a debt in the log for those that have not (`protocol/debts.py`).
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -14,16 +13,16 @@ from dataclasses import dataclass, field
 from math import inf
 
 from kvpact.backends.task import EXPIRE, Batch, Task
+from kvpact.executor.transfer.detours import NO_NODE
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.protocol import codes
+from kvpact.protocol.debts import name_of_node
 from kvpact.protocol.lives import CENSUS_IS_OVER
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.terms import NO_TERMS, Terms
-from kvpact.timing import OVERDUE_S
+from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
-# For tenants that only a node which has missed the census may have longer lives of. With more, a
-# node that never returns would fill the log.
-MOST_DEBTS_IN_CENSUS = 1 << 13
+MOST_KEEPERS = 2  # that are asked in turn. More would hold up the verdict
 MOST_TRIES = 3  # of one request, if its node cannot tell when the call began
 
 
@@ -33,11 +32,21 @@ class _Round:
     until_s: float  # nodes that have not answered by then count as away
     map_version: int  # under which no block was moving, or -1
     is_final: bool = False  # no block can have slipped between the nodes' answers
-    is_owing: bool = False  # only the debt is left
     all_counted: bool = True  # of those that have answered
     heard: dict[str, bool] = field(default_factory=dict)  # with whether each has confirmed all
+    away: set[str] = field(default_factory=set)  # nodes that have left some unconfirmed
+    keepers: list[str] = field(default_factory=list)  # that have been asked for a debt
+    owed_to: tuple[bytes, ...] = ()  # as in `Expire`
     unconfirmed: set[int] = field(default_factory=set)  # positions
+    unkept: set[int] = field(default_factory=set)  # positions that need a debt, and have none
     refused: set[int] = field(default_factory=set)  # positions for which a log has no room
+
+    def miss(self, node: str, positions: Iterable[int]) -> None:
+        if self.keepers:
+            self.unkept.update(positions)
+        else:
+            self.unconfirmed.update(positions)
+            self.away.add(node)
 
 
 class ExpiryRounds:
@@ -45,6 +54,7 @@ class ExpiryRounds:
         self._nodes, self._backend, self._log = nodes, nodes.backend, nodes.revocations.log
         self._now = now
         self._rounds: dict[Task, _Round] = {}
+        self._only_absent_uncounted = False  # by the census, as of the last round
 
     @property
     def idle(self) -> bool:
@@ -62,8 +72,13 @@ class ExpiryRounds:
     def is_needed(self, terms: Terms) -> bool:
         if terms.expire_s is None or not self._backend.grants_turns:
             return False
-        lives = self._log.lives
-        return not lives.are_complete or lives.exceed(terms.tenant, terms.expire_s)
+        lives, life_s = self._log.lives, terms.expire_s
+        if (may_shorten := lives.exceed(terms.tenant, life_s)) or lives.are_complete:
+            return may_shorten
+        # A node that never returns must not cost every call a round.
+        blankets = self._log.debts.open_blankets(terms.tenant).values()
+        is_covered = any(b.expires_s <= b.called_s + life_s + NODE_SILENCE_S for b in blankets)
+        return not (is_covered and self._only_absent_uncounted)
 
     def begin(self, task: Task) -> list[Batch]:
         """Its codes are those that the call has so far."""
@@ -84,8 +99,11 @@ class ExpiryRounds:
     def answered(self, batch: Batch, outcome: bytes) -> list[Batch]:
         """Returns what is to be asked again."""
         if codes.STAGED in outcome and batch.hop + 1 < MOST_TRIES and not batch.task.stopped:
-            where = batch.node, EXPIRE, batch.positions, batch.hop + 1
-            return [Batch(batch.task, *where, is_owed=batch.is_owed)]
+            again = _batches(
+                batch.task, [batch.node], batch.positions, batch.owed_to, batch.leads_s
+            )
+            again[0].hop = batch.hop + 1
+            return again
         own = self._rounds[batch.task]
         own.heard[batch.node] = {codes.HIT, codes.ABSENT}.issuperset(outcome)
         own.all_counted &= batch.is_counted
@@ -95,7 +113,7 @@ class ExpiryRounds:
                 if needs_all or not batch.is_owed:
                     own.refused.add(position)
             elif code not in (codes.HIT, codes.ABSENT):
-                own.unconfirmed.add(position)
+                own.miss(batch.node, [position])
         return []
 
     def lost(self, batch: Batch, code: int) -> None:
@@ -104,22 +122,23 @@ class ExpiryRounds:
         if code == codes.UNSUPPORTED:
             own.all_counted = False
         else:
-            own.unconfirmed.update(batch.positions)
+            own.miss(batch.node, batch.positions)
 
     def go_on(self, task: Task) -> list[Batch]:
         """All its batches have ended. Returns none once its codes are final."""
         own, maps = self._rounds[task], self._backend.maps
-        if not (own.is_owing or task.stopped):
+        if not (own.keepers or task.stopped):
             # A block leaves a node only once the next has it, so it cannot slip through twice.
             if maps and maps.version != own.map_version and not own.is_final:
                 own.is_final, own.until_s = True, max(own.until_s, self._soon_s(task))
-                own.unconfirmed.clear()
+                own.unconfirmed, own.away = set(), set()
                 if batches := _batches(task, self._backend.nodes, range(task.count)):
                     return batches
-            if batches := self._owe(task, own):
-                return batches
+            self._find_owed(task, own)
+        if own.unkept and not task.stopped and (batches := self._ask_keeper(task, own)):
+            return batches
         del self._rounds[task]
-        task.fail(sorted(own.unconfirmed), task.stopped or codes.NODE_UNHEALTHY)
+        task.fail(sorted(own.unconfirmed | own.unkept), task.stopped or codes.NODE_UNHEALTHY)
         task.fail(sorted(own.refused), codes.STORE_FULL)
         return []
 
@@ -131,34 +150,46 @@ class ExpiryRounds:
         """It leaves time for a debt before the caller's deadline."""
         return self._now() + min(OVERDUE_S, (task.progress.deadline_s - self._now()) / 2)
 
-    def _owe(self, task: Task, own: _Round) -> list[Batch]:
+    def _find_owed(self, task: Task, own: _Round) -> None:
         maps = self._backend.maps
         has_absent = bool(maps and maps.has_absent)  # which merge the log before they serve
         owed = set(range(task.count)) if has_absent else own.unconfirmed
-        is_census_long = self._log.debts.count >= MOST_DEBTS_IN_CENSUS
-        if own.heard and own.all_counted and (is_census_long or not owed):
+        self._only_absent_uncounted = bool(own.heard) and own.all_counted
+        if self._only_absent_uncounted and not owed:
             self._nodes.revocations.learn([CENSUS_IS_OVER])
         if self._may_shorten(task):
             own.unconfirmed = {at for at in own.unconfirmed if own.before[at] == codes.HIT}
             if own.unconfirmed:  # a lookup will be repeated, and each try would add its debts
                 own.unconfirmed |= {at for at in owed if own.before[at] == codes.ABSENT}
         else:
-            own.unconfirmed, owed = set(), set() if is_census_long else owed
-        if not (positions := sorted(owed - own.unconfirmed - own.refused)):
+            own.unconfirmed = set()
+        own.unkept = owed - own.unconfirmed - own.refused
+        if own.unkept:
+            names = (maps and maps.names_of_absent(own.away)) or sorted(own.away)
+            own.owed_to = tuple(map(name_of_node, names))
+            own.away.update([NO_NODE] * has_absent)  # whose clocks are unknown
+
+    def _ask_keeper(self, task: Task, own: _Round) -> list[Batch]:
+        known = [*task.nodes, *own.heard]
+        usable = [node for node in known if self._nodes.is_up(node) and node not in own.keepers]
+        if not usable or len(own.keepers) == MOST_KEEPERS:
             return []
-        own.is_owing, own.until_s = True, inf
-        usable = filter(self._nodes.is_up, [*task.nodes, *own.heard])
-        if not (keeper := max(usable, key=lambda node: own.heard.get(node, False), default="")):
-            own.unconfirmed.update(positions)
-            return []
-        return _batches(task, [keeper], positions, is_owed=True)
+        own.keepers.append(keeper := max(usable, key=lambda node: own.heard.get(node, False)))
+        positions, own.unkept, own.until_s = sorted(own.unkept), set(), inf
+        leads_s = self._nodes.dates.leads_over(keeper, own.away)
+        return _batches(task, [keeper], positions, own.owed_to, leads_s)
 
 
 def _batches(
-    task: Task, nodes: Iterable[str], positions: Sequence[int], is_owed: bool = False
+    task: Task,
+    nodes: Iterable[str],
+    positions: Sequence[int],
+    owed_to: tuple[bytes, ...] = (),
+    leads_s: tuple[float, ...] = (0.0,),
 ) -> list[Batch]:
     return [
-        Batch(task, node, EXPIRE, positions[at : at + MAX_BATCH_BLOCKS], is_owed=is_owed)
+        Batch(task, node, EXPIRE, some, is_owed=bool(owed_to), owed_to=owed_to, leads_s=leads_s)
         for node in nodes
         for at in range(0, len(positions), MAX_BATCH_BLOCKS)
+        for some in [positions[at : at + MAX_BATCH_BLOCKS]]
     ]

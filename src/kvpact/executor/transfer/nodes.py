@@ -123,7 +123,7 @@ class Nodes:
         self._view = View({})
         self._sweep_s = self._poll_s = 0.0
         self.owed_expiries = OwedExpiries(network.clock)
-        self._network, self._dates = network, Dates()
+        self._network, self.dates = network, Dates()
         self._short_s = -inf  # when a shortage of descriptors was last logged
         self._ungreeted: list[str] = []  # of a large store, in random order
         self.revocations = LogExchange(
@@ -144,7 +144,7 @@ class Nodes:
             serials,
             self.slow_frames,
             log=self.revocations.log,
-            dates=self._dates,
+            dates=self.dates,
         )
         self.backend = open_backend(context)
         self.window_blocks = max(2, WINDOW_BYTES // slice_bytes)
@@ -381,10 +381,10 @@ class Nodes:
 
     def _sweep(self, now: float) -> None:
         self._sweep_s, own = now + min(IDLE_LINK_S, SWEEP_S), self.revocations.log
-        self._dates.follow(own, self.members, self.clock())
+        self.dates.follow(own, self.members, self.clock())
         if own.passing:
             times_s = self.clock(), self._network.date()
-            self._add_horizon(self._dates.due(own, self.members, *times_s))
+            self._add_horizon(self.dates.due(own, self.members, *times_s))
         if len(self.members) > SMALL_STORE_NODES:
             for address, node in list(self.in_use.items()):
                 if now > node.keep_until_s and address not in self._watched:

@@ -18,6 +18,7 @@ from math import inf
 from operator import itemgetter
 from typing import Any, NamedTuple, TypeVar
 
+from kvpact.node.disk.arrears import DriveArrears
 from kvpact.node.disk.drive import Block, Drive, Finding, Reading
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
@@ -27,6 +28,7 @@ from kvpact.node.disk.seam import Device, Port, Record
 from kvpact.node.disk.wipe import DriveWipe
 from kvpact.node.index.pins import MOST_SHARE
 from kvpact.node.memory.arena import Numbers
+from kvpact.protocol.horizons import add_records
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.revocations import Log
@@ -104,6 +106,8 @@ class Bay:
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
         self.ring = Ring(label)
         self.unsaved: dict[Record, None] = {}  # of the node's log
+        self.arrears = DriveArrears()
+        self.index.is_void = self.arrears.voids
         self.wiped = 0  # of the log's `erasing` entries
         self._revoked = revoked
         self._wipe: tuple[DriveWipe, int] | None = None  # with the entries that it covers
@@ -187,7 +191,7 @@ class Bay:
     def lacks_records(self) -> bool:
         """Whether it could bring a revoked block back after a reboot. A drive that cannot be
         opened is no part of the node, like one that has been unplugged."""
-        return bool(self.unsaved) and (self.is_indexed or self.is_starting)
+        return bool(self.unsaved or self.arrears.unmarked) and (self.is_indexed or self.is_starting)
 
     @property
     def wipe_progress(self) -> int:
@@ -268,7 +272,13 @@ class Bay:
             if self.takes_blocks and not self._writes.trouble(now)
             else min(self._took_blocks_s, now)
         )
-        if self._device and self.unsaved:
+        if self.drive and self.is_indexed:
+            is_listed = not (self.drive.unread or self.is_writing)
+            if paid := self.arrears.turn(
+                None if self.is_writing else self.drive.position, is_listed
+            ):
+                add_records(self.unsaved, paid)
+        if self._device and self.unsaved and not self.arrears.unmarked:
             self._save_log(self._device)
         if self._findings:
             if self.drive and not self.is_writing:
@@ -418,6 +428,7 @@ class Bay:
             self._learn(outcome[2])
             self._device, self.drive, self.label = outcome[0], outcome[1], outcome[1].label
             self.drive.spared, label = self.index.retaining, self.label
+            self.arrears.opened(self.label.salt, outcome[2])
             self.drive.listed = self.index.entries_in
             if self.drive.unread:
                 self._retries.begin(self._now)
@@ -431,7 +442,9 @@ class Bay:
         while self._told:
             is_late = self.ring.follow(change := self._told.popleft())
             self.index.last_markable = self.ring.last_markable
-            yield from self.index.apply(change)
+            for _ in self.index.apply(change):
+                self.arrears.is_due |= change.committed_s is not None
+                yield
             self.index.relisted += is_late
 
     def _wipe_some(self) -> None:

@@ -17,6 +17,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from kvpact.keys.identity import ID_BYTES
+from kvpact.node.disk.forgotten import Forgotten
 from kvpact.node.disk.groups import GROUP_BYTES, Group
 from kvpact.node.disk.layout import (
     ENTRY,
@@ -61,6 +62,7 @@ class DriveIndex:
         self.tenant_bytes = Counter[tuple[bytes, int]]()  # by tenant and era
         self.on_overwrite: Callable[[bytes], None] = lambda _: None  # gets the packed ids
         self.reserved = Reserved()
+        self.is_void: Callable[[Region, Entry], bool] = lambda *_: False  # as in `arrears.py`
         self.on_loss: Callable[[Entry], None] = lambda _: None  # by a fault
         self.cost_bytes: Callable[[int], int] = int  # as `Drive.cost_bytes`
         # Those that may have a retained block. The ring passes over these regions.
@@ -78,6 +80,7 @@ class DriveIndex:
         self.last_markable = 0.0  # of the regions' numbers
         self.marked: dict[Region, dict[Group, None]] = {}  # those that may have a mark
         self._newest: IdTable[Group] = IdTable(by_name=True)
+        self._forgotten = Forgotten()
         self._earlier: dict[bytes, list[Group]] = {}  # an item for each further write of a block
 
     @property
@@ -94,6 +97,7 @@ class DriveIndex:
             self.hole_bytes -= self._holes.pop(region, 0)
             self.marked.pop(region, None)
             self.retaining.pop(region, None)
+            yield from self._forgotten.overwrite(region)
             return
         if are_lost:
             for entry in map(Entry._make, ENTRY.iter_unpack(entries)):
@@ -139,7 +143,7 @@ class DriveIndex:
             last_group = group
             for own, start in self._places(block) if block in self._earlier else [(group, offset)]:
                 entry = Entry._make(ENTRY.unpack_from(own.entries, start))
-                if stamp in (0, entry.stamp) and self._can_serve(entry):
+                if stamp in (0, entry.stamp) and self._can_serve(own.region, entry):
                     if mark and own.region.number <= self.last_markable:
                         own.mark(start // ENTRY.size, mark)
                         self.marked.setdefault(own.region, {})[own] = None
@@ -160,11 +164,16 @@ class DriveIndex:
         self.notes.setdefault(entry[:2], note)
 
     def ids_named(self, names: list[bytes]) -> list[bytes]:
-        return self._newest.named(b"".join(names))
+        forgotten = [entry.id for entry in self._forgotten.named(names)]
+        return self._newest.named(b"".join(names)) + forgotten
 
     def all_writes(self, block: bytes) -> list[Entry]:
         """Revoked ones too."""
         return [Entry._make(ENTRY.unpack_from(g.entries, at)) for g, at in self._places(block)]
+
+    def lasting_writes(self, block: bytes) -> list[Entry]:
+        """All that it has, and all that a start may list again."""
+        return self.all_writes(block) + self._forgotten.writes_of(block)
 
     def entries_in(self, region: Region) -> bytes:
         """Packed. Any thread may call it."""
@@ -183,7 +192,7 @@ class DriveIndex:
             while (at := len(group.marks.rstrip(b"\0")) - 1) >= 0:
                 entry = Entry._make(ENTRY.unpack_from(group.entries, at * ENTRY.size))
                 mark, group.marks[at] = group.marks[at], 0
-                if self._can_serve(entry):
+                if self._can_serve(region, entry):
                     yield entry, mark
         del self.marked[region]
 
@@ -192,7 +201,10 @@ class DriveIndex:
         for group in list(self.retaining[region]):
             entries = map(Entry._make, ENTRY.iter_unpack(group.entries))
             if live := [
-                e for e in entries if e.retained_s > self._clock() and not self._is_revoked(e)
+                e
+                for e in entries
+                if e.retained_s > self._clock()
+                and not (self._is_revoked(e) or self.is_void(region, e))
             ]:
                 yield from (entry for entry in reversed(live) if entry[:2] not in self.unread)
             else:
@@ -206,7 +218,7 @@ class DriveIndex:
             next(self.retained_in(region), None)
         for group in self._groups[region]:
             entries = map(Entry._make, ENTRY.iter_unpack(group.entries))
-            yield from reversed([*filter(self._can_serve, entries)])
+            yield from reversed([entry for entry in entries if self._can_serve(region, entry)])
 
     def room_for(self, tenant: bytes, footprint: int, is_promised: bool = False) -> int:
         """How many more such blocks may be retained. Another node may have `is_promised`."""
@@ -235,6 +247,8 @@ class DriveIndex:
         self._unlist(block, group)
         entry = Entry._make(ENTRY.unpack(packed))
         self._count_hole(group.region, entry, 1)
+        if not self._is_revoked(entry):
+            self._forgotten.add(group.region, entry)
         return group.region, entry
 
     def replace(self, holder: "DriveIndex", block: bytes, stamp: int) -> None:
@@ -252,7 +266,7 @@ class DriveIndex:
                     seen = b""
                     while group.entries[: ENTRY.size] not in seen:  # it has gained some
                         entries = map(Entry._make, ENTRY.iter_unpack(seen := group.entries))
-                        yield [entry for entry in entries if self._can_serve(entry)][::-1]
+                        yield [entry for entry in entries if self._can_serve(region, entry)][::-1]
             number = max(regions).number
 
     def scan_tenants(self, tenants: Collection[bytes]) -> Iterator[list[Aged]]:
@@ -296,7 +310,9 @@ class DriveIndex:
         if lost:
             self.on_loss(lost[1])
 
-    def _can_serve(self, entry: Entry) -> bool:
+    def _can_serve(self, region: Region, entry: Entry) -> bool:
+        if self.is_void(region, entry):
+            return False
         return not (self._is_revoked(entry) or (self.unread and entry[:2] in self.unread))
 
     def _is_revoked(self, entry: Entry) -> bool:

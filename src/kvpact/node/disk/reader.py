@@ -203,7 +203,8 @@ class Reader:
         trailers: list[Trailer | None] = [None] * len(starts)
         for at, reading in enumerate([] if isinstance(outcome, Exception) else outcome):
             if isinstance(reading, Trailer):
-                trailers[at] = reading
+                is_void = fetch.bay.index.is_void(fetch.region, entries[at])
+                trailers[at] = None if is_void else reading
             else:
                 fetch.bay.note_reading(fetch.region, entries[at], reading)
         blocks = zip(entries, trailers, starts, strict=True)

@@ -15,6 +15,7 @@ from random import Random
 
 from kvpact.node.disk.bay import Bay, Spot, find, note_use
 from kvpact.node.disk.gains import Gains
+from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import PAGE_BYTES, Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
 from kvpact.node.disk.retainer import Retainer
@@ -28,6 +29,7 @@ from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import details
 from kvpact.protocol.copies import SAVING
+from kvpact.protocol.debts import Blanket, Debt
 from kvpact.protocol.horizons import add_records
 from kvpact.protocol.keeping import Keeping
 from kvpact.timing import SWEEP_S
@@ -93,6 +95,19 @@ class Tier:
     @property
     def is_starting(self) -> bool:
         return any(bay.is_starting for bay in self._bays)
+
+    @property
+    def is_indexed(self) -> bool:
+        return all(bay.is_indexed for bay in self._bays)
+
+    @property
+    def drives(self) -> int:
+        return len(self._bays)
+
+    @property
+    def listed_drives(self) -> int:
+        """Those of which it knows every block."""
+        return sum(bay.arrears.is_listed for bay in self._bays)
 
     @property
     def returns(self) -> int:
@@ -176,7 +191,15 @@ class Tier:
     def save(self, records: list[Record]) -> None:
         """Begins to add them to every drive's log."""
         for bay in self._bays:
-            add_records(bay.unsaved, records)
+            add_records(bay.unsaved, bay.arrears.withhold(records))
+
+    def pay_with(self, pay: Callable[[DriveIndex, list[Debt]], None]) -> None:
+        for bay in self._bays:
+            bay.arrears.pay = partial(pay, bay.index)
+
+    def forfeit(self, blankets: list[Blanket]) -> None:
+        for bay in self._bays:
+            bay.arrears.unmarked += blankets * bay.is_indexed
 
     def has_saved(self, on_sick_drives: bool) -> bool:
         """Whether all records have reached the drives."""
@@ -272,6 +295,9 @@ class Tier:
 
     def all_writes(self, blocks: list[bytes]) -> Iterator[Entry]:
         return (e for bay in self._bays for block in blocks for e in bay.index.all_writes(block))
+
+    def lasting_writes(self, blocks: list[bytes]) -> Iterator[Entry]:
+        return (e for bay in self._bays for each in blocks for e in bay.index.lasting_writes(each))
 
     def retain(self, segment: Segment) -> None:
         self._retainer.add(segment)

@@ -110,7 +110,7 @@ class Keeper:
             for stamp, origin in origins.items()
             if origin.written_s <= begun_by_s
         ]
-        for on_disk in published.below.all_writes(blocks) if published.below else ():
+        for on_disk in published.below.lasting_writes(blocks) if published.below else ():
             if on_disk.keeping.expires_s > expires_s and on_disk.stamp not in origins:
                 writes.append(Outlasting(on_disk.stamp, on_disk.tenant, on_disk.keeping.expires_s))
         return writes

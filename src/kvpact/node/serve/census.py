@@ -33,8 +33,8 @@ class Census:
         """Returns how long the node may then sleep."""
         if not (self._steps and self._lives.are_kept):
             return inf
-        if self._node.is_reading_indexes:
-            return TICK_S
+        if self._is_blind:
+            return TICK_S if self._node.is_reading_indexes else inf
         for _ in islice(self._steps, TURN_STEPS):
             pass
         return WIPE_PAUSE_S
@@ -51,7 +51,7 @@ class Census:
         """The entries that it has added to the store's log. None if the census is not over."""
         if self._lives.are_complete:
             return []
-        if self._steps and not self._node.is_reading_indexes:
+        if self._steps and not self._is_blind:
             writes = 0
             for more in islice(self._steps, REQUEST_STEPS):
                 if (writes := writes + more) > REQUEST_WRITES:
@@ -60,6 +60,11 @@ class Census:
             return None
         self._tell(store_id)
         return self._told[store_id]
+
+    @property
+    def _is_blind(self) -> bool:
+        tier = self._node.tier
+        return self._node.is_reading_indexes or bool(tier and not tier.is_indexed)
 
     def _tell(self, store_id: bytes) -> None:
         if self._steps or store_id in self._told:

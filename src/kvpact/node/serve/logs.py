@@ -15,6 +15,7 @@ So listed nodes also leave what they confirm with the address, for whichever ser
 import logging
 from collections.abc import Callable, Iterable
 
+from kvpact.node.disk.arrears import MARKS, OWN_LOG
 from kvpact.node.disk.seam import Record
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
@@ -60,17 +61,17 @@ class Logs:
         self._own_store, self.level = own_store, level
         # The entries that follow from new ones, by what only this node may know.
         self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
-        # The entries that pay these debts of a store. None if the node cannot tell yet.
-        self.pay: Callable[[bytes, list[bytes]], list[bytes] | None] = lambda *_: []
+        # The entries that pay these debts of a store, and then the debts that are paid.
+        self.pay: Callable[[bytes, list[bytes]], list[bytes]] = lambda _, debts: debts
         self.refusals = 0  # of earlier expiries, since the last report
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._by_store = {
             store: Log(entries)
             for store, entries in volume.logs.items()
-            if not own_store or store == own_store
+            if not own_store or store in (own_store, OWN_LOG)
         }
-        saved = [entry for each in self._by_store.values() for entry in each.entries]
+        saved = [entry for store in self.stores for entry in self.of(store).entries]
         index.revoke(saved)
         level.rise(level_after(saved))
         self._of_address: SavedLogs | None = None
@@ -89,6 +90,15 @@ class Logs:
     def awaits_drives(self) -> bool:
         return bool(self._unsaved)
 
+    @property
+    def stores(self) -> list[bytes]:
+        return [store for store in self._by_store if store not in (OWN_LOG, MARKS)]
+
+    @property
+    def has_arrears(self) -> bool:
+        """As in `arrears.py`."""
+        return OWN_LOG in self._by_store and bool(self._by_store[OWN_LOG].passing)
+
     def keep_on(self, tier: Tier) -> None:
         self._tier = tier
         tier.save(
@@ -101,7 +111,7 @@ class Logs:
         for store, entry in records:
             by_store.setdefault(store, []).append(entry)
         for store, entries in by_store.items():
-            if self._own_store in (b"", store):
+            if store == OWN_LOG or (self._own_store in (b"", store) and store != MARKS):
                 self.add(store, entries, are_paid=True)
 
     def turn(self) -> None:
@@ -127,26 +137,26 @@ class Logs:
         own = self.of(store_id)
         if not (new := own.lacks(entries)):
             return True
-        saving = self._unsaved.get(store_id, ())
+        saving, are_paid = self._unsaved.get(store_id, ()), are_paid or store_id == OWN_LOG
         if debts := [e for e in new if is_debt(e) and not are_paid and e not in saving]:
-            if (payment := self.pay(store_id, debts)) is None:
-                self._index.revoke(debts)
-                self.add(store_id, [entry for entry in new if not is_debt(entry)])
-                return False
-            new = own.lacks(payment + new)
+            others = [entry for entry in new if not is_debt(entry)]
+            self._index.revoke(debts)
+            self.add(store_id, self.pay(store_id, debts) + others, are_paid=True)
+            return not self.of(store_id).lacks(new)
         if implied := self.implied(new):
             new = own.lacks(implied + new)
         if sum(len(each.entries) for each in self._by_store.values()) + len(new) > MAX_ENTRIES:
             log.error("refusing a revocation: the log has its %d entries", MAX_ENTRIES)
             return False
-        self._index.revoke(new)
+        if store_id != OWN_LOG:
+            self._index.revoke(new)
         try:
             self._volume.append_log(store_id, new)
             self.level.rise(level_after(new))
         except OSError as error:
             log.error("cannot save a revocation, so it is not confirmed: %s", error)
             return False
-        if self._of_address:
+        if self._of_address and store_id != OWN_LOG:
             self._of_address.append_log(store_id, new)
         if self._tier:
             unsaved = self._unsaved.setdefault(store_id, {})

@@ -28,6 +28,7 @@ from kvpact.node.serve.shortenings import Shortenings
 from kvpact.node.serve.stalls import Stalls
 from kvpact.node.serve.trials import Trials
 from kvpact.node.volume.volume import NoVolume, Volume
+from kvpact.protocol.dates import told_lag_s
 from kvpact.protocol.messages import (
     FROM_EXECUTOR,
     MAX_MESSAGE_BYTES,
@@ -80,13 +81,14 @@ class Node:
         store_id: bytes = b"",
         disks: Disks | None = None,
         level: int = LEVEL,
+        date: Callable[[], float] | None = None,
     ) -> None:
         """`clock` goes on through pauses of the process, unlike the loop's.
         `store_id` is for a node in a map, which serves no other store. Call `join` next.
         `level` is in force until its log or its map names a higher one."""
         lead_s = network.date() - clock()
         # It begins at the date, so that the times of writes outlast a reboot.
-        self.clock: Callable[[], float] = lambda: clock() + lead_s
+        self.clock: Callable[[], float] = date or (lambda: clock() + lead_s)
         self.loop, self.region, self.index = network.loop, region, index
         self._process = network.rng.randbytes(ID_BYTES)
         self._volume = volume or NoVolume(self._process)
@@ -103,7 +105,7 @@ class Node:
         self.erasures, self.uses = Erasures(self.context), Uses()
         self.logs.implied = self.uses.retirements
         self._inventories = Inventories(self.context)
-        self._shortenings = Shortenings(self.context, self.logs)
+        self.shortenings = Shortenings(self.context, self.logs)
         self._desk = Desk(
             self.logs,
             self.uses,
@@ -111,7 +113,7 @@ class Node:
             self.trials,
             self._inventories,
             self.erasures,
-            self._shortenings,
+            self.shortenings,
         )
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
@@ -121,6 +123,7 @@ class Node:
         if disks:
             tier = Tier(disks, index, region.view, network.rng, self.logs.learn, self._wake)
             self.context.tier = tier
+            tier.pay_with(self.shortenings.pay_on)
             self.logs.keep_on(tier)
             self.logs.learn(disks.records)
         self.copying = self.context.copying = self._begin_copying(network)
@@ -194,7 +197,7 @@ class Node:
         if context.tier and self._turn_disks(context.tier, now):
             sleep_s = 0
         is_untidy = self.index.tidy()
-        sleep_s = min(sleep_s, self._shortenings.turn())
+        sleep_s = min(sleep_s, self.shortenings.turn())
         if is_untidy:
             return 0
         busy = context.waiters or context.receiving or inbound.jobs or outbound.jobs
@@ -263,7 +266,10 @@ class Node:
         unasked_bytes = self.context.inbound.unasked_bytes
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
-        own.rack, own.date_s = self.rack, self.clock()
+        own.rack, own.date_s = (
+            self.rack,
+            self.clock() - told_lag_s(executor.level if executor else LEVEL),
+        )
         own.lacks_list = not member and self.context.lists.lacks(store_id)
         return msgpack.encode(own)
 

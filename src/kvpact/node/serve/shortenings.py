@@ -5,40 +5,72 @@ before the call are shortened, so a late message ends no block that has been sto
 index does not say when a write began, so one that is only there counts as earlier.
 """
 
+import logging
 from collections.abc import Iterable
+from itertools import chain
+from math import inf
+from operator import attrgetter
 
+from kvpact.node.disk.index import DriveIndex
+from kvpact.node.memory.segment import Origin
+from kvpact.node.serve.arrears import Arrears
 from kvpact.node.serve.batches import unpack_ids
 from kvpact.node.serve.census import Census
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
-from kvpact.protocol import codes
-from kvpact.protocol.debts import NAME_BYTES, Debt, names_of
+from kvpact.protocol import codes, details
+from kvpact.protocol.dates import told_lag_s
+from kvpact.protocol.debts import (
+    ALL_EXPIRING,
+    NAME_BYTES,
+    Blanket,
+    Debt,
+    account_in,
+    accounts_of,
+    is_blanket,
+    name_of_node,
+    names_a_block,
+    names_of,
+    receipt_for,
+)
 from kvpact.protocol.expiries import End, Outlasting, expiries, needed_for
 from kvpact.protocol.messages import Answer, Shorten
 from kvpact.protocol.rounds import Expire, Expired
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
 SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry or a renewal
+FORFEITS_APART_S = 2.0  # each goes through all of memory
+
+log = logging.getLogger(__name__)
+
+
+def _by_call(debts: Iterable[Debt]) -> dict[Debt, list[bytes]]:
+    names: dict[Debt, list[bytes]] = {}
+    for debt in debts:
+        names.setdefault(debt._replace(name=b""), []).append(debt.name)
+    return names
 
 
 class Shortenings:
     def __init__(self, node: Context, logs: Logs) -> None:
-        self.census = Census(node, logs)
+        self.census, self.arrears = Census(node, logs), Arrears(node, logs)
         # While the node still reads its indexes. By name, with their stores.
         self.unpaid: dict[bytes, dict[bytes, bytes]] = {}
         self._node, self._index, self._logs = node, node.index, logs
+        self._put_off: dict[bytes, bytes] = {}  # blankets, with their stores
+        self._forfeited_s = -inf
         logs.pay = self._pay
 
     def turn(self) -> float:
         """Returns how long the node may then sleep."""
         if self.unpaid and not self._node.is_reading_indexes:
-            by_store: dict[bytes, list[bytes]] = {}
-            while self.unpaid:
-                for entry, store_id in self.unpaid.popitem()[1].items():
-                    by_store.setdefault(store_id, []).append(entry)
-            for store_id, entries in by_store.items():
-                self._logs.add(store_id, entries)
+            unpaid, self.unpaid = self.unpaid, {}
+            self._add_all(each for some in unpaid.values() for each in some.items())
+        if self._put_off and self._index.clock_s >= self._forfeited_s + FORFEITS_APART_S:
+            put_off, self._put_off = self._put_off, {}
+            self._add_all(put_off.items())
+        self.arrears.turn()
         return self.census.turn()
 
     def pay_for(self, blocks: list[bytes]) -> None:
@@ -63,13 +95,18 @@ class Shortenings:
         called_s, blocks = min(latest_call_s, request.date_s), index.ids_named(names)
         writes = index.keeper.outlasting(blocks, end.latest_s, called_s)
         most = index.keeper.outlasting(blocks, end.latest_s, latest_call_s)
-        is_vague = latest_call_s - called_s > NODE_SILENCE_S and bool(most or request.is_owed)
+        is_vague = latest_call_s - called_s > NODE_SILENCE_S and bool(most or request.owed_to)
         if is_vague or (len(most) > len(writes) and not request.is_repeated):
             return channel.send(Expired(request.id, b"", index.clock_s))
         entries = self.enter(store_id, writes, end)
-        if request.is_owed:
-            entries += self._owe(store_id, request.tenant, names, called_s, end)
-        is_blind = self._node.is_reading_indexes and not request.is_owed
+        debts = [Debt(name, called_s, end.time_s) for name in names]
+        if request.owed_to:
+            entries += (owed := self._owe(store_id, request, debts))
+            is_blind = not owed
+        else:
+            is_blind = self._node.is_reading_indexes
+        for_drives = [] if is_blind or request.owed_to else debts
+        drives_will_pay = self.arrears.owe(request.tenant, for_drives)
         lives, outlasting = self.census.hurry(store_id), index.keeper.outlasting
         shortened = {
             *names_of(b for b in blocks if writes and outlasting([b], end.latest_s, called_s))
@@ -78,10 +115,11 @@ class Shortenings:
         def answer(may_wait: bool) -> bool:
             unsaved = logs.of(store_id).lacks(entries)
             may_wait |= 0 < self._node.loop.now - asked_s < SYNC_WAIT_S
-            if unsaved and may_wait and (logs.awaits_drives or self.unpaid):
+            is_saving = may_wait and (logs.awaits_drives or self.unpaid)
+            if is_saving and (unsaved or not drives_will_pay()):
                 return False
             code = codes.NODE_UNHEALTHY if logs.are_in_force(entries) else codes.STORE_FULL
-            if is_blind or (unsaved and request.is_owed):
+            if is_blind or (unsaved and request.owed_to) or not drives_will_pay():
                 outcome = codes.whole(code) * len(names)
             else:
                 code = code if unsaved else codes.HIT
@@ -95,20 +133,67 @@ class Shortenings:
     def shorten(self, channel: Channel, request: Shorten) -> None:
         index, logs, blocks = self._index, self._logs, unpack_ids(request.blocks)
         end = End.of_call(index.clock_s, request.age_s, request.expire_s)
-        called_s = min(index.clock_s - request.age_s, request.date_s)
+        called_s = min(index.clock_s - request.age_s, request.date_s + told_lag_s(channel.level))
         writes = index.keeper.outlasting(blocks, end.latest_s, called_s)
         entries = self.enter(channel.store_id, writes, end)
         is_saving = bool(logs.of(channel.store_id).lacks(entries)) and logs.awaits_drives
         must_ask_again = is_saving or self._node.is_reading_indexes
         channel.answer(Answer(request.id, codes.whole(codes.STAGED) * must_ask_again))
 
-    def _owe(
-        self, store_id: bytes, tenant: bytes, names: list[bytes], called_s: float, end: End
-    ) -> list[bytes]:
-        in_force = self._index.published.revoked
+    def forfeit(self, blankets: list[Blanket]) -> list[bytes]:
+        """Drops the writes that they cover, here alone. Returns entries for those that have long
+        awaited their verdicts, and so may have been reported `stored`."""
+        published, by_account = self._index.published, dict[bytes, Blanket]()
+        for blanket in sorted(blankets, key=attrgetter("expires_s")):
+            by_account.setdefault(blanket.account, blanket)
+
+        def covering(origin: Origin) -> list[Blanket]:
+            write = origin.tenant, origin.expires_s
+            return [b for b in map(by_account.get, accounts_of(*write)) if b and b.covers(*write)]
+
+        log.warning("dropping blocks that may have expired unknown to it; see docs/retention.md")
+        self.arrears.forfeit(list(by_account.values()))
+        for segment in [
+            each for some in published.scan() for each in some if covering(each.origin)
+        ]:
+            if segment.published:
+                published.remove(segment, details.EXPIRED)
+            self._node.keep_talking()
+        published.damage.note(0, published.clock_s)  # so that partners give their copies back
+        entries: list[bytes] = []
+        for segment in chain.from_iterable(self._index.scan_doubts()):
+            origin = segment.origin
+            writes = [Outlasting(each, origin.tenant, origin.expires_s) for each in segment.stamps]
+            for blanket in covering(origin):
+                if origin.written_s < max(blanket.called_s, published.clock_s - OVERDUE_S):
+                    entries += chain(*self._entries_for(writes, self._end_at(blanket.expires_s)))
+        return entries
+
+    def end_all_expiring(self) -> None:
+        """For a node that cannot tell how long it was down."""
+        self._index.clock_s = inf  # so that all earlier times lapse
+        self._index.clock_s = self._node.clock()
+        self.forfeit([Blanket(ALL_EXPIRING, b"", self._index.clock_s, 0)])
+
+    def pay_on(self, drive: DriveIndex, debts: list[Debt]) -> None:
+        """For the writes that it has just listed. All others have had these debts, or are later."""
+        entries: list[bytes] = []
+        for debt, names in _by_call(debts).items():
+            blocks, end = drive.ids_named(names), self._end_at(debt.expires_s)
+            stamps = {entry.stamp for block in blocks for entry in drive.lasting_writes(block)}
+            writes = self._index.keeper.outlasting(blocks, end.latest_s, debt.called_s)
+            entries += chain(*self._entries_for([w for w in writes if w.stamp in stamps], end))
+        for store_id in self._logs.stores:
+            self._logs.add(store_id, entries)
+
+    def _owe(self, store_id: bytes, request: Expire, debts: list[Debt]) -> list[bytes]:
+        """Returns the entries that must be saved, or none if the log is full."""
+        in_force, tenant = self._index.published.revoked, request.tenant
         until_s = needed_for(max(self._index.clock_s, in_force.horizon_s), in_force.horizon_s)
-        entries = [Debt(name, called_s, end.time_s).entry(tenant, until_s) for name in names]
-        self._add(store_id, entries, in_force.debts.has_room_for(entries))
+        debts = [debt.for_clock(lead_s) for lead_s in request.leads_s for debt in debts]
+        is_for_census = not in_force.lives.exceed(tenant, request.expire_s)
+        entries = in_force.debts.entries_for(tenant, debts, request.owed_to, until_s, is_for_census)
+        self._add(store_id, entries, bool(entries))
         return entries
 
     def _add(self, store_id: bytes, entries: list[bytes], has_room: bool) -> None:
@@ -117,23 +202,56 @@ class Shortenings:
         else:
             self._logs.refusals += 1
 
-    def _pay(self, store_id: bytes, entries: list[bytes]) -> list[bytes] | None:
+    def _pay(self, store_id: bytes, entries: list[bytes]) -> list[bytes]:
         """As `Logs.pay`."""
+        debts, blankets = [*filter(names_a_block, entries)], [*filter(is_blanket, entries)]
+        receipts = [entry for entry in entries if not (names_a_block(entry) or is_blanket(entry))]
+        return self._pay_debts(store_id, debts) + self._pay_blankets(store_id, blankets) + receipts
+
+    def _pay_debts(self, store_id: bytes, entries: list[bytes]) -> list[bytes]:
         if self._node.is_reading_indexes:
             for entry in entries:
                 self.unpaid.setdefault(Debt.of(entry).name, {})[entry] = store_id
-            return None
-        by_call, payment = dict[Debt, list[bytes]](), list[bytes]()
-        for debt in map(Debt.of, entries):
-            by_call.setdefault(debt._replace(name=b""), []).append(debt.name)
-        for debt, names in by_call.items():
-            known, new = self._payment(self._index.ids_named(names), debt)
-            payment += known + new
-        return payment
+            return []
+        by_account, payment = dict[bytes, list[Debt]](), list[bytes]()
+        for entry in entries:
+            by_account.setdefault(account_in(entry), []).append(Debt.of(entry))
+        for account, debts in by_account.items():
+            self.arrears.owe(account, debts)
+            for debt, names in _by_call(debts).items():
+                payment += chain(*self._payment(self._index.ids_named(names), debt))
+        return payment + entries
+
+    def _pay_blankets(self, store_id: bytes, entries: list[bytes]) -> list[bytes]:
+        """A listed node is told its address by the first rank, which then brings them again."""
+        node, clock_s = self._node, self._index.clock_s
+        if not (name := node.member.name if node.member else node.lists.own_address(store_id)):
+            return []
+        own = {e: each for e in entries if (each := Blanket.of(e)).node == name_of_node(name)}
+        if not own:
+            return entries
+        # A replica that cannot reach the node answers each receipt with a new blanket.
+        is_resting = clock_s < self._forfeited_s + FORFEITS_APART_S
+        if is_resting and all(each.called_s > self._forfeited_s for each in own.values()):
+            self._put_off.update(dict.fromkeys(own, store_id))
+            return [entry for entry in entries if entry not in own]
+        self._forfeited_s = clock_s - OVERDUE_S  # calls that had begun may yet make one
+        return [*self.forfeit(list(own.values())), *map(receipt_for, own), *entries]
+
+    def _add_all(self, stores: Iterable[tuple[bytes, bytes]]) -> None:
+        """Entries, each with its store."""
+        by_store: dict[bytes, list[bytes]] = {}
+        for entry, store_id in stores:
+            by_store.setdefault(store_id, []).append(entry)
+        for store_id, entries in by_store.items():
+            self._logs.add(store_id, entries)
+
+    def _end_at(self, time_s: float) -> End:
+        return End(time_s, max(time_s, self._index.clock_s))
 
     def _payment(self, blocks: list[bytes], debt: Debt) -> tuple[list[bytes], list[bytes]]:
         """The call has been confirmed, so these take what room they need."""
-        end = End(debt.expires_s, max(debt.expires_s, self._index.clock_s))
+        end = self._end_at(debt.expires_s)
         writes = self._index.keeper.outlasting(blocks, end.latest_s, debt.called_s)
         return self._entries_for(writes, end)
 

@@ -1,7 +1,8 @@
-"""Lets a node's clock go on through a restart, though the machine's date has been stepped.
+"""A node's clock, which goes on through restarts and never back, whatever the machine's date does.
 
-Expiries and retentions are saved as times on that clock, which never jumps. So the node notes how
-far it is ahead of the date, and its next process starts just as far ahead.
+Expiries and retentions are saved as times on that clock. Within one boot it goes by the uptime.
+After a reboot only the date can tell how long the node was down. If that date is stepped forward
+later, the node was down for longer, and its clock takes the same step.
 """
 
 import logging
@@ -9,50 +10,83 @@ from collections.abc import Callable
 from contextlib import suppress
 from math import inf
 from pathlib import Path
+from threading import Lock, Thread
 
-from msgspec import DecodeError, json
+from msgspec import DecodeError, Struct, json
+from msgspec.structs import replace
 
 from kvpact.node.volume.notes import CLOCK, Notes
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 LEAST_STEP_S = 0.25
 REBOOT_S = 900.0  # at most, with the time between two notes
-NOTES_APART_S = 60.0  # while the clock differs from the date
-
-_Note = tuple[float, str, float]
-"""How far the clock was ahead, in which boot, and at what time of its own."""
+NOTES_APART_S, NOTE_BYTES = 60.0, 160
+MOST_AHEAD_S = 86_400.0  # that is added to the date after a reboot
 
 log = logging.getLogger(__name__)
 
 
+class _Note(Struct, array_like=True):
+    ahead_s: float  # of the date
+    boot: str
+    clock_s: float
+    uptime_s: float | None = None
+    least_ahead_s: float | None = None  # once the clock has come through a reboot
+
+
 class Dates:
-    def __init__(self, date: Callable[[], float], notes: Notes) -> None:
-        self._date, self._notes, self._boot = date, notes, BOOT_ID.read_text()
-        self._noted_s, self._ahead_s, self._due_s = 0.0, 0.0, inf
+    def __init__(
+        self, date: Callable[[], float], uptime: Callable[[], float], notes: Notes, boot: str = ""
+    ) -> None:
+        self.has_lost_time = False  # nothing tells how long the node was down
+        self._date, self._uptime, self._notes = date, uptime, notes
+        self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0)
+        self._lead_s = date() - uptime()
         with suppress(DecodeError, ValueError):
-            self._noted_s, boot, last_s = json.decode(notes.read_note(CLOCK), type=_Note)
-            # A reboot may have set the date back again, and to be behind twice would revive blocks.
-            self._ahead_s = self._noted_s if boot == self._boot else max(self._noted_s, 0)
-            if boot != self._boot and 0 <= date() - last_s < REBOOT_S < self._ahead_s / 2:
-                self._ahead_s = 0  # the date is ahead at every boot
-        if abs(self._ahead_s) > LEAST_STEP_S:
-            self._due_s = -inf
-            self._warn()
+            self._go_on_from(json.decode(notes.read_note(CLOCK), type=_Note))
+        self._due_s, self._saving = self.clock() + NOTES_APART_S, Lock()
 
-    def own(self) -> float:
-        """At which the node's clock is to start."""
-        return self._date() + self._ahead_s
+    def clock(self) -> float:
+        return self._uptime() + self._lead_s
 
-    def follow(self, clock: Callable[[], float]) -> None:
+    def follow(self) -> None:
         """The date is read twice, so that a pause of the process is not taken for a step."""
-        before_s, clock_s, after_s = self._date(), clock(), self._date()
+        before_s, clock_s, after_s, note = self._date(), self.clock(), self._date(), self._note
         ahead_s = clock_s - after_s
-        if abs(after_s - before_s) < LEAST_STEP_S < abs(ahead_s - self._noted_s):
-            self._noted_s, self._due_s = ahead_s, -inf
-            self._warn()
+        if abs(after_s - before_s) < LEAST_STEP_S < abs(ahead_s - note.ahead_s):
+            note.ahead_s = max(ahead_s, -inf if note.least_ahead_s is None else note.least_ahead_s)
+            self._lead_s += note.ahead_s - ahead_s
+            log.warning("its clock is %+.1f s from the date; see docs/retention.md", note.ahead_s)
+            self.save()
         if clock_s >= self._due_s:
-            self._due_s = clock_s + (NOTES_APART_S if self._noted_s > REBOOT_S else inf)
-            self._notes.try_to_write(CLOCK, json.encode((self._noted_s, self._boot, clock_s)))
+            self._due_s = self.clock() + NOTES_APART_S
+            self.save_later()
 
-    def _warn(self) -> None:
-        log.warning("its clock is %+.1f s from the date; see docs/retention.md", self._noted_s)
+    def save_later(self) -> None:
+        """A sync may take long."""
+        with suppress(RuntimeError):
+            Thread(target=self.save, name="clock", daemon=True).start()
+
+    def save(self) -> None:
+        with self._saving:
+            uptime_s = self._uptime()
+            note = replace(self._note, clock_s=uptime_s + self._lead_s, uptime_s=uptime_s)
+            self._notes.try_to_write(CLOCK, json.encode(note).ljust(NOTE_BYTES))
+
+    def _go_on_from(self, last: _Note) -> None:
+        date_s = self.clock()
+        if last.boot != self._note.boot:
+            # The date may have been set back again, and to be behind twice would revive blocks.
+            ahead_s = max(last.ahead_s, 0)
+            if 0 <= date_s - last.clock_s < REBOOT_S < ahead_s / 2:
+                ahead_s = 0  # the date is ahead at every boot
+            if date_s + ahead_s + LEAST_STEP_S < last.clock_s or ahead_s > MOST_AHEAD_S:
+                self.has_lost_time, ahead_s = True, 0
+            self._note.least_ahead_s = ahead_s
+            self._lead_s += max(ahead_s, last.clock_s - date_s)
+        elif last.uptime_s is None:
+            self._lead_s += last.ahead_s
+        else:
+            # The uptime of a virtual machine stands still while that is frozen.
+            self._lead_s = max(last.clock_s - last.uptime_s, self._lead_s + min(last.ahead_s, 0))
+            self._note.least_ahead_s = last.least_ahead_s

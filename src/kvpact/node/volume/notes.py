@@ -9,7 +9,14 @@ from msgspec import Raw
 
 from kvpact.notes import cache_path, write_note
 
-MEMBERS, LISTS, CLOCK, MODELS, GUESS = NAMES = "members", "lists", "clock", "models", "guess"
+MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES = NAMES = (
+    "members",
+    "lists",
+    "clock",
+    "models",
+    "guess",
+    "drives",
+)
 
 
 class Place(Protocol):

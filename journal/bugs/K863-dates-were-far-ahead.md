@@ -1,0 +1,14 @@
+# K863: Expiring offloads fail after all dates were far ahead
+
+State: Open
+
+Found by a review of the manual, where it was the caveat X5. No wrong answer comes of it.
+
+**How it shows.** The dates of all nodes and of a replica are far ahead, and are then set back. Until the wrong date has come, each new offload that expires before it takes an entry in the log,
+and fails as `store_full` once its tenant has no room.
+
+**Cause.** A [horizon](../horizons.md) of that date revokes every write that expires before it, and nothing takes an entry back.
+
+**Left to try.** No fix was tried. A horizon could spare writes that were made under it, which a drive's entries have no field for.
+
+**Test.** `tests/known_bugs/test_expiries.py`, expected to fail.

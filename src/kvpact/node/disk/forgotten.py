@@ -1,0 +1,49 @@
+"""The writes that a drive's index has dropped, but that a start would list again. Pure.
+
+No search finds them, but an earlier expiry must reach them until their region is overwritten.
+"""
+
+import struct
+from collections.abc import Iterator
+
+from kvpact.node.disk.layout import Entry, Region
+from kvpact.protocol.debts import NAME_BYTES
+
+STEP_WRITES = 128
+_WRITE = struct.Struct("<Q16sQB12sI")  # its region's number, and the entry's fields that matter
+
+
+class Forgotten:
+    def __init__(self) -> None:
+        self._by_name: dict[bytes, bytes] = {}  # packed
+        self._names: dict[Region, bytearray] = {}
+
+    def add(self, region: Region, entry: Entry) -> None:
+        name, terms = (
+            entry.id[-NAME_BYTES:],
+            (entry.flags, entry.padded_tenant, entry.expiry_second),
+        )
+        packed = _WRITE.pack(region.number, entry.id, entry.stamp, *terms)
+        self._by_name[name] = self._by_name.get(name, b"") + packed
+        self._names.setdefault(region, bytearray()).extend(name)
+
+    def overwrite(self, region: Region) -> Iterator[None]:
+        """A few at each step."""
+        names = self._names.pop(region, b"")
+        for count, (name,) in enumerate(struct.iter_unpack(f"{NAME_BYTES}s", names), 1):
+            writes = _WRITE.iter_unpack(self._by_name.pop(name, b""))
+            if left := [_WRITE.pack(*each) for each in writes if each[0] != region.number]:
+                self._by_name[name] = b"".join(left)
+            if not count % STEP_WRITES:
+                yield
+
+    def named(self, names: list[bytes]) -> list[Entry]:
+        """They have only their ids, stamps, tenants and expiries."""
+        return [
+            Entry(block, stamp, b"", b"", 0, 0, flags, tenant, expiry_second=second)
+            for packed in filter(None, map(self._by_name.get, names))
+            for _, block, stamp, flags, tenant, second in _WRITE.iter_unpack(packed)
+        ]
+
+    def writes_of(self, block: bytes) -> list[Entry]:
+        return [entry for entry in self.named([block[-NAME_BYTES:]]) if entry.id == block]

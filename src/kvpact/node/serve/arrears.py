@@ -1,0 +1,59 @@
+"""The debts that a node keeps for its drives, while it cannot search one of them.
+
+They lie in a log that no other node gets, so a dead drive holds up nothing else in the store.
+`disk/arrears.py` says how the drive pays them. Once all have, a horizon empties that log.
+"""
+
+from collections.abc import Callable, Sequence
+
+from kvpact.node.disk.arrears import OWN_LOG
+from kvpact.node.serve.context import Context
+from kvpact.node.serve.logs import Logs
+from kvpact.protocol.debts import Blanket, Debt, name_of_node
+from kvpact.protocol.horizons import horizon
+
+
+class Arrears:
+    def __init__(self, node: Context, logs: Logs) -> None:
+        self._node, self._logs = node, logs
+        self._most_drives = 0  # that the node has ever had
+        # A drive may have paid an earlier process's blankets, so those stand for no further call.
+        self._name = name_of_node(repr(node.clock()))
+
+    def count_drives(self, saved: bytes, save: Callable[[bytes], object]) -> None:
+        """One that has been left out of the node's flags may be given to it again."""
+        before, tier = int(saved) if saved.isdigit() else 0, self._node.tier
+        self._most_drives = max(before, tier.drives if tier else 0)
+        if self._most_drives > before:
+            save(b"%d" % self._most_drives)
+
+    @property
+    def lacks_a_drive(self) -> bool:
+        if tier := self._node.tier:
+            return tier.listed_drives < max(tier.drives, self._most_drives)
+        return self._most_drives > 0
+
+    def owe(self, tenant: bytes, debts: Sequence[Debt]) -> Callable[[], bool]:
+        """The function tells whether they have been saved."""
+        if not (debts and self.lacks_a_drive):
+            return lambda: True
+        logs = self._logs
+        entries = logs.of(OWN_LOG).debts.entries_for(tenant, debts, [self._name], self._until())
+        logs.add(OWN_LOG, entries)
+        return lambda: bool(entries) and not logs.of(OWN_LOG).lacks(entries)
+
+    def forfeit(self, blankets: list[Blanket]) -> None:
+        """No drive will serve what they cover."""
+        if tier := self._node.tier:
+            tier.forfeit(blankets)
+        if tier or self._most_drives:
+            self._logs.add(OWN_LOG, [blanket.entry(self._until()) for blanket in blankets])
+
+    def turn(self) -> None:
+        tier, logs = self._node.tier, self._logs
+        if tier and logs.has_arrears and not self.lacks_a_drive and tier.has_saved(True):
+            logs.add(OWN_LOG, [horizon(max(logs.of(OWN_LOG).passing) + 1)])
+
+    def _until(self) -> int:
+        """It lies far in the past, since release 0.10 would obey this log's horizon."""
+        return max(int(self._node.clock() / 2), self._logs.of(OWN_LOG).horizon_s) + 1
