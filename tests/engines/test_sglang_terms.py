@@ -65,6 +65,9 @@ class Rank(rig.Rank):
         self.tree.evict(EvictParams(num_tokens=self.device_pages.size))
         self._await_backups()
 
+    def evict_from_host(self):
+        self.tree.evict_host(self.host.size)
+
     def query_a_slow_store(self, count):
         """How long so many requests wait, if each match takes as long as it may."""
         executor, waits_s = self.controller.storage_backend.executor, []
@@ -153,6 +156,13 @@ def test_pages_with_two_copies_outlast_a_node(cluster, server, store):
     reader = server()
     store.kill()
     eventually(lambda: found(reader, 1, twice) == found(reader, 2) == STORED)
+
+
+def test_a_servers_copies_reach_the_pages_that_it_reloads(cluster, server, store):
+    other = cluster.node()
+    server().serve(1)
+    assert found(server(copies=2), 1) == STORED
+    assert store.stats().blocks == other.stats().blocks == PAGES
 
 
 def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(server, store):
@@ -247,7 +257,6 @@ def test_write_back_stores_no_page_of_an_earlier_generation(server):
     assert (found(reader, 1), found(reader, 2)) == (COLD, STORED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K803")
 def test_a_request_stores_no_page_of_an_earlier_generation(server):
     first, reader = server(policy="write_back"), server()
     first.serve(1)
@@ -255,3 +264,14 @@ def test_a_request_stores_no_page_of_an_earlier_generation(server):
     is_computed_again = found(first, 1) != LOCAL
     first.serve(1)
     assert is_computed_again or found(reader, 1) == COLD
+
+
+def test_a_page_of_an_earlier_generation_is_stored_once_it_is_computed_again(server):
+    first, reader = server(policy="write_back"), server()
+    first.serve(1)
+    first.name_weights("ckpt-2"), reader.name_weights("ckpt-2")
+    first.serve(1)
+    assert found(reader, 1) == COLD
+    first.evict(), first.evict_from_host()
+    first.serve(1)
+    assert found(reader, 1) == STORED

@@ -244,7 +244,7 @@ def test_a_version_never_names_pages_of_two_sets_of_weights(seed):
             weights.suspend()
             loaded, in_session = b"%d" % rng.randrange(4), event == "step"
         elif event == "rename":
-            weights.rename(str(rng.randrange(3)))
+            weights.rename(str(rng.randrange(3)), cache_is_empty=not cached)
         elif event == "clear":
             weights.hide_stored_pages(rng.randbytes(16))
         if event in ("flush", "step", "update"):

@@ -80,7 +80,7 @@ class KvpactStorage(HiCacheStorage):
         if heads := sizes.heads():
             sizes.check_pool(self._config, mem_pool_host, heads)
         self._pool = pool.wrap(mem_pool_host, by_head=bool(heads))
-        self._generation_number = len(self._weights.generations) - 1
+        self._generation_number = self._weights.number
         self._executor = Executor(
             self._pool,
             store=self._options.store,
@@ -138,8 +138,14 @@ class KvpactStorage(HiCacheStorage):
         self, keys: Sequence[str], host_indices: torch.Tensor, extra_info: ExtraInfo = None
     ) -> list[bool]:
         slots = pool.slots(host_indices, self.mem_pool_host.page_size)
-        write = partial(self._pages.write, slots=slots, attempt=_attempt(extra_info))
-        return self._run(keys, extra_info, [False] * len(keys), write, BACKUP_SWITCH_S)
+        failed = [False] * len(keys)
+
+        def write(stretch: Stretch) -> list[bool]:
+            if _note(extra_info, "generation") not in ("", str(stretch.version.number)):
+                return failed
+            return self._pages.write(stretch, slots, _attempt(extra_info))
+
+        return self._run(keys, extra_info, failed, write, BACKUP_SWITCH_S)
 
     def retain(self, keys: Sequence[str], terms: EngineTerms, attempt: str) -> None:
         """For the scheduler's thread, so it waits for nothing."""

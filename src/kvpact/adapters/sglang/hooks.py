@@ -196,7 +196,8 @@ class Watcher:
         """Every change of the weight version comes this way, whatever its request then replies."""
         result = method(*args, **settings)
         if "weight_version" in settings:
-            self.weights.rename(str(settings["weight_version"] or ""))
+            name = str(settings["weight_version"] or "")
+            self.weights.rename(name, cache_is_empty=not self._updater or self._cache_is_empty)
         return result
 
     def request_flush(self, method: Callable[[Any, Any], Any], wrapper: Any, request: Any) -> Any:
@@ -242,11 +243,14 @@ class Watcher:
     def _resident(self) -> bool:
         return "weights" not in self._updater.offload_tags
 
+    @property
+    def _cache_is_empty(self) -> bool:
+        pools = self._controller.mem_pool_device_allocator, self._controller.storage_host_pool
+        return all(pool.available_size() >= pool.size for pool in pools)
+
     def _read_weights(self, *, whole_server: bool) -> None:
         self._take_fingerprint(whole_server=whole_server)
-        pools = self._controller.mem_pool_device_allocator, self._controller.storage_host_pool
-        is_empty = all(pool.available_size() >= pool.size for pool in pools)
-        self.weights.resume(self._fingerprint, cache_is_empty=is_empty)
+        self.weights.resume(self._fingerprint, cache_is_empty=self._cache_is_empty)
 
     def _take_fingerprint(self, *, whole_server: bool) -> None:
         """`whole_server` says that every attention group is making this call at this step.

@@ -97,6 +97,7 @@ class StoredPages:
         began_at, is_late = time.monotonic(), False
         self._prospects.note_start(len(slots) * self._page_tokens, began_at)
         ok: list[bool] = []
+        reloads: list[Completion] = []
         placed = bisect_left(keys, True, key=lambda key: not is_placed(key))  # which come first
         for part in (keys[:placed], keys[placed:]):  # the two kinds cannot share a call
             if part and all(ok):
@@ -105,6 +106,7 @@ class StoredPages:
                     None, part, into, label=label, deadline_s=left_s(due_at)
                 )
                 ok += (done := self._waits.for_read(read, due_at)).ok
+                reloads.append(done)
                 is_late = not {Reason.DEADLINE, Reason.OVERLOADED}.isdisjoint(done.reasons)
                 if (expire_s := stretch.terms.expire_s) is not None:
                     self._waits.leave(
@@ -112,6 +114,8 @@ class StoredPages:
                     )
         now = time.monotonic()
         self._prospects.note_end(sum(ok) * self._page_tokens, now - began_at, is_late, now)
+        for done in reloads if stretch.terms.copies > 1 else ():
+            self._make_copies(stretch, done, label, due_at)
         ok += [False] * (len(slots) - len(ok))
         if found and ok[-1] and stretch.pages[-1] == next(reversed(found)):
             self._found.pop((stretch.version, attempt), None)
@@ -133,6 +137,15 @@ class StoredPages:
         )
         self._unkept_terms.note(done := self._await_write(offload, stretch))
         return [True] * hits + list(done.ok)[hits - first :]
+
+    def _make_copies(self, stretch: Stretch, read: Completion, label: str, due_at: float) -> None:
+        """SGLang never backs up a page that it has reloaded, and may reuse its slot after the read.
+        So this has only what is left of the read's time. If that is too little, the next does it."""
+        if hits := read.leading_hits:
+            options = {"generation": stretch.version.generation, **stretch.terms.as_arguments()}
+            options |= {"if_absent": True, "deadline_s": left_s(due_at), "label": f"copy {label}"}
+            offload = self._executor.offload(None, read.keys[:hits], read.slots[:hits], **options)
+            self._waits.for_read(offload, due_at)
 
     def _await_write(self, call: Submission, stretch: Stretch) -> Completion:
         return self._waits.for_write(call, lambda: self._current() == stretch.version)

@@ -71,6 +71,8 @@ class RequestTerms:
         self.of_server = EngineTerms()  # set by each backend that is attached
         self._backing_up: str | None = None  # the key of the node that SGLang is at
         self._is_evicting = False
+        self._weights = watch_weights().weights
+        self._spans_switch = False  # the request that enters the tree began before the last one
         self._wishes: OrderedDict[str, float] = OrderedDict()  # `retain_s`, by page
         self._warn = RareWarning(log, "kvpact: request %.100r is served without the store: %s")
 
@@ -109,9 +111,12 @@ class RequestTerms:
             terms, key = EngineTerms(), salt_for(None, os.urandom(16).hex(), _MISTAKEN)
         method(req, *args, **options | {"extra_key": key})
         req.kvpact_terms, req.kvpact_arrival = terms, arguments.get(ARRIVAL, "")
+        req.kvpact_generation = self._weights.number
 
     def enter_tree(self, method: Callable[..., None], cache: Any, req: Any, **options: Any) -> None:
+        self._spans_switch = req.kvpact_generation != self._weights.number
         method(cache, req, **options)
+        self._spans_switch = False
         backend = cache.cache_controller and cache.cache_controller.storage_backend
         retain_s = req.kvpact_terms.retain_s or 0
         is_own = retain_s > (self.of_server.retain_s or 0)
@@ -133,12 +138,16 @@ class RequestTerms:
     def _is_timed(self, extra_key: str | None) -> bool:
         """Whether it matters when such pages are stored."""
         terms = self.of_pages(extra_key)
-        if len(watch_weights().weights.generations) > 1:  # they may be of an earlier one
+        if self._weights.holds_earlier_pages:  # new ones are told from those only for a while
             return True
         return terms is not None and (terms.tenant, terms.expire_s) != (None, None)
 
     def insert(self, method: Callable[[Any, Any], Any], cache: Any, params: Any) -> Any:
         result = method(cache, params)
+        if self._weights.holds_earlier_pages and (key := params.key.page_aligned(cache.page_size)):
+            pages = get_storage_hash_str(key, None, page_size=cache.page_size)
+            taken = pages[result.prefix_len // cache.page_size :]
+            self._weights.note_cached(taken, are_new=not self._spans_switch)
         if cache.is_write_back and cache.enable_storage and self._is_timed(params.key.extra_key):
             node = result.last_device_node
             if node is not None and not (cache.is_root(node) or cache.is_backuped(node)):
@@ -170,6 +179,7 @@ class RequestTerms:
         """A prefetch's tokens come with their key, and a backup's do not."""
         method(operation, *args, **options)
         operation.kvpact_key = getattr(operation.token_ids, "extra_key", self._backing_up)
+        operation.kvpact_generation = self._weights.number_of(operation.hash_value)
         pages = operation.hash_value if self._wishes else ()
         operation.kvpact_retain_s = max((self._wishes.pop(page, 0) for page in pages), default=0)
 
@@ -177,4 +187,5 @@ class RequestTerms:
         self, method: Callable[..., Any], operation: Any, *args: Any, **options: Any
     ) -> Any:
         notes = {"extra_key": operation.kvpact_key, "retain_s": operation.kvpact_retain_s}
+        notes["generation"] = str(operation.kvpact_generation)
         return method(operation, *args, **options) | notes

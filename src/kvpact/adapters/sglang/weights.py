@@ -2,16 +2,22 @@
 
 After an update the cache can still hold pages of the old weights, and SGLang may back them up at
 any later time. So a version is current only while every page in the cache is known to come from
-the weights that are loaded. Only the scheduler's thread changes this state; storage threads read
-`current`.
+the weights that are loaded. A new name for the same weights leaves the cache as it is too, and only
+the pages that were computed since then may be stored under it.
+
+Only the scheduler's thread changes this state; storage threads read `current`.
 """
 
 import logging
+from collections import OrderedDict
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from kvpact.adapters.fingerprint import FINGERPRINT_BYTES
 from kvpact.client.generations import MAX_NAME_CHARS
 from kvpact.keys.identity import digest
+
+MAX_NEW_PAGES = 1 << 17  # a page that is forgotten before its backup is not stored
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +41,33 @@ class WeightVersions:
         # By fingerprint. A salt keeps this server's pages of those weights to itself, for good.
         self._salts: dict[bytes, bytes] = {}
         self._owed_salt: bytes | None = None  # for weights that were not known yet
+        # The latest generation's pages, by hash. None while the cache holds no others.
+        self._new_pages: OrderedDict[str, None] | None = None
+
+    @property
+    def number(self) -> int:
+        """Of the latest generation."""
+        return len(self.generations) - 1
+
+    @property
+    def holds_earlier_pages(self) -> bool:
+        return self._new_pages is not None
+
+    def note_cached(self, pages: Iterable[str], *, are_new: bool) -> None:
+        """The cache has taken these from a request. They are new if it began in this generation."""
+        if (new := self._new_pages) is None:
+            return
+        for page in pages:
+            new.pop(page, None)
+            if are_new:
+                new[page] = None
+        while len(new) > MAX_NEW_PAGES:
+            new.popitem(last=False)
+
+    def number_of(self, pages: Iterable[str]) -> int | None:
+        """The generation that all these cached pages are known to be of."""
+        new = self._new_pages
+        return self.number if new is None or all(page in new for page in pages) else None
 
     def suspend(self) -> None:
         """The weights may be about to change, or to leave memory."""
@@ -44,16 +77,19 @@ class WeightVersions:
         """Pages may now be computed with weights that are partly updated."""
         self.current = self._loaded = self._cached = None
 
-    def rename(self, name: str) -> None:
+    def rename(self, name: str, *, cache_is_empty: bool) -> None:
         """An earlier name may come back. Its pages are found if the fingerprint is back too."""
         if (generation := _generation(name)) != self.generations[-1]:
             self.generations.append(generation)
+            self._new_pages = None if cache_is_empty else OrderedDict()
             if self.current:
                 self._publish()
 
     def resume(self, fingerprint: bytes, *, cache_is_empty: bool) -> None:
         """These weights are loaded, and stay so until `suspend`."""
         self._loaded = self._last_loaded = fingerprint
+        if cache_is_empty:
+            self._new_pages = None
         if self._owed_salt is not None:
             self._salts[fingerprint], self._owed_salt = self._owed_salt, None
         if fingerprint != self._cached:
@@ -74,7 +110,7 @@ class WeightVersions:
         if self._cached is not None:
             salt = self._salts.get(self._cached, b"")
             fingerprint = digest(self._cached, salt, size=FINGERPRINT_BYTES)
-            version = Version(len(self.generations) - 1, self.generations[-1], fingerprint)
+            version = Version(self.number, self.generations[-1], fingerprint)
         self.current = version
 
 
