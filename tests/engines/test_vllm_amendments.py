@@ -204,7 +204,6 @@ def test_an_expiry_that_is_owed_before_the_first_step_waits_for_the_workers(star
     assert start(generation="second").generate(PROMPT) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X38")
 def test_a_servers_own_copies_reach_what_another_has_stored(cluster, start, store):
     nodes = [store, cluster.node()]
     start().generate(PROMPT), start(copies=2).generate(PROMPT)

@@ -9,6 +9,7 @@ import re
 import shutil
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -510,3 +511,21 @@ def test_status_names_the_settings_that_keep_two_servers_apart(
     ]
     assert "max_model_len: 1024, against 512" in output
     assert "east" not in output  # text may be a secret
+
+
+def test_running_requests_can_be_reset_while_steps_overlap(cluster, tmp_path):
+    """As they do under asynchronous scheduling, which vLLM turns off on a CPU."""
+    transfer = transfer_config(
+        {"store": cluster.node().address, "generation": "first", "pool_size": "64MiB"}
+    )
+    server = Server(cluster, MODEL, transfer, tmp_path / "log", "--pipeline-parallel-size=2")
+    server.wait_ready()
+    server.post("/collective_rpc", method="execute_dummy_batch")
+    prompt = new_prompt()
+    with ThreadPoolExecutor() as pool:
+        answers = [pool.submit(server.extend, prompt, 300) for _ in range(4)]
+        for _ in range(5):
+            eventually(lambda: server.metric("vllm:num_requests_running"), 60)
+            server.post("/reset_prefix_cache?reset_running_requests=true")
+        assert {len(answer.result()) for answer in answers} == {len(prompt) + 300}
+    assert server.metric("vllm:num_preemptions_total")

@@ -9,6 +9,7 @@ from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
 from vllm import SamplingParams
+from vllm.entrypoints.scale_out.token_in_token_out.serving import ServingTokens
 from vllm.renderers.base import BaseRenderer
 from vllm.v1.engine.async_llm import AsyncLLM
 
@@ -155,6 +156,17 @@ def test_a_media_uuid_names_the_same_only_for_the_same_tenant():
 
     names = ["photo", *map(name_for, (None, ACME, BOLT, {"kvpact_tennant": "acme"}))]
     assert len(set(names)) == len(names)
+    assert name_for(ACME | {"kvpact_retain_s": 5}) == name_for(ACME)
+
+
+def test_a_clients_own_hash_of_its_media_names_the_same_only_for_the_same_tenant():
+    def name_for(arguments):
+        request = mock.Mock(sampling_params=SamplingParams(extra_args=arguments))
+        request.features.mm_hashes, request.ec_transfer_params = {"image": ["photo"]}, None
+        ServingTokens.serve_tokens(mock.Mock(), request).close()
+        return request.features.mm_hashes["image"][0]
+
+    assert len(set(map(name_for, (None, ACME, BOLT)))) == 3
     assert name_for(ACME | {"kvpact_retain_s": 5}) == name_for(ACME)
 
 

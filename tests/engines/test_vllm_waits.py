@@ -14,6 +14,7 @@ from cluster import eventually
 from engines.vllm_rig import BLOCK, SAMPLED, Engine
 from vllm.lora.request import LoRARequest
 from vllm.v1.core.sched.interface import PauseState
+from vllm.v1.engine.core import EngineCoreProc
 
 from kvpact import Kind
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, MAX_RECOMPUTE_S
@@ -206,12 +207,13 @@ def test_a_pause_that_waits_for_a_long_request_still_offloads_its_last_blocks(st
     assert request.is_finished() and not (engine.counts + engine.planner.counts)["dropped"]
 
 
-@pytest.mark.xfail(reason="K306", strict=True, raises=RuntimeError)
 def test_running_requests_can_be_reset_under_asynchronous_scheduling(start):
     engine = start(overlap=True)
     request = engine.add(PROMPT, new_tokens=100)
     engine.run(until=lambda: request.num_output_tokens > 2)
-    assert engine.scheduler.reset_prefix_cache(reset_running_requests=True)
+    assert engine.core(EngineCoreProc).reset_prefix_cache(reset_running_requests=True)
+    engine.run()
+    assert request.num_preemptions == 1 and request.num_output_tokens == 100
 
 
 def test_a_deadline_follows_the_best_speed_that_the_engine_has_shown(monkeypatch):

@@ -452,9 +452,10 @@ class Engine:
         for rank in self.ranks:
             rank.connector.update_flag.set()
 
-    def core(self):
+    def core(self, kind=core.EngineCore):
         """vLLM's own engine object, around this scheduler and workers that do nothing."""
-        engine = core.EngineCore.__new__(core.EngineCore)
+        engine = kind.__new__(kind)
+        engine.batch_queue, engine._process_engine_step = self._in_flight, self.step
         engine.scheduler, engine.model_executor = self.scheduler, mock.MagicMock(is_sleeping=False)
         engine._checkpoint_state, engine._kv_cache_reclaimable = mock.Mock(is_restored=True), False
         engine.mm_receiver_cache = None

@@ -196,6 +196,8 @@ class Chains:
         if self.is_current(chain):
             self._retain_spares(chain, chain.hits - outcome.blocks, chain.hits)
         chain.offloaded = 0 if chain.order.copies_hits else chain.hits
+        if chain.order.terms.copies > 1:  # what vLLM has already got its copies when it came
+            chain.offloaded = min(chain.offloaded, chain.local)
         chain.matching = chain.hits == len(chain.keys) < chain.to_match
         if chain.matching:  # all of a long chain's first part was stored
             self._unmatched.append(chain)

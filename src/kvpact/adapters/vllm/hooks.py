@@ -162,6 +162,22 @@ def watch_engine() -> None:
     _before(EngineCoreProc, "process_input_sockets", on_listening)
     _before(EngineCore, "add_lora", on_adapter)
     _before(EngineCore, "set_weight_version", on_version)
+    _before(EngineCoreProc, "reset_prefix_cache", _end_open_steps)
+
+
+def _end_open_steps(
+    engine: EngineCoreProc, reset_running_requests: bool = False, *_: object, **__: object
+) -> None:
+    """With a connector that loads, vLLM frees a preempted request's blocks only once its steps have
+    ended, but its reset expects them to be free at once. So they are ended first, as by a pause."""
+    if reset_running_requests and engine.batch_queue:
+        before = engine.scheduler.pause_state
+        engine.scheduler.set_pause_state(PauseState.PAUSED_ALL)
+        try:
+            while engine.batch_queue:
+                engine._process_engine_step()
+        finally:
+            engine.scheduler.set_pause_state(before)
 
 
 class LocalCaches:
