@@ -38,6 +38,17 @@ def test_a_servers_own_expiry_reaches_what_another_has_stored(start, arguments):
     assert start().generate(PROMPT) == 0
 
 
+def test_a_servers_own_expiry_reaches_the_hits_that_a_request_did_not_wait_for(start):
+    start().generate(PROMPT)
+    producer = start(expire_s=0.3, role="kv_producer")
+    producer.generate([1, 2, 3])
+    with producer.replies_held():
+        producer.run(until=producer.add(PROMPT).is_finished)
+    producer.run()
+    time.sleep(0.3)
+    assert start().generate(PROMPT) == 0
+
+
 def test_an_expiry_is_not_shed_with_the_offloads(start):
     engine = start()
     engine.generate(PROMPT)

@@ -63,6 +63,20 @@ def test_the_decoder_may_be_asked_first_or_with_the_first_token_too(start):
     assert decoder.counts["prefill_hit"] == 2
 
 
+def test_a_wait_that_outlasts_its_request_holds_up_no_other_answer(start, store):
+    engine = start()
+    engine.generate(PROMPT, arguments={"kvpact_expire_s": 0})
+    waiting = engine.add(PROMPT, arguments={"kv_transfer_params": FOR_DECODER})
+    engine.run(until=waiting.is_finished)
+    before = store.stats().published
+    engine.add(OTHER, new_tokens=2 * BLOCK)
+    engine.run(until=lambda: store.stats().published == before + 22)
+
+
+def test_no_decoder_waits_for_blocks_that_expire_at_once(start):
+    assert not prefill(start(), PROMPT, kvpact_expire_s=0)["kvpact_blocks"]
+
+
 def test_a_full_prefiller_reuses_no_block_that_is_yet_to_be_stored(start):
     small = {"blocks": 45, "engine": {"max_tokens": 22 * BLOCK}}
     prefiller, decoder = start(role="kv_producer", pool_size=SMALL_POOL, **small), start(**small)

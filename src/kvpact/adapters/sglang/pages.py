@@ -140,7 +140,7 @@ class StoredPages:
 
     def _make_copies(self, stretch: Stretch, read: Completion, label: str, due_at: float) -> None:
         """SGLang never backs up a page that it has reloaded, and may reuse its slot after the read.
-        So this has only what is left of the read's time. If that is too little, the next does it."""
+        So this has only what is left of the read's time. The next read tries again."""
         if hits := read.leading_hits:
             options = {"generation": stretch.version.generation, **stretch.terms.as_arguments()}
             options |= {"if_absent": True, "deadline_s": left_s(due_at), "label": f"copy {label}"}

@@ -111,11 +111,12 @@ class Amendments:
         """A prompt's time begins when it runs, or it might expire before its own reload."""
         for request_id in self._unstarted.keys() & scheduled_tokens.keys():
             request, order = self._unstarted.pop(request_id)
+            blocks = self._layout.hashed_blocks(request)
             if "expire_s" in order.named:
-                blocks = self._layout.hashed_blocks(request)
                 self._of_running[request_id] = self._owe(request, order, blocks)
             elif chain := self._chains.get(request_id):  # its offloads see to the other blocks
-                self._owe(request, order, chain.hits)
+                are_hits_known = chain.end is not None and not (chain.matching or chain.given_up)
+                self._owe(request, order, chain.hits if are_hits_known else blocks)
 
     def finish(self, request: Request, order: Order, *, copies: bool) -> str:
         """Covers the answer too, and a request that never ran. Returns what to tell its client."""

@@ -104,10 +104,14 @@ class OffloadPlanner:
         """Use the slots that are free. Returns whether any block is read."""
         tails = self._held_tails if held else self._tails
         issued, usable = False, usable and not self._operations.sheds_offloads()
+        waiting: list[_Tail] = []  # for another server's prefill, which may take many seconds
         while tails:
             tail = tails[0]
             chain = tail.chain
             if usable and self._chains.is_current(chain) and not chain.given_up:
+                if chain.matching and chain.wait_until:
+                    waiting.append(tails.popleft())
+                    continue
                 issued |= self._issue(chain, tail.pages)
                 if tail.pages(chain.offloaded, chain.offloaded + 1):
                     break
@@ -115,6 +119,7 @@ class OffloadPlanner:
             tails.popleft()
             if held:
                 self._released.add(chain.request.request_id)
+        tails.extendleft(reversed(waiting))
         return issued
 
     def _replace_fillers(self, chain: Chain) -> None:

@@ -59,7 +59,7 @@ class RemotePrefills:
     def params_for_decoder(self, chain: Chain | None) -> dict[str, Any]:
         """They name the blocks that are worth waiting for."""
         blocks, last = 0, None
-        if chain and self._chains.is_current(chain):
+        if chain and self._chains.is_current(chain) and chain.order.terms.expire_s != 0:
             coming = chain.offloaded if chain.given_up else chain.filled
             if blocks := min(max(coming, chain.hits), chain.order.prompt_blocks):
                 last = self._chains.name_block(chain, blocks - 1)
