@@ -47,6 +47,6 @@ Refusing blocks once the debts are full was tried, and let one dead node stop a 
 
 I meant to shorten all writes that the node has of those blocks. But a node that one replica cannot reach may serve the others, and they store a shared prompt anew.
 A late request would have ended that write. So it names the offload's time, both as an age and as a date of the node's, and the earlier counts.
-`models/unseen_writes.pml` shows that the age alone is not enough. A drive's index lacks the time of a write. Reading it took too long (K636), so a write that is only there counts as earlier.
+`models/unseen_writes.pml` shows that the age alone is not enough. A drive's index lacks the time of a write. Reading it took too long (K636), so a write that an earlier process left there counts as earlier (K871).
 
 [K541](bugs/K541-a-second-write-is-not-shortened.md) lists what is left.

@@ -10,6 +10,7 @@ from membership.blocks import stop
 from raw import RawClient
 from retention.prompts import Prompt, flood, replica_of, run
 from retention.test_stepped_dates import REBOOTED, WRONG, restart_behind
+from simulated.test_absences import hits_after_a_late_debt
 
 from kvpact import Reason
 from kvpact.protocol.horizons import horizon
@@ -90,3 +91,9 @@ def test_new_blocks_need_no_entries_once_dates_that_were_far_ahead_are_right(clu
     assert all(done[0].ok)
     if Reason.STORE_FULL in done[1].reasons:
         pytest.fail("the log is full")
+
+
+@open_bug("K871")
+def test_a_late_debt_ends_no_later_write_of_an_earlier_process():
+    if hits_after_a_late_debt(reboots=True) < 4:
+        pytest.fail("the later write has expired")

@@ -18,6 +18,7 @@ from kvpact.timing import RECOVERY_S
 from simulation.absences import absences
 from simulation.faults import Faults
 from simulation.mixed import mixed
+from simulation.places import moved_to
 from simulation.retention import _call as call
 from simulation.scenarios import simulate
 
@@ -218,3 +219,49 @@ def test_it_reaches_a_write_that_a_drive_has_forgotten_but_not_overwritten():
 def test_new_blocks_are_stored_though_one_node_cannot_log_their_expiry():
     """The run that showed K836."""
     simulate(25, scenario=mixed, quota=20, pairing=0.5, flood=True)
+
+
+def flood(world, node):
+    for _ in range(8):
+        keys = store_on(world, node, world.fresh_keys(10)).exact_keys
+        call(world, Kind.RELOAD, [key for key in keys if key] or world.fresh_keys(1))
+
+
+def test_it_reaches_a_write_that_is_on_its_way_to_a_hung_drive():
+    """K872."""
+    with store_of(2, drives=1, capacity_blocks=40) as world:
+        chain, (own, other) = world.fresh_keys(4), world.nodes
+        store_on(world, own, world.fresh_keys(1), expire_s=1)
+        wait(world, 3)
+        other.drives[0].hang(6)
+        first = store_on(world, other, chain)
+        wait(world, 1.5)
+        flood(world, other)
+        assert not hits(world, first) and all(store_on(world, own, chain[:3], expire_s=1).ok)
+        wait(world, 2 * RECOVERY_S)
+        assert hits(world, first) == 1
+
+
+def hits_after_a_late_debt(reboots):
+    """Of a later write, that is only on a drive by then."""
+    with store_of(2, drives=1, capacity_blocks=40) as world:
+        chain, (own, away), (writer, other) = world.fresh_keys(4), world.nodes, world.replicas
+        match = call(world, Kind.MATCH, chain, other)
+        for replica, node in (other, away), (writer, own):
+            for rank in replica.ranks:
+                world.network.cut(rank.name, node.name, 30)
+                world.network.cut(node.name, rank.name, 30)
+        keys = moved_to(own, match.first.completion.keys, match)
+        assert call(world, Kind.OFFLOAD, keys, other, expire_s=0.1).ok
+        later = store_on(world, away, chain)
+        wait(world, 2)
+        reboot(world, away, 1) if reboots else flood(world, away)
+        assert not debts_of(away)
+        wait(world, 30 + RECOVERY_S)
+        assert debts_of(away)
+        return hits(world, later)
+
+
+def test_a_late_debt_ends_no_later_write_that_has_left_memory():
+    """K871."""
+    assert hits_after_a_late_debt(reboots=False) == 4

@@ -253,6 +253,8 @@ class Bay:
             self._applying = self._applying or self._apply()
             if len(list(islice(self._applying, TURN_GROUPS))) < TURN_GROUPS:
                 self._applying = None
+        if not self.is_writing:
+            self.index.beginnings.coming.clear()
         while self._late_pairs and not self.is_writing:
             write, keeping = self._late_pairs.popitem()
             if keeping.pair:
@@ -342,6 +344,9 @@ class Bay:
 
         coming = chain(*old.values(), (entry for entry, _, _ in new))
         self._late_pairs = dict.fromkeys([entry[:2] for entry in coming], Keeping())
+        beginnings = self.index.beginnings
+        beginnings.expect((e, beginnings.of(region, e)) for region in old for e in old[region])
+        beginnings.expect((entry, trailer.written_s) for entry, trailer, _ in new)
         self._run(self._writes, call, written)
 
     def _watch(self, drive: Drive) -> None:
@@ -442,6 +447,8 @@ class Bay:
         while self._told:
             is_late = self.ring.follow(change := self._told.popleft())
             self.index.last_markable = self.ring.last_markable
+            if change.entries and not change.are_lost and change.committed_s is None:
+                self.index.beginnings.place(change.region, change.entries)
             for _ in self.index.apply(change):
                 self.arrears.is_due |= change.committed_s is not None
                 yield

@@ -5,12 +5,14 @@ No search finds them, but an earlier expiry must reach them until their region i
 
 import struct
 from collections.abc import Iterator
+from math import inf
 
 from kvpact.node.disk.layout import Entry, Region
 from kvpact.protocol.debts import NAME_BYTES
 
 STEP_WRITES = 128
-_WRITE = struct.Struct("<Q16sQB12sI")  # its region's number, and the entry's fields that matter
+# Its region's number, when it began, and the entry's fields that matter.
+_WRITE = struct.Struct("<Qd16sQB12sI")
 
 
 class Forgotten:
@@ -18,12 +20,12 @@ class Forgotten:
         self._by_name: dict[bytes, bytes] = {}  # packed
         self._names: dict[Region, bytearray] = {}
 
-    def add(self, region: Region, entry: Entry) -> None:
+    def add(self, region: Region, entry: Entry, begun_s: float) -> None:
         name, terms = (
             entry.id[-NAME_BYTES:],
             (entry.flags, entry.padded_tenant, entry.expiry_second),
         )
-        packed = _WRITE.pack(region.number, entry.id, entry.stamp, *terms)
+        packed = _WRITE.pack(region.number, begun_s, entry.id, entry.stamp, *terms)
         self._by_name[name] = self._by_name.get(name, b"") + packed
         self._names.setdefault(region, bytearray()).extend(name)
 
@@ -37,13 +39,16 @@ class Forgotten:
             if not count % STEP_WRITES:
                 yield
 
-    def named(self, names: list[bytes]) -> list[Entry]:
+    def named(self, names: list[bytes], begun_by_s: float = inf) -> list[Entry]:
         """They have only their ids, stamps, tenants and expiries."""
         return [
             Entry(block, stamp, b"", b"", 0, 0, flags, tenant, expiry_second=second)
             for packed in filter(None, map(self._by_name.get, names))
-            for _, block, stamp, flags, tenant, second in _WRITE.iter_unpack(packed)
+            for _, begun_s, block, stamp, flags, tenant, second in _WRITE.iter_unpack(packed)
+            if begun_s <= begun_by_s
         ]
 
-    def writes_of(self, block: bytes) -> list[Entry]:
-        return [entry for entry in self.named([block[-NAME_BYTES:]]) if entry.id == block]
+    def writes_of(self, block: bytes, begun_by_s: float) -> list[Entry]:
+        return [
+            entry for entry in self.named([block[-NAME_BYTES:]], begun_by_s) if entry.id == block
+        ]

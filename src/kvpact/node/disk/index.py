@@ -14,9 +14,11 @@ keeps its place and its retention, and is found again once it has been read.
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import islice
+from math import inf
 from typing import NamedTuple
 
 from kvpact.keys.identity import ID_BYTES
+from kvpact.node.disk.beginnings import Beginnings
 from kvpact.node.disk.forgotten import Forgotten
 from kvpact.node.disk.groups import GROUP_BYTES, Group
 from kvpact.node.disk.layout import (
@@ -33,6 +35,7 @@ from kvpact.node.disk.layout import (
 from kvpact.node.index.listing import PLACE_BYTES, Holding
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory._native import IdTable
+from kvpact.protocol.debts import with_names
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.revocations import Log
 
@@ -80,7 +83,7 @@ class DriveIndex:
         self.last_markable = 0.0  # of the regions' numbers
         self.marked: dict[Region, dict[Group, None]] = {}  # those that may have a mark
         self._newest: IdTable[Group] = IdTable(by_name=True)
-        self._forgotten = Forgotten()
+        self._forgotten, self.beginnings = Forgotten(), Beginnings()
         self._earlier: dict[bytes, list[Group]] = {}  # an item for each further write of a block
 
     @property
@@ -97,6 +100,7 @@ class DriveIndex:
             self.hole_bytes -= self._holes.pop(region, 0)
             self.marked.pop(region, None)
             self.retaining.pop(region, None)
+            self.beginnings.overwrite(region)
             yield from self._forgotten.overwrite(region)
             return
         if are_lost:
@@ -165,15 +169,21 @@ class DriveIndex:
 
     def ids_named(self, names: list[bytes]) -> list[bytes]:
         forgotten = [entry.id for entry in self._forgotten.named(names)]
-        return self._newest.named(b"".join(names)) + forgotten
+        coming = with_names(self.beginnings.coming, names)
+        return self._newest.named(b"".join(names)) + forgotten + coming
 
     def all_writes(self, block: bytes) -> list[Entry]:
         """Revoked ones too."""
         return [Entry._make(ENTRY.unpack_from(g.entries, at)) for g, at in self._places(block)]
 
-    def lasting_writes(self, block: bytes) -> list[Entry]:
-        """All that it has, and all that a start may list again."""
-        return self.all_writes(block) + self._forgotten.writes_of(block)
+    def lasting_writes(self, block: bytes, begun_by_s: float = inf) -> list[Entry]:
+        """All that it has, is being given, or would list again at a start."""
+        writes = list(self.beginnings.coming.get(block, {}).values())
+        for group, at in self._places(block):
+            entry = Entry._make(ENTRY.unpack_from(group.entries, at))
+            writes.append((entry, self.beginnings.of(group.region, entry)))
+        known = [entry for entry, begun_s in writes if begun_s <= begun_by_s]
+        return known + self._forgotten.writes_of(block, begun_by_s)
 
     def entries_in(self, region: Region) -> bytes:
         """Packed. Any thread may call it."""
@@ -248,7 +258,7 @@ class DriveIndex:
         entry = Entry._make(ENTRY.unpack(packed))
         self._count_hole(group.region, entry, 1)
         if not self._is_revoked(entry):
-            self._forgotten.add(group.region, entry)
+            self._forgotten.add(group.region, entry, self.beginnings.of(group.region, entry))
         return group.region, entry
 
     def replace(self, holder: "DriveIndex", block: bytes, stamp: int) -> None:

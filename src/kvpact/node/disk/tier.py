@@ -296,8 +296,13 @@ class Tier:
     def all_writes(self, blocks: list[bytes]) -> Iterator[Entry]:
         return (e for bay in self._bays for block in blocks for e in bay.index.all_writes(block))
 
-    def lasting_writes(self, blocks: list[bytes]) -> Iterator[Entry]:
-        return (e for bay in self._bays for each in blocks for e in bay.index.lasting_writes(each))
+    def lasting_writes(self, blocks: list[bytes], begun_by_s: float) -> Iterator[Entry]:
+        return (
+            e
+            for bay in self._bays
+            for each in blocks
+            for e in bay.index.lasting_writes(each, begun_by_s)
+        )
 
     def retain(self, segment: Segment) -> None:
         self._retainer.add(segment)

@@ -61,8 +61,8 @@ class Below(Protocol):
     def ids_named(self, names: list[bytes]) -> list[bytes]:
         """Of the blocks with these names, revoked ones and those on sick drives too."""
 
-    def lasting_writes(self, blocks: list[bytes]) -> Iterator[Recorded]:
-        """As `all_writes`, with those that are forgotten, but that a start would list again."""
+    def lasting_writes(self, blocks: list[bytes], begun_by_s: float) -> Iterator[Recorded]:
+        """All that a drive may yet serve, but for those that are known to have begun later."""
 
     def all_writes(self, blocks: list[bytes]) -> Iterator[Recorded]:
         """Of these blocks, revoked ones and those on sick drives too."""

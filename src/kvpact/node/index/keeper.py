@@ -95,8 +95,8 @@ class Keeper:
     def outlasting(
         self, blocks: list[bytes], expires_s: float, begun_by_s: float = inf
     ) -> list[Outlasting]:
-        """All writes of these blocks whose own expiry is later than that, but for those that memory
-        knows to have begun after `begun_by_s`."""
+        """All writes of these blocks whose own expiry is later than that, but for those that are
+        known to have begun after `begun_by_s`."""
         published, wanted = self._published, set(blocks)
         origins = {
             stamp: segment.origin
@@ -110,7 +110,8 @@ class Keeper:
             for stamp, origin in origins.items()
             if origin.written_s <= begun_by_s
         ]
-        for on_disk in published.below.lasting_writes(blocks) if published.below else ():
+        below = published.below
+        for on_disk in below.lasting_writes(blocks, begun_by_s) if below else ():
             if on_disk.keeping.expires_s > expires_s and on_disk.stamp not in origins:
                 writes.append(Outlasting(on_disk.stamp, on_disk.tenant, on_disk.keeping.expires_s))
         return writes

@@ -1,8 +1,8 @@
 """Gives an earlier expiry to a node's writes of some blocks, at whichever places they lie.
 
 It is asked to by `Expire`, or by a debt in the log (`protocol/debts.py`). Only writes that began
-before the call are shortened, so a late message ends no block that has been stored anew. A drive's
-index does not say when a write began, so one that is only there counts as earlier.
+before the call are shortened, so a late message ends no block that has been stored anew. One that
+an earlier process left on a drive counts as earlier.
 """
 
 import logging
