@@ -44,3 +44,6 @@ would do so on a host, but not in a container. It was not built.
 
 **How it ended.** With [write-once blocks](../valkey-write-once.md) a server keeps what Valkey keeps. See
 `tests/valkey/test_setups.py`, `test_moves.py` and `test_upkeep.py`. Valkey's choice of what to evict stays, as a limit.
+
+**Left to try.** Both ways are new features, and were not built. The library could evict before Valkey does, which needs its own order of use for all keys, through restarts and migrations.
+And `stored` could wait for `WAIT` and `WAITAOF`, which takes each offload up to a second, and does nothing for a server that has neither a replica nor such a file.

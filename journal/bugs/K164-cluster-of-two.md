@@ -6,7 +6,9 @@
 
 **Cause.** Valkey refuses every write to a key, also from a script, while it sees no majority of the primaries.
 
-**Fix.** None, and none was built. `cluster-allow-reads-when-down` would admit reads only, and they would be unsafe: the
-server cannot tell a dead peer from one that is cut off, and has been given its slots by hand. So it misses.
+**Fix.** None, and none was built. No setting of Valkey admits writes then, and `cluster-allow-reads-when-down` admits only reads.
+
+Argument: in one run the other server is dead. In the other it is cut off, has been given all hash slots by hand, has forgotten this one, and has confirmed an erasure.
+This server and the ranks on its side hear the same in both, and may hit only in the first. So it misses.
 
 **Test.** `tests/known_bugs/test_valkey.py`, expected to fail.

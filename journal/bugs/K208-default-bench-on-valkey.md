@@ -19,3 +19,6 @@ promises at `--rate 40` (*once* each, on three cores).
 
 **What is left.** The late completions under overload, 80 in that run. Valkey grants no turns, so nothing sheds a long
 queue. No fix was tried. `tests/known_bugs/test_valkey.py` has a small run that shows it.
+
+Promise 3 lets a call take longer while it is in a live node's queue, but the checker cannot see a queue. So the test does not show whether any of these calls was late for another reason.
+Left to try: have the executor shed batches that have queued for a Valkey server as long as a node would let them.

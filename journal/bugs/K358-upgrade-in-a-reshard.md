@@ -26,3 +26,6 @@ What stays is a slot that is on its way at that moment, or whose last server doe
 and there is none yet. Without the label, a current write and a replaced one that an abandoned move left behind are the same bytes, and the old release itself serves
 neither. To put the sifting off would hide all the server's blocks for as long as one slot is stuck, and let unsifted keys move to a sifted server. See `tests/valkey/test_upgrade.py`
 and `tests/known_bugs/test_valkey.py`.
+
+Argument: a plain key lies in a half-moved hash slot, whose label no server will give. In one run it is the latest write. In the other an abandoned move left it behind, and it was replaced elsewhere.
+The bytes are the same, so it is dropped. Waiting for the move's end was weighed again, and not built: a reshard always has an open slot, and keys that reach a sifted server meanwhile would be served unchecked.

@@ -1,13 +1,21 @@
 # K835: on Valkey, an expiry passes over a paused server
 
-State: Open
+State: Fixed
 
 An independent review of the adapters' fixes found it. With one server paused, some prompts were reloaded 15 s after their `kvpact_expire_s`.
 
-**Cause.** The match gave keys on another server, and their misses passed for confirmations. kvpact's nodes keep a debt for one that is away, and Valkey keeps none.
+**Cause.** An earlier time went only to the place that a call's key named. The match gave keys on another server, and their misses passed for confirmations.
+With no fault at all, a chat behind an evicted fork point kept its time in the same way.
 
-**Tried.** On Valkey, a match that says that it could not reach a block now confirms nothing from there on. On a real cluster 4 of 16 prompts still outlived their time, probably because a match that passes over a silent server reports a plain miss. Left to try: have the executor fail a lookup with an `expire_s` while any Valkey server is away.
+**Fix.** Valkey now follows the rule of kvpact's own nodes, with the same code in the executor: a call that can shorten something asks every server, a hit needs all of them, and other blocks leave a debt in the log.
 
-**Test.** `tests/engines/test_vllm_amendments.py::test_on_valkey_an_expiry_is_repeated_for_blocks_that_were_out_of_reach` covers only what was tried. `tests/known_bugs/test_valkey.py` shows the cause through the Python API, and is expected to fail.
+- A server finds writes by name in an index in its library. That is read from the keys when first needed, and again after a restart, a failover, a `RESTORE`, a migration or an upgrade.
+- Each answer names the server's hash slots, and counts only if those are what the executor believes.
+- No server pays a debt. Reads obey it, by the time at which each write was completed.
 
-**Cost.** On Valkey, a newer write of such a block gets the time too.
+Scanning all keys for each call would need no index, but would take a large server seconds. [K862](K862-valkey-debts-run-out.md) is left.
+
+**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py).
+
+**Cost.** While a server is away or reading its keys, hits fail for a tenant that has used a longer `expire_s`. Each write has one more field, which 0.10 passes over.
+Once any `expire_s` is used, each tenant takes an entry of the log, and the index takes Lua memory beyond `maxmemory`. Until then, each batch of slices is sent with one more small call.

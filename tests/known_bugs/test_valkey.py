@@ -7,9 +7,16 @@ from cluster import eventually
 from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
+from kvpact.backends.valkey import log
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.server import Server
+from kvpact.executor.transfer.log_file import LogFile
+from kvpact.protocol.debts import MOST_DEBTS, Debt
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
+from tests.valkey.steps import restart
+from tests.valkey.test_every_write import count_hits
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
@@ -102,17 +109,41 @@ def test_a_forger_gains_nothing_by_feigning_release_0_9_to_a_new_machine(
     assert protection.reason(replica) is Reason.CHECKSUM
 
 
-@open_bug("K835")
-def test_an_earlier_expiry_is_not_confirmed_past_a_paused_server(cluster, start):
+@open_bug("K860")
+def test_an_earlier_expiry_outlasts_a_crash_on_a_new_machine(cluster, start, monkeypatch, tmp_path):
+    store = (server,) = start()
+    prompt = Prompt(replica_of(cluster, store=store.url), expire_s=86_400)
+    server.ask("SAVE")
+    is_confirmed = all(prompt.offload(expire_s=0).ok)
+    prompt.replica.close()
+    restart(server)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    prompt.replica = replica_of(cluster, store=store.url)
+    assert not (is_confirmed and prompt.hits())
+
+
+@open_bug("K862")
+def test_a_new_blocks_expiry_reaches_an_absent_server_however_many_did_before(cluster, start):
     replica = replica_of(cluster, store=(store := start(3)).url)
-    prompts = [Prompt(replica, 1, number) for number in range(24)]
+    prompts = [Prompt(replica, 1, number) for number in range(12)]
+    fill_log_with_debts(store)
+    replica.close()
+    replica = replica_of(cluster, store=store.url)
     store[1].pause()
-    ended = [p for p in prompts if p.offload(p.match().keys, expire_s=1).ok == (True,)]
+    stored = []
+    for prompt in prompts:
+        prompt.replica = replica
+        if all(prompt.offload(prompt.match().keys, expire_s=0).ok):
+            stored += prompt.stored.exact_keys
+    replica.close()
     store[1].resume()
-    ended[-1].wait_out(1)
+    assert not count_hits(replica_of(cluster, store=store.url), stored)
 
-    def answered():
-        done = replica.run("lookup", [prompt.stored.exact_keys[0] for prompt in ended])
-        return Reason.NODE_UNHEALTHY not in done.reasons and done
 
-    assert not any(eventually(answered).ok)
+def fill_log_with_debts(store):
+    entries = [Debt(n.to_bytes(8), 1, 1).entry(b"", 0) for n in range(MOST_DEBTS // 2)]
+    LogFile(store.url).add(entries)
+    for server in store:
+        with Server(parse_location(store.url), server.address) as link:
+            log.bring(link, entries)
+            log.save(link)

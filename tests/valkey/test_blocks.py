@@ -377,7 +377,7 @@ def test_a_reader_that_waits_for_a_verdict_fetches_no_slice(cluster, start):
     offload(replica, "evicted")
     for number, key in enumerate(server.ask("KEYS", "*"), 1):
         server.ask("RENAME", key, write_key(key, number))
-        server.ask("HDEL", write_key(key, number), "stamp", "generation")
+        server.ask("HDEL", write_key(key, number), "stamp", "generation", "born")
         assert step(server, "put", key, number, "g", 2)[0] == codes.STORED
     assert set(replica.run("reload", KEYS, SLOTS).reasons) == {Reason.RIVAL_WRITE}
     assert int(server.ask("INFO", "stats").split(b"net_output_bytes:")[1].split()[0]) < MIB

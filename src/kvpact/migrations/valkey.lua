@@ -24,7 +24,7 @@ do
     local key = sub(block, 1, -2)
     local fields = call('HMGET', key, 'state', 'generation', 'ways')
     local stamp, ways = stamp_in(fields[1]), fields[3]
-    if not stamp or is_revoked(stamp, fields[2]) then return end
+    if not stamp or is_revoked(key, stamp, fields[2]) then return end
     return key, stamp, ways and string.gsub(ways, '^(%dkvpact.*[^:])$', '%1:')
   end
 

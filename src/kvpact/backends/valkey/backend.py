@@ -75,6 +75,9 @@ class ValkeyBackend:
     def redirected(self, node: str) -> None:
         self._follower.redirected(node)
 
+    def slots_of(self, node: str) -> list[tuple[int, int]]:
+        return self._topology.slots_of(node) if self._topology else []
+
     def closed(self, client: ValkeyClient) -> None:
         del self._clients[client.node]
 

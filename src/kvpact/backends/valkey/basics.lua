@@ -22,6 +22,12 @@ local function read_clock()
   now_ms = clock[1] * 1000 + math.floor(clock[2] / 1000)
 end
 
+-- The end of its block's id, which is the same at every place. See keys.py.
+local function name_in(key)
+  local at = sub(key, 13, 13) == '}' and 30 or 25
+  return sub(key, at, at + 15)
+end
+
 -- A table that keeps at least its `size` most recently set entries, and at most twice as many.
 local function bounded_table(size)
   local newer, older, count = {}, {}, 0

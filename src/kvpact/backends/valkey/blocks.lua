@@ -5,7 +5,8 @@
 -- the block's key. If another write is there already, it stays under the block's key and its stamp.
 -- The first write names it as its `spare`, and it names any earlier spare in turn.
 -- A tenant's write also has its `tenancy`, from its first slice on. One that `expires` has that Unix
--- time in milliseconds, which release 0.10 left empty.
+-- time in milliseconds, which release 0.10 left empty. Since then it also has the time when it was
+-- `born`, which is when it became complete.
 --
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
@@ -35,7 +36,10 @@ end
 local function discard(key)
   local spare = call('HGET', key, 'spare')
   call('DEL', key)
-  if spare and call('EXISTS', key .. spare) == 1 then call('RENAME', key .. spare, key) end
+  if spare and call('EXISTS', key .. spare) == 1 then
+    call('RENAME', key .. spare, key)
+    note_key(key)
+  end
 end
 
 -- The stamp and the `ways` (see walk.lua) of the complete write under a key, unless it is revoked or
@@ -44,7 +48,7 @@ local function write_at(key)
   local fields = call('HMGET', key, 'stamp', 'generation', 'ways', 'tenancy', 'expires') -- a use
   if not fields[1] then return end
   local has_expired = fields[5] and fields[5] ~= '' and tonumber(fields[5]) <= now_ms
-  if not (has_expired or is_revoked(fields[1], fields[2], fields[4])) then
+  if not (has_expired or is_revoked(key, fields[1], fields[2], fields[4])) then
     if not is_peeking then used_ms.set(fields[2], now_ms) end
     return fields[1], fields[3]
   end
@@ -100,8 +104,8 @@ local steps = {}
 
 -- ELSEWHERE is a HIT whose slices are not under the block's key.
 --
--- With `arguments[4]` the write is read to be copied. One that `expires` never is, so its own key's
--- life is all that it takes to end it.
+-- With `arguments[4]` the write is read to be copied. One that `expires` or has a debt never is, since
+-- its copy would have neither.
 function steps.get(block, wanted, arguments)
   local key, stamp
   if wanted == '' or wanted == NO_STAMP then
@@ -111,49 +115,11 @@ function steps.get(block, wanted, arguments)
   else
     key, stamp = find_exact(block, wanted), wanted
   end
-  if not key or (arguments[4] and call('HEXISTS', key, 'expires') == 1) then return ABSENT end
+  if not key then return ABSENT end
+  if arguments[4] and (call('HEXISTS', key, 'expires') == 1 or owed_ms(key) < math.huge) then
+    return ABSENT
+  end
   return key == block and HIT or ELSEWHERE, stamp, key
-end
-
-local shortened = bounded_table(32768) -- by stamp, so that all ranks hear the same of an ended write
-
--- When the write under a key ends by itself. A backup of it may have no earlier time.
-local function own_end_ms(key)
-  local expires = call('HGET', key, 'expires')
-  if expires == '' then
-    expires = string.format('%.0f', call('PEXPIRETIME', key))
-    if expires == '-1' then return math.huge end
-    call('HSET', key, 'expires', expires)
-  end
-  return expires and tonumber(expires) or math.huge
-end
-
--- No write of the block is to last for over `arguments[4]` more milliseconds. One that would gets
--- `arguments[5]`, which is a little less. Its copies and backups need that too, so SHORTEN asks for
--- entries of the log: it gives the time in place of a stamp, and the writes' stamps in place of a key.
--- A write that awaits its verdict got its time when it arrived, and may have `arguments[6]`.
-function steps.shorten(block, wanted, arguments)
-  local key, doubted = find_exact(block, wanted), (doubts.get(block) or {}).ticket
-  if not (key or shortened.get(wanted)) then return ABSENT end
-  local writes, spare = {[wanted] = key or block .. wanted}, call('HGET', block, 'spare')
-  for _, other in ipairs({block, spare and block .. spare or nil}) do
-    local stamp = write_at(other)
-    if stamp then writes[stamp] = other end
-  end
-  local stamps = {}
-  for stamp, each in pairs(writes) do
-    local latest_ms = now_ms + arguments[stamp == doubted and 6 or 4]
-    if own_end_ms(each) > latest_ms and not is_withdrawn(stamp, latest_ms) then
-      if not has_room_for_expiry(arguments[7]) then return STORE_FULL end
-      stamps[#stamps + 1] = stamp
-    end
-  end
-  if #stamps == 0 then return HIT, wanted end
-  for _, stamp in ipairs(stamps) do
-    shortened.set(stamp, true)
-    call('PEXPIRE', writes[stamp], arguments[5], 'LT')
-  end
-  return SHORTEN, string.format('%016x', now_ms + arguments[5]), table.concat(stamps)
 end
 
 -- Answered once for each ticket, so that all ranks hear the same. If that answer is forgotten they
@@ -189,7 +155,7 @@ end
 -- set, the stamps if these are copies, 'again' if the rank has asked before, the write's life in
 -- milliseconds if it expires, the tenant and the era.
 --
--- Only one rank finds exactly that many fields, since it adds two more. The write is judged again
+-- Only one rank finds exactly that many fields, since it adds some more. The write is judged again
 -- then, since its claim may have been overtaken.
 function steps.put(block, ticket, arguments, number)
   local write, generation = block .. ticket, arguments[4]
@@ -218,7 +184,9 @@ function steps.put(block, ticket, arguments, number)
   local code = objection(block, ticket)
   if code then return code end
   local stamp = sub(arguments[6] or '', (number - 1) * STAMP + 1, number * STAMP)
-  call('HSET', write, 'stamp', stamp ~= '' and stamp or ticket, 'generation', generation)
+  local born = string.format('%.0f', now_ms)
+  call('HSET', write, 'stamp', stamp ~= '' and stamp or ticket, 'generation', generation, 'born', born)
+  note_key(write)
   call('EXPIRE', write, BLOCK_LIFE_S) -- it may be reported `stored` from now on
   if (arguments[8] or '') ~= '' then
     call('HSET', write, 'expires', string.format('%.0f', now_ms + arguments[8]))
@@ -254,8 +222,10 @@ function steps.publish(block, ticket)
     call('DEL', write)
   elseif not present then
     call('RENAME', write, block)
+    note_key(block)
   else
     if stamp ~= ticket then call('RENAME', write, block .. stamp) end
+    note_key(block .. stamp)
     local spare = call('HGET', block, 'spare')
     if spare and spare ~= stamp then call('HSET', block .. stamp, 'spare', spare) end
     call('HSET', block, 'spare', stamp)

@@ -9,16 +9,15 @@ from typing import Protocol
 
 from kvpact.backends.base import Context, Notice
 from kvpact.backends.task import Batch, Step, Task
+from kvpact.backends.valkey.expiry import AskLife, ExpireJob, Shortening, depends_on_life, job_for
 from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
-    JOBS,
     MOVED,
     SHORTEN,
     BatchJob,
     Check,
     LookForEarlierReleases,
-    LookupJob,
     MarkFork,
     Open,
     ReadLog,
@@ -30,6 +29,7 @@ from kvpact.backends.valkey.jobs import (
 )
 from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import ValkeyLocation
+from kvpact.backends.valkey.log import UPGRADED
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import fields_of
@@ -37,6 +37,8 @@ from kvpact.backends.valkey.tags import Leniency
 from kvpact.net.loop import Loop
 from kvpact.protocol import codes
 from kvpact.protocol.messages import LogPage
+from kvpact.protocol.revocations import PAGE_ENTRIES
+from kvpact.protocol.terms import NO_TERMS
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
 PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to this
@@ -53,6 +55,8 @@ class Cluster(Protocol):
     def connected(self, node: str, setup: Setup) -> None: ...
 
     def redirected(self, node: str) -> None: ...
+
+    def slots_of(self, node: str) -> list[tuple[int, int]]: ...
 
     def closed(self, client: "ValkeyClient") -> None: ...
 
@@ -106,7 +110,7 @@ class ValkeyClient:
         task, waited_s = batch.task, self._context.network.loop.now - batch.queued_s
         slices = self._slices(task.slices.pools) if task.slices else ()
         leniency = self._cluster.leniency
-        job = self._jobs[batch] = JOBS[batch.step](batch, slices, waited_s, self._serial, leniency)
+        job = self._jobs[batch] = job_for(batch)(batch, slices, waited_s, self._serial, leniency)
         if leniency.is_settled or (task.terms and task.terms.is_peek):
             self._start(job)
         else:
@@ -118,7 +122,18 @@ class ValkeyClient:
         self._start(job)
 
     def _start(self, job: BatchJob) -> None:
-        self._links[-1 if job.batch.step is Step.PUT else 0].add(job, partial(self._finish, job))
+        step = job.batch.step
+        link = self._links[-1 if step is Step.PUT else 0]
+        if depends_on_life(step, self._context.log.lives):
+            question = AskLife((job.batch.task.terms or NO_TERMS).tenant)
+            link.add(question, partial(self._learn_life, question, job.batch.task))
+        link.add(job, partial(self._finish, job))
+
+    def _learn_life(self, question: AskLife, task: Task) -> None:
+        self._listener.revoked(self.node, question.entries)
+        if task.offload and not task.wanted:
+            terms = task.terms or NO_TERMS
+            self._enter(self._context.log.lives.entries_for(terms.tenant, terms.expire_s))
 
     def _enter(self, entries: list[bytes]) -> None:
         """Into the log of this server, ahead of its next batch, and into those of all others."""
@@ -185,8 +200,10 @@ class ValkeyClient:
         self._cluster.closed(self)
 
     def _finish(self, job: BatchJob) -> None:
-        if isinstance(job, LookupJob) and SHORTEN in job.codes:
+        if isinstance(job, Shortening) and SHORTEN in job.codes:
             return self._log_expiries(job)
+        if isinstance(job, ExpireJob):
+            self._take_census(job)
         batch = job.batch
         del self._jobs[batch]
         if MOVED in job.codes or (isinstance(job, WalkJob) and not job.reach):
@@ -200,13 +217,24 @@ class ValkeyClient:
             self._links[0].add(WriteSteps([drop], self._cluster.leniency.required_ids))
         self._listener.finished(batch, bytes(job.codes), job.stamps)
 
-    def _log_expiries(self, job: LookupJob) -> None:
+    def _take_census(self, job: ExpireJob) -> None:
+        """The servers' answers cover the store only if their hash slots add up to all of it."""
+        if job.slots != self._cluster.slots_of(self.node):
+            job.codes[:] = codes.whole(MOVED) * len(job.codes)
+            return
+        log = self._context.log
+        self._enter([e for life in job.lives_s.items() for e in log.lives.entries_for(*life)])
+        is_mixed = self.setup and self.setup.has_earlier_release and UPGRADED not in log
+        job.batch.is_counted = len(job.lives_s) < PAGE_ENTRIES and not is_mixed
+
+    def _log_expiries(self, job: Shortening) -> None:
         def answered() -> None:
             code = codes.HIT if revoke.is_saved else codes.STORE_FULL
             job.codes = job.codes.replace(codes.whole(SHORTEN), codes.whole(code))
             self._finish(job)
 
-        entries = job.entries_for_the_log()
+        if not (entries := job.entries_for(self._context.log)):
+            return self._finish(job)
         revoke = Revoke(b"".join(entries), partial(Server, self._location, self.node))
         self._links[0].add(revoke, answered)
         self._listener.revoked(self.node, entries)  # which brings them to all other servers

@@ -25,7 +25,7 @@ from kvpact.backends.valkey.tags import Leniency
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.migrations.valkey import SIGNS_OF_USE
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import End, Outlasting, expiries, with_lead
+from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.stamps import first_stamp, stamps_from
@@ -40,7 +40,7 @@ FOREIGN = 252  # and for a block of which no write has a tag of the reader's sec
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 MAX_DETOURS = 4  # of a reload, after a write that is renamed each time just as it is fetched
 
-_NO_TOUCH, _TOUCH = (command(b"CLIENT", b"NO-TOUCH", word) for word in (b"ON", b"OFF"))
+NO_TOUCH, TOUCH = (command(b"CLIENT", b"NO-TOUCH", word) for word in (b"ON", b"OFF"))
 
 
 class LinkJob:
@@ -59,7 +59,7 @@ class Check(LinkJob):
     """A round trip that fails unless the server serves keys."""
 
     def send(self, stream: Stream) -> None:
-        stream.send([_call(b"check")])
+        stream.send([library_call(b"check")])
 
     def receive(self, stream: Stream) -> bool:
         stream.number(b":")
@@ -68,7 +68,7 @@ class Check(LinkJob):
 
 class MarkFork(Check):
     def __init__(self, block: bytes) -> None:
-        self._command = _call(b"mark", *block_keys([block], placed=True))
+        self._command = library_call(b"mark", *block_keys([block], placed=True))
 
     def send(self, stream: Stream) -> None:
         stream.send([self._command])
@@ -83,7 +83,7 @@ class Open(LinkJob):
         self._serial = serial
 
     def send(self, stream: Stream) -> None:
-        stream.send([_call(b"open", *_words(self._serial))])
+        stream.send([library_call(b"open", *_words(self._serial))])
 
     def receive(self, stream: Stream) -> bool:
         self.log_sum = unhexlify(stream.string())
@@ -128,7 +128,7 @@ class Revoke(LinkJob):
         self._entries, self._dial = entries, dial
 
     def send(self, stream: Stream) -> None:
-        stream.send([_call(b"revoke", log.with_sums(split_entries(self._entries)))])
+        stream.send([library_call(b"revoke", log.with_sums(split_entries(self._entries)))])
 
     def receive(self, stream: Stream) -> bool:
         self._has_unsaved = bool(stream.number(b":"))
@@ -160,7 +160,7 @@ class WriteSteps(LinkJob):
     def send(self, stream: Stream) -> None:
         for step, keys, tickets in self._calls:
             name, *more = step.split()
-            stream.send([_call(*self._tagged, name, *_writes(keys, tickets), *more)])
+            stream.send([library_call(*self._tagged, name, *pack_writes(keys, tickets), *more)])
 
     def receive(self, stream: Stream) -> bool:
         self.codes = [stream.string()[: len(keys)] for _, keys, _ in self._calls]
@@ -258,7 +258,7 @@ class BatchJob(LinkJob):
         return out_of_time
 
 
-class _Read(BatchJob):
+class ReadJob(BatchJob):
     def _patience_s(self, queued_for_s: float) -> float:
         """How long to wait for the verdict on a write, less the time already spent in the queue.
 
@@ -271,31 +271,15 @@ class _Read(BatchJob):
     def _question(self, positions: list[int], keys: list[bytes]) -> bytes:
         wanted = pick(self._task.wanted, positions) if self._task.wanted else ()
         for_copy = [b"copy"] * (self._task.handle < 0)
-        return self._request(b"get", *_writes(keys, wanted), *for_copy)
+        return self._request(b"get", *pack_writes(keys, wanted), *for_copy)
 
 
-class LookupJob(_Read):
+class LookupJob(ReadJob):
     def send(self, stream: Stream) -> None:
-        (positions, keys), task = self._asked(), self._task
-        if task.terms and task.terms.expire_s is not None:
-            writes = _writes(keys, pick(task.wanted, positions))
-            end = End.of_call(0.0, max(time.monotonic() - self._called_s, 0.0), task.terms.expire_s)
-            lives_s = end.latest_s, end.time_s, task.terms.expire_s
-            lives_ms = [b"%d" % (life_s * 1000) for life_s in lives_s]
-            stream.send([self._request(b"shorten", *writes, *lives_ms, *_tenancy(task))])
-        else:
-            stream.send([self._question(positions, keys)])
-
-    def entries_for_the_log(self) -> list[bytes]:
-        at_s = min([self.stamps[i] for i in self._outlasting]) / 1000
-        for i in self._outlasting:
-            self.stamps[i] = self._task.wanted[self.batch.positions[i]]
-        stamps = struct.iter_unpack(">Q", unhexlify(b"".join(self._outlasting.values())))
-        tenant = self._task.terms.tenant if self._task.terms else b""
-        return expiries([Outlasting(stamp, tenant) for (stamp,) in stamps], at_s)
+        stream.send([self._question(*self._asked())])
 
     def receive(self, stream: Stream) -> bool:
-        self._outlasting = self._read_answer(stream)
+        self._read_answer(stream)
         return self._done_waiting()
 
 
@@ -303,7 +287,7 @@ class ClaimJob(BatchJob):
     def send(self, stream: Stream) -> None:
         positions, keys = self._asked()
         assert self._task.offload
-        writes = _writes(keys, tickets_at(self._task, positions))
+        writes = pack_writes(keys, tickets_at(self._task, positions))
         stream.send([self._request(b"claim", *writes, self._task.offload.generation)])
 
     def receive(self, stream: Stream) -> bool:
@@ -311,7 +295,7 @@ class ClaimJob(BatchJob):
         return self._done_waiting() or codes.STAGED in self.codes  # others may wait for those
 
 
-class GetJob(_Read):
+class GetJob(ReadJob):
     _abandoned, _detours, _if_foreign = False, 0, codes.CHECKSUM
     _elsewhere: Mapping[int, bytes] = {}  # as the last answer had it
 
@@ -390,7 +374,7 @@ class PutJob(BatchJob):
             fields = b"%d" % (self._slices[0].fields_a_slice * task.offload.ranks)
             details = task.offload.generation, fields, _hex(stamps if task.wanted else ())
             rest = b"again" * self.batch.repeated, _life_ms(task), *_tenancy(task)
-            stream.send([self._request(b"put", *_writes(keys, tickets), *details, *rest)])
+            stream.send([self._request(b"put", *pack_writes(keys, tickets), *details, *rest)])
 
     def receive(self, stream: Stream) -> bool:
         if not self._sent:
@@ -414,7 +398,7 @@ class PutJob(BatchJob):
         return self._done_waiting()
 
 
-class WalkJob(_Read):
+class WalkJob(ReadJob):
     reach: Reach | None = None  # none if the hash slot is elsewhere
 
     def send(self, stream: Stream) -> None:
@@ -422,7 +406,7 @@ class WalkJob(_Read):
         patient = time.monotonic() < self._patient_until_s
         words = b"walk", keys, b"wait" if patient else b"go"
         if self._is_peek:
-            stream.send([_NO_TOUCH, self._request(*words, b"peek"), _TOUCH])
+            stream.send([NO_TOUCH, self._request(*words, b"peek"), TOUCH])
         else:
             stream.send([self._request(*words)])
 
@@ -472,19 +456,19 @@ def keys_at(task: Task | Notice, positions: Sequence[int]) -> list[bytes]:
     return block_keys(blocks, task.placed)
 
 
-def _call(*arguments: bytes) -> bytes:
+def library_call(*arguments: bytes) -> bytes:
     return command(b"FCALL", FUNCTION, b"0", *arguments)
 
 
 def _on_link(serial: Serial, *arguments: bytes) -> bytes:
-    return _call(b"on_link", *_words(serial), *arguments)
+    return library_call(b"on_link", *_words(serial), *arguments)
 
 
 def _tagged_by(ids: bytes) -> tuple[bytes, ...]:
     return (b"tagged_by", ids) if ids else ()
 
 
-def _writes(keys: list[bytes], numbers: Sequence[int]) -> tuple[bytes, bytes]:
+def pack_writes(keys: list[bytes], numbers: Sequence[int]) -> tuple[bytes, bytes]:
     return b" ".join(keys), _hex(numbers)
 
 

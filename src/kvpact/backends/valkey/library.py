@@ -29,8 +29,7 @@ def _read(*names: str) -> list[bytes]:
 
 
 # Each may use the names that those before it define.
-_CODE = b"\n".join(
-    [*_read("basics", "log"), READER, *_read("exports", "rivals", "blocks", "links", "walk")]
-)
+_LATER = "exports", "rivals", "names", "blocks", "expiry", "links", "walk"
+_CODE = b"\n".join([*_read("basics", "log"), READER, *_read(*_LATER)])
 FUNCTION = b"kvpact_" + blake2b(_FRAME + _CODE, digest_size=6).hexdigest().encode()
 LIBRARY = _FRAME % {b"name": FUNCTION, b"code": _CODE}

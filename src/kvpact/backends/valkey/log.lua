@@ -3,6 +3,8 @@
 
 local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
 local ERASURE, EXPIRY = '0300000000000000', '0900000000' -- a tenant follows the latter
+local UPGRADE, LIFE, CENSUS = '0700000000000000', '1400000000000000', '1500000000000000'
+local DEBT = 'deff' -- in place of the top of an expiry's stamp
 local ENTRY, SUM, TENANT = 64, 32, 24 -- characters
 local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 
@@ -13,10 +15,13 @@ local libraries_read = '' -- how many libraries the server had when its saved en
 
 local retired = {} -- true by generation
 local eras = {} -- by tenant
--- A stamp is too long for a Lua number. By its first 12 digits: ranges of its last four, each with
--- the time from which they are withdrawn.
+-- A stamp is too long for a Lua number. By its first 12 digits, and then by a 32nd of its last four:
+-- sets of 32 bits that do not overlap, by the time from which those stamps are withdrawn.
 local withdrawn = {}
-local expiries = {} -- how many entries, by the first 10 digits of their tenant
+local debts = {} -- by name: when each call began, and the time that it gave
+local lives, first_life = {}, '' -- by tenant and its length: the longest, and its entry
+local upgrades, is_census_over = 0, false
+local expiries, all_expiries = {}, 0 -- how many entries, by the first 10 digits of their tenant
 
 local function from_hex(byte)
   return string.char(tonumber(byte, 16))
@@ -28,41 +33,80 @@ local function little_endian(digits)
   return number
 end
 
-local function withdraw(subject, skip, count, from_ms)
-  local start, high = little_endian(sub(subject, 1, 4)), little_endian(sub(subject, 5, STAMP))
-  start = start + skip
+-- Those of 32 stamps that `bits` names. The first is `low`, which 32 divides.
+local function withdraw_bits(high, low, bits, from_ms)
+  high, low = high + math.floor(low / 65536), low % 65536
+  withdrawn[high] = withdrawn[high] or {}
+  local sets = withdrawn[high][low / 32] or {}
+  for at_ms, known in pairs(sets) do
+    if at_ms <= from_ms then
+      bits = bit.band(bits, bit.bnot(known))
+    else
+      known = bit.band(known, bit.bnot(bits))
+      sets[at_ms] = known ~= 0 and known or nil
+    end
+  end
+  if bits ~= 0 then sets[from_ms] = bit.bor(bits, sets[from_ms] or 0) end
+  withdrawn[high][low / 32] = next(sets) and sets
+end
+
+local function first_stamp(subject)
+  return little_endian(sub(subject, 5, STAMP)), little_endian(sub(subject, 1, 4))
+end
+
+local function withdraw(subject, count)
+  local high, start = first_stamp(subject)
   local stop = start + math.min(count, MAX_KEYS)
-  while stop > 0 do
-    withdrawn[high] = withdrawn[high] or {}
-    table.insert(withdrawn[high], {start, stop, from_ms})
-    start, stop, high = 0, stop - 65536, high + 1
+  for low = start - start % 32, stop - 1, 32 do
+    withdraw_bits(high, low, 2 ^ math.min(stop - low, 32) - 2 ^ math.max(start - low, 0), 0)
   end
 end
 
 -- See kvpact/protocol/expiries.py.
 local function expire(subject, at_ms)
-  for byte = 0, 7 do
-    local bits = tonumber(sub(subject, STAMP + 2 * byte + 1, STAMP + 2 * byte + 2), 16)
-    for n = 0, 7 do
-      if bit.band(bits, 2 ^ n) > 0 then withdraw(subject, 8 * byte + n, 1, at_ms) end
-    end
-  end
+  local high, low = first_stamp(subject)
+  withdraw_bits(high, low, little_endian(sub(subject, STAMP + 1, STAMP + 8)), at_ms)
+  withdraw_bits(high, low + 32, little_endian(sub(subject, STAMP + 9)), at_ms)
 end
 
--- As `Expiries.has_room_for`, but all entries of the log count towards what the tenants share.
+-- See kvpact/protocol/debts.py. No server pays one: it stays in force, for backups too.
+local function add_debt(subject, at_ms)
+  local name = sub(subject, STAMP + 1)
+  debts[name] = debts[name] or {}
+  table.insert(debts[name], {little_endian(sub(subject, 1, 12)), at_ms})
+end
+
+-- The earliest time that any debt gives the write under a key.
+local function owed_ms(key)
+  local own, earliest_ms = next(debts) and debts[name_in(key)], math.huge
+  local born_ms = own and tonumber(call('HGET', key, 'born')) or 0
+  for _, debt in ipairs(own or {}) do
+    if born_ms <= debt[1] then earliest_ms = math.min(earliest_ms, debt[2]) end
+  end
+  return earliest_ms
+end
+
+-- As `Lives` has it. `tenant` is empty for the calls that name none.
+local function life_of(tenant)
+  local nobody = string.rep('0', TENANT)
+  local own = lives[tenant == '' and nobody .. '00000000' or tenant .. '0c000000']
+  return own or lives[nobody .. '01000000'] or {ms = 0, entry = first_life}
+end
+
+-- As `Expiries.has_room_for`.
 local MOST_EXPIRIES, ASSURED, ASSURED_TIMES = 262144, 8, 3
 local function has_room_for_expiry(tenant)
-  local own = expiries[tenant and sub(tenant, 1, 10) or '0000000000'] or 0
-  return own + 1 < MOST_EXPIRIES - #entries
+  local own = expiries[tenant ~= '' and sub(tenant, 1, 10) or '0000000000'] or 0
+  return own + 1 < MOST_EXPIRIES - all_expiries
     or (own < ASSURED and #entries < ASSURED_TIMES * MOST_EXPIRIES)
 end
 
 local function is_withdrawn(stamp, by_ms)
-  local ranges = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
-  if not ranges then return false end
+  local windows = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
+  if not windows then return false end
   local low = tonumber(sub(stamp, -4), 16)
-  for _, range in ipairs(ranges) do
-    if range[1] <= low and low < range[2] and range[3] <= by_ms then return true end
+  for at_ms, bits in pairs(windows[math.floor(low / 32)] or {}) do
+    if at_ms <= by_ms and bit.band(bits, bit.lshift(1, low % 32)) ~= 0 then return true end
   end
   return false
 end
@@ -72,8 +116,9 @@ local function is_erased(tenancy)
   return tenancy and tonumber(sub(tenancy, TENANT + 1)) < (eras[sub(tenancy, 1, TENANT)] or 0)
 end
 
-local function is_revoked(stamp, generation, tenancy)
+local function is_revoked(key, stamp, generation, tenancy)
   return retired[generation] or is_erased(tenancy) or is_withdrawn(stamp, now_ms)
+    or owed_ms(key) <= now_ms
 end
 
 local function add(entry, its_sum)
@@ -83,14 +128,24 @@ local function add(entry, its_sum)
   if kind == RETIREMENT then
     retired[(string.gsub(subject, '..', from_hex))] = true
   elseif kind == WITHDRAWAL then
-    withdraw(subject, 0, little_endian(sub(entry, 49)), 0)
+    withdraw(subject, little_endian(sub(entry, 49)))
+  elseif sub(kind, 1, #EXPIRY) == EXPIRY and sub(subject, 13, STAMP) == DEBT then
+    add_debt(subject, little_endian(sub(entry, 49, 60)))
   elseif sub(kind, 1, #EXPIRY) == EXPIRY then
     local tenant = sub(kind, #EXPIRY + 1) .. sub(entry, 61)
-    expiries[tenant] = (expiries[tenant] or 0) + 1
+    expiries[tenant], all_expiries = (expiries[tenant] or 0) + 1, all_expiries + 1
     expire(subject, little_endian(sub(entry, 49, 60)))
   elseif kind == ERASURE then
     local tenant = sub(subject, 1, TENANT)
     eras[tenant] = math.max(eras[tenant] or 0, little_endian(sub(subject, TENANT + 1)))
+  elseif kind == LIFE then
+    local life = {ms = little_endian(sub(entry, 49)), entry = entry}
+    if life.ms >= (lives[subject] or life).ms then lives[subject] = life end
+    if first_life == '' then first_life = entry end
+  elseif kind == CENSUS then
+    is_census_over = true
+  elseif kind == UPGRADE then
+    upgrades = upgrades + 1
   end
 end
 
@@ -124,6 +179,11 @@ end
 -- Answers the era of tenant `arguments[2]`.
 function requests.era(arguments)
   return eras[arguments[2]] or 0
+end
+
+-- Answers the entry with the life of tenant `arguments[2]`, or else any that shows that lives are kept.
+function requests.life(arguments)
+  return life_of(arguments[2]).entry
 end
 
 -- The arguments and the answer are those of `AskLog` and `LogPage`.

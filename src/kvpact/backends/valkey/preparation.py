@@ -17,6 +17,7 @@ class Setup:
     process: str  # differs between servers, and after a restart
     advice: str = ""
     has_earlier_blocks: bool = False  # or may have: those of releases that stored no tags
+    has_earlier_release: bool = False  # up to 0.10, whose replicas note no lives
 
 
 def prepare(server: Server) -> Setup:
@@ -34,9 +35,8 @@ def prepare(server: Server) -> Setup:
     left_out = {topology.myself, *topology.idle}
     others = {name: address for name, address in topology.addresses.items() if name not in left_out}
     advice = [earlier.open_blocks(server, topology.clustered, others), _eviction_advice(server)]
-    return Setup(
-        topology, about["run_id"], ". It ".join(filter(None, advice)), earlier.was_used(server)
-    )
+    signs = earlier.was_used(server), earlier.has_earlier_release(server)
+    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), *signs)
 
 
 def _eviction_advice(server: Server) -> str:

@@ -38,7 +38,7 @@ class Topology:
             if {"slave", "handshake"}.intersection(flags.split(",")):
                 idle.add(name)
             slots = [item for item in slots if not item.startswith("[")]  # those are migrations
-            ranges += [(*_first_and_last(item), address, name) for item in slots]
+            ranges += [(*first_and_last(item), address, name) for item in slots]
         ranges.sort()
         served, members = tuple(each[:3] for each in ranges), tuple(each[3] for each in ranges)
         return cls(served, True, myself, addresses, members, frozenset(idle))
@@ -56,6 +56,10 @@ class Topology:
     def servers(self) -> list[str]:
         return sorted({server for _, _, server in self.ranges})
 
+    def slots_of(self, server: str) -> list[tuple[int, int]]:
+        """As it would name them itself: a lone server names none."""
+        return [each[:2] for each in self.ranges if self.clustered and each[2] == server]
+
     def owners(self) -> list[str]:
         """By hash slot. One that has no server goes to a neighbour, which turns its blocks away."""
         owners: list[str] = []
@@ -64,6 +68,6 @@ class Topology:
         return owners + owners[-1:] * (HASH_SLOTS - len(owners))
 
 
-def _first_and_last(slots: str) -> tuple[int, int]:
+def first_and_last(slots: str) -> tuple[int, int]:
     first, _, last = slots.partition("-")
     return int(first), int(last or first)

@@ -64,13 +64,13 @@ class ExpiryRounds:
         """Before any of it is sent."""
         terms, nodes = task.terms or NO_TERMS, self._nodes
         entries = self._log.lives.entries_for(terms.tenant, terms.expire_s)
-        if entries and self._backend.grants_turns and not task.wanted:
+        if entries and not task.wanted:
             nodes.revocations.learn(entries)
             if not self._backend.maps:  # listed nodes do not tell each other
                 nodes.dial_ahead(self._backend.nodes)
 
     def is_needed(self, terms: Terms) -> bool:
-        if terms.expire_s is None or not self._backend.grants_turns:
+        if terms.expire_s is None:
             return False
         lives, life_s = self._log.lives, terms.expire_s
         if (may_shorten := lives.exceed(terms.tenant, life_s)) or lives.are_complete:

@@ -1,0 +1,165 @@
+"""The jobs that give stored writes an earlier time. `expiry.lua` is the server's half, and
+`executor/transfer/expiry_rounds.py` says which servers are asked."""
+
+import struct
+import time
+from binascii import hexlify, unhexlify
+from collections.abc import Mapping, Sequence
+
+from kvpact.backends.positions import pick
+from kvpact.backends.task import Batch, Step
+from kvpact.backends.valkey.jobs import (
+    JOBS,
+    MOVED,
+    NO_TOUCH,
+    SHORTEN,
+    TOUCH,
+    BatchJob,
+    LinkJob,
+    ReadJob,
+    library_call,
+    pack_writes,
+)
+from kvpact.backends.valkey.stream import Stream, command
+from kvpact.backends.valkey.topology import first_and_last
+from kvpact.keys.identity import split_ids
+from kvpact.protocol import codes
+from kvpact.protocol.debts import Debt, names_a_block, names_of
+from kvpact.protocol.expiries import End, Outlasting, expiries
+from kvpact.protocol.lives import Lives
+from kvpact.protocol.revocations import Log, split_entries
+
+READING_KEYS_S = 30.0  # a job helps its server with that for so long, even once it is abandoned
+
+
+class AskLife(LinkJob):
+    """Servers announce nothing, and another replica may just have stored a block for longer."""
+
+    entries: list[bytes]
+
+    def __init__(self, tenant: bytes) -> None:
+        self._tenant = tenant
+
+    def send(self, stream: Stream) -> None:
+        stream.send([library_call(b"life", hexlify(self._tenant))])
+
+    def receive(self, stream: Stream) -> bool:
+        self.entries = split_entries(unhexlify(stream.string()))
+        return True
+
+
+def depends_on_life(step: Step, lives: Lives) -> bool:
+    """A write must enter its life once any are kept. A lookup precedes each round that is left out
+    for its tenant's life."""
+    if step is Step.PUT:
+        return not lives.are_kept
+    return step is (Step.LOOKUP if lives.are_complete else Step.EXPIRE)
+
+
+class Shortening(ReadJob):
+    """Each SHORTEN among its codes stands for a HIT, once the log has the job's entries."""
+
+    _outlasting: Mapping[int, bytes] = {}  # stamps, by index
+
+    def entries_for(self, log: Log) -> list[bytes]:
+        at_s = min([self.stamps[i] for i in self._outlasting]) / 1000
+        stamps = struct.iter_unpack(">Q", unhexlify(b"".join(self._outlasting.values())))
+        return expiries([Outlasting(stamp, self._tenant) for (stamp,) in stamps], at_s)
+
+    @property
+    def _tenant(self) -> bytes:
+        assert self._task.terms
+        return self._task.terms.tenant
+
+    @property
+    def _expire_s(self) -> float:
+        assert self._task.terms and self._task.terms.expire_s is not None
+        return self._task.terms.expire_s
+
+    @property
+    def _age_s(self) -> float:
+        return max(time.monotonic() - self._called_s, 0.0)
+
+    def _names(self) -> list[bytes]:
+        return names_of(split_ids(self._task.ids_at(self.batch.positions)))
+
+    def _terms(self) -> list[bytes]:
+        end = End.of_call(0.0, self._age_s, self._expire_s)
+        lives_s = end.latest_s, end.time_s, self._expire_s
+        return [*[b"%d" % (life_s * 1000) for life_s in lives_s], hexlify(self._tenant)]
+
+
+class ShortenJob(Shortening):
+    """For the writes that a call has found or made."""
+
+    def send(self, stream: Stream) -> None:
+        positions, keys = self._asked()
+        writes = pack_writes(keys, pick(self._task.wanted, positions))
+        stream.send([self._request(b"shorten", *writes, *self._terms())])
+
+    def receive(self, stream: Stream) -> bool:
+        self._outlasting = self._read_answer(stream)
+        return self._done_waiting()
+
+    def entries_for(self, log: Log) -> list[bytes]:
+        entries = super().entries_for(log)
+        self.stamps = list(pick(self._task.wanted, self.batch.positions))
+        return entries
+
+
+class ExpireJob(Shortening):
+    """For all the server's writes of the blocks."""
+
+    slots: Sequence[tuple[int, int]] | None = None  # that the answer speaks for, in a cluster
+    lives_s: Mapping[bytes, float] = {}  # by tenant, that the server's log lacks
+
+    def send(self, stream: Stream) -> None:
+        names, age_ms = b" ".join(map(hexlify, self._names())), b"%d" % (self._age_s * 1000)
+        stream.send([NO_TOUCH, self._request(b"expire", names, b"", *self._terms(), age_ms), TOUCH])
+
+    def receive(self, stream: Stream) -> bool:
+        stream.line()  # if an ACL refuses it, the keys only count as used
+        if stream.number(b"*"):
+            self.slots = list(map(first_and_last, stream.string().decode().split()))
+            lives = [each.split(b":") for each in stream.string().split()]
+            self.lives_s = {unhexlify(tenant): int(life_ms) / 1000 for tenant, life_ms in lives}
+            self._outlasting = self._read_answer(stream)
+        else:
+            self.codes[:] = codes.whole(MOVED) * len(self.codes)
+        stream.line()
+        return self.slots is not None or self._age_s > READING_KEYS_S
+
+
+class OweJob(Shortening):
+    """For the servers that have not confirmed. This one gives the date, and keeps the debts."""
+
+    def send(self, stream: Stream) -> None:
+        self._least_age_s = self._age_s
+        stream.send([command(b"TIME")])
+
+    def receive(self, stream: Stream) -> bool:
+        stream.number(b"*")
+        date_s = int(stream.string()) + int(stream.string()) / 1e6
+        end = End.of_call(date_s, self._age_s, self._expire_s)
+        self._times_s = date_s - self._least_age_s, end.time_s
+        self.codes[:] = codes.whole(SHORTEN) * len(self.codes)
+        return True
+
+    def entries_for(self, log: Log) -> list[bytes]:
+        debts = [Debt(name, *self._times_s) for name in self._names()]
+        may_shorten = log.lives.exceed(self._tenant, self._expire_s)
+        entries = log.debts.entries_for(self._tenant, debts, self.batch.owed_to, 0, not may_shorten)
+        if entries := list(filter(names_a_block, entries)):  # no server could pay a blanket
+            return entries
+        # A new block must be stored all the same, but a lookup can be repeated.
+        for i, code in enumerate(pick(self._task.codes, self.batch.positions)):
+            is_refused = may_shorten and code == codes.ABSENT
+            self.codes[i] = codes.NODE_UNHEALTHY if is_refused else codes.STORE_FULL
+        return []
+
+
+def job_for(batch: Batch) -> type[BatchJob]:
+    if batch.step is Step.EXPIRE:
+        return OweJob if batch.is_owed else ExpireJob
+    has_expiry = (terms := batch.task.terms) and terms.expire_s is not None
+    return ShortenJob if has_expiry and batch.step is Step.LOOKUP else JOBS[batch.step]

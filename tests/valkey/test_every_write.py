@@ -1,0 +1,181 @@
+"""K835, K868: an earlier expiry reaches every write of a block, wherever it lies."""
+
+import random
+import time
+
+import pytest
+from cluster import eventually
+from retention.prompts import Prompt, replica_of, run
+
+from kvpact import Reason, Verdict
+from kvpact.backends.valkey import log
+from kvpact.backends.valkey.keys import key_in_slot
+from kvpact.protocol import codes
+from kvpact.protocol.expiries import Outlasting, expiries
+from tests.valkey.steps import KEYS, call, is_block, migrate, publish, restart, step
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+
+
+def count_hits(replica, keys):
+    def answered():
+        done = replica.run("lookup", keys)
+        return set(done.reasons) <= {None, Reason.ABSENT} and done
+
+    return sum(eventually(answered).ok)
+
+
+def log_length(server):
+    return call(server, "read_log", "", 0)[0]
+
+
+def hidden_chat(replica, store, name=b"chat", tenant=None, **terms):
+    """Stores it behind a fork point, which is then evicted. Returns its hashes and exact key."""
+    prompt, before = b"before " + name, set(store.held())
+    run(replica, "offload", run(replica, "match", [prompt], tenant=tenant).keys, [0], **terms)
+    for other in b"first", b"second":
+        run(replica, "match", [prompt, other], tenant=tenant)
+    ((server, key),) = [each for each in set(store.held()) - before if is_block(each[1])]
+    keys = run(replica, "match", [prompt, name], tenant=tenant).keys[1:]
+    done = run(replica, "offload", keys, [0], **terms)
+    assert done.verdicts == (Verdict.STORED,) and count_hits(replica, keys)
+    server.ask("DEL", key)
+    return [prompt, name], done.exact_keys
+
+
+def store_anew(replica, hashes, tenant=None, **terms):
+    done = run(
+        replica, "offload", run(replica, "match", hashes, tenant=tenant).keys, [0, 0], **terms
+    )
+    assert set(done.verdicts) == {Verdict.STORED}, done.reasons
+
+
+@pytest.mark.parametrize("event", ["none", "restart", "restore", "migration"])
+def test_it_reaches_a_write_behind_a_forgotten_fork_point(cluster, start, event):
+    store = start(3 if event == "migration" else 1)
+    replica = replica_of(cluster, store=store.url)
+    chats = [hidden_chat(replica, store, b"%d" % n) for n in range(6)]
+    dumps = [(key, 0, server.ask("DUMP", key)) for server, key in store.held()]
+    if event == "restore":
+        store[0].ask("FLUSHALL")
+    Prompt(replica, 1, expire_s=300)  # so the servers have read their keys
+    chats += [hidden_chat(replica, store, b"later %d" % n) for n in range(2)]
+    if event == "restart":
+        store[0].ask("SAVE")
+        restart(store[0])
+    elif event == "migration":
+        migrate(store[2], store[0], store)
+        count_hits(replica, KEYS)  # by when it knows the new owners
+    for dump in dumps * (event == "restore"):
+        store[0].ask("RESTORE", *dump)
+    *keys, untouched = [key for _, (key,) in chats]
+    assert count_hits(replica, keys) == len(keys)
+    eventually(lambda: set(replica.ranks[0].stats().nodes.values()) == {1})
+    for hashes, _ in chats[:-1]:
+        store_anew(replica, hashes, expire_s=1)
+    time.sleep(1)
+    assert (count_hits(replica, keys), count_hits(replica, [untouched])) == (0, 1)
+
+
+@pytest.mark.parametrize("is_counted_first", [False, True])
+def test_a_replica_knows_at_once_of_another_ones_longer_life(cluster, start, is_counted_first):
+    store = start()
+    first, second = (replica_of(cluster, store=store.url) for _ in range(2))
+    if is_counted_first:
+        Prompt(second, 1, tenant="acme", expire_s=1)
+    hashes, keys = hidden_chat(first, store, tenant="acme")
+    store_anew(second, hashes, tenant="acme", expire_s=1)
+    time.sleep(1)
+    assert not count_hits(first, keys)
+
+
+@pytest.mark.parametrize("kind", ["offload", "lookup"])
+def test_it_reaches_a_server_that_was_away_though_the_replica_has_ended(
+    cluster, start, monkeypatch, tmp_path, kind
+):
+    replica = replica_of(cluster, store=(store := start(3)).url)
+    *prompts, untouched = [Prompt(replica, 1, number) for number in range(13)]
+    store[1].pause()
+    ended, slots = [], [[0]] * (kind == "offload")
+    for prompt in prompts:
+        found = prompt.match()
+        (why,) = run(replica, kind, found.keys, *slots, expire_s=1).reasons
+        assert why is Reason.NODE_UNHEALTHY or not found.leading_hits
+        ended += [prompt] * (why in (None, Reason.ABSENT))
+    replica.close()
+    store[1].resume()
+    time.sleep(1)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    replica = replica_of(cluster, store=store.url)
+    assert ended and not count_hits(replica, [each.stored.exact_keys[0] for each in ended])
+    assert count_hits(replica, untouched.stored.exact_keys)
+    again = run(replica, "offload", ended[0].keys, [0])
+    assert again.verdicts == (Verdict.STORED,) and count_hits(replica, again.exact_keys)
+
+
+def test_an_earlier_expiry_is_not_confirmed_past_a_paused_server(cluster, start):
+    replica = replica_of(cluster, store=(store := start(3)).url)
+    prompts = [Prompt(replica, 1, number) for number in range(24)]
+    store[1].pause()
+    ended = [p for p in prompts if p.offload(p.match().keys, expire_s=1).ok == (True,)]
+    store[1].resume()
+    ended[-1].wait_out(1)
+    assert not count_hits(replica, [prompt.stored.exact_keys[0] for prompt in ended])
+
+
+def test_a_tenant_with_one_expiry_needs_no_other_server(cluster, start):
+    replica = replica_of(cluster, store=(store := start(3)).url)
+    Prompt(replica, 1, tenant="other")
+    prompts = [Prompt(replica, 1, number, tenant="acme", expire_s=300) for number in range(12)]
+    store[1].kill()
+    entries = log_length(store[0])
+    reachable = [prompt for prompt in prompts if prompt.match().leading_hits]
+    assert reachable and all(all(prompt.offload(expire_s=300).ok) for prompt in reachable)
+    assert log_length(store[0]) == entries
+
+
+def test_a_server_with_many_keys_reads_them_in_turns(cluster, start):
+    store = (server,) = start()
+    hashes, keys = hidden_chat(replica := replica_of(cluster, store=store.url), store)
+    fill = "for n = 1, 20000 do redis.call('HSET', ('kvpact:{%032x}:'):format(n), 'b00', '') end"
+    server.ask("EVAL", fill, 0)
+    scans = server.calls("scan")
+    store_anew(replica, hashes, expire_s=0)
+    assert not count_hits(replica, keys)
+    eventually(lambda: server.calls("scan") >= scans + 5)
+
+
+def test_each_stamp_has_the_earliest_of_its_times(start):
+    (server,), rng, earliest_s = start(), random.Random(0), {}
+    server.connect()
+    stamps, now_s = range(65_400, 65_700), time.time()
+    for stamp in stamps:
+        publish(server, key_in_slot(0, b"%032x" % stamp), stamp)
+    for _ in range(20):
+        some, at_s = rng.sample(stamps, 20), now_s + rng.choice((-1, 1, 1)) * rng.randint(600, 900)
+        call(server, "revoke", log.with_sums(expiries(map(Outlasting, some), at_s)))
+        earliest_s |= {stamp: min(at_s, earliest_s.get(stamp, at_s)) for stamp in some}
+    for stamp in stamps:
+        code = step(server, "get", key_in_slot(0, b"%032x" % stamp))[0]
+        assert code == (codes.ABSENT if earliest_s.get(stamp, now_s) < now_s else codes.HIT)
+
+
+def test_a_long_prompt_with_an_earlier_time_costs_the_server_no_more_to_read(start):
+    """K849."""
+    (server,), keys = start(), [key_in_slot(0, b"%032x" % n) for n in range(4096)]
+    server.connect()
+    for stamp, key in enumerate(keys, 1):
+        server.ask("HSET", key, "stamp", f"{stamp:016x}", "generation", "g")
+
+    def spent_s():
+        lines = server.ask("INFO", "cpu").decode().splitlines()
+        return sum(float(line.partition(":")[2]) for line in lines if "_main_thread:" in line)
+
+    def reading_s():
+        before_s = spent_s()
+        assert set(call(server, "get", b" ".join(keys), "")[: len(keys)]) == {codes.HIT}
+        return spent_s() - before_s
+
+    plain_s, writes = reading_s(), map(Outlasting, range(1, len(keys) + 1))
+    call(server, "revoke", log.with_sums(expiries(writes, time.time() + 3600)))
+    assert reading_s() < 5 * plain_s + 0.05
