@@ -116,7 +116,6 @@ def test_an_exact_key_finds_a_second_copy_that_never_heard_its_verdict():
         world.checks.require(world.finish(read).ok, "saved means readable", read.first.completion)
 
 
-@pytest.mark.xfail(reason="K577", strict=True, raises=Violation)
 def test_a_second_copy_that_a_quota_has_no_room_for_is_not_sent_for_ever():
     with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
         world.wait_healthy()

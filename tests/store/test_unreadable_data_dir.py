@@ -11,8 +11,10 @@ from membership.blocks import stop
 from raw import RawClient, block_id, get_request
 
 from kvpact.harness.cluster.drive import Drive, Sickness
+from kvpact.net.query import ask_nodes
 from kvpact.node.volume.directory import BLOCKS, DataDirectory
 from kvpact.protocol.messages import Answer
+from kvpact.protocol.queries import AskStats, NodeStats
 
 
 def store_one(node):
@@ -20,14 +22,33 @@ def store_one(node):
         client.store(block_id("a"), b"a" * 100)
 
 
-@pytest.mark.slow
-def test_a_node_outlasts_a_read_error_with_its_blocks_and_its_files(cluster, tmp_path, own_drives):
+@pytest.fixture
+def uncached(cluster, tmp_path, own_drives):
+    """A node and its drive, from which it has yet to read its one block."""
     drive = cluster.enter_context(Drive(tmp_path / "drive", 40 << 20))
     store_one(node := cluster.node("1MiB", "--data-dir", drive.folder))
     stop(node), node.start(), node.stats()
     with (drive.folder / BLOCKS).open("rb") as file:
         subprocess.run(["sync", "-f", drive.folder], check=True)
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return node, drive
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K709", strict=True, raises=TimeoutError)
+def test_a_node_answers_others_while_it_cannot_read_a_block(uncached):
+    node, drive = uncached
+    with RawClient(node.address) as client, drive.sick(Sickness(failing=True)):
+        time.sleep(0.2)
+        client.send(get_request(99, block_id("a"), 100))
+        time.sleep(0.5)
+        if not isinstance(ask_nodes([node.address], AskStats(0), None, 2.0)[0], NodeStats):
+            raise TimeoutError("it stands still")
+
+
+@pytest.mark.slow
+def test_a_node_outlasts_a_read_error_with_its_blocks_and_its_files(uncached):
+    node, drive = uncached
     with RawClient(node.address) as client:
         with drive.sick(Sickness(failing=True)):
             time.sleep(0.2)

@@ -12,7 +12,7 @@ from cluster import eventually
 from disk.devices import FakeDevice, Mounted, block
 from disk.nodes import disk_flags
 from membership.blocks import stop
-from raw import GENERATION, RawClient, block_id
+from raw import GENERATION, RawClient, block_id, get_request
 from searching import SECRET, files_with_secret, hits, kvpact, names, write
 
 from kvpact.harness.cluster.drive import Drive, Sickness
@@ -96,6 +96,7 @@ def test_a_slow_drive_is_not_cut_down_to_another_capacity(cluster, tmp_path, own
 
 def test_a_failed_offload_that_arrives_after_the_erasure_is_wiped(cluster, tmp_path):
     node = cluster.node("1MiB", "--data-dir", tmp_path)
+    cluster.replica(1).close()  # so that the node knows its list
     assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
     offload = Offload(b"t" * 16, GENERATION, 1, 1, len(SECRET), Terms(tenant_id("acme")))
     with RawClient(node.address) as client:
@@ -111,6 +112,29 @@ def test_no_buffer_of_a_node_keeps_erased_bytes(cluster, monkeypatch, slice_byte
     monkeypatch.setenv("KVPACT_SECRET", "s")
     node, replica = cluster.node(), cluster.replica(1, 8, slice_bytes)
     assert hits(replica, write(replica, "acme", names(8))) == 8
+    erase_and_search_memory(cluster, node)
+
+
+@pytest.mark.parametrize(("blocks", "has_drive"), [(1, False), (16, False), (1, True)])
+def test_no_copy_of_a_held_up_answer_or_of_a_drive_keeps_erased_bytes(
+    cluster, tmp_path, blocks, has_drive
+):
+    """K653."""
+    node = cluster.node("4MiB", *(disk_flags(tmp_path) if has_drive else ()))
+    data, ids = SECRET * 2048, [block_id(n) for n in range(blocks)]
+    with RawClient(node.address) as client:
+        for block in ids:
+            offload = Offload(os.urandom(16), GENERATION, 1, 1, len(data), Terms(tenant_id("acme")))
+            client.ask(Put(1, offload, Part((0,), (0,), len(data)), bytes(2), block), [data])
+            client.settle(offload.tag)
+        eventually(lambda: node.stats().disk_blocks == has_drive)
+        for number in range(0 if has_drive else 512 // blocks):
+            client.send(get_request(2 + number, b"".join(ids), len(data)))
+        eventually(lambda: has_drive or node.stats().bytes_out > 4 << 20)
+    erase_and_search_memory(cluster, node)
+
+
+def erase_and_search_memory(cluster, node):
     assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
     own, found = Path(f"/proc/{node.process.pid}"), 0
     with (own / "mem").open("rb", 0) as memory:

@@ -121,7 +121,7 @@ class Transfer:
     def decrypt(self, binding: Binding, sizes: array[int], data: memoryview, /) -> None:
         """As `decode`, for encrypted slices. `sizes` is empty if none is coded."""
 
-    def take_rest(self) -> bytes:
+    def take_rest(self) -> bytearray:
         """A copy of all that is unsent. This ends a transfer that takes no checksums."""
 
     def discard_rest(self) -> None:
@@ -213,7 +213,8 @@ class Framer:
     def _pass_tag(self, transfer: Transfer, /) -> None:
         """It moves the slices of the head that was last queued, or is being handed over."""
 
-    def _take_unsent(self) -> bytes: ...
+    def _take_unsent(self) -> bytearray:
+        """It may have slices, so it is for a `Transfer`, which zeroes such a head at its end."""
     def _on_events(self, events: int, /) -> None:
         """Reads once, and gives each frame to the handler. A payload then goes to `_receive`, a
         hang-up to `_on_broken`, and any exception to `_on_error`."""

@@ -104,7 +104,7 @@ class Connection(Framer):
         head = self._take_unsent()
         if not lent:
             return self._send_copy(head, payload)
-        transfer = payload.lending(self._fd, bytearray(head) if number_type else head)
+        transfer = payload.lending(self._fd, head)
         self._pass_tag(transfer)
         if payload.binding:
             transfer.encrypt(payload.binding)
@@ -135,7 +135,7 @@ class Connection(Framer):
         while put_off:
             self._start_sending(*put_off.pop(), False)
 
-    def _send_copy(self, head: bytes, payload: Payload) -> None:
+    def _send_copy(self, head: bytearray, payload: Payload) -> None:
         """The kernel copies what it has room for, and we copy only the rest."""
         self._catch_up()
         transfer = payload.copying(self._fd, head)
@@ -146,7 +146,7 @@ class Connection(Framer):
         if rest := transfer.take_rest():
             self._send_rest(rest)
 
-    def _send_rest(self, data: bytes) -> None:
+    def _send_rest(self, data: bytearray) -> None:
         self._start_sending(sending_bytes(self._fd, data), len(data), False)
 
     def _flush_behind(self) -> None:

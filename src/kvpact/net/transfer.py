@@ -137,7 +137,7 @@ class Payload(Struct, gc=False):
             fd, files, head, region.view, self.extents, self.sums, hashed_bytes, follow, 0
         )
 
-    def copying(self, fd: int, head: bytes) -> Transfer:
+    def copying(self, fd: int, head: bytes | bytearray) -> Transfer:
         """Takes no checksum. What it has moved no longer depends on the region."""
         return Transfer(fd, (), head, self.region.view, self.extents, _NO_SUMS, 0, False, 0)
 
@@ -148,5 +148,5 @@ class Payload(Struct, gc=False):
         )
 
 
-def sending_bytes(fd: int, data: bytes | memoryview) -> Transfer:
+def sending_bytes(fd: int, data: bytes | bytearray | memoryview) -> Transfer:
     return Transfer(fd, (), data, _NO_MEMORY, [], _NO_SUMS, 0, False, 0)

@@ -187,7 +187,7 @@ static PyObject *framer_queue_slices(Framer *framer, PyObject *args) {
 }
 
 static PyObject *framer_take_unsent(Framer *framer, PyObject *unused) {
-    PyObject *data = PyBytes_FromStringAndSize(framer->unsent, framer->unsent_bytes);
+    PyObject *data = PyByteArray_FromStringAndSize(framer->unsent, framer->unsent_bytes);
     empty(framer);
     return data;
 }

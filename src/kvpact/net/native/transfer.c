@@ -279,6 +279,7 @@ static void transfer_free(Transfer *t) {
     free(t->decoder);
     free(t->tag);
     cipher_free(t->cipher);
+    if (t->head.buf && !t->head.readonly) scrub(t->head.buf, t->head.len);
     PyBuffer_Release(&t->head);
     extents_close(&t->body);
     mixer_close(&t->mixer);
@@ -347,9 +348,9 @@ static PyObject *take_rest(Transfer *t, PyObject *unused) {
     if (!is_sending(t) || t->mixer.slice_bytes) return PyErr_Format(PyExc_ValueError, "it is no plain copy");
     int64_t head_left = Py_MAX(t->head.len - t->moved, 0), left = bytes_left(t);
     int64_t of_tag = Py_MIN(left, t->tag_bytes);
-    PyObject *rest = PyBytes_FromStringAndSize(NULL, left);
+    PyObject *rest = PyByteArray_FromStringAndSize(NULL, left);
     if (!rest) return NULL;
-    char *to = PyBytes_AsString(rest);
+    char *to = PyByteArray_AsString(rest);
     memcpy(to, (char *)t->head.buf + t->head.len - head_left, head_left);
     cursor_copy(&t->cursor, &t->body, to + head_left, t->body.size - t->cursor.passed, 0);
     if (!of_tag) return rest;

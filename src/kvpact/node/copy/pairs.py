@@ -25,7 +25,7 @@ from kvpact.node.copy.chores import Chore
 from kvpact.node.copy.copier import Copier, Manner
 from kvpact.node.copy.layouts import Layout
 from kvpact.node.copy.moves import Outlets
-from kvpact.node.copy.outcomes import GONE, IN_DOUBT, KEPT, PUT_OFF, SAVING, UNWANTED
+from kvpact.node.copy.outcomes import GONE, IN_DOUBT, KEPT, PUT_OFF, SAVING, UNRETAINED, UNWANTED
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import RETAINED, Write
 from kvpact.protocol import codes
@@ -35,6 +35,7 @@ from kvpact.timing import BRIEF_WAIT_S, OVERDUE_S, RECOVERY_S, SWEEP_S
 
 PARTNERS_A_SWEEP = 8  # that are asked whether they are still there, and the same process
 KEYS_A_TURN = 128  # whose keepers are worked out for the node's share
+MOST_REST_S = 16.0  # between two offers to a node that has no room for them
 MENDING_GAP_S = 60.0  # since a drive may go on decaying, and each mending has its partners scan
 
 
@@ -55,6 +56,8 @@ class _Line:
     is_move: bool = False  # a scan has found some of them
     has_failed: bool = False
     is_put_off: bool = False
+    is_refused: bool = False  # for lack of room, which may last
+    rest_s: float = SWEEP_S / 2  # after a failure
     has_second: bool = False  # that has answered
 
     @property
@@ -180,6 +183,11 @@ class Pairs:
             line = self._line(route._replace(is_news=bool(route.takers) and not route.is_stray))
             line.later.update(dict.fromkeys(writes))
 
+    def is_keeper(self, address: str, blocks: Sequence[bytes], pair: int) -> bool:
+        """Of all of these, while no node is away."""
+        keys = {self.layout.key(block, pair) for block in blocks}
+        return all(address in self.layout.keepers(key, ()) for key in keys)
+
     def other_keepers(self, pairs: Mapping[Write, int]) -> list[tuple[Sender, list[Write]]]:
         """The links to those of these writes, but for nodes that are silent."""
         by_node = defaultdict[str, list[Write]](list)
@@ -290,8 +298,18 @@ class Pairs:
             is_stuck = len(left) == len(batch) and not (line.scanned or line.given_up)
             if (line.scanned or len(line.later) >= MAX_BATCH_BLOCKS) and not is_stuck:
                 yield 0.0
+            elif is_stuck and line.is_refused and not (route.is_news or route.is_stray):
+                yield from self._rest(line)
             else:  # news gathers meanwhile, so that a busy node sends few messages
                 yield SWEEP_S / 2 if line.has_failed and not route.is_news else BRIEF_WAIT_S
+
+    def _rest(self, line: _Line) -> Chore[None]:
+        """Ever longer, unless other writes come."""
+        count, until_s = line.count, self._loop.now + line.rest_s
+        line.rest_s = min(2 * line.rest_s, MOST_REST_S)
+        yield SWEEP_S / 2
+        while self._loop.now < until_s and line.count == count:
+            yield SWEEP_S / 2
 
     def _offer(self, route: _Route, line: _Line, batch: list[Write]) -> Chore[list[Write]]:
         """Returns those that it is not done with."""
@@ -317,6 +335,7 @@ class Pairs:
             left.update(sick := self._shelf.on_drives([w for w, code in pairs if code == GONE]))
             has_failed |= bool(sick) or not {KEPT, IN_DOUBT, GONE, SAVING}.issuperset(outcome)
             line.is_put_off |= PUT_OFF in outcome
+            line.is_refused = {codes.STORE_FULL, UNWANTED, UNRETAINED}.issuperset(outcome)
         line.has_failed = has_failed
         if not route.takers:  # they count as short until another rack comes, or they go
             left.update(map(batch.__getitem__, self._shelf.describe(batch)[0]))

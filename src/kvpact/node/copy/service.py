@@ -1,6 +1,7 @@
 """All of a node's copying, as its loop and its links see it."""
 
 from array import array
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from functools import partial
 from math import inf
@@ -20,7 +21,7 @@ from kvpact.node.copy.shelf import Write
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import codes
 from kvpact.protocol.copies import AskOwed, Check, Copy, Parcel, Roster
-from kvpact.protocol.messages import Answer
+from kvpact.protocol.messages import Answer, Settle
 from kvpact.protocol.revocations import Log, store_id
 from kvpact.timing import HEARTBEAT_S, OVERDUE_S, TICK_S
 
@@ -39,6 +40,8 @@ class Copying:
         self._rack, self._log = rack, log
         self.layouts: dict[bytes, Layout] = {}  # by store, like the next
         self._pairs: dict[bytes, Pairs] = {}  # only once the log says that there are any
+        # By an offload's tag: the stores and addresses of the stand-ins that have copies of it.
+        self._stand_ins = OrderedDict[bytes, dict[tuple[bytes, str], None]]()
         self._orders, self._shared_s = 0, -inf
         self._hot: set[tuple[int | None, bytes]] = set()  # under way: their places and blocks
 
@@ -128,6 +131,21 @@ class Copying:
                 losses = (pairs.losses if pairs else 0).to_bytes(8)
                 peer.send(Answer(request.id, codes.whole(codes.STAGED) * owes, losses))
 
+    def pass_on(self, settle: Settle) -> None:
+        """To second nodes that stand in for others. The one executor that knew may have died."""
+        for store, address in self._stand_ins.pop(settle.tag, ()):
+            if address in self.layouts[store].nodes:
+                link = self._reach(store, address, is_urgent=True)
+                link.opened.then(partial(link.tell, Settle(settle.tag, settle.codes)))
+
+    def _note_stand_in(self, store: bytes, copy: Copy) -> None:
+        pairs = self.pairs_of(store)
+        if pairs and not pairs.is_keeper(copy.address, split_ids(copy.blocks), copy.pair):
+            for tag in self.copier.shelf.doubted_tags(_writes(copy)):
+                self._stand_ins.setdefault(tag, {})[store, copy.address] = None
+                if len(self._stand_ins) > MAX_ORDERS:
+                    self._stand_ins.popitem(last=False)
+
     def _all_pairs(self) -> list[Pairs]:
         return list(filter(None, map(self.pairs_of, self.layouts)))
 
@@ -193,6 +211,7 @@ class Copying:
             tell(codes.whole(codes.UNSUPPORTED) * len(writes))
         else:
             self.copier.shelf.pair_up(writes, copy.pair)
+            self._note_stand_in(store, copy)
             tell((yield from self.copier.give(taker, writes, Manner(), tell)))
         self._orders -= 1
 

@@ -25,7 +25,7 @@ from kvpact.node.disk.writer import Arrival
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import Stretch
 from kvpact.node.index.staging import Staging
-from kvpact.node.memory.arena import Numbers, footprint, footprints
+from kvpact.node.memory.arena import Numbers, footprints
 from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol import codes
 from kvpact.protocol.copies import MAX_PIECES, Known, Parcel, Piece, Wish
@@ -440,15 +440,13 @@ class Shelf:
         clock_s = self._index.clock_s
         if piece.keeping and piece.keeping.on_arrival(clock_s).expires_s <= clock_s:
             return codes.INCOMPLETE_WRITE
-        size_bytes, part_bytes = (
-            footprint(max(stored_sizes(piece))),
-            self.tenants.quota_bytes(piece.tenant),
-        )
-        if part_bytes is not None and part_bytes < min(footprints(stored_sizes(piece))):
+        sizes, room_bytes = footprints(stored_sizes(piece)), self.tenants.room_bytes(piece.tenant)
+        if room_bytes is not None and room_bytes < min(sizes):
             is_retained = piece.keeping and piece.keeping.on_arrival(clock_s).retained_s > clock_s
             if not (is_retained or self.tenants.is_moving or piece.unsettled):
-                return UNWANTED
-        return codes.STORE_FULL if size_bytes > self.capacity_bytes else 0
+                part_bytes = self.tenants.quota_bytes(piece.tenant) or 0
+                return UNWANTED if part_bytes < min(sizes) else codes.STORE_FULL
+        return codes.STORE_FULL if max(sizes) > self.capacity_bytes else 0
 
     def _grant(self, blocks: list[bytes], stamps: Numbers, wish: Wish, wanted: Keeping) -> bytes:
         """Those that it lacks, or has in doubt, will be brought with the promise."""

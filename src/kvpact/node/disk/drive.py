@@ -274,7 +274,8 @@ class Drive:
     def zero(self, at: int, size: int) -> None:
         """The budget is not charged, or a retirement would keep new blocks out for hours."""
         with suppress(OSError):
-            if _read(self._device, at, size) == bytes(size):
+            self._device.read(at, [found := _aligned(size)])  # of which no copy may stay behind
+            if bytes(size).startswith(found):
                 return
         self._device.write(at, [_aligned(size)])
         self._earlier_bytes += size
