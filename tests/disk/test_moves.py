@@ -107,3 +107,16 @@ def test_a_move_evicts_no_block_that_the_drives_have_declined(is_drain):
     assert all(rig.stats.disk_declined and not rig.stats.evicted for rig in rigs)
     move(rigs, giving_all_to("b")) if is_drain else swap(rigs)
     assert not lost(rigs, chains)
+
+
+def test_moved_blocks_make_no_tenant_a_flood():
+    """K874."""
+    rng, (giver, taker) = Random(0), [Rig(256, DISK_BYTES) for _ in "ab"]
+    tenants = [Terms(bytes([letter]) * 12) for letter in b"abcd"]
+    fill(giver, rng, DISK_BLOCKS / 4, terms=tenants[0])
+    for terms in tenants * 32:
+        taker.store(run_of(rng, 1), terms=terms)
+    move([giver, taker], giving_all_to("b"))
+    for terms in tenants * 8:
+        taker.store(run_of(rng, 1), terms=terms)
+    assert not (taker.published.tenants.floods.flooding or taker.stats.disk_declined)

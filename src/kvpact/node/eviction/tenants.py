@@ -130,7 +130,9 @@ class Tenants:
 
     def count_use(self, segment: Segment, is_hit: bool) -> None:
         """It was stored, or hit. Once there are accounts, give it those without a tenant too."""
-        self.floods.count(tenant := segment.origin.tenant, size := segment.total_bytes, size)
+        tenant, size = segment.origin.tenant, segment.total_bytes
+        if not self.is_adopting:  # a move is no traffic of the tenant's
+            self.floods.count(tenant, size, size)
         if tenant:
             account = self.account(tenant)
             account.hits += is_hit * segment.count
