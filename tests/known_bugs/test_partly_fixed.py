@@ -7,8 +7,6 @@ import pytest
 
 from kvpact import Kind
 from simulation.clock import Clock
-from simulation.membership import World
-from simulation.membership.stories import form
 from simulation.retention import _call as call
 from simulation.waits import start_waiting
 from simulation.world import Setup, running
@@ -30,19 +28,6 @@ def given(holds, otherwise):
 def promised(holds, otherwise):
     if not holds:
         raise RemainderError(otherwise)
-
-
-@pytest.mark.slow
-@remainder_of("K698")
-def test_a_copy_gives_way_to_an_original_that_was_paused_for_long():
-    with World(0) as world:
-        first = form(world, 3, durable=True)[0]
-        world.disturb()
-        first.pause(15)
-        twin = world.start(first, world.new_host(), first.directory.copy(world.rng))
-        world.wait(25)
-        given(first.was_refused != twin.was_refused, "not just one of them has given way")
-        promised(twin.was_refused, "the original has exited")
 
 
 @remainder_of("K659")

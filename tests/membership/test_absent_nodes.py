@@ -36,13 +36,14 @@ def test_a_restored_etcd_revives_no_dead_node(world):
     assert world.map.version > before.version and world.map.members == before.members
 
 
-def test_a_copy_that_starts_while_the_original_is_paused_gives_way(world):
+@pytest.mark.parametrize("pause_s", [6, 15, 70])
+def test_a_copy_that_starts_while_the_original_is_paused_gives_way(world, pause_s):
     """K698."""
     first = form(world, 3, durable=True)[0]
     world.disturb()
-    first.pause(6)
+    first.pause(pause_s)
     twin = world.start(first, world.new_host(), first.directory.copy(world.rng))
-    world.wait(12)
+    world.wait(pause_s + 6)
     assert first.alive and twin.was_refused
     world.settle()
     world.require_all_blocks()
