@@ -52,7 +52,7 @@ def test_the_hook_of_a_pod_outlasts_an_outage_of_etcd(store, monkeypatch, step):
         raise EtcdError("no answer")
 
     monkeypatch.setattr(Admin, step, fail_once)
-    monkeypatch.setattr(pod, "_get", lambda *_: {"spec": {"replicas": 1}})
+    monkeypatch.setattr(pod, "_ask", lambda *_: {"spec": {"replicas": 1}})
     flags = "--api", leaver.address, "--account", "none", "--store", store.url
     assert main(["pod", "leave", *flags, "cache", "kvpact-1", leaver.address]) == 0
     assert leaver.process.wait(10) == 0
@@ -186,3 +186,31 @@ def test_undoing_at_a_members_address_revives_no_earlier_node(store):
     store.admin._edit(lambda draft: draft.drained.update(gone=Volume("gone", node.address)))
     assert store.run("drain", "--undo", node.address) == 2
     assert not store.map.absent
+
+
+@real
+@pytest.mark.parametrize("earlier_id_is", ["absent", "given up on"])
+def test_a_drain_is_undone_for_the_last_node_at_its_address(store, tmp_path, earlier_id_is):
+    """K852 and K846."""
+    node, _ = store.durable(2, tmp_path)
+    node.kill()
+    node.set_flag("--data-dir", str(tmp_path / "new"))
+    node.start()
+    (earlier,) = eventually(lambda: store.map.absent)
+    assert store.run("drain", node.address) == 0 == node.process.wait(10)
+    if is_gone := earlier_id_is == "given up on":
+        assert store.run("drain", "--gone", earlier.name) == 0
+    assert store.run("drain", "--undo", node.address) == 0
+    assert store.map.drained == (earlier,) * is_gone
+
+
+@real
+def test_giving_up_on_an_address_forgets_all_its_dead_nodes(store, tmp_path):
+    """K858."""
+    node, _ = store.durable(2, tmp_path)
+    for count in (1, 2):
+        node.kill()
+        node.set_flag("--data-dir", str(tmp_path / f"new{count}"))
+        node.start()
+        eventually(lambda count=count: len(store.map.absent) == count)
+    assert store.run("drain", "--gone", node.address) == 0 == store.run("erase", "acme", "--yes")

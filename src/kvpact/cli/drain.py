@@ -42,7 +42,9 @@ def run(arguments: argparse.Namespace) -> int:
     admin = Admin(location)
     if arguments.undo:
         drained = current.drained if (current := admin.existing().map) else ()
-        known = (*current.members, *current.absent) if current else ()
+        known = current.members if current else ()
+        if current and node not in current.barred:  # or no node can have come after the drained one
+            known += current.absent
         if any(volume.address == node for volume in known if volume not in drained):
             drained = tuple(volume for volume in drained if volume.address != node)  # had it before
         if not any(node in (volume.name, volume.address) for volume in drained):
@@ -51,22 +53,32 @@ def run(arguments: argparse.Namespace) -> int:
         admin.end_drain(node)
         print(f"{node} may join {location} again")
         return 0
-    volume = admin.find_dead(node) if arguments.gone else admin.find(node)
-    admin.start_drain(name := volume.name, bars_address=not arguments.gone)
+    volumes = admin.find_dead(node) if arguments.gone else [admin.find(node)]
+    for volume in volumes:
+        admin.start_drain(volume.name, bars_address=not arguments.gone)
     print(f"draining {node}", flush=True)
     if arguments.no_wait:
         return 0
-    (stats,) = ask_nodes([volume.address], AskStats(0), None, ASK_S, admin.store_id)
+    (stats,) = ask_nodes([volumes[0].address], AskStats(0), None, ASK_S, admin.store_id)
     if isinstance(stats, NodeStats) and stats.disk_trouble:
-        print(f"the blocks of a drive that cannot be read stay behind: {stats.disk_trouble}")
-    has_left = admin.wait_drained(name, TIMEOUT_S)
-    if arguments.gone:
-        admin.give_up_on(name)
-    elif not has_left:
-        say(
-            f"kvpact drain: {node} is silent, and still has its blocks. It hands them over if it "
-            "returns; if it is gone for good, run this again with --gone"
+        print(
+            "the drain waits for a drive that cannot be read, unless the node is restarted "
+            f"without that --disk: {stats.disk_trouble}"
         )
-        return 1
-    print(f"{described(volume)} has left {location}, and stays out until `kvpact drain --undo`")
+    for volume in reversed(volumes):  # which keeps their order among the drained
+        has_left = admin.wait_drained(volume.name, TIMEOUT_S)
+        if arguments.gone:
+            admin.give_up_on(volume.name)
+        elif not has_left:
+            say(
+                f"kvpact drain: {node} is silent, and still has its blocks. It hands them over if "
+                "it returns; if it is gone for good, run this again with --gone"
+            )
+            return 1
+        print(f"{described(volume)} has left {location}, and stays out until `kvpact drain --undo`")
+    now = admin.snapshot()
+    for volume in now.map.members if now.map and arguments.gone else ():
+        if volume.address == node and volume.name not in now.running:
+            say(f"kvpact drain: the present node at {node} is silent too; its id is {volume.name}")
+            return 1
     return 0

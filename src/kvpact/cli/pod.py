@@ -27,6 +27,9 @@ def add_parser(subparsers: Any) -> None:
     leave.add_argument("pod", help="its name, which ends with its number")
     leave.add_argument("node", metavar="HOST:PORT")
     leave.add_argument("--store", required=True, metavar="etcd://HOST:PORT,.../NAME")
+    leave.add_argument(
+        "--volumes", default="", metavar="'NAME ...'", help="whose claims it deletes once drained"
+    )
     leave.set_defaults(run=drain_if_scaled_away)
     for step in (rack, leave):
         step.add_argument("--api", required=True, metavar="HOST:PORT", help="the API server")
@@ -36,7 +39,7 @@ def add_parser(subparsers: Any) -> None:
 def print_rack(arguments: argparse.Namespace) -> None:
     from kvpact.keys.racks import checked_name
 
-    machine = _get(arguments, f"/api/v1/nodes/{arguments.machine}")
+    machine = _ask(arguments, f"/api/v1/nodes/{arguments.machine}")
     if not (rack := machine["metadata"].get("labels", {}).get(arguments.label)):
         raise ValueError(
             f"{arguments.machine} has no label {arguments.label}; label it, or keep the store off "
@@ -47,7 +50,7 @@ def print_rack(arguments: argparse.Namespace) -> None:
 
 def drain_if_scaled_away(arguments: argparse.Namespace) -> None:
     """Kubernetes stops a pod in the same way for any reason, so only its StatefulSet can tell.
-    The volumes may be deleted once this returns, so it goes on until Kubernetes ends it."""
+    It goes on until Kubernetes ends it, and only a node that is empty loses its volumes."""
     from kvpact.cli.drain import TIMEOUT_S
     from kvpact.cluster.etcd.location import parse_location
     from kvpact.cluster.operator.admin import Admin
@@ -62,7 +65,7 @@ def drain_if_scaled_away(arguments: argparse.Namespace) -> None:
     if not (name and number.isdecimal()):
         raise ValueError(f"{arguments.pod} is no pod of a StatefulSet, as kvpact-0 is")
     path = f"/apis/apps/v1/namespaces/{arguments.namespace}/statefulsets/{name}"
-    pods = _insist(lambda: _get(arguments, path), ConnectionError)
+    pods = _insist(lambda: _ask(arguments, path), ConnectionError)
     if not is_scaled_away(int(number), pods["spec"]):
         print(f"{arguments.pod} will be back, so it keeps its share and its blocks")
         return
@@ -76,6 +79,10 @@ def drain_if_scaled_away(arguments: argparse.Namespace) -> None:
 
     _insist(has_left, OSError, ValueError)
     print(f"{arguments.pod} has left {location}", flush=True)
+    # A drained node stays out, so a later pod needs new volumes. These last until this one ends.
+    for volume in arguments.volumes.split():
+        claims = f"/api/v1/namespaces/{arguments.namespace}/persistentvolumeclaims"
+        _ask(arguments, f"{claims}/{volume}-{arguments.pod}", "DELETE")
     time.sleep(PARTING_S)  # SIGTERM follows, and some ranks may not have the last map yet
 
 
@@ -95,7 +102,7 @@ def _insist(step: Callable[[], T], *passing: type[Exception]) -> T:
         time.sleep(RETRY_S)
 
 
-def _get(arguments: argparse.Namespace, path: str) -> Any:
+def _ask(arguments: argparse.Namespace, path: str, method: str = "GET") -> Any:
     import http.client
     import ssl
     from contextlib import closing
@@ -105,12 +112,13 @@ def _get(arguments: argparse.Namespace, path: str) -> Any:
     account, (host, port) = Path(arguments.account), split_address(arguments.api)
     headers = {"Authorization": f"Bearer {(account / 'token').read_text().strip()}"}
     context = ssl.create_default_context(cafile=account / "ca.crt")
+    verb = "give" if method == "GET" else method.lower()
     for attempt in range(TRIES):
         time.sleep(RETRY_S if attempt else 0)
         api = http.client.HTTPSConnection(host, port, timeout=ASK_S, context=context)
         try:
             with closing(api):
-                api.request("GET", path, headers=headers)
+                api.request(method, path, headers=headers)
                 if (reply := api.getresponse()).status == http.HTTPStatus.OK:
                     return json.load(reply)
         except (OSError, http.client.HTTPException) as error:
@@ -118,5 +126,5 @@ def _get(arguments: argparse.Namespace, path: str) -> Any:
             continue
         cause = f"{reply.status} {reply.reason}"
         if reply.status < http.HTTPStatus.TOO_MANY_REQUESTS:  # as after `helm uninstall`
-            raise ValueError(f"Kubernetes at {arguments.api} does not give {path}: {cause}")
-    raise ConnectionError(f"Kubernetes at {arguments.api} does not give {path}: {cause}")
+            raise ValueError(f"Kubernetes at {arguments.api} does not {verb} {path}: {cause}")
+    raise ConnectionError(f"Kubernetes at {arguments.api} does not {verb} {path}: {cause}")

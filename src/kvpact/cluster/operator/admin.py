@@ -95,26 +95,26 @@ class Admin:
                 return volume
         raise ValueError(f"{node} is not in the store, which has {', '.join(current.nodes)}")
 
-    def find_dead(self, node: str) -> Volume:
-        """Raises ValueError. A running node may have the address of the one that is meant."""
+    def find_dead(self, node: str) -> list[Volume]:
+        """Raises ValueError. A running node may have the address of those that are meant."""
         volume, deadline_s = self.find(node), time.monotonic() + ELECTION_S
         current = self._map()
         if absent := _named(node, current.absent):
-            return absent[0]
+            return absent
         if volume not in current.members:
-            return volume
+            return [volume]
         left = [each for each in _named(node, current.drained) if each.name != volume.name]
         while volume.name in self.snapshot().running:  # a record outlasts its process for a moment
             if time.monotonic() > deadline_s:
                 if left:
-                    return left[-1]
+                    return left[-1:]
                 raise ValueError(f"{node} is running; drain it without --gone, or stop it first")
             time.sleep(ROUND_S / 4)
         if left and node != volume.name:
             raise ValueError(
                 f"another node has had {node}; for its present one, give {volume.name}"
             )
-        return volume
+        return [volume]
 
     def running_at(self, address: str) -> Volume:
         """Raises TimeoutError if no node is."""
@@ -175,6 +175,7 @@ class Admin:
         def give_up(draft: Draft) -> None:
             if volume := draft.absent.get(name):
                 draft.forget(name)
+                draft.drained = {name: volume} | draft.drained  # so `end_drain` picks any other
                 if len(_named(volume.address, draft.drained.values())) == 1:
                     draft.barred.discard(volume.address)
 
