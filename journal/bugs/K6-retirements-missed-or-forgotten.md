@@ -70,7 +70,27 @@ node there takes it over, once a caller shows that it is in the same list. `reti
 **Cost.** A new link's first request waits for one more round trip. If another node is silent it waits 0.8 s, or 0.3 s if that one is known to be
 away. Open links are not held up. Our first version also waited for a node that answered "still starting", and two tests of joins failed.
 
-**What is left, and why no design closes it.** Every copy that the rank reads lacks the entry. Take two runs. In one, a generation is
-retired, and then each node and machine that the rank can reach is put back to a snapshot from before. In the other nobody retires
-anything, and the same machines are put back. All that the rank can reach is equal, bit for bit, so it answers alike. The second run must hit,
-by promises 2 and 7, so the first does. In a store of over 16 nodes it is enough that the node and 15 others were put back, until the rank meets one more.
+## Copies that are silent, or beyond the first 16
+
+A review of the manual showed that passing over those was a choice (caveats X9, X33 and X34, which this ends on kvpact's own nodes). A machine that was put back, cache folder and all, served banned blocks while
+the only node with the ban was away.
+
+**Fix.** A ban succeeds only once every node has it. So one node whose log is unbroken is as good as all, and no number of others is. A node withholds its old blocks
+until a rank has brought it such a log, or those of all nodes, absent ones too. It stores and serves new blocks meanwhile. A seal, of the log file's time of change and the boot's id,
+spares a plain restart that wait. Refusing all work instead would let one dead node stop a store that has lost power.
+
+**Test.** `tests/faults/test_restored_machines.py`, `tests/membership/test_restored_with_etcd.py` and `tests/transfer/test_log_exchange.py`.
+
+**Cost.** If all nodes reboot and one stays away, all earlier blocks miss until it is back or given up on. After such a reboot a rank may dial every node, 16 at a time. One small unsynced write for each addition to a log.
+
+**What is left.**
+
+Argument: (1) A ban succeeds, and then every node and the rank's machine are put back; or there is no ban, and the same ones are put back. All that exists is equal, and the second run must hit.
+(2) The nodes in reach have lost the ban, and the others are away; or the store is new, and those others have yet to start. The second must store new blocks and serve them, so in the first a straggler stores and hits *new* blocks of its retired generation until one of them is back.
+
+These are not argued, and no fix has been built:
+
+- Valkey's servers have no such state, so there a silent server is still passed over.
+- Replicas of 0.10 cannot vouch, and are served all. A backup from before `kvpact upgrade` is trusted, or an upgrade would cost hits.
+- A node that withholds still hands blocks over and repairs copies, and a node that has started empty serves those.
+- A file system that is rolled back without a reboot keeps its seal.

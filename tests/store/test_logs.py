@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 from array import array
+from unittest.mock import ANY
 
 import pytest
 from cluster import eventually
@@ -199,9 +200,9 @@ def test_a_long_log_is_read_in_pages_and_new_entries_reach_only_its_own_ranks(cl
         assert own.receive(LogPage).entries == announced.entries
     assert [entry for page in told for entry in split_entries(page.entries)] == entries
     own.send(AskLog(2, Log(entries).sum))
-    assert own.receive(LogPage) == LogPage(2, Log(entries).sum, len(entries), b"")
+    assert own.receive(LogPage) == LogPage(2, Log(entries).sum, len(entries), b"", ANY)
     foreign.send(AskLog(3, bytes(16)))
-    assert foreign.receive(LogPage) == LogPage(3, Log().sum, 0, b"")
+    assert foreign.receive(LogPage) == LogPage(3, Log().sum, 0, b"", ANY)
 
 
 @pytest.mark.parametrize(("greeting", "entries"), [(b"", retirement(OLD)), (ONE, b"cut short")])

@@ -146,4 +146,5 @@ def test_a_node_that_could_not_tell_its_latest_number_confirms_nothing(
         patch.setattr(revoking, "add_entry", lambda *args: (node.start(), add_entry(*args))[1])
         assert main([*command, "--store", cluster.store]) == 1
     assert f"not confirmed by {node.address}" in capsys.readouterr().err
+    cluster.replica(1).close()  # so that the node knows its list
     assert main([*command, "--store", cluster.store]) == 0

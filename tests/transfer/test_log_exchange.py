@@ -6,11 +6,14 @@ from unittest.mock import Mock
 
 import pytest
 from cluster import eventually
-from transfer.moving_store import Backend, Rank, Store, block_id
+from msgspec import structs
+from transfer.moving_store import Backend, Client, Rank, Store, block_id
 
+from kvpact.backends.base import Vouchee
 from kvpact.backends.task import GET
 from kvpact.executor.transfer.log_exchange import LogExchange
 from kvpact.executor.transfer.log_file import LogFile
+from kvpact.executor.transfer.vouching import Vouching
 from kvpact.protocol.messages import LogPage
 from kvpact.protocol.revocations import PAGE_ENTRIES, Log, retirement
 from kvpact.timing import LOG_POLL_S, NODE_SILENCE_S
@@ -150,7 +153,7 @@ def test_a_cache_folder_that_cannot_be_written_costs_only_a_warning(tmp_path, ca
 def test_a_reading_that_began_before_a_link_opened_does_not_count_for_it():
     """Its answer may be from before the revocation that the link's node has lost."""
     others = {"a": {"b": NODE_SILENCE_S}, "b": {}}
-    exchange = LogExchange(None, lambda: 0.0, lambda _: None, others.get)
+    exchange = LogExchange(None, lambda: 0.0, lambda _: None, others.get, Vouching(list, bool))
     a, b = Mock(log_sum=Log().sum), Mock(log_sum=b"unknown")
 
     def answer_with(log):
@@ -162,3 +165,37 @@ def test_a_reading_that_began_before_a_link_opened_does_not_count_for_it():
     assert not exchange.is_informed("a")
     answer_with(Log(entries([1])))
     assert exchange.is_informed("a") and a.revoke.call_args.args[0] == entries([1])[0]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_rank_vouches_only_after_a_whole_log_or_all_however_many_nodes(seed, monkeypatch):
+    """K6. All have been put back but perhaps one, which has a ban and is silent at first."""
+    store = Store([f"node {n}" for n in range(80)], seed)
+    since_s, vouched = dict.fromkeys(store.maps[1].nodes, 9.0), {}
+    knowing = store.rng.choice(store.maps[1].nodes[1:])
+    since_s[knowing] = 9.0 * (seed % 2)
+
+    class Doubting(Client, Vouchee):
+        whole_since_s = property(lambda self: since_s[self.name])
+
+        def read_log(self, known_sum, skip, done):
+            def dated(page):
+                done(structs.replace(page, whole_since_s=self.whole_since_s))
+
+            super().read_log(known_sum, skip, dated)
+
+        def vouch(self, whole_since_s):
+            def arrive():
+                since_s[self.name], vouched[self.name] = whole_since_s, len(self.node.log.entries)
+
+            self.inbox.append(arrive)
+
+    monkeypatch.setattr("transfer.moving_store.Client", Doubting)
+    store.nodes[knowing].log.merge(entries([1]))
+    store.nodes[knowing].is_silent = True
+    Rank(store).start(GET, BLOCKS[:1])
+    store.run(5)
+    assert not vouched
+    store.nodes[knowing].is_silent = False
+    store.run(60)
+    assert "node 0" in vouched and set(vouched.values()) == {1}

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import time
 from itertools import count
 
 import pytest
@@ -226,3 +227,22 @@ def test_blocks_are_handed_between_releases_both_ways(fleet):
     joiner.process.wait(60)
     assert_sound(*replicas)
     assert_shares_the_chats(fleet, NEW, "old")
+
+
+@pytest.mark.etcd
+@pytest.mark.parametrize("slip", ["a mistyped name", "no --join"])
+def test_a_slip_in_one_nodes_start_finishes_no_upgrade(fleet, slip):
+    """K851."""
+    fleet.found(2, in_etcd=True, python=LAST)
+    is_new = slip == "no --join"
+    node = fleet.add_node("16MiB", "--data-dir", fleet.root / "new") if is_new else fleet.nodes[0]
+    right, at = list(node.command), node.command.index("--join")
+    node.command[at : at + 2] = [] if is_new else ["--join", fleet.url + "x"]
+    node.start() if is_new else fleet.restart(node, NEW)
+    node.command[:] = right
+    fleet.restart(node, NEW)
+    (admin := fleet.etcd.admin()).wait_even(len(fleet.nodes), 10)
+    time.sleep(1)  # in which it edits the map
+    assert not admin.snapshot().map.drained
+    if not is_new:
+        fleet.restart(node, LAST)

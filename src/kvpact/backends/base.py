@@ -212,6 +212,16 @@ class Shortener(ABC):
         if the node must be asked again."""
 
 
+class Vouchee(ABC):
+    """A `NodeClient` whose node says how whole its log is. Both times are as in `NodeGreeting`."""
+
+    whole_since_s = born_s = 0.0
+
+    @abstractmethod
+    def vouch(self, since_s: float) -> None:
+        """As `Vouch`. It holds for every batch that is sent after this call."""
+
+
 class Backend(Protocol):
     @property
     def nodes(self) -> Sequence[str]: ...

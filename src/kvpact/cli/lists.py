@@ -8,8 +8,11 @@ from kvpact.protocol.queries import AskWiped, Wiped
 from kvpact.store_option.locator import FixedStore
 
 
-def check_whole(store: FixedStore, store_id: bytes, entry: bytes, asked: Sequence[str]) -> None:
-    """Raises UnconfirmedError if any of the `asked` nodes knows of nodes beyond the list."""
+def check_whole(
+    store: FixedStore, store_id: bytes, entry: bytes, asked: Sequence[str]
+) -> dict[str, Wiped]:
+    """Raises UnconfirmedError if any of the `asked` nodes knows of nodes beyond the list.
+    Returns the answers of those that have said that they do not."""
     answers = ask_nodes(asked, AskWiped(1, entry, store.nodes), greeting=store_id)
     for node, answer in zip(asked, answers, strict=True):
         if isinstance(answer, Wiped) and answer.is_of_another_list:
@@ -19,3 +22,4 @@ def check_whole(store: FixedStore, store_id: bytes, entry: bytes, asked: Sequenc
                 "give --store exactly as they have it"
                 + (f", or with the nodes of both: {both}" if answer.other_list else "")
             )
+    return {n: each for n, each in zip(asked, answers, strict=True) if isinstance(each, Wiped)}

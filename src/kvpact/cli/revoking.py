@@ -21,6 +21,7 @@ from kvpact.protocol.queries import (
     Wiped,
 )
 from kvpact.protocol.revocations import store_id
+from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.store_option.locator import EtcdStore, FixedStore
 from kvpact.timing import HEARTBEAT_S, VERDICT_S
 
@@ -32,6 +33,7 @@ class Outcome(NamedTuple):
     confirmed: list[str]  # the addresses of the nodes that have saved the entry
     unconfirmed: list[ConnectionError]
     drained: Sequence[str] = ()  # nodes that have left the store, with their files
+    may_be_a_part: bool = False  # of a fixed list, since no node has been called by a replica
 
     def only_of(self, told: Container[str]) -> "Outcome":
         """For an entry that is numbered after what these nodes had told. Any other may have a later
@@ -106,18 +108,18 @@ def _add_in_list(store: FixedStore, entry: bytes) -> Outcome:
             outcome.unconfirmed.append(ConnectionError(f"{node}: {why}"))
         else:
             outcome.confirmed.append(node)
-    check_whole(store, outcome.store_id, entry, outcome.confirmed)  # some may have been silent
-    # A node answers without a drive that it cannot open, but a reboot may leave it only that one.
     nodes = list(outcome.confirmed)
+    checked = check_whole(store, outcome.store_id, entry, nodes)  # some may have been silent
     for node, stats in zip(nodes, ask_nodes(nodes, AskStats(0), None, TIMEOUT_S), strict=True):
-        if (
-            trouble := stats.disk_trouble
-            if isinstance(stats, NodeStats)
-            else "it has fallen silent"
-        ):
+        trouble = "it has fallen silent"
+        if isinstance(stats, NodeStats) and (node in checked or stats.level <= OLDEST_LEVEL):
+            # It answers without a drive that it cannot open, but a reboot may leave only that one.
+            trouble = stats.disk_trouble
+        if trouble:
             outcome.confirmed.remove(node)
             outcome.unconfirmed.append(ConnectionError(f"{node}: {trouble}"))
-    return outcome
+    unknowing = [node for node, wiped in checked.items() if wiped.knows_no_list]
+    return outcome._replace(may_be_a_part=len(unknowing) == len(store.nodes))
 
 
 def _why(node: str, greeting: bytes) -> str:

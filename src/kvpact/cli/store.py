@@ -160,6 +160,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.memory.arena import GRAIN_BYTES
     from kvpact.node.memory.unmapping import keep_few_pages_mapped
     from kvpact.node.serve.node import Node
+    from kvpact.node.serve.resuming import resume_quarantine
     from kvpact.node.volume.cached_volume import CachedVolume
     from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
@@ -273,6 +274,9 @@ def run(arguments: argparse.Namespace) -> None:
     save_drives = partial(notes.try_to_write, DRIVES)
     node.shortenings.arrears.count_drives(notes.read_note(DRIVES), save_drives)
     node.rack = rack
+    saved_logs = volume.saved_logs if isinstance(volume, DataDirectory | CachedVolume) else None
+    had_files = LEVEL in labelled or (has_header and level == LEVEL)
+    resume_quarantine(node.context.quarantine, notes, saved_logs, had_files, node.clock())
     node.uses.keep(notes.read_note(MODELS), partial(notes.try_to_write, MODELS))
     node.erasures.buffers.append(loop.inbox)
     if directory:

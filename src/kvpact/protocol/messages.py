@@ -127,6 +127,8 @@ class NodeGreeting(Plain):
     rack: str = ""
     date_s: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None  # Unix time, by its clock
     lacks_list: bool = False  # so it asks the caller for a `Roster`
+    whole_since_s: float = 0.0  # its log; see `vouching.py`
+    born_s: float = 0.0  # it withholds its old blocks until its log is whole since then
 
 
 class Tagged(Plain, tag=True):
@@ -330,6 +332,7 @@ class LogPage(Tagged, tag=36):
     sum: Id
     total: int
     entries: LogEntries  # those after `skip`, unless the sums are equal
+    whole_since_s: float = 0.0  # as in `NodeGreeting`. An announcement does not say
 
 
 class Unsupported(Tagged, tag=37):

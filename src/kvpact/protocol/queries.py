@@ -61,6 +61,7 @@ class Wiped(Tagged, tag=76):
     trouble: str = ""  # what it is waiting for
     is_of_another_list: bool = False  # too, which may have nodes that the caller's lacks
     other_list: tuple[str, ...] = ()  # that one, if the node has been told it
+    knows_no_list: bool = False  # no replica has called it since it was empty
 
 
 class AskTenants(Tagged, tag=77):

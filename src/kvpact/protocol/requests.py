@@ -34,11 +34,12 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped
 from kvpact.protocol.rounds import Expire
+from kvpact.protocol.vouching import Vouch
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
 NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
-LogRequest = Revoke | AskLog | Shorten | Expire
+LogRequest = Revoke | AskLog | Vouch | Shorten | Expire
 TenantRequest = AskWiped | AskTenants
 CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed
 Request = BlockRequest | Watch | NodeRequest | LogRequest | CopyRequest | TenantRequest

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from math import inf
 
-from kvpact.backends.base import Context, CopyMaker, Notice, Shortener, TrialRunner
+from kvpact.backends.base import Context, CopyMaker, Notice, Shortener, TrialRunner, Vouchee
 from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.link import NodeLink
 from kvpact.backends.native.stripes import Stripes, is_large
@@ -32,12 +32,13 @@ from kvpact.protocol.messages import (
     Trial,
 )
 from kvpact.protocol.version import NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
+from kvpact.protocol.vouching import Vouch
 from kvpact.timing import OVERDUE_S
 
 PROBE_ID = 0
 
 
-class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
+class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner, Vouchee):
     def __init__(
         self,
         node: str,
@@ -216,6 +217,13 @@ class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
         self._revoking += 1
         self.tell(Revoke(self.expect(answered), entries))
 
+    def vouch(self, since_s: float) -> None:
+        def answered(_: Answer) -> None:
+            self._revoking -= 1
+
+        self._revoking += 1
+        self.tell(Vouch(self.expect(answered), since_s))
+
     def hold(self, tasks: Sequence[Task], done: Callable[[list[bool]], None]) -> None:
         tags, held = [task.offload.tag for task in tasks if task.offload], list[bool]()
         now, all_progress = self._network.loop.now, [task.progress for task in tasks]
@@ -238,6 +246,7 @@ class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner):
 
     def _greeted(self, greeting: NodeGreeting) -> None:
         self.log_sum, process = greeting.log_sum, greeting.process
+        self.whole_since_s, self.born_s = greeting.whole_since_s, greeting.born_s
         self._stripes = Stripes(self, self._introduction, self._context, process)
         if self._checks_address:
             moved = partial(self._listener.moved, self.node)

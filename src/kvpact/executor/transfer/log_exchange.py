@@ -6,6 +6,9 @@ node that it has a link to. No node thus serves this rank a block that the rank 
 
 The rank's own copy may be old too. So a link that has opened carries no work until the rank has
 read the other copies that it can reach anew: its machine's, and those of other nodes.
+
+That wait passes over silent nodes. A node whose own log may be old therefore withholds its old
+blocks until a rank vouches for it, and the rank reads as many logs as that takes.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -16,6 +19,7 @@ from random import Random
 from typing import NamedTuple, Protocol
 
 from kvpact.backends.base import NodeClient
+from kvpact.executor.transfer.vouching import Vouching
 from kvpact.protocol.horizons import horizon_of
 from kvpact.protocol.messages import LogPage, Offload
 from kvpact.protocol.revocations import (
@@ -63,6 +67,7 @@ class LogExchange:
         now: Callable[[], float],
         written_to: Callable[[str], None],
         call_others: Callable[[str], Mapping[str, float]],
+        vouching: Vouching,
     ) -> None:
         """`written_to` is told of each node that is sent something between its batches.
         `call_others` dials the nodes whose logs a node's new link waits for, and says how long each
@@ -70,7 +75,7 @@ class LogExchange:
         self.log = Log(copy.load() if copy else ())
         self.sent_batches = 0  # so far. Whoever sends them counts them
         self._erased_at: dict[bytes, int] = {}  # by tenant: that count when its era last rose
-        self._copy = copy
+        self._copy, self._vouching = copy, vouching
         self._now, self._written_to, self._call_others = now, written_to, call_others
         self._serials = count()
         self._collect_s = -inf  # the nodes are not asked again for their debts before this
@@ -95,7 +100,8 @@ class LogExchange:
         if client.log_sum == self.log.sum:
             self._read[node] = len(self.log.entries)
         until_s = {other: self._now() + wait_s for other, wait_s in self._call_others(node).items()}
-        self._waits[node] = _Wait(next(self._serials), until_s, then)
+        self._waits[node] = wait = _Wait(next(self._serials), until_s, then)
+        self._vouching.opened(node, client, wait.serial)
         for each in [node, *until_s]:
             self._fetch_if_needed(each)
         if self._copy:
@@ -109,7 +115,18 @@ class LogExchange:
             is_over = node in self._read and all(now > each for each in wait.until_s.values())
             if is_over and self._waits.get(node) is wait:
                 del self._waits[node]
+                self.vouch()
                 wait.then()
+
+    def vouch(self) -> None:
+        for node in self._vouching.vouch(self._read):
+            self._written_to(node)
+
+    def read_again(self, node: str) -> None:
+        """If its link is open, and no reading is under way."""
+        if node in self._clients and node not in self._comparing:
+            self._fetch(node, 0)
+            self._written_to(node)
 
     def poll(self, rng: Random) -> None:
         """Ask one node for news, in a store whose nodes do not announce any."""
@@ -149,6 +166,7 @@ class LogExchange:
         self._read.pop(node, None)
         self._comparing.discard(node)
         self._waits.pop(node, None)
+        self._vouching.closed(node)
 
     def is_awaited(self, node: str) -> bool:
         return any(node in wait.until_s for wait in self._waits.values())
@@ -168,18 +186,17 @@ class LogExchange:
         self.tick()
 
     def _fetch_if_needed(self, node: str) -> None:
-        is_free = node in self._clients and node not in self._comparing
-        if is_free and (node not in self._read or self.is_awaited(node)):
-            self._fetch(node, 0)
-            self._written_to(node)
+        if node not in self._read or self.is_awaited(node):
+            self.read_again(node)
 
     def _fetch(self, node: str, first: int) -> None:
         """Read the node's entries from `first` on. If those are all, bring it what it lacks."""
         client, theirs = self._clients[node], list[bytes]()
         known_sum, known, serial = self.log.sum, len(self.log.entries), next(self._serials)
-        horizon_s = self.log.horizon_s
+        horizon_s, sinces_s = self.log.horizon_s, list[float]()
 
         def got(page: LogPage) -> None:
+            sinces_s.append(page.whole_since_s)
             if page.sum == known_sum:
                 has_shifted = self.log.horizon_s != horizon_s
                 return done(self.log.entries[0 if has_shifted else known :], known)
@@ -199,6 +216,7 @@ class LogExchange:
             self._comparing.discard(node)
             self._read[node] = read
             self._bring(node, lacking)
+            self._vouching.has_read(node, serial, max(sinces_s))
             self._end_waits_for(node, serial)
             self._fetch_if_needed(node)
 

@@ -26,6 +26,7 @@ from kvpact.executor.transfer.examined import MAX_YARDSTICKS, ExaminedNodes
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
 from kvpact.executor.transfer.owed_expiries import OwedExpiries
+from kvpact.executor.transfer.vouching import Vouching
 from kvpact.health.contact import Contact
 from kvpact.health.exams import SLOW, Exams
 from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
@@ -126,8 +127,9 @@ class Nodes:
         self._network, self.dates = network, Dates()
         self._short_s = -inf  # when a shortage of descriptors was last logged
         self._ungreeted: list[str] = []  # of a large store, in random order
+        self._vouching = Vouching(lambda: self.backend.nodes, self._has_absent)
         self.revocations = LogExchange(
-            log_copy, lambda: self._loop.now, self.written_to, self._call_others
+            log_copy, lambda: self._loop.now, self.written_to, self._call_others, self._vouching
         )
         self._lately_used = deque[str](maxlen=2 * MAX_YARDSTICKS)  # one for each batch
         examined = ExaminedNodes(
@@ -351,6 +353,8 @@ class Nodes:
         now = self._loop.now
         self.backend.tick()
         self.revocations.tick()
+        if self._vouching.is_needed:
+            self._seek_logs()
         if self._exams.open:
             self._exams.tick()
         for node in list(self._watched.values()):
@@ -389,6 +393,18 @@ class Nodes:
             for address, node in list(self.in_use.items()):
                 if now > node.keep_until_s and address not in self._watched:
                     self._forget(node)
+
+    def _has_absent(self) -> bool:
+        return bool(self.backend.maps and self.backend.maps.has_absent)
+
+    def _seek_logs(self) -> None:
+        """For the nodes that withhold blocks. A sick one is read once a probe has found it."""
+        self.revocations.vouch()
+        wanted = list(islice(filter(self.is_up, self._vouching.wanted()), SMALL_STORE_NODES))
+        self.greet(wanted)
+        self.dial_ahead(wanted)
+        for address in wanted:
+            self.revocations.read_again(address)
 
     def _add_horizon(self, entries: list[bytes]) -> None:
         exchange, maps = self.revocations, self.backend.maps

@@ -106,7 +106,7 @@ class Claims:
     def must_wait(self, staging: Staging, block: bytes, now: float) -> bool:
         if staging in self._standing_by:
             return self._is_too_deep(self._standing_by[staging][1])
-        return self._judge(staging, block, self.stamps([block])[0] > 0, now) == _WAIT
+        return self._judge(staging, block, self.stamps(staging, [block])[0] > 0, now) == _WAIT
 
     def writers(self, blocks: list[bytes]) -> set[Staging]:
         """The offloads that have won any of these blocks, or have a complete write of one."""
@@ -123,20 +123,20 @@ class Claims:
         """STAGED for each claimed write that may become complete, and otherwise why not."""
         return bytes(
             self._objection(staging, block, stamp > 0, now) or codes.RIVAL_WRITE
-            for block, stamp in zip(blocks, self.stamps(blocks), strict=True)
+            for block, stamp in zip(blocks, self.stamps(staging, blocks), strict=True)
         )
 
     def all_unknown(self, blocks: list[bytes]) -> bool:
         return self._lines.keys().isdisjoint(blocks) and self.none_written(blocks)
 
-    def stamps(self, blocks: list[bytes]) -> list[int]:
-        """Of each block's latest published write."""
+    def stamps(self, staging: Staging, blocks: list[bytes]) -> list[int]:
+        """Of each block's latest published write, if the offload may see that."""
         stamps = [0] * len(blocks)  # no write has stamp 0
         for at, segment, start, stop in self._published.stretches(blocks):
             stamps[at : at + stop - start] = segment.stamps[start:stop]
         for at, write in self._published.only_on_disk(blocks):
             stamps[at] = write.stamp
-        return stamps
+        return [stamp * sees(stamp) for stamp in stamps] if (sees := staging.sees) else stamps
 
     def _decide_each(
         self,
@@ -147,7 +147,9 @@ class Claims:
         now: float,
     ) -> tuple[bytes, list[bytes]]:
         outcome, present, awaited = bytearray(), [], []
-        for position, block, stamp in zip(positions, blocks, self.stamps(blocks), strict=True):
+        for position, block, stamp in zip(
+            positions, blocks, self.stamps(staging, blocks), strict=True
+        ):
             code = staging.answers.get(position)
             # The rank may have had a later map than the node, which has caught up since.
             if code is None or (code == codes.MOVED and block not in elsewhere):
@@ -188,7 +190,7 @@ class Claims:
         return bool(ahead)
 
     def _ahead_of(self, staging: Staging, blocks: list[bytes], now: float) -> set[Staging]:
-        pairs = zip(blocks, self.stamps(blocks), strict=True)
+        pairs = zip(blocks, self.stamps(staging, blocks), strict=True)
         return self.writers([b for b, at in pairs if self._judge(staging, b, at > 0, now) == _WAIT])
 
     def _call_larger_ones(self, count: int, now: float) -> None:
@@ -201,7 +203,7 @@ class Claims:
             del standing_by[other]
             if not self._stands_by(other, blocks, now):
                 self._awaited[other] = self._ahead_of(other, blocks, now)
-                for block, stamp in zip(blocks, self.stamps(blocks), strict=True):
+                for block, stamp in zip(blocks, self.stamps(other, blocks), strict=True):
                     if not stamp:
                         self._line_up(other, block, _WAIT)
 

@@ -358,7 +358,7 @@ class Index(Finder):
                 elif code != codes.STAGED:
                     staging.answer(writes.positions, code)
                 if code == codes.HIT:
-                    stamps = self._claims.stamps(writes.ids)
+                    stamps = self._claims.stamps(staging, writes.ids)
                     staging.stamps.update(zip(writes.positions, stamps, strict=True))
                     self._note_found(staging, writes.ids)
                     arrival.stamps = staging.hit_stamps(arrival.positions)

@@ -1,6 +1,7 @@
 """One offload's writes on a node, from their first slice to their verdict."""
 
 from array import array
+from collections.abc import Callable
 from itertools import repeat
 from math import inf
 from typing import Any
@@ -65,6 +66,7 @@ class Staging(Struct, eq=False, gc=False):
     is_unheard: bool = False  # it was restored, and no rank has spoken of it since
     abstained: int = 0  # ranks that will never report its verdict, as bits
     senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use
+    sees: Callable[[int], bool] | None = None  # by their stamps: the writes that may be its hits
     closed: bool = False
 
     def answer(self, positions: list[int], code: int) -> None:

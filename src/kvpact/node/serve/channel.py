@@ -13,6 +13,7 @@ from kvpact.node.link.turns import Transfer, Turns
 from kvpact.node.serve.clients import Client
 from kvpact.node.serve.context import Attempt, Context, Waiter
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, Answer, Echo, Job, Shed
+from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.timing import LONGEST_WAIT_S, VERDICT_WAIT_S
 
 # One for each rank of the largest fleet. All are tried at every tick, and each holds up to 32 KiB.
@@ -29,6 +30,11 @@ class Channel(Client):
         self.echo_sent_s = self.echo_back_s = -inf  # when the last to leave, and to return, left
         self._echoes: deque[tuple[float, Callable[[], None]]] = deque()  # that are out, since when
         self._uncounted_bytes = 0
+
+    @property
+    def sees_old_blocks(self) -> bool:
+        """See `quarantine.py`."""
+        return self.level <= TERMS_LEVEL or not self.node.quarantine.holds_for(self.store_id)
 
     @abstractmethod
     def withdraw(self, request_id: int) -> None:

@@ -17,6 +17,7 @@ from kvpact.node.link.turns import Turns
 from kvpact.node.serve.clients import Client, Clients
 from kvpact.node.serve.lists import Lists
 from kvpact.node.serve.member import Member
+from kvpact.node.serve.quarantine import Quarantine
 from kvpact.protocol.messages import Busy
 from kvpact.timing import OVERDUE_S
 
@@ -58,6 +59,7 @@ class Context:
         self.member: Member | None = None
         self.tier: Tier | None = None
         self.clients, self.lists = Clients(), Lists()
+        self.quarantine = Quarantine(index)
         self.inbound = Turns(OFFLOAD_STRETCH)
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
         # The latest reloads of release 0.9, by their jobs' names. Its other reads make copies.

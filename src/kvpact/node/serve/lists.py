@@ -37,6 +37,11 @@ class Lists:
             self._lists = json.decode(saved, type=dict[bytes, _List])
         self._save = save
 
+    @property
+    def used(self) -> list[bytes]:
+        """The stores by which replicas have called."""
+        return [store for store, each in self._lists.items() if each.used_s]
+
     def nodes_of(self, store: bytes) -> list[str]:
         return self._lists[store].nodes if store in self._lists else []
 

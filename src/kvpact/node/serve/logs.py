@@ -66,6 +66,7 @@ class Logs:
         self.refusals = 0  # of earlier expiries, since the last report
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
+        self._unsaved_bans: dict[bytes, set[bytes]] = {}  # by store, also those that were refused
         self._by_store = {
             store: Log(entries)
             for store, entries in volume.logs.items()
@@ -73,7 +74,8 @@ class Logs:
         }
         saved = [entry for store in self.stores for entry in self.of(store).entries]
         index.revoke(saved)
-        level.rise(level_after(saved))
+        self._levels = {store: level_after(each.entries) for store, each in self._by_store.items()}
+        level.rise(max(self._levels.values(), default=0))
         self._of_address: SavedLogs | None = None
         self._left_here: dict[bytes, list[bytes]] = {}  # by earlier nodes at the address, by store
 
@@ -150,6 +152,8 @@ class Logs:
             return False
         if store_id != OWN_LOG:
             self._index.revoke(new)
+        if bans := self._index.published.revoked.erasing.keys() & new:
+            self._unsaved_bans.setdefault(store_id, set()).update(bans)
         try:
             self._volume.append_log(store_id, new)
             self.level.rise(level_after(new))
@@ -168,12 +172,22 @@ class Logs:
         self._count_as_saved(store_id, new)
         return True
 
+    def level_of(self, store_id: bytes) -> int:
+        """To which that store has been upgraded, or 0. The node's own may be from another."""
+        return self._levels.get(store_id, 0)
+
+    def has_unsaved_bans(self, store_id: bytes) -> bool:
+        """Whether a retirement or an erasure is in force that `of` lacks."""
+        return bool(self._unsaved_bans.get(store_id))
+
     def are_in_force(self, entries: list[bytes]) -> bool:
         return not self._index.published.revoked.lacks(entries)
 
     def _count_as_saved(self, store_id: bytes, new: list[bytes]) -> None:
         (own := self.of(store_id)).merge(new)
         self._by_store[store_id] = own
+        self._levels[store_id] = max(self.level_of(store_id), level_after(new))
+        self._unsaved_bans.get(store_id, set()).difference_update(new)
         for at in range(0, len(new), PAGE_ENTRIES):
             page = b"".join(new[at : at + PAGE_ENTRIES])
             self._announce(store_id, LogPage(0, own.sum, len(own.entries), page))

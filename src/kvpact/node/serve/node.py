@@ -271,6 +271,8 @@ class Node:
             self.clock() - told_lag_s(executor.level if executor else LEVEL),
         )
         own.lacks_list = not member and self.context.lists.lacks(store_id)
+        quarantine = self.context.quarantine
+        own.whole_since_s, own.born_s = quarantine.whole_since_s(store_id), quarantine.born_s
         return msgpack.encode(own)
 
     def _opened(self, link: Link, greeting: bytes) -> None:
@@ -318,6 +320,7 @@ class Node:
         self._swept_s = now
         self.trials.sweep()
         self.logs.report_refusals()
+        self.context.quarantine.report(now)
         self.uses.save()
         self.index.expire(now)
         self.context.note_lists()

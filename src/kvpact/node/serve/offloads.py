@@ -153,7 +153,12 @@ class Offloads:
         if use and use.key[0] == offload.generation:
             identity = use.key[1]
         staging = self._index.begin(offload, self._node.loop.now, identity)
-        if request.earlier and not isinstance(staging, int):
+        if isinstance(staging, int):
+            return staging
+        if not self._channel.sees_old_blocks:
+            self._node.quarantine.note_offload(offload)
+            staging.sees = self._node.quarantine.is_new
+        if request.earlier:
             self._index.follows(staging, request.earlier, request.blocks[:ID_BYTES])
         return staging
 

@@ -53,10 +53,11 @@ from kvpact.protocol.messages import (
     Watch,
     Withdraw,
 )
-from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped, NodeStats
+from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped, NodeStats, Wiped
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.rounds import Expire
+from kvpact.protocol.vouching import Vouch
 from kvpact.timing import RECOVERY_S, SWEEP_S
 
 
@@ -94,6 +95,8 @@ class Session(Channel):
         if shortenings.unpaid and isinstance(request, Walk | Get | Lookup | Claim | Put | Copy):
             shortenings.pay_for(unpack_ids(request.blocks))
             index.clock_s = node.clock()  # so that the times which have come lapse
+        if not self.sees_old_blocks and isinstance(request, Walk | Get | Lookup):
+            node.quarantine.hide_from(request)
         match request:  # the most frequent first
             case Walk():
                 self._begin_use()
@@ -164,7 +167,7 @@ class Session(Channel):
                 shortenings.expire(self, request)
             case Shorten():
                 shortenings.shorten(self, request)
-            case Revoke() | AskLog():
+            case Revoke() | AskLog() | Vouch():
                 self._about_the_log(request)
             case _:
                 self._about_the_node(request)
@@ -224,12 +227,19 @@ class Session(Channel):
             for old in lists.succeeded_by(new := self.store_id):
                 logs.add(new, inherited(in_force, logs.of(old)))
 
-    def _about_the_log(self, request: Revoke | AskLog) -> None:
+    def _about_the_log(self, request: Revoke | AskLog | Vouch) -> None:
         if not self.store_id:
             raise ProtocolError("a request for the log of no store")
-        logs = self._desk.logs
+        logs, quarantine = self._desk.logs, self.node.quarantine
         if isinstance(request, AskLog):
-            return self.send(self._log_reader.page(logs.of(self.store_id), request))
+            page = self._log_reader.page(logs.of(self.store_id), request)
+            # It may have been vouched for by entries that it cannot show yet.
+            store_id = b"" if logs.has_unsaved_bans(self.store_id) else self.store_id
+            page.whole_since_s = quarantine.whole_since_s(store_id)
+            return self.send(page)
+        if isinstance(request, Vouch):
+            quarantine.vouch(self.store_id, request.since_s, self.node.clients.stores)
+            return self.answer(Answer(request.id))
         try:
             entries = split_entries(request.entries)
         except ValueError as error:
@@ -250,6 +260,21 @@ class Session(Channel):
         self.answer(answer)
         return True
 
+    def _report_wipe(self, request: AskWiped) -> Wiped:
+        """A command's list need be no replica's, and ranks pass on only their own list's log. So a
+        ban that has reached the nodes of every list enters the logs of all."""
+        wiped, logs, lists = self._desk.erasures.report(request), self._desk.logs, self.node.lists
+        self.node.note_lists()
+        wiped.knows_no_list = not lists.used
+        if (other := lists.beyond(self.store_id, request.nodes)) is not None:
+            wiped.is_of_another_list, wiped.other_list = True, tuple(other)
+        elif request.nodes and request.entry in logs.of(self.store_id):
+            lists.note_command(self.store_id, request.nodes)
+            if request.entry in logs.of(self.store_id).erasing:
+                for store_id in lists.used:
+                    logs.add(store_id, [request.entry])
+        return wiped
+
     def _about_the_node(self, request: Struct) -> None:
         node, index, desk = self.node, self.node.index, self._desk
         match request:
@@ -258,13 +283,7 @@ class Session(Channel):
                 if self.store_id:
                     desk.logs.add(self.store_id, self.use.retirements(index.published.revoked))
             case AskWiped():
-                wiped = desk.erasures.report(request)
-                node.note_lists()
-                if (other := node.lists.beyond(self.store_id, request.nodes)) is not None:
-                    wiped.is_of_another_list, wiped.other_list = True, tuple(other)
-                elif request.entry in desk.logs.of(self.store_id):
-                    node.lists.note_command(self.store_id, request.nodes)
-                self.send(wiped)
+                self.send(self._report_wipe(request))
             case AskTenants():
                 self.send(report_tenants(request, node))
             case Trial():

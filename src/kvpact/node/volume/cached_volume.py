@@ -9,8 +9,8 @@ class CachedVolume(NoVolume):
 
     def __init__(self, address: str, node_id: bytes) -> None:
         super().__init__(node_id)
-        self._saved = SavedLogs.in_cache(address)
-        self.logs = self._saved.logs
+        self.saved_logs = SavedLogs.in_cache(address)
+        self.logs = self.saved_logs.logs
 
     def append_log(self, store_id: bytes, entries: list[bytes]) -> None:
-        self._saved.append_log(store_id, entries)
+        self.saved_logs.append_log(store_id, entries)

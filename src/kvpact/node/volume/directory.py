@@ -150,7 +150,7 @@ class DataDirectory(ExitStack):
 
     def append_log(self, store_id: bytes, entries: Iterable[bytes]) -> None:
         """Synced. Raises OSError."""
-        self._saved_logs.append_log(store_id, entries)
+        self.saved_logs.append_log(store_id, entries)
 
     def mark_level(self, level: int) -> None:
         """Synced. Raises OSError."""
@@ -205,8 +205,8 @@ class DataDirectory(ExitStack):
             log.warning("starting empty in %s: %s", self.path, why)
         self.earlier_address = header.earlier_address
         self.level = min(n for n in FORMATS if FORMATS[n] == header.kvpact_data_version)
-        self._saved_logs = SavedLogs(log_file, spare_path(header.id))
-        self.logs = self._saved_logs.logs
+        self.saved_logs = SavedLogs(log_file, spare_path(header.id))
+        self.logs = self.saved_logs.logs
         self.region = self._map(BLOCKS)
         self.callback(self.region.close)
 

@@ -9,14 +9,8 @@ from msgspec import Raw
 
 from kvpact.notes import cache_path, write_note
 
-MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES = NAMES = (
-    "members",
-    "lists",
-    "clock",
-    "models",
-    "guess",
-    "drives",
-)
+NAMES = "members", "lists", "clock", "models", "guess", "drives", "born"
+MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN = NAMES
 
 
 class Place(Protocol):

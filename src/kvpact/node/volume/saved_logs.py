@@ -3,6 +3,9 @@
 A file is records of 64 bytes: a store's id, an entry of its log, and a digest of the two. Zeros
 follow. They keep room for the next records, so that a full disk does not stop a retirement.
 A file is written anew once horizons have replaced half of its records.
+
+A *seal* beside it shows that it is the very file that the last process left. No copy has the same
+time of change, and a snapshot of a machine seldom comes back without a reboot.
 """
 
 import logging
@@ -13,12 +16,14 @@ from contextlib import suppress
 from pathlib import Path
 
 from kvpact.keys.identity import ID_BYTES, digest
+from kvpact.node.volume.dates import BOOT_ID
 from kvpact.notes import cache_path
 from kvpact.protocol.horizons import add_records, horizon_of
 from kvpact.protocol.revocations import ENTRY
 
 RECORD_BYTES = 2 * ID_BYTES + ENTRY.size
 ROOM_BYTES = 1 << 18  # a file's size is a multiple of it
+_OPENING = os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW
 
 log = logging.getLogger(__name__)
 
@@ -29,9 +34,14 @@ class LogFile:
         self.path = path
         self.records: dict[tuple[bytes, bytes], None] = {}  # stores and entries, in order
         self._is_named = True  # a power cut cannot bring back the file that it has replaced
-        data = b""
+        data = self.sealed = b""  # what `seal` was last given, if that is unbroken
+        self._seal_path = path.with_suffix(".note-seal")
+        with suppress(OSError):
+            mark, _, content = self._seal_path.read_bytes().rstrip().partition(b" ")
+            self.sealed = content if mark == self._mark(content) and not is_lost else b""
         with suppress(FileNotFoundError, NotADirectoryError):
             data = b"" if is_lost else path.read_bytes()
+        self.is_new = not data
         self.is_whole = bool(data) and not len(data) % ROOM_BYTES
         used_bytes = len(data.rstrip(b"\0"))
         self._end = used_bytes + -used_bytes % RECORD_BYTES
@@ -43,6 +53,21 @@ class LogFile:
             else:
                 self.is_whole = False
         add_records(self.records, list(self.records))
+        self.sealed *= self.is_whole or self.is_new
+
+    def seal(self, content: bytes) -> None:
+        """After each change. A seal that is lost or torn only makes the next start ask others."""
+        with suppress(OSError):
+            self.path.parent.mkdir(0o700, parents=True, exist_ok=True)
+            os.close(os.open(self.path, _OPENING, 0o600))
+            with open(os.open(self._seal_path, _OPENING, 0o600), "r+b") as file:
+                file.write(self._mark(content) + b" " + content)
+                file.truncate()
+
+    def _mark(self, content: bytes) -> bytes:
+        status = self.path.stat()
+        about = f"{BOOT_ID.read_text()} {status.st_ino} {status.st_ctime_ns}"
+        return digest(about, content).hex().encode()
 
     def add(self, records: Iterable[tuple[bytes, bytes]]) -> None:
         """Synced. Raises OSError."""
@@ -83,6 +108,9 @@ class SavedLogs:
         self._records = dict(main.records) if main else {}
         self._add_to_spare(self._records)
         add_records(self._records, [*self._records, *(self._spare.records if self._spare else ())])
+        # As in `LogFile`. The node may have run on another machine since the spare was written.
+        witness = main if main and not main.is_new else self._spare
+        self.sealed, self._has_failed = witness.sealed if witness else b"", False
         if main:
             main.add(self._records)
 
@@ -107,10 +135,23 @@ class SavedLogs:
     def append_log(self, store_id: bytes, entries: Iterable[bytes]) -> None:
         """Raises OSError."""
         records = dict.fromkeys((store_id, entry) for entry in entries)
-        if self._main:
-            self._main.add(records)
-        add_records(self._records, records)
-        self._add_to_spare(self._records if self._spare is None else records)
+        try:
+            if self._main:
+                self._main.add(records)
+            add_records(self._records, records)
+            self._add_to_spare(self._records if self._spare is None else records)
+        except OSError:
+            self._has_failed = True
+            raise
+        finally:
+            if self.sealed:
+                self.seal(self.sealed)
+
+    def seal(self, content: bytes) -> None:
+        """The next process gets it as `sealed`, if its log has all that this one was given."""
+        self.sealed = b"" if self._has_failed else content
+        for file in filter(None, (self._main, self._spare)):
+            file.seal(self.sealed)
 
     def _add_to_spare(self, records: dict[tuple[bytes, bytes], None]) -> None:
         try:
@@ -147,7 +188,7 @@ def _write(path: Path, at: int, records: Iterable[tuple[bytes, bytes]]) -> int:
     data = b"".join(_pack(*record) for record in records)
     end = at + len(data)
     path.parent.mkdir(0o700, parents=True, exist_ok=True)
-    with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as file:
+    with open(os.open(path, _OPENING, 0o600), "r+b") as file:
         size = os.fstat(file.fileno()).st_size
         if size < (wanted := max(end + -end % ROOM_BYTES, ROOM_BYTES)):
             try:

@@ -1,0 +1,109 @@
+"""Withholds a node's old blocks while its log may lack a ban, as `protocol/vouching.py` describes.
+Pure: no I/O and no clock.
+
+Nothing is dropped. Readers miss those blocks, and offloads write them anew, so the node stores and
+serves as an empty one would. Only ranks vouch, and those of 0.10 cannot, so they are served all.
+"""
+
+import logging
+from collections import OrderedDict
+from collections.abc import Callable, Iterable
+from math import inf
+
+from msgspec import Struct
+
+from kvpact.node.index.index import Index
+from kvpact.node.memory.segment import Segment
+from kvpact.node.serve.batches import unpack_ids, unpack_stamps
+from kvpact.protocol import codes
+from kvpact.protocol.messages import Get, Lookup, Offload, Walk
+from kvpact.protocol.stamps import first_stamp
+from kvpact.protocol.vouching import ALWAYS
+from kvpact.sizes import MAX_KEYS
+
+MAX_NEW_OFFLOADS = 1 << 18  # that it tells from the old ones. Earlier ones are withheld too
+REPORTS_APART_S = 60.0
+
+log = logging.getLogger(__name__)
+
+
+class Wholeness(Struct):
+    """Since when a node's logs are whole."""
+
+    own_s: float = ALWAYS  # by its own knowledge
+    vouched_s: dict[bytes, float] = {}  # by store
+
+
+class Quarantine:
+    def __init__(self, index: Index) -> None:
+        self.born_s = ALWAYS  # when the node first had files
+        self._withheld, self._report_s = 0, -inf  # blocks since the last report, and the next one
+        self._index, self._whole = index, Wholeness()
+        self._save: Callable[[Wholeness], None] = lambda _: None
+        # A drive's index does not say when a block was written. So new writes are known by their
+        # stamps, in spans of MAX_KEYS. None once no caller needs that.
+        self._new: OrderedDict[int, None] | None = None
+
+    def resume(self, born_s: float, whole: Wholeness, save: Callable[[Wholeness], None]) -> None:
+        self.born_s, self._whole, self._save = born_s, whole, save
+        if min([whole.own_s, *whole.vouched_s.values()]) > born_s:
+            self._watch()
+
+    def whole_since_s(self, store_id: bytes) -> float:
+        return self._whole.vouched_s.get(store_id, self._whole.own_s)
+
+    def holds_for(self, store_id: bytes) -> bool:
+        return self.whole_since_s(store_id) > self.born_s
+
+    def vouch(self, store_id: bytes, since_s: float, stores_in_use: Iterable[bytes]) -> None:
+        if since_s < self.whole_since_s(store_id):
+            self._whole.vouched_s[store_id] = since_s
+            self._save(self._whole)
+            if not any(map(self.holds_for, stores_in_use)):
+                self._new = self._index.published.on_added = None
+
+    def is_new(self, stamp: int) -> bool:
+        return self._new is not None and stamp // MAX_KEYS in self._new
+
+    def note_offload(self, offload: Offload) -> None:
+        self._note([first := first_stamp(offload.tag), first + offload.count - 1])
+
+    def hide_from(self, read: Walk | Lookup | Get) -> None:
+        """Gives it an id that no block has, at the same place, for each that is withheld."""
+        if isinstance(read, Lookup) and read.amendment:  # which reads nothing, and may shorten
+            return
+        blocks, index = unpack_ids(read.blocks), self._index
+        wanted = None if isinstance(read, Walk) else unpack_stamps(read.wanted, len(blocks))
+        shown, (outcome, stamps) = list(blocks), index.look_up(blocks, index.order, wanted)
+        for at, (code, stamp) in enumerate(zip(outcome, stamps, strict=True)):
+            # A `Get` is answered later, when a starting drive may have listed more.
+            may_be_old = code == codes.HIT or (code == codes.ABSENT and isinstance(read, Get))
+            if may_be_old and not self.is_new(stamp):
+                shown[at] = blocks[at][:-1] + bytes([blocks[at][-1] ^ 1])
+                self._withheld += code == codes.HIT
+        read.blocks = b"".join(shown)
+
+    def report(self, now: float) -> None:
+        if self._withheld and now >= self._report_s:
+            log.warning(
+                "withheld %d old blocks, since a node that is away may know of a ban. Start it, or "
+                "an empty one at its address, or run `kvpact drain --gone`; see docs/weights.md",
+                self._withheld,
+            )
+            self._withheld, self._report_s = 0, now + REPORTS_APART_S
+
+    def _watch(self) -> OrderedDict[int, None]:
+        if self._new is None:
+            self._new, self._index.published.on_added = OrderedDict(), self._note_added
+        return self._new
+
+    def _note_added(self, segment: Segment) -> None:
+        """A copy from another node may be old too."""
+        if segment.origin.written_s >= self._whole.own_s:
+            self._note(segment.stamps)
+
+    def _note(self, stamps: Iterable[int]) -> None:
+        new = self._watch()
+        new.update(dict.fromkeys([stamp // MAX_KEYS for stamp in stamps]))
+        while len(new) > MAX_NEW_OFFLOADS:
+            new.popitem(last=False)

@@ -1,0 +1,34 @@
+"""What a starting node knows of how whole its log is, from its files."""
+
+from contextlib import suppress
+
+from msgspec import DecodeError, json
+
+from kvpact.node.serve.quarantine import Quarantine, Wholeness
+from kvpact.node.volume.notes import BORN, Notes
+from kvpact.node.volume.saved_logs import SavedLogs
+from kvpact.protocol.vouching import ALWAYS
+
+
+def resume_quarantine(
+    quarantine: Quarantine, notes: Notes, logs: SavedLogs | None, had_files: bool, clock_s: float
+) -> None:
+    """`had_files` is for those of this release's format. Earlier ones cannot say since when they
+    are whole, and a store must not lose its hits by an upgrade."""
+
+    def save(whole: Wholeness) -> None:
+        if logs:
+            logs.seal(json.encode(whole))
+
+    born_s = ALWAYS if had_files else clock_s
+    try:
+        born_s = json.decode(notes.read_note(BORN), type=float)
+    except DecodeError:
+        notes.try_to_write(BORN, json.encode(born_s))
+    else:
+        clock_s = max(clock_s, born_s + 1e-3)  # the date may have been set back
+    whole = Wholeness(clock_s)
+    with suppress(DecodeError, ValueError):
+        whole = json.decode(logs.sealed if logs else b"", type=Wholeness)
+    save(whole)
+    quarantine.resume(born_s, whole, save)

@@ -1,0 +1,106 @@
+"""K6, X9 and X34: a node of a fixed list serves no old block while only absent nodes may know of
+its ban."""
+
+import shutil
+
+import pytest
+from backups import back_up, from_afar, machine
+from cluster import eventually
+from durable import restart
+from writes import new_keys
+
+from kvpact import Reason, Verdict
+
+SLOTS = range(64)
+BANS = {"retire": ("retire", "g1", "--force"), "erase": ("erase", "acme", "--yes")}
+
+
+def replica_of(cluster, **options):
+    return cluster.replica(ranks=1, slots=len(SLOTS), **options)
+
+
+def store_some(cluster, **options):
+    replica, keys = replica_of(cluster), new_keys(len(SLOTS))
+    done = replica.run("offload", keys, SLOTS, **options)
+    assert all(done.ok)
+    replica.close()
+    return keys, done.exact_keys
+
+
+def hits(replica, keys, **options):
+    return sum(replica.run("reload", keys, SLOTS[: len(keys)], **options).ok)
+
+
+@pytest.mark.parametrize("ban", BANS)
+@pytest.mark.parametrize("other_is", ["silent", "dead"])
+def test_a_restored_machine_serves_nothing_that_an_absent_node_has_banned(
+    cluster, tmp_path, ban, other_is
+):
+    node, other = (machine(cluster, tmp_path / name) for name in "ab")
+    keys, exact = store_some(cluster, tenant="acme")
+    writer, hashes = replica_of(cluster), new_keys(len(SLOTS))
+    for each in hashes:
+        writer.run("offload", writer.run("match", [each], tenant="acme").keys, [0])
+    writer.close()
+    restore = back_up(node)
+    from_afar(tmp_path, cluster.store, *BANS[ban])
+    restore()
+    other.pause() if other_is == "silent" else other.kill()
+    node.start()
+    reader = replica_of(cluster)
+    assert node.stats().blocks and Reason.ABSENT in reader.run("reload", exact, SLOTS).reasons
+    assert not hits(reader, exact) and not any(reader.run("lookup", keys, tenant="acme").ok)
+    assert not any(reader.run("match", [each], tenant="acme").leading_hits for each in hashes)
+
+
+@pytest.mark.parametrize("other_returns", ["whole", "restored", "empty"])
+@pytest.mark.parametrize("blocks_are", ["in memory", "on a drive"])
+def test_it_stores_meanwhile_and_has_lost_nothing(cluster, tmp_path, other_returns, blocks_are):
+    drive = "--disk", tmp_path / "a/drive", "--disk-capacity", "64MiB", "--disk-writes", "unlimited"
+    node = machine(cluster, tmp_path / "a", *drive * (blocks_are == "on a drive"))
+    other = machine(cluster, tmp_path / "b")
+    keys, exact = store_some(cluster)
+    own = node.stats().blocks
+    if blocks_are == "on a drive":
+        eventually(lambda: node.stats().disk_blocks == own)
+        node.process.terminate()
+        node.process.wait()
+        shutil.rmtree(tmp_path / "a/data")
+        node.start()
+    restores = back_up(node), back_up(other)
+    restores[0]()
+    other.kill()
+    node.start()
+    replica = replica_of(cluster)
+    assert not hits(replica, exact)
+    assert replica.run("offload", keys, SLOTS, if_absent=True).verdicts.count(Verdict.STORED) == own
+    assert hits(replica, keys) == own and not hits(replica, exact)
+    if other_returns == "restored":
+        restores[1]()
+    elif other_returns == "empty":
+        shutil.rmtree(tmp_path / "b")
+    other.start()
+    eventually(lambda: hits(replica, exact) == (own if other_returns == "empty" else len(keys)))
+
+
+def test_a_plain_restart_needs_no_other_node_but_ends_no_quarantine(cluster, tmp_path):
+    node, other = (machine(cluster, tmp_path / name) for name in "ab")
+    keys, _ = store_some(cluster)
+    from_afar(tmp_path, cluster.store, *BANS["erase"])
+    other.kill()
+    restart(node)
+    assert hits(replica_of(cluster), keys) == node.stats().blocks > 0
+    back_up(node)()
+    node.start()
+    restart(node)
+    assert not hits(replica_of(cluster), keys)
+
+
+def test_one_whole_log_is_enough_though_a_node_has_never_run(cluster, tmp_path):
+    node, _ = (machine(cluster, tmp_path / name) for name in "ab")
+    cluster.add_node("4MiB")
+    stored = sum((writer := replica_of(cluster)).run("offload", keys := new_keys(64), SLOTS).ok)
+    writer.close()
+    back_up(node)()
+    node.start()
+    assert hits(replica_of(cluster), keys) == stored > node.stats().blocks > 0

@@ -1,0 +1,34 @@
+"""X33: etcd and a node's machine are both put back, and no other node answers."""
+
+import pytest
+from backups import back_up, from_afar, machine
+from cluster import eventually
+from membership.blocks import COUNT, offload, real, store_all
+
+
+@real
+@pytest.mark.parametrize("other", ["returns", "is given up on"])
+def test_it_serves_no_old_block_until_the_other_node(store_alone, cluster, tmp_path, other):
+    store = store_alone
+    node, away = (machine(cluster, tmp_path / name, "--join", store.url) for name in "ab")
+    store.admin.wait_even(2, 30)
+    writers = store.replica(), store.replica(generation="g2")
+    banned, kept = map(store_all, writers)
+    for writer in writers:
+        writer.close()
+    restores = back_up(node), store.back_up(tmp_path)
+    from_afar(tmp_path, store.url, "retire", "g1", "--force")
+    away.kill()
+    for restore in restores:
+        restore()
+    node.start()
+    straggler, replica = store.replica(), store.replica(generation="g2")
+    eventually(lambda: all(any(offload(each)[0].ok) for each in (straggler, replica)))
+    assert banned.hits(straggler) == kept.hits(replica) == 0
+    if other == "returns":
+        away.start()
+        eventually(lambda: kept.hits(replica) == COUNT, 30)
+        assert banned.hits(straggler) == 0
+    else:
+        assert store.run("drain", "--gone", away.address) == 0
+        eventually(lambda: kept.hits(replica), 30)
