@@ -1,5 +1,5 @@
 # K663: when one of two racks dies, the other evicts last copies
-State: Open
+State: Fixed
 
 Found by an independent test of membership, etcd and racks. In a store that was 75% full, 105 of 6,144 blocks with two copies missed for good.
 
@@ -12,4 +12,5 @@ A giver used to delete a block that was too large for its taker, or over by that
 
 **Cost.** A node that is over 94% full takes nothing until 2 s after its share last changed, nor until it has given its own blocks away. A block that fits on no other node holds up a drain. `Parcel` has one more field.
 
-**What remains.** The rule holds for nodes without drives. With drives, a move can still evict blocks that those have declined, as `tests/known_bugs/test_partly_fixed.py` shows. See also K839.
+**With drives,** a move evicts from memory only what a drive has. If the next victim was declined, the parcel waits until that has been written, beyond the budget.
+It does not wait where offloads are evicting such blocks anyway. tests/disk/test_moves.py shows that. See also K839.

@@ -1,12 +1,14 @@
 # K729: With unequal racks, one tenant's second copies pin 80% of a node
 
-State: Open
+State: Fixed
 
 **Found by** an independent check of clients' records. Another tenant got 0 of 9 blocks retained there.
 
-**Cause.** Every copy from another node gets a drain's room for retention.
+**Cause.** Every copy from another node got a drain's room for retention.
 
-**Left to try.** No fix was built. Holding second copies to the tenant's share alone would leave them unretained while `retained` is true, and a lost
-rack would then lose the blocks. First the answer to a `Copy` must say that the second is not retained, and the executor must report that (X12).
+**Fix.** A retention that is asked for needs the tenant's own room on both nodes: see K876. The script then shows 38%, and 9 of 9.
+One that has been confirmed still gets a drain's room wherever its block is copied: in a repair, or when a retained block is later given `copies=2`. Refusing it there would break that promise.
 
-**Test.** `tests/known_bugs`.
+**Test.** tests/simulated/test_retained_pairs.py.
+
+**Cost.** With unequal racks, the smaller one limits how many pairs are retained.

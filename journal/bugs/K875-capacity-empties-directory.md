@@ -1,0 +1,15 @@
+# K875: Another `--capacity` empties a data directory
+
+State: Fixed
+
+**Found by** a review of the manual, as part of caveat X45. A restart with more memory, or without the flag, lost all blocks, retained ones too.
+
+**Cause.** The sizes of the ledger and the arena follow the capacity, and a start made both anew.
+
+**Fix.** It writes a ledger of the new size (`node/volume/resizing.py`). A smaller node keeps its retained blocks, and then the newest. A kill among the last renames still leaves it empty.
+
+The rest of X45 breaks no promise. The ledger and its digest are the only record of which bytes are a block, and the log of which are banned. With one of them damaged the node has lost its directory, and can only miss.
+
+**Test.** tests/store/test_resizing.py.
+
+**Cost.** Such a start reads all records first, and a smaller node copies blocks. Not measured at full size.
