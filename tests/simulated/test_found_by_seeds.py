@@ -40,7 +40,6 @@ def test_a_hung_drive_fails_no_offload_that_shortens_an_expiry():
         world.checks.require(shorter.ok, "work succeeds", shorter.first.completion)
 
 
-@pytest.mark.xfail(reason="K567", strict=True, raises=Violation)
 def test_a_second_that_only_a_dead_rank_knew_of_hears_the_verdict():
     for usual_second in ("node1", "node2"):  # one of them is
         with running(clock := Clock(0), Setup(ranks=3, nodes=3)) as world:

@@ -131,6 +131,7 @@ class Session(Channel):
                     node.tier.reader.prefetch(unpack_ids(request.blocks), None)
             case Settle():
                 index.settle(request.tag, request.codes)
+                node.copying.pass_on(request)
                 node.settled = True
                 crashpoints.reach("published")
                 if request.id:
