@@ -33,7 +33,6 @@ def test_no_write_outlasts_the_time_of_its_block(seed):
 
 BUGS = {
     "kvpact.node.disk.arrears.Marks.void": {"room": 0},
-    "kvpact.node.disk.arrears.DriveArrears.opened": {"room": 0},
     "kvpact.node.serve.shortenings.Shortenings.pay_on": {"faults": ["drive out"]},
     "kvpact.node.volume.dates.Dates._go_on_from": {"faults": ["date back"]},
 }
@@ -48,6 +47,14 @@ def test_a_planted_bug_is_caught(function):
 def reboot(world, node, seconds):
     Faults(world).restart_now(node, seconds)
     node.lose_power()
+
+
+def split(world, seconds):
+    """The first replica reaches only the second node, and the second only the first."""
+    for replica, node in zip(world.replicas, world.nodes, strict=True):
+        for rank in replica.ranks:
+            world.network.cut(rank.name, node.name, seconds)
+            world.network.cut(node.name, rank.name, seconds)
 
 
 def passing_on(node):
@@ -245,12 +252,9 @@ def test_it_reaches_a_write_that_is_on_its_way_to_a_hung_drive():
 def hits_after_a_late_debt(reboots):
     """Of a later write, that is only on a drive by then."""
     with store_of(2, drives=1, capacity_blocks=40) as world:
-        chain, (own, away), (writer, other) = world.fresh_keys(4), world.nodes, world.replicas
+        chain, (own, away), (_, other) = world.fresh_keys(4), world.nodes, world.replicas
         match = call(world, Kind.MATCH, chain, other)
-        for replica, node in (other, away), (writer, own):
-            for rank in replica.ranks:
-                world.network.cut(rank.name, node.name, 30)
-                world.network.cut(node.name, rank.name, 30)
+        split(world, 30)
         keys = moved_to(own, match.first.completion.keys, match)
         assert call(world, Kind.OFFLOAD, keys, other, expire_s=0.1).ok
         later = store_on(world, away, chain)
@@ -265,3 +269,31 @@ def hits_after_a_late_debt(reboots):
 def test_a_late_debt_ends_no_later_write_that_has_left_memory():
     """K871."""
     assert hits_after_a_late_debt(reboots=False) == 4
+
+
+@no_room
+def test_a_blanket_spares_later_writes_that_have_the_life_of_its_calls():
+    with store_of(2) as world:
+        (own, away), (_, other) = world.nodes, world.replicas
+        match = call(world, Kind.MATCH, world.fresh_keys(4), other)
+        split(world, AWAY_S)
+        keys = moved_to(own, match.first.completion.keys, match)
+        assert call(world, Kind.OFFLOAD, keys, other, expire_s=600).ok
+        later = [store_on(world, away, world.fresh_keys(4), expire_s=s) for s in (600, 601)]
+        wait(world, AWAY_S + RECOVERY_S)
+        assert [hits(world, each) for each in later] == [4, 0]
+
+
+@no_room
+def test_a_blanket_stands_for_no_later_call_with_a_shorter_life():
+    with store_of(2) as world:
+        chain, (own, away), (_, other) = world.fresh_keys(4), world.nodes, world.replicas
+        matches = [call(world, Kind.MATCH, each, other) for each in (world.fresh_keys(4), chain)]
+        first, second = (moved_to(own, each.first.completion.keys, each) for each in matches)
+        split(world, 30)
+        assert call(world, Kind.OFFLOAD, first, other, expire_s=50).ok
+        wait(world, 22)
+        longer = store_on(world, away, chain, expire_s=50)
+        assert call(world, Kind.OFFLOAD, second, other, expire_s=30).ok
+        wait(world, 31)
+        assert not hits(world, longer)

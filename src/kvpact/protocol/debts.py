@@ -28,6 +28,7 @@ ASSURED_DEBTS = 256  # of one, whatever the others have, until the log has twice
 MOST_DEBTS_IN_CENSUS = 1 << 13
 MOST_BLANKETS = 1 << 14  # further ones are for all tenants, until there are twice as many
 MOST_OPEN = 256  # blankets for one tenant and node. The next covers every time
+ROUNDING_S = 0.01  # of a life, by entries and drives
 
 # In place of a tenant's account. No log but a node's own has the second.
 ALL_TENANTS, ALL_EXPIRING = b"\xff" * 5, b"\xfe" * 5
@@ -64,6 +65,11 @@ class Blanket(NamedTuple):
     node: bytes  # as `name_of_node` gives it
     called_s: float  # of its first call
     expires_s: float  # none of its calls gives an earlier time
+
+    @property
+    def life_s(self) -> float:
+        """None of its calls gives a shorter one."""
+        return max(self.expires_s - self.called_s, 0)
 
     @classmethod
     def of(cls, entry: bytes) -> "Blanket":
@@ -184,11 +190,18 @@ class Debts:
         nodes: Sequence[bytes],
         until_s: int,
         is_for_census: bool = False,
+        life_s: float = inf,
     ) -> list[bytes]:
-        """Those that the log needs if these nodes are to pay, old or new. Empty if it is full."""
+        """Those that the log needs if these nodes are to pay, old or new. Empty if it is full.
+        Give the call's `life_s` if they spare writes by a blanket's."""
         called_s, time_s = min([d.called_s for d in debts]), min([d.expires_s for d in debts])
         account, unpaid = accounts_of(tenant)[0], self.open_blankets(tenant)
-        found = {each.node: entry for entry, each in unpaid.items() if each.expires_s <= time_s}
+        called_s = max(called_s, time_s - life_s)
+        found = {
+            each.node: entry
+            for entry, each in unpaid.items()
+            if each.expires_s <= time_s and each.life_s <= life_s + ROUNDING_S
+        }
         if uncovered := [node for node in nodes if node not in found]:
             is_long = is_for_census and self.count >= MOST_DEBTS_IN_CENSUS
             if self._has_room(account, len(debts)) and not is_long:

@@ -20,7 +20,7 @@ from kvpact.protocol.debts import name_of_node
 from kvpact.protocol.lives import CENSUS_IS_OVER
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.terms import NO_TERMS, Terms
-from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
+from kvpact.timing import OVERDUE_S
 
 MOST_KEEPERS = 2  # that are asked in turn. More would hold up the verdict
 MOST_TRIES = 3  # of one request, if its node cannot tell when the call began
@@ -77,7 +77,7 @@ class ExpiryRounds:
             return may_shorten
         # A node that never returns must not cost every call a round.
         blankets = self._log.debts.open_blankets(terms.tenant).values()
-        is_covered = any(b.expires_s <= b.called_s + life_s + NODE_SILENCE_S for b in blankets)
+        is_covered = any(blanket.life_s <= life_s for blanket in blankets)
         return not (is_covered and self._only_absent_uncounted)
 
     def begin(self, task: Task) -> list[Batch]:

@@ -5,17 +5,22 @@ They lie in a log that no other node gets, so a dead drive holds up nothing else
 """
 
 from collections.abc import Callable, Sequence
+from math import inf
 
 from kvpact.node.disk.arrears import OWN_LOG
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
 from kvpact.protocol.debts import Blanket, Debt, name_of_node
 from kvpact.protocol.horizons import horizon
+from kvpact.protocol.revocations import Log
+from kvpact.timing import SWEEP_S
 
 
 class Arrears:
     def __init__(self, node: Context, logs: Logs) -> None:
         self._node, self._logs = node, logs
+        self._log = Log()  # with what this process has yet to save
+        self._emptied_s = -inf
         self._most_drives = 0  # that the node has ever had
         # A drive may have paid an earlier process's blankets, so those stand for no further call.
         self._name = name_of_node(repr(node.clock()))
@@ -38,7 +43,10 @@ class Arrears:
         if not (debts and self.lacks_a_drive):
             return lambda: True
         logs = self._logs
-        entries = logs.of(OWN_LOG).debts.entries_for(tenant, debts, [self._name], self._until())
+        if not self._log.entries:
+            self._log.merge(logs.of(OWN_LOG).entries)
+        entries = self._log.debts.entries_for(tenant, debts, [self._name], self._until())
+        self._log.merge(entries)
         logs.add(OWN_LOG, entries)
         return lambda: bool(entries) and not logs.of(OWN_LOG).lacks(entries)
 
@@ -50,9 +58,11 @@ class Arrears:
             self._logs.add(OWN_LOG, [blanket.entry(self._until()) for blanket in blankets])
 
     def turn(self) -> None:
-        tier, logs = self._node.tier, self._logs
-        if tier and logs.has_arrears and not self.lacks_a_drive and tier.has_saved(True):
+        tier, logs, now = self._node.tier, self._logs, self._node.loop.now
+        is_due = logs.has_arrears and now >= self._emptied_s + SWEEP_S and not self.lacks_a_drive
+        if is_due and tier and tier.has_saved(True) and not logs.awaits_drives:
             logs.add(OWN_LOG, [horizon(max(logs.of(OWN_LOG).passing) + 1)])
+            self._log, self._emptied_s = Log(), now
 
     def _until(self) -> int:
         """It lies far in the past, since release 0.10 would obey this log's horizon."""

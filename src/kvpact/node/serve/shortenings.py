@@ -24,6 +24,7 @@ from kvpact.protocol.dates import told_lag_s
 from kvpact.protocol.debts import (
     ALL_EXPIRING,
     NAME_BYTES,
+    ROUNDING_S,
     Blanket,
     Debt,
     account_in,
@@ -34,7 +35,7 @@ from kvpact.protocol.debts import (
     names_of,
     receipt_for,
 )
-from kvpact.protocol.expiries import End, Outlasting, expiries, needed_for
+from kvpact.protocol.expiries import End, Outlasting, expiries, needed_for, with_lead
 from kvpact.protocol.messages import Answer, Shorten
 from kvpact.protocol.rounds import Expire, Expired
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
@@ -145,11 +146,16 @@ class Shortenings:
         awaited their verdicts, and so may have been reported `stored`."""
         published, by_account = self._index.published, dict[bytes, Blanket]()
         for blanket in sorted(blankets, key=attrgetter("expires_s")):
-            by_account.setdefault(blanket.account, blanket)
+            first = by_account.setdefault(blanket.account, blanket)
+            if blanket.life_s < first.life_s:
+                by_account[first.account] = first._replace(
+                    called_s=first.expires_s - blanket.life_s
+                )
 
         def covering(origin: Origin) -> list[Blanket]:
-            write = origin.tenant, origin.expires_s
-            return [b for b in map(by_account.get, accounts_of(*write)) if b and b.covers(*write)]
+            write, life_s = (origin.tenant, origin.expires_s), origin.expires_s - origin.written_s
+            found = map(by_account.get, accounts_of(*write))
+            return [b for b in found if b and b.covers(*write) and life_s > b.life_s + ROUNDING_S]
 
         log.warning("dropping blocks that may have expired unknown to it; see docs/retention.md")
         self.arrears.forfeit(list(by_account.values()))
@@ -159,6 +165,7 @@ class Shortenings:
             if segment.published:
                 published.remove(segment, details.EXPIRED)
             self._node.keep_talking()
+        published.pins.may_lack_some = True  # a drive does not go by lives
         published.damage.note(0, published.clock_s)  # so that partners give their copies back
         entries: list[bytes] = []
         for segment in chain.from_iterable(self._index.scan_doubts()):
@@ -192,7 +199,8 @@ class Shortenings:
         until_s = needed_for(max(self._index.clock_s, in_force.horizon_s), in_force.horizon_s)
         debts = [debt.for_clock(lead_s) for lead_s in request.leads_s for debt in debts]
         is_for_census = not in_force.lives.exceed(tenant, request.expire_s)
-        entries = in_force.debts.entries_for(tenant, debts, request.owed_to, until_s, is_for_census)
+        how = until_s, is_for_census, with_lead(request.expire_s)
+        entries = in_force.debts.entries_for(tenant, debts, request.owed_to, *how)
         self._add(store_id, entries, bool(entries))
         return entries
 

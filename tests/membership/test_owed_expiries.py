@@ -1,0 +1,51 @@
+"""An earlier expiry reaches a member that was away, though the log had no room for its blocks."""
+
+from functools import partial
+
+import pytest
+from cluster import eventually
+from disk.nodes import quiet_folder
+from membership.blocks import real, stop
+from retention.prompts import Prompt, replica_of, run
+
+from kvpact import Reason
+
+NO_ROOM = "from kvpact.protocol import debts\ndebts.MOST_DEBTS = 0\n"
+
+
+def exact_hits(prompt):
+    def answered():
+        done = run(prompt.replica, "lookup", prompt.stored.exact_keys)
+        return set(done.reasons) <= {None, Reason.ABSENT} and [done]
+
+    return sum(eventually(answered, 30)[0].ok)
+
+
+@real
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_it_drops_that_tenants_blocks_and_no_others(store, tmp_path, is_evicted):
+    """K541."""
+    (tmp_path / "sitecustomize.py").write_text(NO_ROOM)
+    store.cluster.node("64MiB", "--join", store.url, env={"PYTHONPATH": str(tmp_path)})
+    away = store.node("--disk", quiet_folder(store.cluster), "--disk-capacity", "16MiB")
+    store.admin.wait_even(2, 30)
+    replica = replica_of(store.cluster, machines=1, store=store.url)
+
+    def on_that_node(tenant):
+        before, prompt = away.stats().blocks, Prompt(replica, 32, tenant=tenant)
+        return away.stats().blocks > before and prompt
+
+    shortened, other = (eventually(partial(on_that_node, tenant)) for tenant in "ab")
+    eventually(lambda: away.stats().disk_blocks == away.stats().blocks)
+    other.wait_out(3)  # for the drive's commit
+    if is_evicted:
+        away.kill()
+        eventually(lambda: store.map.absent, 60)
+    else:
+        stop(away)
+    eventually(lambda: all(shortened.offload(shortened.match().keys, expire_s=0).ok), 30)
+    replica.close()
+    away.start()
+    store.admin.wait_even(2, 60)
+    shortened.replica = other.replica = replica_of(store.cluster, machines=1, store=store.url)
+    assert (exact_hits(shortened), exact_hits(other)) == (0, 32)
