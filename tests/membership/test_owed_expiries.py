@@ -32,7 +32,7 @@ def test_it_drops_that_tenants_blocks_and_no_others(store, tmp_path, is_evicted)
     replica = replica_of(store.cluster, machines=1, store=store.url)
 
     def on_that_node(tenant):
-        before, prompt = away.stats().blocks, Prompt(replica, 32, tenant=tenant)
+        before, prompt = away.stats().blocks, Prompt(replica, tenant=tenant)
         return away.stats().blocks > before and prompt
 
     shortened, other = (eventually(partial(on_that_node, tenant)) for tenant in "ab")
@@ -48,4 +48,4 @@ def test_it_drops_that_tenants_blocks_and_no_others(store, tmp_path, is_evicted)
     away.start()
     store.admin.wait_even(2, 60)
     shortened.replica = other.replica = replica_of(store.cluster, machines=1, store=store.url)
-    assert (exact_hits(shortened), exact_hits(other)) == (0, 32)
+    assert (exact_hits(shortened), exact_hits(other)) == (0, 4)

@@ -14,8 +14,10 @@ from math import ceil, inf
 from kvpact.keys.identity import TENANT_BYTES
 
 LIFE, CENSUS = 20, 21  # kinds of entries
-# With so many entries, further tenants share one life. No tenant has more than a few exact ones.
-MOST_ENTRIES, MOST_EXACT = 1 << 16, 8
+# With so many entries, further tenants share one life.
+MOST_ENTRIES = 1 << 16
+# A tenant's further lives are rounded up. It has fewer exact ones once half of the room is taken.
+MOST_EXACT, ASSURED_EXACT = 1024, 8
 
 _ENTRY = struct.Struct(f"<Q{TENANT_BYTES}sIQ")  # the kind, a tenant's id, its length, milliseconds
 _FOR_EVER_MS = (1 << 64) - 1
@@ -58,7 +60,9 @@ class Lives:
         tenant, life_ms = self._listed_as(tenant), _milliseconds(life_s)
         if life_ms <= self._longest_ms.get(tenant, -1):
             return []
-        if self._entries[tenant] >= MOST_EXACT:
+        if self._entries[tenant] >= (
+            MOST_EXACT if 2 * self._count < MOST_ENTRIES else ASSURED_EXACT
+        ):
             life_ms = (1 << life_ms.bit_length()) - 1
         return [_ENTRY.pack(LIFE, tenant, len(tenant), life_ms)]
 

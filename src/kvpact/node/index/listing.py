@@ -36,6 +36,7 @@ from kvpact.protocol import details
 from kvpact.protocol.debts import with_names
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
+from kvpact.protocol.lives import CENSUS, LIFE
 from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.revocations import Log, Write
 from kvpact.sizes import MAX_KEYS
@@ -49,6 +50,7 @@ REQUEUED_A_WORK = 4  # and this many that are queued again
 # A sweep for expired blocks begins only so long after the last, and takes about 1% of the time.
 EXPIRY_SWEEP_S, EXPIRY_SWEEP_S_A_SEGMENT = 1.0, 50e-6
 
+_QUIET_KINDS = EXPIRY, HORIZON, LIFE, CENSUS  # of entries that need no sweep
 _LATEST, _EARLIER, _REPEATED = range(3)  # what a new write is, beside those that the node holds
 
 Stretch = tuple[int, Segment, int, int]
@@ -244,7 +246,7 @@ class Listing:
         self.expiries.add(new := self.revoked.merge(entries))
         if horizon_s := horizon_of(new):
             self.expiries.follow_horizon()
-        if horizon_s > self.clock_s or any(entry[0] not in (EXPIRY, HORIZON) for entry in new):
+        if horizon_s > self.clock_s or any(entry[0] not in _QUIET_KINDS for entry in new):
             self.tenants.review_quotas()
             self._sweep_cursor = 0
             self._tidy_for(TURN_WORK)

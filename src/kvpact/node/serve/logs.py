@@ -24,6 +24,7 @@ from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
 from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import horizon_of, needed
+from kvpact.protocol.lives import LIFE
 from kvpact.protocol.messages import AskLog, LogPage
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
 
@@ -67,6 +68,7 @@ class Logs:
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._unsaved_bans: dict[bytes, set[bytes]] = {}  # by store, also those that were refused
+        self._lives: dict[bytes, list[bytes]] = {}  # by store: in force, and yet to be saved
         self._by_store = {
             store: Log(entries)
             for store, entries in volume.logs.items()
@@ -90,7 +92,7 @@ class Logs:
 
     @property
     def awaits_drives(self) -> bool:
-        return bool(self._unsaved)
+        return bool(self._unsaved or self._lives)
 
     @property
     def stores(self) -> list[bytes]:
@@ -122,6 +124,13 @@ class Logs:
                 store_id, entries = self._unsaved.popitem()
                 self._count_as_saved(store_id, list(entries))
 
+    def save_lives(self) -> bool:
+        """Those of a whole turn, since each new tenant brings one. False if there were none."""
+        lives, self._lives = self._lives, {}
+        for store_id, entries in lives.items():
+            self.add(store_id, entries, are_paid=True)
+        return bool(lives)
+
     def report_refusals(self) -> None:
         if self.refusals:
             why = "their tenants have no room in the log; see docs/retention.md"
@@ -139,6 +148,10 @@ class Logs:
         own = self.of(store_id)
         if not (new := own.lacks(entries)):
             return True
+        if not are_paid and all(entry[0] == LIFE for entry in new):
+            self._index.published.revoke(new)
+            self._lives.setdefault(store_id, []).extend(new)
+            return False
         saving, are_paid = self._unsaved.get(store_id, ()), are_paid or store_id == OWN_LOG
         if debts := [e for e in new if is_debt(e) and not are_paid and e not in saving]:
             others = [entry for entry in new if not is_debt(entry)]
