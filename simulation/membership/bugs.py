@@ -141,7 +141,7 @@ BUGS = {
         stories.erasure, "wiped", MemoryWipe, "_in_gaps",
         "self._memory,", "memoryview(bytearray(self._memory)),",
     ),
-    "drive is not wiped": (stories.erasure, "wiped", Drive, "zero", "== bytes(size)", ""),
+    "drive is not wiped": (stories.erasure, "wiped", Drive, "zero", ".startswith(found)", ""),
 }
 # fmt: on
 

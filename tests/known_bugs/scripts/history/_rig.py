@@ -455,6 +455,9 @@ class Rig:
 
 def find(scene):
     """Runs a find: `scene(control)` returns whether the bug showed."""
+    if not os.environ.get("RIG_IS_ISOLATED"):  # since the rig mounts over /run
+        os.environ["RIG_IS_ISOLATED"] = "1"
+        os.execvp("unshare", ["unshare", "-nm", sys.executable, "-u", *sys.argv])
     try:
         status = int(bool(asyncio.run(asyncio.wait_for(scene("--control" in sys.argv), 400))))
     except BaseException:  # noqa: BLE001
