@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from backups import back_up, from_afar, machine
 from cluster import eventually
 from disk.nodes import disk_flags, quiet_folder
 from membership.blocks import stop
@@ -132,3 +133,48 @@ def test_a_stray_part_of_a_list_does_not_replace_it_while_its_replicas_restart()
     lists.learn(["a", "b"], 0), lists.learn(["a"], 0)
     lists.note_use([part], 4)
     assert lists.beyond(part, ["a"]) == ["a", "b"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("command", COMMANDS[:2])
+def test_a_ban_for_the_nodes_of_two_lists_reaches_a_restored_node(cluster, tmp_path, command):
+    """K844."""
+    kept, old, new = machine(cluster, tmp_path / "a"), cluster.node(), cluster.node()
+    used(cluster, kept, old)
+    used(cluster, kept, new)
+    restore = back_up(kept)
+    assert kept.stats().blocks
+    from_afar(tmp_path, listed(kept, old, new), *command.split())
+    restore()
+    kept.start()
+    cluster.replica(1, store=listed(kept, new), generation="g2")
+    eventually(lambda: not kept.stats().blocks)
+
+
+@pytest.mark.slow
+def test_nodes_that_no_replica_has_called_confirm_no_erasure(cluster, capsys):
+    """K864."""
+    emptied, other = cluster.node(), cluster.node()
+    used(cluster, emptied, other)[0].close()
+    stop(emptied), emptied.start()
+    assert run(COMMANDS[0], emptied) == 1 and "no replica" in capsys.readouterr().err
+    assert run("retire g1", emptied) == 2 and other.stats().blocks
+    assert run(COMMANDS[0], emptied, other) == 0
+
+
+@pytest.mark.slow
+def test_a_node_that_has_not_checked_the_list_has_not_confirmed(cluster, monkeypatch):
+    used(cluster, node := cluster.node(), cluster.node())
+    monkeypatch.setattr("kvpact.cli.lists.ask_nodes", lambda *_, **__: [ConnectionError("silent")])
+    assert run(COMMANDS[1], node) == 1
+
+
+@pytest.mark.slow
+def test_a_node_that_was_out_of_the_list_erases_once_it_is_back(cluster, tmp_path):
+    """K853."""
+    kept, out, spare = cluster.node(), cluster.node(), cluster.node()
+    earlier, keys = used(cluster, kept, out)
+    earlier.close()
+    used(cluster, kept, spare)
+    from_afar(tmp_path, listed(kept, spare), *COMMANDS[0].split())
+    assert out.stats().blocks and not hits(cluster.replica(1, store=listed(kept, out)), keys)

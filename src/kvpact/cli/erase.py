@@ -5,7 +5,7 @@ import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-from kvpact.cli.arguments import Subparsers, say
+from kvpact.cli.arguments import Subparsers, UnconfirmedError, say
 from kvpact.timing import EXPIRY_S, VERDICT_S
 
 if TYPE_CHECKING:  # so that other commands start without them
@@ -90,6 +90,11 @@ def _erase_on_nodes(
         print("they held no block of that name")
     for node in outcome.drained:
         say(f"kvpact erase: {node} was drained, and is out of reach. Destroy its files")
+    if outcome.may_be_a_part and not (outcome.unconfirmed or unwiped):
+        raise UnconfirmedError(
+            "no replica has called these nodes since they were empty, so they cannot tell whether "
+            "--store lacks a node; run this again once one has"
+        )
     return outcome.unconfirmed + unwiped
 
 
