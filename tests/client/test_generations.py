@@ -135,3 +135,13 @@ def test_a_lone_rank_gets_a_new_private_name_at_each_opening_and_switch(cluster)
             switch(replica, None, same_weights=same_weights)
         assert not any(replica.wait_ready().run("lookup", CHAIN).ok)
     assert len(names) == 4
+
+
+def test_no_key_of_another_replica_reaches_the_generation_that_was_left(cluster):
+    canary, fleet = cluster.replica(1), cluster.replica(1)
+    placed = fleet.run("offload", match(fleet).keys, [0, 1]).exact_keys
+    plain = fleet.run("offload", [b"a", b"b"], [0, 1]).exact_keys
+    switch(canary, "g2")
+    for kind in ("offload", "reload"):
+        assert refusals(canary, kind, placed, [0, 1]) == {Pressure.WRONG_GENERATION}
+    assert not any(any(canary.run("reload", keys, [0, 1]).ok) for keys in (plain, [b"a", b"b"]))

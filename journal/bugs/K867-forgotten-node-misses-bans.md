@@ -1,0 +1,16 @@
+# K867: a node that the store has forgotten, and that still runs, misses later bans
+
+State: Open
+
+Found by a review of the manual, as caveat X32. A rank that is cut off together with that node goes on reading banned blocks. The node was given up on with
+`kvpact drain --gone`, or had no directory and lost its address to another, or is beyond the latest 4,096 dead ones.
+
+**Cause.** Commands wait only for the nodes of the map.
+
+Argument: A node and a rank are cut off, and nothing else happens; or the same, and beyond the cut the node is forgotten and a ban succeeds. The two see the same, and the first run must hit, since no operation may depend on etcd.
+So only the command can refuse, and it does until the operator says `--gone`. A dead node and one that is cut off look the same to it, and so do a restart and a second process at one address. If it refused then too, no ban could ever succeed again.
+
+**Left to try.** The argument does not cover the limit of 4,096, which keeps the map within one request to etcd. The map could note that it has forgotten some, and commands could then fail until the operator gives up on those.
+It matters only if the operator has by then given up on each of the 4,096 later ones.
+
+**Test.** tests/known_bugs/test_bans.py, expected to fail.

@@ -1,0 +1,44 @@
+"""Where a banned block can still be served. See the README."""
+
+import pytest
+from backups import back_up, from_afar, machine
+from cluster import eventually
+from writes import new_keys
+
+from simulation.checks import Violation
+from simulation.membership import World
+from simulation.membership.stories import form
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K867", strict=True, raises=pytest.RaisesExc(Violation, match="serve"))
+def test_a_node_that_was_given_up_on_serves_no_rank_that_is_cut_off_with_it():
+    with World(0) as world:
+        node, *others = form(world, 3, durable=True, replicas=1)
+        world.disturb()
+        world.cut(node, 60)
+        world.part([node.host], ["operator"], 60)
+        world.part(world.rank_hosts(), [other.host for other in others], 60)
+        world.until(lambda: world.map.absent, 20, "recovery", "it is not evicted")
+        world.drain(node)
+        world.edit(lambda draft: draft.forget(node.name))
+        assert world.retire(world.replicas[0].generation)
+        world.finish(world.replicas[0], world.traffic.read_all(world.replicas[0]))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K6", strict=True, raises=pytest.fail.Exception)
+def test_a_node_that_withholds_its_blocks_repairs_no_copy_of_them(cluster, tmp_path):
+    restored, emptied, away = machine(cluster, tmp_path / "a"), cluster.node(), cluster.node()
+    writer = cluster.replica(ranks=1, slots=64)
+    keys = writer.run("offload", new_keys(64), range(64), copies=2).exact_keys
+    writer.close()
+    restore = back_up(restored)
+    from_afar(tmp_path, cluster.store, "retire", "g1", "--force")
+    restore(), emptied.kill(), away.kill()
+    emptied.env["XDG_CACHE_HOME"] = str(tmp_path / "new")
+    restored.start(), emptied.start()
+    reader = cluster.replica(ranks=1, slots=64)
+    eventually(lambda: emptied.stats().blocks)
+    if any(reader.run("reload", keys, range(64)).ok):
+        pytest.fail("a retired block is served")
