@@ -10,6 +10,8 @@ from retention.prompts import Prompt, replica_of, run
 from kvpact import Reason, Verdict
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.keys import key_in_slot
+from kvpact.backends.valkey.library import LIBRARY
+from kvpact.backends.valkey.link import LONGEST_WAIT_S
 from kvpact.protocol import codes
 from kvpact.protocol.expiries import Outlasting, expiries
 from tests.valkey.steps import KEYS, call, is_block, migrate, publish, restart, step
@@ -143,6 +145,19 @@ def test_a_server_with_many_keys_reads_them_in_turns(cluster, start):
     store_anew(replica, hashes, expire_s=0)
     assert not count_hits(replica, keys)
     eventually(lambda: server.calls("scan") >= scans + 5)
+
+
+def test_abandoned_requests_do_not_pile_up_at_a_server_that_keeps_reading(cluster, start):
+    """As a large one does throughout a reshard."""
+    store = (server,) = start()
+    server.ask("FUNCTION", "LOAD", LIBRARY.replace(b"return current and slots", b"return nil"))
+    replica = replica_of(cluster, store=store.url, machines=1)
+    for _ in range(8):
+        Prompt(replica, 1, expire_s=300)
+    began_s, calls = time.monotonic(), server.calls("client|no-touch")
+    time.sleep(0.5)
+    requests = (server.calls("client|no-touch") - calls) / 2
+    assert 0 < requests < 2 * (time.monotonic() - began_s) / LONGEST_WAIT_S
 
 
 def test_each_stamp_has_the_earliest_of_its_times(start):

@@ -79,6 +79,7 @@ class ValkeyClient:
         self._cluster = cluster
         self._slices = lru_cache(64)(partial(fields_of, cluster.leniency))
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
+        self._last_round: ExpireJob | None = None
         self._setups: list[Setup] = []
 
     @property
@@ -127,6 +128,10 @@ class ValkeyClient:
         if depends_on_life(step, self._context.log.lives):
             question = AskLife((job.batch.task.terms or NO_TERMS).tenant)
             link.add(question, partial(self._learn_life, question, job.batch.task))
+        if isinstance(job, ExpireJob):
+            if self._last_round:
+                self._last_round.has_successor = True
+            self._last_round = job
         link.add(job, partial(self._finish, job))
 
     def _learn_life(self, question: AskLife, task: Task) -> None:

@@ -29,7 +29,7 @@ from kvpact.protocol.expiries import End, Outlasting, expiries
 from kvpact.protocol.lives import Lives
 from kvpact.protocol.revocations import Log, split_entries
 
-READING_KEYS_S = 30.0  # a job helps its server with that for so long, even once it is abandoned
+READING_KEYS_S = 30.0  # a link's latest job keeps its server at that so long, even if abandoned
 
 
 class AskLife(LinkJob):
@@ -112,6 +112,7 @@ class ExpireJob(Shortening):
 
     slots: Sequence[tuple[int, int]] | None = None  # that the answer speaks for, in a cluster
     lives_s: Mapping[bytes, float] = {}  # by tenant, that the server's log lacks
+    has_successor = False  # on its link
 
     def send(self, stream: Stream) -> None:
         names, age_ms = b" ".join(map(hexlify, self._names())), b"%d" % (self._age_s * 1000)
@@ -127,7 +128,8 @@ class ExpireJob(Shortening):
         else:
             self.codes[:] = codes.whole(MOVED) * len(self.codes)
         stream.line()
-        return self.slots is not None or self._age_s > READING_KEYS_S
+        is_needless = self._loan.has_ended and self.has_successor
+        return self.slots is not None or is_needless or self._age_s > READING_KEYS_S
 
 
 class OweJob(Shortening):
