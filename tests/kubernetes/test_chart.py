@@ -119,6 +119,7 @@ def _object(kind, name, version="v1", **metadata):
 @pytest.fixture
 def site(network, tmp_path, monkeypatch):
     monkeypatch.setenv("KVPACT_SECRET", VALUES["secret"]["value"])
+    monkeypatch.setenv("KVPACT_TRUSTED_NETWORK", "1")
     with Cluster() as cluster:
         yield Site(cluster, tmp_path)
 
@@ -190,6 +191,12 @@ def test_memory_on_a_volume_keeps_every_block_through_a_rollout_and_a_new_instal
 
     site.plane.kubectl("rollout", "restart", "statefulset", RELEASE)
     site.wait_until_ended(*pods)
+    pods = site.ready_pods(2)
+    site.plane.kubectl("scale", "statefulset", RELEASE, "--replicas=0")  # K865: nothing is drained
+    site.wait_until_ended(*pods)
+    claims = [claim["metadata"] for claim in site.plane.get("pvc")["items"]]
+    assert len(claims) == 2 and not any("ownerReferences" in claim for claim in claims)
+    site.plane.kubectl("scale", "statefulset", RELEASE, "--replicas=2")
     pods = site.ready_pods(2)
     site.plane.uninstall()
     site.wait_until_ended(*pods)

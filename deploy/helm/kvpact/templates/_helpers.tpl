@@ -23,3 +23,10 @@ storageClassName: {{ . | quote }}
 resources:
   requests: {storage: {{ .size | quote }}}
 {{- end }}
+
+{{- /* The names of a pod's volumes that have claims. */}}
+{{- define "kvpact.volumes" -}}
+{{- $names := ternary (list "memory") (list) (not (empty .Values.memory.storageClass)) -}}
+{{- range until (int .Values.disks.count) }}{{ $names = append $names (printf "disk-%d" .) }}{{ end -}}
+{{ join " " $names }}
+{{- end }}

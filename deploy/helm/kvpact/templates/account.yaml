@@ -3,7 +3,7 @@ kind: ServiceAccount
 metadata:
   name: {{ .Release.Name | quote }}
 ---
-# A pod that is stopped asks whether it is being scaled away.
+# A pod that is stopped asks whether it is being scaled away, and deletes its claims once it is drained.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
 metadata:
@@ -13,6 +13,16 @@ rules:
     resources: [statefulsets]
     resourceNames: [{{ .Release.Name | quote }}]
     verbs: [get]
+  - apiGroups: [""]
+    resources: [persistentvolumeclaims]
+    # The pods that leave are those beyond `replicas`, and a role takes no pattern.
+    resourceNames:
+      {{- range $volume := include "kvpact.volumes" . | splitList " " }}
+      {{- range until 1024 }}
+      - {{ printf "%s-%s-%d" $volume $.Release.Name . | quote }}
+      {{- end }}
+      {{- end }}
+    verbs: [delete]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding

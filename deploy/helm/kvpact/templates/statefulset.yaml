@@ -13,8 +13,8 @@ spec:
   # While etcd is down, a starting node needs most of the others.
   podManagementPolicy: Parallel
   minReadySeconds: {{ .Values.minReadySeconds }}
-  # A drained node stays out of the store, so a pod that is added later needs new volumes.
-  persistentVolumeClaimRetentionPolicy: {whenScaled: Delete, whenDeleted: Retain}
+  # Kubernetes cannot tell whether a drain has ended, so the hook deletes the claims.
+  persistentVolumeClaimRetentionPolicy: {whenScaled: Retain, whenDeleted: Retain}
   selector:
     matchLabels: {{- include "kvpact.labels" . | nindent 6 }}
   template:
@@ -135,7 +135,7 @@ spec:
                 command:
                   - sh
                   - -c
-                  - kvpact pod leave {{ include "kvpact.api" . }} --store "$STORE" {{ .Release.Namespace }} "$POD" "$POD_IP:7400"
+                  - kvpact pod leave {{ include "kvpact.api" . }} --store "$STORE" --volumes "{{ include "kvpact.volumes" . }}" {{ .Release.Namespace }} "$POD" "$POD_IP:7400"
           resources: {{ toJson .Values.resources }}
           volumeMounts:
             - {name: account, mountPath: /srv/account, readOnly: true}
