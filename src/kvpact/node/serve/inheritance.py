@@ -8,7 +8,11 @@ era, and not the erasure, which would take the blocks that they have stored mean
 from kvpact.protocol.revocations import Log, new_era, quota
 
 
-def inherited(in_force: Log, old: Log) -> list[bytes]:
-    """They change nothing on a node of the old list, since the new one may be only a slip."""
-    eras = [new_era(tenant, max(in_force.live_eras(tenant))) for tenant in in_force.eras]
-    return eras + [quota(tenant, *given) for tenant, given in old.quotas.items()]
+def inherited(in_force: Log, own: Log, succeeded: list[Log]) -> list[bytes]:
+    """They change nothing on a node of the old list, since the new one may be only a slip. Eras
+    erase nothing, so every list gets them, whether or not it succeeds another."""
+    eras = {tenant: max(in_force.live_eras(tenant)) for tenant in in_force.eras}
+    return [
+        *(new_era(tenant, era) for tenant, era in eras.items() if era > max(own.live_eras(tenant))),
+        *(quota(tenant, *given) for old in succeeded for tenant, given in old.quotas.items()),
+    ]

@@ -5,7 +5,7 @@ of any list whose blocks replicas may still ask for. That is every list but thos
 own has *replaced*, by staying in use after them.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 
 from msgspec import DecodeError, Struct, json
@@ -78,14 +78,15 @@ class Lists:
         self._save(json.encode(self._lists))
         return True
 
-    def succeeded_by(self, store: bytes) -> list[bytes]:
-        """The earlier lists of which it has at least half of the addresses."""
+    def succeeded_by(self, store: bytes, others: Iterable[bytes]) -> list[bytes]:
+        """The earlier lists of which it has at least half of the addresses. That includes those of
+        which none is known, since their replicas were of a release that does not tell them."""
         new = self._lists[store]
         return [
             other
-            for other, old in self._lists.items()
-            if old.number < new.number
-            and 2 * len({*old.nodes} & {*new.nodes}) >= len(old.nodes) > 0
+            for other in others
+            if (old := self._lists.get(other, _List(-1, 0))).number < new.number
+            and 2 * len({*old.nodes} & {*new.nodes}) >= len(old.nodes)
         ]
 
     @property

@@ -220,13 +220,9 @@ class Session(Channel):
             raise ProtocolError("a request for blocks of no store")
         self.node.copying.answer(self, self.store_id, request)
         if isinstance(request, Roster) and self.node.lists.learn(request.nodes, request.own):
-            logs, lists, in_force = (
-                self._desk.logs,
-                self.node.lists,
-                self.node.index.published.revoked,
-            )
-            for old in lists.succeeded_by(new := self.store_id):
-                logs.add(new, inherited(in_force, logs.of(old)))
+            logs, new = self._desk.logs, self.store_id
+            old = list(map(logs.of, self.node.lists.succeeded_by(new, logs.stores)))
+            logs.add(new, inherited(self.node.index.published.revoked, logs.of(new), old))
 
     def _about_the_log(self, request: Revoke | AskLog | Vouch) -> None:
         if not self.store_id:
