@@ -7,7 +7,9 @@ import mmap
 import os
 import resource
 import socket
-from collections.abc import Iterator
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +20,7 @@ HUGE_PAGE_BYTES = 2 << 20
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
 _UNMAP_STEP_BYTES = 64 << 20  # a step holds up threads that allocate memory
+_UNMAP_GAP_S = 0.25
 _CGROUP_FILES = (  # for versions 2 and 1: controller, limit, usage, and prefix in memory.stat
     ("", "memory.max", "memory.current", ""),
     ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
@@ -87,6 +90,31 @@ class Region:
             os.close(self.fd)
             self.fd, self.view = -1, memoryview(b"")
             del self._room
+
+
+def keep_few_mapped(
+    regions: Sequence[Region], most_bytes: int, mapped_bytes: Callable[[], int]
+) -> None:
+    """A process has not exited until the kernel has unmapped its small pages, one by one. So a
+    thread lets go of them whenever `mapped_bytes` has grown by `most_bytes`."""
+
+    def watch() -> None:
+        least_bytes = mapped_bytes()
+        while True:
+            time.sleep(_UNMAP_GAP_S)
+            if (now_bytes := mapped_bytes()) > least_bytes + most_bytes:
+                for region in regions:
+                    region.unmap_pages()
+                least_bytes = mapped_bytes()
+            least_bytes = min(least_bytes, now_bytes)
+
+    threading.Thread(target=watch, name="unmapping", daemon=True).start()
+
+
+def own_bytes(name: str) -> int:
+    """By a line of /proc/self/status. A sandbox may not say."""
+    rest = Path("/proc/self/status").read_text().partition(f"{name}:")[2]
+    return int(rest.split()[0]) << 10 if rest else 0
 
 
 def memory_file(name: str, size: int) -> int:

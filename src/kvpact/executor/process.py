@@ -19,7 +19,7 @@ from kvpact.ipc.channel import EXECUTOR_PID, WATCHING_NS, Channel
 from kvpact.ipc.records import Config
 from kvpact.ipc.shared import Shared
 from kvpact.lifetime import STORE_OWNER
-from kvpact.memory import Region, memory_file
+from kvpact.memory import Region, keep_few_mapped, memory_file, own_bytes
 from kvpact.net import cores
 from kvpact.net.loop import Loop
 from kvpact.net.pump import Pump
@@ -34,6 +34,8 @@ THREADS_A_RANK = 2
 WATCH_BYTES = 1 << 20
 # The loop is starved if it has wanted a core, running or waiting for one, this much of the time.
 STARVED_SHARE = 0.5
+# Calls end only once a dead executor has exited, which takes 0.05 s for each GiB of small pages.
+MOST_MAPPED_BYTES = 6 << 30
 
 
 def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]]) -> None:
@@ -46,6 +48,8 @@ def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]])
         Rank(config, channel, Region(fds.pool), socket.socket(fileno=fds.listener))
         for config, channel, fds in served
     ]
+    if sum(len(rank.pool.view) for rank in ranks) > MOST_MAPPED_BYTES:
+        keep_few_mapped([rank.pool for rank in ranks], MOST_MAPPED_BYTES, _in_small_pages)
     service = Service(network, shared, ranks, time.monotonic_ns, _new_region, log_file)
     for config, channel, fds in served:
         _attend(loop, service, config, channel, fds)
@@ -77,6 +81,13 @@ def serve(shared: Shared, served: Sequence[tuple[Config, Channel, Descriptors]])
         elif not _watch(loop, service, watching_ns, loop.now + sleep_s):
             watching_ns = 0
     log_file.drain()
+
+
+def _in_small_pages() -> int:
+    """At most. Huge pages need next to no page table, and a small one needs 8 bytes of it."""
+    return min(
+        own_bytes("RssShmem") + own_bytes("RssFile"), own_bytes("VmPTE") // 8 * mmap.PAGESIZE
+    )
 
 
 def _new_region(size: int) -> Region:
