@@ -70,6 +70,7 @@ from kvpact.timing import HEARTBEAT_S, OVERDUE_S, RETRY_AFTER_S, SUSPECT_S
 
 MAX_POLL_CALLS = 32
 MAX_POLL_BLOCKS = MAX_KEYS
+MAX_UNREAD_REFUSALS_BYTES = 16 << 10
 
 T = TypeVar("T")
 
@@ -106,6 +107,7 @@ class OpenCalls:
         self._rung = 0  # how much had been written when the executor was last rung
         self._last_results = deque[Result]()  # that follow those in the ring, once it has halted
         self._recovering: Recovered | None = None  # a result that is not fully acted on yet
+        self._last_ids: dict[int, int] = {}  # by kind
         self._waiting_bells: dict[Bell, bool] = {}  # True once rung
         self._spare_bells: list[Bell] = []
         self._ready_bell: Bell | None = None
@@ -164,6 +166,7 @@ class OpenCalls:
         submission._packed_slots, submission._after = submit.slots, submit.after
         submission._name = submit.name
         self.undecided[handle] = submission
+        self._note_id(submit)
         self._write(record)
         self.open_matches += submit.kind == records.MATCH
         self.words[QUEUED + submit.kind] += len(submit.lengths)
@@ -196,10 +199,16 @@ class OpenCalls:
         submission.pressure, submission._retry_after_s = pressure, self._retry_after_s(pressure)
         submission._codes = codes.whole(codes.REFUSED) * len(submission._keys)
         self.words[REFUSALS + _PRESSURES.index(pressure)] += 1
-        # A later id tells the peers of a skipped one, but nothing else tells them of a name.
-        if pressure is not Pressure.EXECUTOR_DOWN or refusal.name:
+        self._note_id(refusal)
+        # A later id tells the peers of a skipped one too, so ids need not fill an unread ring.
+        has_room = self._written - self.words[REQUESTS_READ] < MAX_UNREAD_REFUSALS_BYTES
+        if pressure is not Pressure.EXECUTOR_DOWN or refusal.name or has_room:
             refusal.by_all = pressure is Pressure.OVERLOADED
             self.send(refusal, urgent=not refusal.by_all)
+
+    def _note_id(self, call: Submit | Refused) -> None:
+        if call.op_id is not None:
+            self._last_ids[call.kind] = call.op_id
 
     def _retry_after_s(self, pressure: Pressure) -> float:
         if pressure in (Pressure.OVERLOADED, Pressure.QUEUE_FULL):
@@ -466,6 +475,13 @@ class OpenCalls:
             self._decide(result.handle, result.codes, result.plan, result.stamps, result.details)
         else:
             self._recovering = result
+            for kind, op_id in self._last_ids.items():
+                self._recall(Refused(kind, op_id, b"", by_all=True))
+
+    def _recall(self, passed: Refused) -> None:
+        """A successor does not know what this rank has passed, so a late peer would wait."""
+        if not self.halted:
+            self.send(passed, urgent=False)
 
     def _recover_one(self, recovered: Recovered) -> None:
         """End the oldest call that a dead executor had taken."""
@@ -473,6 +489,8 @@ class OpenCalls:
         if submission is None or submission._handle > recovered.handle:
             self._recovering = None
         else:
+            if submission.op_id is None:
+                self._recall(Refused(_KIND_INDEX[submission.kind], None, submission._name))
             self._decide(submission._handle, codes.whole(recovered.code))
 
     def _decide(
