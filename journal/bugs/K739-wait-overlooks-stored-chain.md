@@ -1,11 +1,13 @@
 # K739: A wait ends 0.95 s after its chain is stored
 
-State: Open
+State: Fixed
 
 Found by an independent test of the client and the executor. The writer's run began at a new fork point.
 
 **Cause.** A wait looks only where its last walk expected the next block.
 
-**Left to try.** Not tried. A look could also ask the holders of the hits for their fork points.
+**Fix.** A wait also repeats its walk's questions to the holders of its hits, as peeks. It walks again if they show a new fork point, or a hit has gone.
 
-**Test.** Its script in `tests/known_bugs/scripts`, expected to fail.
+**Test.** `tests/simulated/test_waits.py`.
+
+**Cost.** Up to a quarter of the waits' budget of questions.

@@ -279,5 +279,13 @@ class Answers:
             each for each in self.spare_of if each.place not in told and each not in found
         ]
 
+    def twins(self) -> list[list[int]]:
+        """The places of each lane that has blocks at several homes."""
+        by_lane: dict[tuple[int, int], dict[int, None]] = {}
+        for q in self.holders:
+            if not q.spare:
+                by_lane.setdefault((q.head, q.lane), {})[q.place] = None
+        return [list(places) for places in by_lane.values() if len(places) > 1]
+
     def holders_of(self, position: int) -> list[Question]:
         return [q for q in self.holders if q.holdings[position] == HELD[0]]

@@ -62,8 +62,17 @@ class Prompts:
         # By the name of its last block. The most recently met comes last.
         self._shared: OrderedDict[bytes, Prompt] = OrderedDict()
         self._walks = 0
+        self.twins: OrderedDict[int, list[int]] = OrderedDict()  # by place, likewise
         # For any fork point, likewise: its run's blocks up to it, and its lane.
         self._marks: OrderedDict[bytes, tuple[int, int]] = OrderedDict()
+
+    def note_twins(self, places: list[int]) -> None:
+        """They have blocks of one lane, as both homes of a shared prefix do."""
+        for place in places:
+            self.twins[place] = [other for other in places if other != place]
+            self.twins.move_to_end(place)
+        while len(self.twins) > MAX_MARKS:
+            self.twins.popitem(last=False)
 
     def recall(self, names: list[bytes]) -> set[Marked]:
         marked = set()

@@ -121,6 +121,8 @@ class Walk:
             self._prompts.remember(self._names, marked)
             for place, at in answers.unmarked(marked):
                 self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
+        for places in answers.twins():
+            self._prompts.note_twins(places)
         result = conclude(answers, code if code and self._awaited() else 0)
         if self._terms and self._terms.retain_s:
             result.originals = originals_of_hits(answers)

@@ -6,7 +6,7 @@ into the vote, and is agreed with it.
 """
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import chain, count, groupby, islice, repeat
 
 from msgspec import Struct
@@ -29,6 +29,7 @@ class Amending(Struct, gc=False):
     vote: Vote  # that waits for it
     positions: Sequence[int]  # of the task's blocks, among the call's. One may come twice
     count: int  # of the call's
+    copies: int = 0  # the task's last blocks are other copies, which need not be there
 
     def ended_vote(self) -> Vote:
         vote, found = self.vote, self.task.codes
@@ -37,10 +38,10 @@ class Amending(Struct, gc=False):
         for position in self.positions:
             retained[position] = details.RETAINED
         for at, (position, code) in enumerate(zip(self.positions, found, strict=True)):
-            # Beyond the call's own blocks come their other copies, which need not be there.
-            if code != RETAINED_HIT and (at < self.count or code != codes.ABSENT):
+            is_own = at < len(found) - self.copies
+            if code != RETAINED_HIT and (is_own or code != codes.ABSENT):
                 retained[position] = 0
-            if must_confirm and code > codes.HIT:
+            if must_confirm and is_own and code > codes.HIT:
                 if code != codes.ABSENT:
                     own[position] = code
                 elif own[position] == codes.HIT:  # a new write that has gone needs no time
@@ -69,17 +70,29 @@ def of_round(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amendi
     return _Round(to_all, vote, positions, task.count)
 
 
-def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amending | None:
-    """For an offload or a lookup."""
+def of_keys(
+    task: Task, terms: Terms, vote: Vote, progress: Progress, twins: Mapping[int, Sequence[int]]
+) -> Amending | None:
+    """For an offload or a lookup. `twins` has the other places at which matches have found a
+    place's lane. They may have given keys for those, so the copies there are retained too."""
     positions = [at for at, code in enumerate(task.codes) if code in (codes.STORED, codes.HIT)]
     if not positions:
         return None
-    ids, stamps = task.ids_at(positions), array("Q", pick(task.stamps, positions))
     places = [*chain(*[repeat(place, stop - start) for place, start, stop in task.stretches])]
-    blocks = ids, _stretches(pick(places, positions) if places else ()), stamps, b"", task.identity
+    hits = (
+        [at for at in positions if task.codes[at] == codes.HIT] if terms.retain_s and places else []
+    )
+    copies = [(at, to) for at in hits for to in twins.get(places[at], ())][
+        : MAX_KEYS - len(positions)
+    ]
+    ids = task.ids_at(positions)
+    ids += b"".join([to.to_bytes(4, "little") + task.ids_at([at])[4:] for at, to in copies])
+    places = [*pick(places, positions), *[to for _, to in copies]] if places else []
+    stamps = array("Q", [*pick(task.stamps, positions), *[task.stamps[at] for at, _ in copies]])
+    blocks = ids, _stretches(places), stamps, b"", task.identity
     called_s = task.progress.taken_s
     lookup = Task(task.handle, LOOKUP, *blocks, terms=terms, called_s=called_s, progress=progress)
-    return Amending(lookup, vote, positions, task.count)
+    return Amending(lookup, vote, positions + [at for at, _ in copies], task.count, len(copies))
 
 
 def of_match(
@@ -106,7 +119,7 @@ def of_match(
     ids = b"".join([place.to_bytes(4, "little") + names[at] for place, at in hits])
     blocks = ids, _stretches(homes), array("Q", stamps), b"", identity
     lookup = Task(handle, LOOKUP, *blocks, terms=terms, progress=progress)
-    return Amending(lookup, vote, positions, plan.hits)
+    return Amending(lookup, vote, positions, plan.hits, len(positions) - plan.hits)
 
 
 def _stretches(places: Sequence[int]) -> list[Stretch]:

@@ -415,7 +415,8 @@ class Operations:
                 (shard, self._tasks.comparable(sums, task)) for shard, sums in operation.sums
             )
         if (terms := operation.call.terms) and terms.amendment:
-            operation.amending = of_keys(task, terms, vote, self._progress_of(operation))
+            progress = self._progress_of(operation)
+            operation.amending = of_keys(task, terms, vote, progress, self._prompts.twins)
             operation.amending = operation.amending or self._round(operation, vote)
             if task.progress.troubled and terms.expire_s is None:
                 operation.renews_until_s = self._loop.now + OVERDUE_S
