@@ -52,6 +52,12 @@ class WaitingMatches:
         assert all(reader.holds(slot, slot) for slot in range(100))
         assert reader.run("match", hashes, wait_s=LONG_S, tenant="acme").leading_hits == 100
 
+    def test_no_hit_has_expired_by_its_deadline(self, writer, reader):
+        """K659."""
+        keys = writer.run("match", hashes := chain("prompt", 4)).keys
+        assert all(writer.run("offload", keys[:2], range(2), expire_s=1).ok)
+        assert not reader.run("match", hashes, wait_s=LONG_S, deadline_s=1.01).leading_hits
+
     def test_whatever_ends_it_early_the_ranks_agree(self, writer, reader):
         store(writer, hashes := chain("prompt", 40), stop=25)
         for limits, reason in (

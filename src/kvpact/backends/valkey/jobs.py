@@ -408,7 +408,7 @@ class WalkJob(ReadJob):
         if self._is_peek:
             stream.send([NO_TOUCH, self._request(*words, b"peek"), TOUCH])
         else:
-            stream.send([self._request(*words)])
+            stream.send([self._request(*words, *[b"timed"] * self._is_timed)])
 
     def receive(self, stream: Stream) -> bool:
         if not self._is_peek:
@@ -422,17 +422,22 @@ class WalkJob(ReadJob):
     def _is_peek(self) -> bool:
         return bool(self._task.terms and self._task.terms.is_peek)
 
+    @property
+    def _is_timed(self) -> bool:
+        return bool(self._task.terms and self._task.terms.wait_s)
+
     def _read_reach(self, stream: Stream) -> bool:
         if (length := stream.number(b"*")) == 1:
             stream.skip_reply()
         elif length:
             found = unhexlify(stream.string())
             stamps = array("Q", struct.unpack(f">{len(found) // 8}Q", found))
+            lasts_s = stamps.pop() / 1000 if self._is_timed else None
             shared, viral, copy, *numbers = (stream.number(b":") for _ in range(length - 1))
             forks, marks = [n for n in numbers if n > 0], [-n for n in numbers if n < 0]
             held = (HELD * len(stamps)).ljust(len(self.batch.positions), b"\0")
             self.reach = Reach(0, held, forks, shared, viral, bool(copy), stamps=stamps.tobytes())
-            self.reach.marks = marks
+            self.reach.marks, self.reach.lasts_s = marks, lasts_s
         return length > 0
 
 

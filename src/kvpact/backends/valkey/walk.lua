@@ -71,7 +71,8 @@ local function with_marks(answer, blocks, renews)
   return answer
 end
 
-local function walk(blocks, waits)
+local function walk(blocks, waits, is_timed)
+  local lasts_ms = BLOCK_LIFE_S * 1000
   local forks, stamps, last_key, last_ways = {}, {}, nil, FORK
   for count, block in ipairs(blocks) do
     local key, stamp, ways = find_any(block)
@@ -81,8 +82,13 @@ local function walk(blocks, waits)
     end
     stamps[count], last_key, last_ways = stamp, key, ways or '0'
     if last_ways == FORK then forks[#forks + 1] = count end
+    if is_timed then
+      local life_ms = call('PTTL', key)
+      lasts_ms = math.min(lasts_ms, own_end_ms(key) - now_ms, life_ms < 0 and lasts_ms or life_ms)
+    end
   end
   local held = #stamps
+  if is_timed then stamps[held + 1] = string.format('%016x', math.max(lasts_ms, 0)) end
   if is_peeking then return with_marks({table.concat(stamps), 0, 0, 0, unpack(forks)}, blocks) end
   if last_ways ~= FORK and becomes_fork(blocks[held], last_key, last_ways, blocks[held + 1]) then
     forks[#forks + 1] = held
@@ -107,13 +113,14 @@ end
 -- verdict is awaited counts for nothing and answers an empty list. Otherwise the answer is the held
 -- blocks' stamps, shared, viral and copy, the fork points, and the marks, negated, as `Reach`
 -- describes them. It is a lone 0 if the walk comes to a block whose slot is elsewhere.
--- If `arguments[4]` is 'peek', the walk is not counted.
+-- If `arguments[4]` is 'peek', the walk is not counted. With 'timed', the stamps are followed by the
+-- milliseconds until the first of their writes expires.
 function requests.walk(arguments)
   read_clock()
   local blocks = {}
   for block in string.gmatch(arguments[2], '%S+') do blocks[#blocks + 1] = block end
   is_peeking = arguments[4] == 'peek'
-  local done, answer = pcall(walk, blocks, arguments[3] == 'wait')
+  local done, answer = pcall(walk, blocks, arguments[3] == 'wait', arguments[4] == 'timed')
   is_peeking = false
   if done then return answer end
   excuse(answer)
