@@ -13,4 +13,4 @@ A giver used to delete a block that was too large for its taker, or over by that
 **Cost.** A node that is over 94% full takes nothing until 2 s after its share last changed, nor until it has given its own blocks away. A block that fits on no other node holds up a drain. `Parcel` has one more field.
 
 **With drives,** a move evicts from memory only what a drive has. If the next victim was declined, the parcel waits until that has been written, beyond the budget.
-It does not wait where offloads are evicting such blocks anyway. tests/disk/test_moves.py shows that. See also K839.
+It does not wait where offloads are evicting such blocks anyway, nor for an expired victim, for which an independent test found the first version waiting. tests/disk/test_moves.py shows that. See also K839.

@@ -7,6 +7,7 @@ State: Fixed
 **Cause.** Every copy from another node got a drain's room for retention.
 
 **Fix.** A retention that is asked for needs the tenant's own room on both nodes: see K876. The script then shows 38%, and 9 of 9.
+An independent test still pinned a whole node with many offloads at once, which all saw the same room. So a copy's room is checked again once its bytes have come.
 One that has been confirmed still gets a drain's room wherever its block is copied: in a repair, or when a retained block is later given `copies=2`. Refusing it there would break that promise.
 
 **Test.** tests/simulated/test_retained_pairs.py.

@@ -7,7 +7,7 @@ State: Fixed
 **Cause.** The second node heard of a retention only after the answer, and its refusal changed nothing.
 
 **Fix.** A new write's second copy says whether it found room, and otherwise the first gives its own up. For a stored block, the node asks the other before it answers (`node/copy/seconding.py`).
-A second that is silent for 0.25 s objects to nothing, or a lost rack would end all renewals. It is told on its return, with a drain's room, and until then the block counts as short. This ends X12.
+A second that is silent for 0.25 s allows only renewals, and is told of them on its return. At first its silence allowed anything, and an independent test lost 47 retained pairs that way. This ends X12.
 
 **Test.** tests/simulated/test_retained_pairs.py.
 

@@ -23,12 +23,13 @@ def fill(rig, rng, blocks, size=SIZE, **names):
     return chains
 
 
-def move(rigs, current):
+def move(rigs, current, meanwhile=lambda seconds: None):
     """The second node begins to give a second later."""
     a, b = (Side(name, rig=rig) for name, rig in zip("ab", rigs, strict=True))
     for side in (a, b):
         side.follow(current)
     for tick in range(int(300 / TICK_S)):
+        meanwhile(tick * TICK_S)
         a.step(b)
         if tick * TICK_S > 1:
             b.step(a)
@@ -120,3 +121,19 @@ def test_moved_blocks_make_no_tenant_a_flood():
     for terms in tenants * 8:
         taker.store(run_of(rng, 1), terms=terms)
     assert not (taker.published.tenants.floods.flooding or taker.stats.disk_declined)
+
+
+def test_a_taker_whose_drive_is_sick_takes_no_more_than_its_memory_holds():
+    rng, rigs = Random(0), [Rig(256, DISK_BYTES) for _ in "ab"]
+    chains = fill(rigs[0], rng, DISK_BLOCKS / 2)
+    rigs[1].hung = {0}
+    rigs[1].restart()
+    move(rigs, giving_all_to("b"), lambda seconds: seconds > 40 and rigs[1].hung.clear())
+    assert not lost(rigs[1:], chains)
+
+
+def test_a_move_does_not_wait_for_a_drive_to_take_expired_blocks():
+    rng, rig = Random(0), Rig(256, DISK_BYTES, Allowance(1))
+    fill(rig, rng, 512, terms=Terms(expire_s=100))
+    rig.settle(200)
+    assert rig.tier.make_room(64 * SIZE)

@@ -188,15 +188,16 @@ class Pairs:
         keys = {self.layout.key(block, pair) for block in blocks}
         return all(address in self.layout.keepers(key, ()) for key in keys)
 
-    def other_keepers(self, pairs: Mapping[Write, int]) -> list[tuple[Sender, list[Write]]]:
-        """The links to those of these writes, but for nodes that are silent."""
+    def other_keepers(self, pairs: Mapping[Write, int]) -> list[tuple[Sender | None, list[Write]]]:
+        """The links to those of these writes. None for a node that is silent."""
         by_node = defaultdict[str, list[Write]](list)
         for (block, stamp), pair in pairs.items():
             for route in self._sort([block], [stamp], pair):
                 for taker in route.takers:
                     by_node[taker].append((block, stamp))
-        links = [(self._reach(n), own) for n, own in by_node.items() if n not in self._silent_s]
-        return [(link, own) for link, own in links if link.silent_s < OVERDUE_S]
+        links = {node: self._reach(node) for node in by_node if node not in self._silent_s}
+        heard = {node: link for node, link in links.items() if link.silent_s < OVERDUE_S}
+        return [(heard.get(node), own) for node, own in by_node.items()]
 
     def owes(self, ask: AskOwed) -> bool:
         if ask.address in self.layout.nodes:

@@ -177,6 +177,10 @@ class Receiver:
         if not self._belongs_here(parcel):
             self._finish(arriving)
             return True
+        if parcel.is_move and self._shelf.lacks_a_drive(parcel.pieces):
+            self._end(arriving)
+            arriving.peer.send(Answer(parcel.id, _for_all(parcel, codes.NODE_UNHEALTHY)))
+            return True
         if not parcel.is_urgent and (
             distance := self._moves.puts_off(self._shelf.free_share_with(parcel.pieces), now)
         ):

@@ -3,9 +3,10 @@
 Otherwise the loss of a rack could leave a copy that load evicts. So the node that is asked for a
 retention first asks the other, which goes by the tenant's own room there. A new write asks with its
 copy: see `service.py`. Only what has been promised in this way may later exceed that room, as in a
-drain. So a node that does not answer in time objects to nothing, and is told when it returns.
+drain. A node that does not answer in time allows only renewals, which need no more room.
 """
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 
 from kvpact.node.copy.chores import Chore
@@ -27,23 +28,30 @@ class Seconding:
         until_s: float,
         wake: Callable[[], None],
     ) -> None:
-        self.refused = set[Write]()
+        self._objections = Counter[Write]()
         self.awaited = 0  # nodes
         self._shelf, self._until_s, self._wake = copier.shelf, until_s, wake
         if pairs and (paired := self._shelf.published_pairs(writes)):
-            self.refused.update(self._shelf.unretainable(list(paired)))
-            wanted = {write: pair for write, pair in paired.items() if write not in self.refused}
+            self._objections.update(self._shelf.unretainable(list(paired)))
+            wanted = {write: terms.pair for write, terms in paired.items() if self.allows(write)}
             for link, own in pairs.other_keepers(wanted):
-                self.awaited += 1
-                copier.chores.start(self._ask(link, own))
+                new = [write for write in own if paired[write].retained_s <= self._shelf.date_s]
+                self._objections.update(new)
+                if link:
+                    self.awaited += 1
+                    copier.chores.start(self._ask(link, own, new))
 
-    def _ask(self, link: Sender, writes: list[Write]) -> Chore[None]:
+    def allows(self, write: Write) -> bool:
+        return not self._objections[write]
+
+    def _ask(self, link: Sender, writes: list[Write], new: list[Write]) -> Chore[None]:
         yield link.opened
         numbers, described = self._shelf.describe(writes, self._until_s)
         answer = (yield link.ask(Check(0, b"", described))) if link.takes_parcels else None
         if isinstance(answer, Answer):
             outcomes = zip(numbers, answer.codes, strict=False)
-            self.refused.update([writes[at] for at, code in outcomes if code == UNRETAINED])
+            self._objections.subtract(new)
+            self._objections.update([writes[at] for at, code in outcomes if code == UNRETAINED])
         self.awaited -= 1
         self._wake()
         yield 0.0  # so that the next turn follows at once

@@ -134,6 +134,12 @@ class Shelf:
             self.free_share_with(pieces) >= HEADROOM_SHARE or tier.shares.forget_revoked()
         )
 
+    def lacks_a_drive(self, pieces: Sequence[Piece]) -> bool:
+        """For these, which its memory has no room for. A sick drive may become well again."""
+        free_bytes = self._index.arena.free_bytes - _size_bytes(pieces)
+        is_short = free_bytes < self.capacity_bytes * HEADROOM_SHARE
+        return is_short and self._tier is not None and not self._tier.may_take_blocks
+
     def make_room(self, pieces: Sequence[Piece]) -> bool:
         """As `Tier.make_room`."""
         return not self._tier or self._tier.make_room(_size_bytes(pieces))
@@ -221,11 +227,11 @@ class Shelf:
 
     # The giver's side.
 
-    def published_pairs(self, writes: Sequence[Write]) -> dict[Write, int]:
-        """Those that have their verdict and are to have two copies, each with its pair."""
+    def published_pairs(self, writes: Sequence[Write]) -> dict[Write, Keeping]:
+        """Those that have their verdict and are to have two copies, each with its terms."""
         doubted = self._index.keeper.doubted([block for block, _ in writes])
         terms = self.terms([write for write in writes if write not in doubted])
-        return {write: own.pair for write, own in terms.items() if own and own.pair}
+        return {write: own for write, own in terms.items() if own and own.pair}
 
     def unretainable(self, writes: Sequence[Write]) -> list[Write]:
         """Those for whose retention neither memory nor their drives have room."""
@@ -392,6 +398,8 @@ class Shelf:
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
         index.clock_s = self._clock()
         self._published.take_back(berth.loan)
+        if berth.staging and (is_awaited or not piece.unsettled):
+            self._limit_retention(berth.staging, is_promised=not piece.unsettled)
         if berth.staging and piece.unsettled:
             index.adopt_in_doubt(berth.staging, piece.unsettled, now, is_awaited)
         elif berth.staging:
@@ -432,6 +440,14 @@ class Shelf:
         self._published.take_back(berth.loan)
         if berth.staging:
             self._index.abandon(berth.staging)
+
+    def _limit_retention(self, staging: Staging, is_promised: bool) -> None:
+        """Others may have taken its room while its bytes came."""
+        pins, clock_s = self._published.pins, self._index.clock_s
+        for writes in staging.distinct_writes():
+            if writes.retained_s:
+                count = pins.room_for(staging.origin, clock_s, is_promised)
+                writes.retained_s *= count >= len(writes.ids)
 
     def _refusal(self, piece: Piece) -> int:
         """This node's date or size is no reason to delete another's copy, but a quota is."""

@@ -125,6 +125,10 @@ class Tier:
         return any(bay.returns and bay.is_failing for bay in self._bays)
 
     @property
+    def may_take_blocks(self) -> bool:
+        return any(bay.may_take_blocks for bay in self._bays)
+
+    @property
     def may_hide_blocks(self) -> bool:
         return any(bay.may_hide_blocks for bay in self._bays)
 
@@ -209,7 +213,10 @@ class Tier:
         """In memory, for a move. False while it must wait for the drives to take what it displaces,
         whatever their budget. That would be in vain where offloads evict such blocks meanwhile."""
         evictor, wanted_bytes = self._index.published.evictor, 2 * size_bytes
-        victim = evictor.make_room_to_move(size_bytes, self._index.clock_s)
+        while victim := evictor.make_room_to_move(size_bytes, self._index.clock_s):
+            self._index.published.exactly(victim.ids, victim.stamps)  # removes it if it has expired
+            if victim.published:
+                break
         if not (victim and self._may_save(victim) and self._unsaved in (None, evictor.unsaved)):
             self._unsaved = None
             return True

@@ -49,7 +49,7 @@ class Amending:
         channel, logs, keeper = self._channel, self._logs, self._index.keeper
         if may_wait and self._seconding.awaited:
             return False
-        granted = [write not in self._seconding.refused for write in self._writes]
+        granted = [*map(self._seconding.allows, self._writes)]
         if self._until_s and self._index.published.pins.is_offered:
             writes = [*compress(self._blocks, granted)], array("Q", compress(self._stamps, granted))
             keeper.amend(*writes, Keeping(retained_s=self._until_s))
