@@ -69,10 +69,10 @@ class Region:
             raise
         return region
 
-    def use_huge_pages(self) -> None:
+    def use_huge_pages(self, start: int = 0) -> None:
         size = len(self.view) // HUGE_PAGE_BYTES * HUGE_PAGE_BYTES
         # A page at a time, since the call holds up the process's other threads.
-        for offset in range(0, size, HUGE_PAGE_BYTES):
+        for offset in range(start, size, HUGE_PAGE_BYTES):
             self.view[offset] = 0  # the kernel collapses only ranges that have a page
             with suppress(OSError):  # advice: kernels before 6.1 and fragmented memory decline it
                 self._room.madvise(_MADV_COLLAPSE, self._start + offset, HUGE_PAGE_BYTES)

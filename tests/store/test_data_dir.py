@@ -260,7 +260,6 @@ DOUBTS = {
     "short blocks": (lambda n, d: os.truncate(d / "kvpact.blocks", 10), "kvpact.blocks"),
     "no ledger": (lambda n, d: (d / "kvpact.ledger").unlink(), "kvpact.ledger"),
     "cut header": (lambda n, d: os.truncate(d / "kvpact.json", 30), "kvpact.json"),
-    "other capacity": (lambda n, d: n.command.extend(["--capacity", "2MiB"]), "capacity was"),
 }
 
 

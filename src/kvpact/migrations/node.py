@@ -19,8 +19,6 @@ from pathlib import Path
 from msgspec import json
 
 from kvpact.keys.identity import ID_BYTES, digest
-from kvpact.linux import write_in_place
-from kvpact.memory import HUGE_PAGE_BYTES
 from kvpact.migrations import outside
 from kvpact.migrations.ledgers import Block, read_blocks
 from kvpact.migrations.names import PLACE_BYTES, named
@@ -39,10 +37,11 @@ from kvpact.node.volume.directory import (
     UNREADABLE,
     Header,
     Versioned,
+    new_ledger,
     renumber,
 )
 from kvpact.node.volume.folder import Folder
-from kvpact.node.volume.ledger import LEDGER_WORDS, RECORD_BLOCKS, Ledger, ledger_bytes
+from kvpact.node.volume.ledger import RECORD_BLOCKS, Ledger
 from kvpact.node.volume.saved_logs import LogFile, SavedLogs
 from kvpact.protocol.revocations import retirement
 from kvpact.protocol.version import OLDEST_LEVEL
@@ -177,22 +176,12 @@ def _apart(blocks: list[Block], capacity_bytes: int) -> list[Block]:
 
 
 def _write_ledger(folder: Folder, capacity_bytes: int, blocks: list[Block]) -> None:
-    size, words = ledger_bytes(capacity_bytes), memoryview(bytearray(8 * LEDGER_WORDS))
-    memory = memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE | 0x4000))  # NORESERVE
-    ledger, arena = Ledger(memory, words.cast("Q")), Arena(capacity_bytes)
-    for source, group in groupby(blocks, lambda block: block.source):
-        same = list(group)
-        for at in range(0, len(same), RECORD_BLOCKS):
-            _add(ledger, arena, Origin(*source), same[at : at + RECORD_BLOCKS])
-    # `DataDirectory` says why a ledger has memory up to the end of a huge page.
-    used = memory[: ledger.used_bytes + -ledger.used_bytes % HUGE_PAGE_BYTES]
-    for name, data, file_bytes in [(DIGEST, words, len(words)), (NEXT_LEDGER, used, size)]:
-        folder.remove(name)
-        with folder.open(name, os.O_CREAT) as file:
-            write_in_place(file.fileno())
-            file.write(data)
-            file.truncate(file_bytes)
-            os.fsync(file.fileno())
+    arena = Arena(capacity_bytes)
+    with new_ledger(folder, capacity_bytes, NEXT_LEDGER, DIGEST) as ledger:
+        for source, group in groupby(blocks, lambda block: block.source):
+            same = list(group)
+            for at in range(0, len(same), RECORD_BLOCKS):
+                _add(ledger, arena, Origin(*source), same[at : at + RECORD_BLOCKS])
 
 
 def _add(ledger: Ledger, arena: Arena, origin: Origin, blocks: list[Block]) -> None:

@@ -22,9 +22,10 @@ import os
 import re
 import time
 from array import array
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from math import inf
+from mmap import MAP_PRIVATE, mmap
 from pathlib import Path
 from resource import RLIMIT_AS, RLIMIT_FSIZE, getrlimit
 from typing import Annotated
@@ -48,6 +49,7 @@ from kvpact.node.volume.ledger import (
     ledger_bytes,
 )
 from kvpact.node.volume.notes import GUESS
+from kvpact.node.volume.resizing import resize
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
 from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
@@ -94,6 +96,27 @@ def renumber(folder: Folder, version: int) -> None:
             os.fsync(file.fileno())
 
 
+def _file_sizes(capacity_bytes: int) -> dict[str, int]:
+    return {BLOCKS: capacity_bytes, LEDGER: ledger_bytes(capacity_bytes), DIGEST: 8 * LEDGER_WORDS}
+
+
+@contextmanager
+def new_ledger(folder: Folder, capacity_bytes: int, name: str, digest: str) -> Iterator[Ledger]:
+    """An empty one, which is then saved in the files with these names."""
+    size, words = ledger_bytes(capacity_bytes), memoryview(bytearray(8 * LEDGER_WORDS))
+    memory = memoryview(mmap(-1, size, MAP_PRIVATE | 0x4000))  # NORESERVE
+    yield (ledger := Ledger(memory, words.cast("Q")))
+    # `DataDirectory` says why a ledger has memory up to the end of a huge page.
+    used = memory[: ledger.used_bytes + -ledger.used_bytes % HUGE_PAGE_BYTES]
+    for each, data, file_bytes in [(digest, words, len(words)), (name, used, size)]:
+        folder.remove(each)
+        with folder.open(each, os.O_CREAT) as file:
+            write_in_place(file.fileno())
+            file.write(data)
+            file.truncate(file_bytes)
+            os.fsync(file.fileno())
+
+
 class DataDirectory(ExitStack):
     """Locks the directory, and resumes from it or starts it afresh."""
 
@@ -125,11 +148,7 @@ class DataDirectory(ExitStack):
         self.path, self.level = path, first_level
         self._watch = watch
         self._capacity_bytes = capacity_bytes
-        self._sizes = {
-            BLOCKS: capacity_bytes,
-            LEDGER: ledger_bytes(capacity_bytes),
-            DIGEST: 8 * LEDGER_WORDS,
-        }
+        self._sizes = _file_sizes(capacity_bytes)
         self._folder = Folder(path)
         self.callback(self._folder.close)
         with ExitStack() as on_failure:
@@ -229,11 +248,8 @@ class DataDirectory(ExitStack):
 
     def _resume(self, header: Header, log_file: LogFile) -> Saved:
         if header.capacity_bytes != self._capacity_bytes:
-            raise Unproven(f"its capacity was {header.capacity_bytes} bytes")
-        for name, size in self._sizes.items():
-            status = self._folder.status(name)
-            if status is None or status.st_size != size:
-                raise Unproven(f"{name} is missing or resized")
+            self._resize(header)
+        self._check_sizes(self._sizes)
         if not log_file.is_whole:  # it may have revoked some of the blocks
             raise Unproven(f"{LOG} is missing or damaged")
         # A copy that was made of hard links is another directory, with these very files.
@@ -244,6 +260,32 @@ class DataDirectory(ExitStack):
         self.ledger = self._map_ledger()
         with self._folder.open(LEDGER) as file:
             return self.ledger.load()._replace(may_be_stale=not is_in_memory(file.fileno()))
+
+    def _check_sizes(self, sizes: dict[str, int]) -> None:
+        for name, size in sizes.items():
+            status = self._folder.status(name)
+            if status is None or status.st_size != size:
+                raise Unproven(f"{name} is missing or resized")
+
+    def _resize(self, header: Header) -> None:
+        """A kill between its last steps leaves files that do not match, and so no blocks."""
+        folder, old_bytes = self._folder, header.capacity_bytes
+        self._check_room()
+        self._check_sizes(_file_sizes(old_bytes))
+        self._check_readable(LEDGER)
+        self._check_readable(DIGEST)
+        log.info("changing the capacity of %s from %s", self.path, format_size(old_bytes))
+        with ExitStack() as stack:
+            files = [stack.enter_context(folder.open(name)) for name in (BLOCKS, LEDGER, DIGEST)]
+            folder.lock(files[1].fileno())
+            blocks, cells, words = (memoryview(mmap(file.fileno(), 0)) for file in files)
+            with new_ledger(folder, self._capacity_bytes, f"{LEDGER}.new", f"{DIGEST}.new") as new:
+                resize(blocks, Ledger(cells, words.cast("Q")), new, self._capacity_bytes)
+            header.capacity_bytes = self._capacity_bytes
+            header.save(folder)
+            for name in (LEDGER, DIGEST):
+                folder.rename(f"{name}.new", name)
+        self.use_huge_pages(old_bytes + -old_bytes % HUGE_PAGE_BYTES)
 
     def _check_readable(self, name: str) -> None:
         """Through a mapping, an error would kill the node. One that passes must cost nothing."""
@@ -359,13 +401,13 @@ class DataDirectory(ExitStack):
                 if status.st_size < self._sizes[name]:
                     file.truncate(self._sizes[name])
 
-    def use_huge_pages(self) -> None:
+    def use_huge_pages(self, kept_bytes: int = 0) -> None:
         """For new blocks on a tmpfs. With small pages, a node takes 0.1 s a GiB just to exit."""
         with self._folder.open(BLOCKS, os.O_CREAT) as file:
             file.truncate(self._capacity_bytes)
             # Written through the file, a page that does not fit is an error and not a signal.
-            for offset in range(0, self._capacity_bytes, HUGE_PAGE_BYTES):
+            for offset in range(kept_bytes, self._capacity_bytes, HUGE_PAGE_BYTES):
                 os.pwrite(file.fileno(), b"\0", offset)
         region = Region(self._folder.descriptor(BLOCKS))
-        region.use_huge_pages()
+        region.use_huge_pages(kept_bytes)
         region.close()
