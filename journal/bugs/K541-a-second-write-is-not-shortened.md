@@ -26,5 +26,5 @@ The node sees the same whether or not that offload was made. This excuses only t
 
 **Tests.** `tests/simulated/test_absences.py`, and the simulation's scenario `absences`. The backup is in `tests/known_bugs/test_expiries.py`, expected to fail.
 
-**Cost.** A node that misses that many calls of a tenant with several lives loses that tenant's longer-lived blocks, also retained ones that no call named. At 1,000 such blocks a second, that takes about a minute.
+**Cost.** A node that misses that many calls of a tenant with several lives loses that tenant's longer-lived blocks, also retained ones that no call named ([K877](K877-blanket-drops-retained-blocks.md)). At 1,000 such blocks a second, that takes about a minute.
 New blocks of such tenants fail once the log has 32,768 blankets. A node of a list whose addresses take over 50 KiB is not told its own, and can save no blanket.

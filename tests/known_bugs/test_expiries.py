@@ -10,12 +10,15 @@ from membership.blocks import stop
 from raw import RawClient
 from retention.prompts import Prompt, flood, replica_of, run
 from retention.test_stepped_dates import REBOOTED, WRONG, restart_behind
-from simulated.test_absences import hits_after_a_late_debt
+from simulated.test_absences import hits_after_a_late_debt, no_room
+from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Reason
 from kvpact.protocol.horizons import horizon
 from kvpact.protocol.messages import Revoke
 from kvpact.protocol.revocations import store_id
+from kvpact.timing import RECOVERY_S
+from simulation.faults import Faults
 
 
 @pytest.mark.xfail(reason="K513", strict=True, raises=pytest.fail.Exception)
@@ -97,3 +100,16 @@ def test_new_blocks_need_no_entries_once_dates_that_were_far_ahead_are_right(clu
 def test_a_late_debt_ends_no_later_write_of_an_earlier_process():
     if hits_after_a_late_debt(reboots=True) < 4:
         pytest.fail("the later write has expired")
+
+
+@open_bug("K877")
+@no_room
+def test_a_node_that_was_owed_too_much_keeps_its_other_retained_blocks():
+    with store_of(2) as world:
+        own, away = world.nodes
+        kept = store_on(world, away, world.fresh_keys(4), retain_s=300)
+        Faults(world).lose_nodes([away], "pause", 3)
+        assert all(kept.retained + store_on(world, own, world.fresh_keys(4), expire_s=600).ok)
+        wait(world, RECOVERY_S)
+        if hits(world, kept) < 4:
+            pytest.fail("retained blocks are lost")

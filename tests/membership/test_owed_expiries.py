@@ -6,7 +6,7 @@ import pytest
 from cluster import eventually
 from disk.nodes import quiet_folder
 from membership.blocks import real, stop
-from retention.prompts import Prompt, replica_of, run
+from retention.prompts import Prompt, flood, replica_of, run
 
 from kvpact import Reason
 
@@ -49,3 +49,22 @@ def test_it_drops_that_tenants_blocks_and_no_others(store, tmp_path, is_evicted)
     store.admin.wait_even(2, 60)
     shortened.replica = other.replica = replica_of(store.cluster, machines=1, store=store.url)
     assert (exact_hits(shortened), exact_hits(other)) == (0, 4)
+
+
+@real
+def test_a_drained_node_that_is_let_in_again_revives_nothing(store):
+    """K856. No call reaches it meanwhile."""
+    leaver = store.node("--disk", quiet_folder(store.cluster), "--disk-capacity", "16MiB")
+    store.admin.wait_even(1, 30)
+    prompt = Prompt(replica_of(store.cluster, machines=1, store=store.url))
+    eventually(lambda: leaver.stats().disk_blocks == 4)
+    store.cluster.node("2MiB", "--join", store.url)
+    store.admin.wait_even(2, 30)
+    assert store.run("drain", leaver.address) == 0 and leaver.process.wait(30) == 0
+    eventually(lambda: flood(prompt.replica, 8) or not exact_hits(prompt), 60)
+    assert all(prompt.offload(expire_s=0).ok)
+    assert store.run("drain", "--undo", leaver.address) == 0
+    leaver.start()
+    store.admin.wait_even(2, 30)
+    eventually(lambda: leaver.stats().drives_well)
+    assert not exact_hits(prompt)

@@ -38,6 +38,7 @@ class Host:
             admit=admit, opened=opened
         )
         self.node = Node(network, None, None, Index(1 << 20), lambda: 0.0, store_id=OWN)
+        self.is_parting = False
         self.node.join(self)
 
     def elsewhere(self, blocks):

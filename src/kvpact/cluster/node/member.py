@@ -149,6 +149,10 @@ class Member:
         return self._ranges.is_member and self._is_caught_up and not self._is_idle
 
     @property
+    def is_parting(self) -> bool:
+        return self._was_in and self._is_out
+
+    @property
     def has_left(self) -> bool:
         """Only the process that was drained ends, so that a supervisor's next one stays up."""
         return self._was_in and self._loop.now > self._out_s + PARTING_S

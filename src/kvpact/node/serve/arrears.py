@@ -10,7 +10,7 @@ from math import inf
 from kvpact.node.disk.arrears import OWN_LOG
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
-from kvpact.protocol.debts import Blanket, Debt, name_of_node
+from kvpact.protocol.debts import ALL_TENANTS, Blanket, Debt, name_of_node
 from kvpact.protocol.horizons import horizon
 from kvpact.protocol.revocations import Log
 from kvpact.timing import SWEEP_S
@@ -20,7 +20,7 @@ class Arrears:
     def __init__(self, node: Context, logs: Logs) -> None:
         self._node, self._logs = node, logs
         self._log = Log()  # with what this process has yet to save
-        self._emptied_s = -inf
+        self._emptied_s, self._has_parted = -inf, False
         self._most_drives = 0  # that the node has ever had
         # A drive may have paid an earlier process's blankets, so those stand for no further call.
         self._name = name_of_node(repr(node.clock()))
@@ -59,6 +59,10 @@ class Arrears:
 
     def turn(self) -> None:
         tier, logs, now = self._node.tier, self._logs, self._node.loop.now
+        if (member := self._node.member) and member.is_parting and not self._has_parted:
+            # No call will reach it, and its drives have only forgotten what it has handed over.
+            self._has_parted = True
+            self.forfeit([Blanket(ALL_TENANTS, self._name, self._node.clock(), 0)])
         is_due = logs.has_arrears and now >= self._emptied_s + SWEEP_S and not self.lacks_a_drive
         if is_due and tier and tier.has_saved(True) and not logs.awaits_drives:
             logs.add(OWN_LOG, [horizon(max(logs.of(OWN_LOG).passing) + 1)])

@@ -37,6 +37,10 @@ class Member(Protocol):
     def is_handing_over(self) -> bool:
         """Whether it may hold blocks that its map gives to others. Another thread may ask."""
 
+    @property
+    def is_parting(self) -> bool:
+        """Whether it has just been drained, and is about to end."""
+
     def admits(self, origin: int) -> bool:
         """Whether an executor with a map of that origin is of this store, and not of a namesake."""
 
