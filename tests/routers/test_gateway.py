@@ -3,8 +3,11 @@
 import json
 import subprocess
 import sys
+import time
 from contextlib import closing
 from http.client import HTTPConnection
+from itertools import pairwise
+from select import select
 
 import msgspec
 import pytest
@@ -55,6 +58,28 @@ def test_it_answers_for_hashes_and_for_tokens_and_counts_them(cluster):
     assert call("/peek", query | {"tenant": "0012"})[1]["tokens"] == 28
     assert call("/peek", query | {"tenant": "12"})[1]["tokens"] == 0
     assert 'kvpact_gateway_blocks_total{kind="peek",outcome="hit"} 27.0' in call("/metrics")[1]
+
+
+def test_a_query_that_is_long_to_hash_is_bounded_and_holds_up_no_other(cluster):
+    cluster.node()
+    call = start_gateway(cluster)
+    odd = msgspec.to_builtins(RECIPE) | {"block_tokens": 1, "period_hashes": 128}
+    query = {"recipe": odd | {"tokens_ahead": 256}, "tokens": [1] * (1 << 18)}
+    assert call("/peek", query | {"tokens": [1] * (1 << 19)})[0] == 400
+    with closing(HTTPConnection(call.address, timeout=60)) as slow:
+        slow.request("POST", "/peek", json.dumps(query))
+        times_s = [time.monotonic()]
+        while not select([slow.sock], [], [], 0)[0]:
+            call("/livez")
+            times_s.append(time.monotonic())
+    assert (
+        max(after - before for before, after in pairwise(times_s)) < (times_s[-1] - times_s[0]) / 2
+    )
+
+
+def test_an_empty_salt_is_none_to_sglang():
+    recipe = SglangRecipe(SOME, SOME, 4)
+    assert recipe.hashes(range(8), cache_salt="") == recipe.hashes(range(8))
 
 
 def test_it_is_ready_only_while_the_store_answers(cluster):

@@ -71,7 +71,7 @@ class SglangRecipe(_Recipe, frozen=True, tag="sglang", forbid_unknown_fields=Tru
         self, tokens: Sequence[int], tenant: str | None = None, cache_salt: str | None = None
     ) -> list[bytes]:
         ids, last, hashes = _checked(tokens), b"", []
-        if (salts := (salt_for(tenant, None), cache_salt)) != (None, None):
+        if (salts := (salt_for(tenant, None), cache_salt or None)) != (None, None):
             last = sha256(b"sglang-cache-namespace-v1" + b"".join(map(_optional, salts))).digest()
         data, step = struct.pack(f"<{len(ids)}I", *ids), 4 * self.block_tokens
         weights = bytes.fromhex(self.weights)

@@ -6,6 +6,7 @@ from kvpact.adapters.recipes import Recipe
 from kvpact.catalog.peeks import MAX_PEEK_BLOCKS, TIMEOUT_S, Peek, Question, parse_identity
 
 MAX_BODY_BYTES = 16 << 20
+MAX_HASHES = 1 << 18  # of the engine's, of which several may make one block
 
 
 class Query(Struct, forbid_unknown_fields=True):
@@ -45,7 +46,8 @@ class Query(Struct, forbid_unknown_fields=True):
                 except ValueError:
                     raise ValueError("each hash is a string of hex digits, two a byte") from None
             case None, None, recipe, list(tokens), salt if recipe:
-                if len(tokens) > (most := recipe.tokens_in(MAX_PEEK_BLOCKS)):
+                most = min(recipe.tokens_in(MAX_PEEK_BLOCKS), MAX_HASHES * recipe.block_tokens)
+                if len(tokens) > most:
                     raise ValueError(f"a prompt has at most {most} tokens, not {len(tokens)}")
                 return recipe.identity, recipe.hashes(tokens, self.tenant, salt)
         raise ValueError(

@@ -82,7 +82,8 @@ class Gateway:
     async def _search(self, kind: str, body: bytes) -> Answer:
         """Raises ValueError."""
         began_s, query = time.monotonic(), Query.parse(body)
-        question = query.question(prefetches=kind == "prefetch")
+        # Hashing a long prompt must not hold up the other queries, or the probes.
+        question = await asyncio.to_thread(query.question, prefetches=kind == "prefetch")
         peek = await asyncio.wrap_future(self._searcher.ask(question))
         self.blocks.labels(kind, "hit").inc(peek.leading_hits)
         if peek.reason:

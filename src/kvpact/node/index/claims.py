@@ -36,6 +36,7 @@ from kvpact.protocol import codes
 from kvpact.timing import ORPHANED_S, OVERDUE_S, PEER_TIMEOUT_S, QUIET_S, STILL_S
 
 MAX_DEPTH = 4  # of a chain of offloads that wait for each other, with the first, which does not
+MAX_REPEATS = 64  # writes of one block by one offload. Work on a block's writes is quadratic
 
 _WAIT = 0  # no answer yet
 
@@ -71,7 +72,8 @@ class Claims:
         if 0 not in outcome and codes.MOVED not in outcome:
             return outcome, []
         elsewhere = set(self.elsewhere(blocks))
-        if outcome.count(0) == len(outcome) and not elsewhere and self.all_unknown(blocks):
+        are_all_new = outcome.count(0) == len(outcome) == len(set(blocks))
+        if are_all_new and not elsewhere and self.all_unknown(blocks):
             self._lines.update(dict.fromkeys(blocks, (staging,)))
             staging.claimed += blocks
             _grant(staging, positions, now)
@@ -157,6 +159,9 @@ class Claims:
                 if code == codes.STAGED and block in elsewhere:
                     code = codes.MOVED
                 self._line_up(staging, block, code)
+                if code == codes.STAGED:
+                    count = staging.repeats[block] = staging.repeats.get(block, 0) + 1
+                    code = code if count <= MAX_REPEATS else codes.STORE_FULL
                 if code == codes.STAGED:
                     _grant(staging, [position], now)
                 elif code != _WAIT:

@@ -57,6 +57,7 @@ class Staging(Struct, eq=False, gc=False):
     on_link_s: float = 0.0  # for how long it has queued for this node's link, or moved on it
     long_transfer_s: float = -inf  # when it, or a rival that it waits for, last had one under way
     troubled: bool = False  # a rank of it has met a fault, so nobody waits out its transfer
+    repeats: dict[bytes, int] = field(default_factory=dict)  # by block; see `MAX_REPEATS`
     without_room: set[bytes] = field(default_factory=set)  # blocks that one ahead found none for
     claimed: list[bytes] = field(default_factory=list)  # the blocks that it has lined up for
     any_complete: bool = False  # so the verdict may be `stored`
