@@ -1,11 +1,15 @@
 # K701: an old erasure that is brought back to an emptied store takes newer blocks
-State: Open
+State: Fixed
 
 Found by an independent test of tenants. All nodes and replicas of a fixed list had lost the log. A machine that remembered an erasure then had blocks erased that were stored after it.
 
 **Cause.** A write gets the last era that its node knows, which is 0 again.
 
-**Left to try.** No fix was built. The entry of K686 begins an era without erasing. A node with an empty log could add one for all tenants, with its date.
-A date that is ahead would then shield blocks from an erasure by 0.10, or from one that the node hears of late, so that needs level 12 and care.
+**Fix.** Eras are dates, so one entry begins an era for all tenants, a second before a node's start. A node adds it before a tenant's first write, if its log has none or it is [withholding its blocks](K6-retirements-missed-or-forgotten.md).
+A rank adds a later one if it finds that no node's log is unbroken. `erase` exceeds it, since it asks each node for its era.
 
-**Test.** Its script, among tests/known_bugs.
+An erasure that was lost still takes newer blocks if its date is not two seconds before that start. So does one in an emptied store of which the rank does not read every node, if the rank's machine has the old store's entry but not the erasure.
+
+**Test.** tests/faults/test_restored_machines.py.
+
+**Cost.** A few entries for each time that all nodes have rebooted. It needs a finished upgrade.

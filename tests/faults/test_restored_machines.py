@@ -2,14 +2,18 @@
 its ban."""
 
 import shutil
+import time
 
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
 from durable import restart
+from raw import revoke
 from writes import new_keys
 
 from kvpact import Reason, Verdict
+from kvpact.keys.identity import tenant_id
+from kvpact.protocol.revocations import erasure
 
 SLOTS = range(64)
 BANS = {"retire": ("retire", "g1", "--force"), "erase": ("erase", "acme", "--yes")}
@@ -104,3 +108,22 @@ def test_one_whole_log_is_enough_though_a_node_has_never_run(cluster, tmp_path):
     back_up(node)()
     node.start()
     assert hits(replica_of(cluster), keys) == stored > node.stats().blocks > 0
+
+
+@pytest.mark.parametrize("the_store_is", ["emptied", "restored"])
+def test_an_old_erasure_that_comes_back_takes_no_newer_block(cluster, tmp_path, the_store_is):
+    """K701."""
+    node = machine(cluster, tmp_path / "a")
+    store_some(cluster, tenant="acme")
+    restore = back_up(node)
+    revoke(node.address, entry := erasure(tenant_id("acme"), int(time.time())))
+    restore()
+    if the_store_is == "emptied":
+        shutil.rmtree(tmp_path / "a")
+    time.sleep(1)  # eras are whole seconds
+    node.start()
+    _, exact = store_some(cluster, tenant="acme")
+    revoke(node.address, entry)
+    assert hits(replica_of(cluster), exact) == len(exact) == node.stats().blocks
+    from_afar(tmp_path, cluster.store, *BANS["erase"])
+    assert not node.stats().blocks

@@ -141,6 +141,7 @@ def test_no_copy_of_a_held_up_answer_or_of_a_drive_keeps_erased_bytes(cluster, t
 
 
 def erase_and_search_memory(cluster, node):
+    cluster.replica(1).close()  # so that the node knows its list
     assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
     own, found = Path(f"/proc/{node.process.pid}"), 0
     with (own / "mem").open("rb", 0) as memory:

@@ -56,7 +56,7 @@ def run(arguments: argparse.Namespace) -> int:
 def check_name(name: str, held: "Iterable[HeldTenant]") -> None:
     """A name that a script has read from a file may have its line's end, which nobody sees."""
     bare = name.strip().removeprefix("\ufeff")
-    if bare != name and all(each == type(each)(each.tenant) for each in held):
+    if bare != name and all(each == type(each)(each.tenant, era=each.era) for each in held):
         raise ValueError(f"no node knows {name!r}, so nothing was changed; did you mean {bare!r}?")
 
 

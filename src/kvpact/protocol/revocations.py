@@ -37,6 +37,7 @@ RACK = 8  # the subject is a node's position in a fixed list, and its rack; the 
 PAIRS = 10  # no subject; a number stands for some tenants
 ERA = 30  # as an erasure, but it only begins the era, and leaves earlier writes alone
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
+EVERY_TENANT = bytes(TENANT_BYTES)  # in an ERA
 PAGE_ENTRIES = 2048  # in one message
 MAX_ENTRIES = 1 << 20
 WINDOW_STAMPS = 64  # that one entry of an expiry can name
@@ -154,6 +155,7 @@ class Log:
         self.retired_identities: set[bytes] = set()
         self.eras: dict[bytes, int] = {}  # by tenant. That of any other is 0
         self._begun: dict[bytes, list[int]] = {}  # by tenant: the eras that erase nothing
+        self.shared_eras: list[int] = []  # the same for every tenant
         self.quotas: dict[bytes, Quota] = {}  # by tenant
         # The entries whose writes are to be overwritten, each with how many came before it.
         self.erasing: dict[bytes, int] = {}
@@ -202,6 +204,8 @@ class Log:
             elif kind == ERASURE:
                 tenant, era = _OF_TENANT.unpack(subject)
                 self.eras[tenant] = max(era, self.eras.get(tenant, 0))
+            elif kind == ERA and subject.startswith(EVERY_TENANT):
+                self.shared_eras.append(_OF_TENANT.unpack(subject)[1])
             elif kind == ERA:
                 tenant, era = _OF_TENANT.unpack(subject)
                 self._begun.setdefault(tenant, []).append(era)
@@ -242,7 +246,14 @@ class Log:
     def live_eras(self, tenant: bytes) -> set[int]:
         """Those that are not erased. A new write gets the latest."""
         first = self.eras.get(tenant, 0)
-        return {first, *[era for era in self._begun.get(tenant, ()) if era > first]}
+        begun = [*self._begun.get(tenant, ()), *self.shared_eras] if tenant else []
+        return {first, *[era for era in begun if era > first]}
+
+    def shared_era_from(self, started_s: float) -> list[bytes]:
+        """The entry, if any, that puts new writes beyond each erasure from before that date, should
+        the log have lost one. Eras are dates, and no later erasure may have as early a one."""
+        era = max([int(started_s) - 1, *self.shared_eras])
+        return [new_era(EVERY_TENANT, era)] if 0 < era < MAX_ERA else []
 
     def erases(self, write: Write) -> bool:
         """Whether it is retired or erased. Any thread may ask."""

@@ -119,7 +119,7 @@ class LogExchange:
                 wait.then()
 
     def vouch(self) -> None:
-        for node in self._vouching.vouch(self._read):
+        for node in self._vouching.vouch(self._read, self._begin_era):
             self._written_to(node)
 
     def read_again(self, node: str) -> None:
@@ -174,6 +174,10 @@ class LogExchange:
     def unreachable(self, node: str) -> None:
         """An attempt to open a link to it has failed."""
         self._end_waits_for(node, next(self._serials))
+
+    def _begin_era(self, started_s: float) -> None:
+        if self.log.shared_eras:  # or a node begins one before any tenant writes
+            self.learn(self.log.shared_era_from(started_s))
 
     def _loaded(self, serial: int, entries: list[bytes]) -> None:
         self.learn(entries)

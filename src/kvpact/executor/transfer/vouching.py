@@ -43,8 +43,9 @@ class Vouching:
     def has_read(self, node: str, serial: int, since_s: float) -> None:
         self._read[node] = serial, since_s
 
-    def vouch(self, informed: Collection[str]) -> list[str]:
-        """To those that have been brought all that was read. Returns the ones that it has told."""
+    def vouch(self, informed: Collection[str], guess: Callable[[float], None]) -> list[str]:
+        """To those that have been brought all that was read. Returns the ones that it has told.
+        `guess` is first given the start of each that gets ALWAYS though no log had that."""
         told: list[str] = []
         if not self._links:
             return told
@@ -57,7 +58,10 @@ class Vouching:
         for node, link in list(self._links.items()):
             since_s = min(since_s for serial, since_s in best if serial > link.serial)
             has_all = all(self._serial_of(each) > link.serial for each in stalest if each != node)
-            since_s = ALWAYS if has_all and not self._has_absent() else since_s
+            if has_all and node in informed and not self._has_absent():
+                if since_s > ALWAYS:
+                    guess(link.client.whole_since_s)
+                since_s = ALWAYS
             if node in informed and since_s < link.since_s:
                 link.since_s = since_s
                 link.client.vouch(since_s)

@@ -136,7 +136,8 @@ class Room:
             self._published.policy.taken_bytes -= writes.total_bytes(size)
             # An offload may have failed before its tenant's erasure, and arrive only after it. Eras
             # are dates, and no connection holds bytes for longer than this.
-            self._arena.spills += 0 < staging.origin.era > staging.origin.written_s - COURIER_S
+            erased_s = self._published.revoked.eras.get(staging.origin.tenant, 0)
+            self._arena.spills += 0 < erased_s > staging.origin.written_s - COURIER_S
 
     def _within_quota(self, staging: Staging, count: int, now: float) -> int:
         """How many of so many further blocks of an offload are, beside its tenant's other open

@@ -62,6 +62,12 @@ class Quarantine:
             if not any(map(self.holds_for, stores_in_use)):
                 self._new = self._index.published.on_added = None
 
+    def era_entries(self, store_id: bytes) -> list[bytes]:
+        """What that store's log must have before a tenant writes."""
+        in_force = self._index.published.revoked
+        may_lack_bans = self.holds_for(store_id) or not in_force.shared_eras
+        return in_force.shared_era_from(self._whole.own_s if may_lack_bans else ALWAYS)
+
     def is_new(self, stamp: int) -> bool:
         return self._new is not None and stamp // MAX_KEYS in self._new
 

@@ -57,6 +57,8 @@ from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWipe
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.rounds import Expire
+from kvpact.protocol.terms import Terms
+from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.protocol.vouching import Vouch
 from kvpact.timing import RECOVERY_S, SWEEP_S
 
@@ -80,6 +82,7 @@ class Session(Channel):
         self.reloads = Reloads(self, desk.inventories)
         self._desk, self._log_reader = desk, LogReader()
         self._charged_s = -inf
+        self._has_begun_era = False
         self._progress = -1
         self._progress_s = 0.0
 
@@ -104,8 +107,7 @@ class Session(Channel):
                     index.published.tenants.note_name(request.terms)
                 self.reloads.walk(request)
             case Put():
-                self._begin_use()
-                shortenings.census.note(self.store_id, request.offload.terms)
+                self._begin_write(request.offload.terms)
                 return self.offloads.put(request, sums, slice_bytes)
             case Release():
                 self.reloads.release(request.receipt)
@@ -113,8 +115,7 @@ class Session(Channel):
                 self._begin_use()
                 self.reloads.get(request)
             case Claim():
-                self._begin_use()
-                shortenings.census.note(self.store_id, request.offload.terms)
+                self._begin_write(request.offload.terms)
                 self.offloads.claim(request)
             case Ask():
                 self.offloads.ask(request)
@@ -214,6 +215,19 @@ class Session(Channel):
                 raise ProtocolError("a request for blocks of no store")
         if self.use:
             self.use.used_s = self.node.index.published.clock_s
+
+    def _begin_write(self, terms: Terms | None) -> None:
+        self._begin_use()
+        self._desk.shortenings.census.note(self.store_id, terms)
+        if terms and terms.tenant and not self._has_begun_era:
+            self._begin_era()
+
+    def _begin_era(self) -> None:
+        """Nodes of 0.10 would not count the writes of a shared era towards a quota."""
+        logs, quarantine = self._desk.logs, self.node.quarantine
+        if self.store_id and logs.level.in_force > TERMS_LEVEL:
+            self._has_begun_era = True
+            logs.add(self.store_id, quarantine.era_entries(self.store_id))
 
     def _about_copies(self, request: Check | Parcel | Copy | Roster | AskOwed) -> None:
         if not self.store_id:

@@ -11,6 +11,8 @@ def report_tenants(request: AskTenants, node: Context) -> Tenants:
     tenants, log = node.index.published.tenants, node.index.published.revoked
     shares = node.tier.shares if node.tier else None
     known = {*tenants.accounts, *log.eras, *log.quotas, *(shares.tenants() if shares else ())}
+    if request.first and request.most == 1:  # an erasure must exceed the shared eras too
+        known.add(request.first)
     rows = []
     for tenant in nsmallest(request.most, filter(request.first.__le__, known)):
         own, quota = tenants.accounts.get(tenant) or Account(), log.quotas.get(tenant)
