@@ -6,7 +6,7 @@ State: Open
 
 **Cause.** The default takes untagged slices where the server shows signs of 0.9, and nothing proves those.
 
-**Fix, in part.** An executor that has seen no such sign by its first request enters in the log that tags are required. Every server and machine then keeps that.
+**Fix, in part.** An executor that has heard all servers by its first request, and seen no such sign, enters in the log that tags are required. Every server and machine then keeps that.
 A stranger on the path is kept out by [K389](K389-secret-and-other-servers.md)'s fix. Untagged blocks miss without being deleted.
 
 What stays is someone who controls the server itself, and a machine that has never used the store.

@@ -11,4 +11,4 @@ A block's spare writes now form a list, of which a search reads eight. Release 0
 
 **Test.** [test_protection.py](../../tests/valkey/test_protection.py).
 
-**Cost.** With a secret, the server reads two more fields for each block. A block that is stored again takes its room twice while it is in use, and its reload one more round trip.
+**Cost.** With a secret, the server reads two more fields for each block. A block that is stored again takes its room twice, and a reload of the spare one more round trip.

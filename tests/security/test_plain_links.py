@@ -62,7 +62,7 @@ def test_a_new_valkey_store_needs_tls_or_a_trusted_network(cluster, valkey, monk
 
 @pytest.mark.valkey
 def test_a_valkey_store_of_0_10_needs_neither_until_its_upgrade(
-    cluster, valkey, monkeypatch, capsys
+    cluster, valkey, monkeypatch, capsys, tmp_path
 ):
     code = f"#!lua name={LIBRARY_OF_0_10}\nredis.register_function('old', function() end)"
     valkey[0].ask("FUNCTION", "LOAD", code)
@@ -70,6 +70,8 @@ def test_a_valkey_store_of_0_10_needs_neither_until_its_upgrade(
     restart(valkey[0])  # which loses the library
     assert main(["upgrade", "--store", valkey.url]) != 0 and VARIABLE in capsys.readouterr().err
     assert reason(running := stored(cluster, valkey.url)) is None
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))  # K886
+    assert reason(stored(cluster, valkey.url)) is None
     with monkeypatch.context() as trusting:
         trusting.setenv(VARIABLE, "1")
         assert main(["upgrade", "--store", valkey.url]) == 0

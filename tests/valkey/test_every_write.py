@@ -13,6 +13,7 @@ from kvpact.backends.valkey.keys import key_in_slot
 from kvpact.backends.valkey.library import LIBRARY
 from kvpact.backends.valkey.link import LONGEST_WAIT_S
 from kvpact.protocol import codes
+from kvpact.protocol.debts import Debt
 from kvpact.protocol.expiries import Outlasting, expiries
 from tests.valkey.steps import KEYS, call, is_block, migrate, publish, restart, step
 
@@ -158,6 +159,18 @@ def test_abandoned_requests_do_not_pile_up_at_a_server_that_keeps_reading(cluste
     time.sleep(0.5)
     requests = (server.calls("client|no-touch") - calls) / 2
     assert 0 < requests < 2 * (time.monotonic() - began_s) / LONGEST_WAIT_S
+
+
+@pytest.mark.parametrize(("called_in_s", "code"), [(-60, codes.HIT), (60, codes.ABSENT)])
+def test_a_debt_spares_a_later_write_of_0_10(start, called_in_s, code):
+    """K883."""
+    (server,), key = start(), key_in_slot(0, b"0" * 32)
+    server.connect()
+    publish(server, key, 1)
+    server.ask("HDEL", key, "born")
+    debt = Debt(bytes(8), time.time() + called_in_s, 0)
+    call(server, "revoke", log.with_sums([debt.entry(b"", 0)]))
+    assert step(server, "get", key)[0] == code
 
 
 def test_each_stamp_has_the_earliest_of_its_times(start):

@@ -8,7 +8,7 @@ import pytest
 from cluster import eventually, slice_of, together_and_apart
 from xxhash import xxh3_64_intdigest
 
-from kvpact import Reason, ReplicaError, Verdict
+from kvpact import Catalog, Reason, ReplicaError, Verdict
 from kvpact.backends.valkey import tls
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.library import FUNCTION
@@ -19,6 +19,7 @@ from kvpact.cli import main
 from kvpact.executor.transfer.log_file import LogFile
 from kvpact.harness.cluster import reserve_port
 from kvpact.net.address import split_address
+from tests.valkey.steps import KEYS
 
 pytestmark = pytest.mark.valkey
 OLD, NEW = (f"prod:{digit * 64}" for digit in "12")
@@ -168,7 +169,8 @@ def test_replicas_with_different_secrets_each_keep_a_write_of_their_own(cluster,
         assert set(done.verdicts) == {Verdict.STORED}
         exact_keys[secret] = done.exact_keys
     for secret, replica in replicas.items():
-        assert replica.run("match", chain).exact_keys == exact_keys[secret]
+        if secret:  # without one, any write will do
+            assert replica.run("match", chain).exact_keys == exact_keys[secret]
         assert all(replica.run("reload", exact_keys[secret], [1, 2]).ok)
         assert replica.holds(1, secret) and replica.holds(2, secret)
 
@@ -179,6 +181,39 @@ def test_a_block_of_a_removed_secret_is_stored_again(cluster, start):
     assert reason(other) is reason(other) is Reason.CHECKSUM
     assert other.run("lookup", [b"a"]).reasons == (Reason.ABSENT,)
     assert reason(stored(cluster, url, secret="new")) is reason(other) is reason(owner) is None
+
+
+def test_a_second_write_outlasts_that_of_the_removed_secret(cluster, start):
+    """K884."""
+    stored(cluster, (store := start()).url, secret="old")
+    ((server, key),) = store.held()
+    old_stamp, replica = server.ask("HGET", key, "stamp"), stored(cluster, store.url, secret="new")
+    assert reason(replica) is None
+    for _, key in store.held():
+        if server.ask("HGET", key, "stamp") == old_stamp:
+            server.ask("PEXPIRE", key, 0)
+    assert reason(replica) is None
+
+
+def test_a_router_finds_blocks_of_any_secret(cluster, start):
+    """K885."""
+    replica = cluster.replica(1, 4, SIZE, store=(url := start().url), secret="new")
+    assert all(replica.run("offload", replica.run("match", [b"a"]).keys, [0]).ok)
+    with Catalog(url, replica.ranks[0].identity, secret="old") as catalog:
+        eventually(lambda: catalog.peek([b"a"]).leading_hits, 5)
+
+
+def test_an_empty_server_does_not_speak_for_one_that_is_away(cluster, start):
+    store = start(2)
+    connect_as_0_9(store[1:])
+    stored(cluster, store.url, keys=KEYS, secret="")
+    store[1].pause()
+    early = cluster.replica(1, 4, SIZE, store=store.url, secret="secret", ready=False)
+    eventually(lambda: early.ranks[0].stats().ready and early.run("lookup", KEYS))
+    early.close()
+    store[1].resume()
+    replica = cluster.replica(1, 4, SIZE, store=store.url, secret="secret")
+    assert {reason(replica, key) for key in KEYS} == {None}
 
 
 def test_encrypted_blocks_need_no_tag(cluster, start):

@@ -43,6 +43,7 @@ _USED = b"kvpact_untagged"  # a mark too, since an operator may delete the earli
 SIGNS_OF_USE = _USED, b"kvpact_a7d5d7126769", b"kvpact_a0a7f66402f6", *_LIBRARIES.values()
 """The libraries that show that release 0.9, 0.8 or an earlier one has used a server."""
 _LIBRARY_OF_0_10 = b"kvpact_a679d8353903"
+_EARLIER = b"kvpact_earlier"  # a mark in its place, on a server that has restarted empty
 _LABEL = 16  # characters
 _WAIT_S, _POLL_S = 0.5, 0.02  # for another executor that sifts
 _MEMBER_S = 0.25  # for another server of the cluster to answer
@@ -113,7 +114,12 @@ def was_used(server: Server) -> bool:
 
 def has_earlier_release(server: Server) -> bool:
     """Whether one up to 0.10 has used it."""
-    return not _library_names(server).isdisjoint([_LIBRARY_OF_0_10, *SIGNS_OF_USE])
+    return not _library_names(server).isdisjoint([_LIBRARY_OF_0_10, _EARLIER, *SIGNS_OF_USE])
+
+
+def mark_earlier_release(server: Server) -> None:
+    with suppress(ConnectionError):  # it is full, or a replica
+        server.load_mark(_EARLIER)
 
 
 def _library_names(server: Server) -> set[bytes]:

@@ -52,6 +52,10 @@ class ValkeyBackend:
     def can_reshard(self) -> bool:
         return self._topology is not None and self._topology.clustered
 
+    @property
+    def all_answer(self) -> bool:
+        return {*self._answering().values()} >= {*self.nodes}
+
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:
             return [0] * task.count

@@ -11,6 +11,7 @@ local RETIRED, MOVED, CANCELLED, ELSEWHERE, GIVE_UP = '\8', '\9', '\15', '\254',
 
 local STAMP = 16 -- characters
 local NO_STAMP = string.rep('0', STAMP)
+local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
 
 -- The calls that the library serves. Each takes the call's arguments, of which the first names it.
 local requests = {}
@@ -26,6 +27,12 @@ end
 local function name_in(key)
   local at = sub(key, 13, 13) == '}' and 30 or 25
   return sub(key, at, at + 15)
+end
+
+-- When the write under a key became complete. Of one of release 0.10 only its key's life tells that,
+-- so it seems the older if it expires.
+local function born_ms(key)
+  return tonumber(call('HGET', key, 'born')) or call('PEXPIRETIME', key) - BLOCK_LIFE_S * 1000
 end
 
 -- A table that keeps at least its `size` most recently set entries, and at most twice as many.

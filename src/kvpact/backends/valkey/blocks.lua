@@ -16,7 +16,6 @@ local FOREIGN, SHORTEN = '\252', '\253' -- as in jobs.py
 local MOST_WRITES = 8 -- of one block, that a search goes through
 local LONGEST_PLAIN_TAIL = 48 -- bytes, as in slices.py
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
-local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict only what expires
 
 -- By ticket: how far its write has got, or the stamp of the write that was there first.
 local CLAIMED, BEGUN, SETTLED = 1, 2, 3
@@ -212,6 +211,14 @@ local function settle(block, ticket)
   fates.set(ticket, SETTLED)
 end
 
+-- A spare is found only through the first write. So of two that serve different secrets, the first
+-- must be the one that lasts.
+local function displaces(write, block)
+  local function secret_of(key) return sub(call('HGET', key, 'a00') or '', 1, 8) end
+  return secret_of(write) ~= secret_of(block)
+    and call('PEXPIRETIME', write) > call('PEXPIRETIME', block)
+end
+
 function steps.publish(block, ticket)
   if fates.get(ticket) == SETTLED then return end -- every rank brings the verdict
   if may_have_left(block) then return MOVED end
@@ -220,7 +227,12 @@ function steps.publish(block, ticket)
   local present = stamp and write_at(block)
   if not stamp or present == stamp then -- published before or evicted, or the same copy twice
     call('DEL', write)
-  elseif not present then
+  elseif not present or displaces(write, block) then
+    if present then
+      call('RENAME', block, block .. present)
+      call('HSET', write, 'spare', present)
+      note_key(block .. present)
+    end
     call('RENAME', write, block)
     note_key(block)
   else

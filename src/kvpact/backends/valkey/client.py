@@ -50,6 +50,9 @@ class Cluster(Protocol):
     leniency: Leniency
     exposure: Exposure
 
+    @property
+    def all_answer(self) -> bool: ...
+
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
     def connected(self, node: str, setup: Setup) -> None: ...
@@ -119,7 +122,9 @@ class ValkeyClient:
             self._links[0].add(look, partial(self._start_first, job))
 
     def _start_first(self, job: BatchJob) -> None:
-        self._enter(self._cluster.leniency.settle())
+        entries = self._cluster.leniency.settle()
+        if self._cluster.all_answer:  # one that has restarted empty shows no sign
+            self._enter(entries)
         self._start(job)
 
     def _start(self, job: BatchJob) -> None:

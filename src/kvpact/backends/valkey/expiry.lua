@@ -54,7 +54,7 @@ function steps.expire(name, _, arguments)
   local writes = {}
   for key in keys_named(name) do
     local stamp = write_at(key) or select(2, find_earlier(key .. ':'))
-    if stamp and (tonumber(call('HGET', key, 'born')) or 0) <= now_ms - arguments[8] then
+    if stamp and born_ms(key) <= now_ms - arguments[8] then
       writes[stamp] = key
     end
   end

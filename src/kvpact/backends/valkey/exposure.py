@@ -7,7 +7,7 @@ from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server
-from kvpact.migrations.valkey import has_earlier_release
+from kvpact.migrations.valkey import has_earlier_release, mark_earlier_release
 from kvpact.net.exposure import EXPOSED, is_exposed
 from kvpact.notes import cache_path, write_note
 from kvpact.protocol.revocations import Log
@@ -22,8 +22,12 @@ class Exposure:
 
     def check(self, server: Server) -> None:
         """Raises ServerError. Any thread may call it."""
-        if self._is_spared or not is_exposed(server.sock, self._secret):
-            return
+        if is_exposed(server.sock, self._secret):
+            if not self._is_spared:
+                self._spare(server)
+            mark_earlier_release(server)  # for machines that have no note
+
+    def _spare(self, server: Server) -> None:
         is_upgraded = log.UPGRADED in self._own_log or log.UPGRADED in log.saved(server)
         if is_upgraded or not (exists(self._note) or _is_of_earlier_store(server)):
             raise ServerError(EXPOSED, final=True)

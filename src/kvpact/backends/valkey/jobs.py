@@ -405,8 +405,8 @@ class WalkJob(ReadJob):
         keys = b" ".join(block_keys(split_ids(self._task.ids), placed=True))
         patient = time.monotonic() < self._patient_until_s
         words = b"walk", keys, b"wait" if patient else b"go"
-        if self._is_peek:
-            stream.send([NO_TOUCH, self._request(*words, b"peek"), TOUCH])
+        if self._is_peek:  # it reads no slice, so a router may lag in a change of the secret
+            stream.send([NO_TOUCH, _on_link(self._serial, *words, b"peek"), TOUCH])
         else:
             stream.send([self._request(*words, *[b"timed"] * self._is_timed)])
 

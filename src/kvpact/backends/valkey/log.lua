@@ -79,9 +79,9 @@ end
 -- The earliest time that any debt gives the write under a key.
 local function owed_ms(key)
   local own, earliest_ms = next(debts) and debts[name_in(key)], math.huge
-  local born_ms = own and tonumber(call('HGET', key, 'born')) or 0
+  local since_ms = own and born_ms(key)
   for _, debt in ipairs(own or {}) do
-    if born_ms <= debt[1] then earliest_ms = math.min(earliest_ms, debt[2]) end
+    if since_ms <= debt[1] then earliest_ms = math.min(earliest_ms, debt[2]) end
   end
   return earliest_ms
 end
