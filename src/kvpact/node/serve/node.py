@@ -179,6 +179,8 @@ class Node:
             for client in list(context.clients.ranks_of(self._store_id)):
                 client.link.close(obstacle)
         self.copying.turn(now)
+        if self.stopping:  # so there may be no further sweep
+            self._volume.date_files()
         if tick:
             self._tick_s = now + TICK_S
             self._report_progress(now)
@@ -322,6 +324,7 @@ class Node:
         self.logs.report_refusals()
         self.context.quarantine.report(now)
         self.uses.save()
+        self._volume.date_files()
         self.index.expire(now)
         self.context.note_lists()
         self.context.clients.begin_checks()

@@ -129,6 +129,8 @@ class DataDirectory(ExitStack):
     saved: Saved
     checked_bytes = 0  # by all calls of `sync_blocks`
     logs: dict[bytes, list[bytes]]
+    _digest: memoryview
+    _dated_digest = b""
 
     def __init__(
         self,
@@ -190,6 +192,14 @@ class DataDirectory(ExitStack):
         for count in write_through(self.region):
             self.checked_bytes += count
         self._folder.check_reachable(BLOCKS, self.region.fd)
+
+    def date_files(self) -> None:
+        """If they have changed. Backups go by their times, which writes to a mapping leave."""
+        if (digest := bytes(self._digest)) != self._dated_digest:
+            with suppress(OSError):
+                for name in self._sizes:
+                    os.utime(self._folder.held / name)
+                self._dated_digest = digest
 
     def read_note(self, name: str) -> bytes:
         return self._folder.read(f"kvpact.note-{name}")
@@ -362,7 +372,8 @@ class DataDirectory(ExitStack):
     def _map_ledger(self) -> Ledger:
         cells, words = self._map(LEDGER), self._map(DIGEST)
         backing = Backing(self._first_safe_cells(), self._grow_ledger)
-        ledger = Ledger(cells.view, words.view.cast("Q"), backing)
+        self._digest = words.view.cast("Q")
+        ledger = Ledger(cells.view, self._digest, backing)
         cells.close()
         words.close()
         return ledger

@@ -25,6 +25,7 @@ class Volume(Protocol):
         """Raises OSError unless they are kept."""
 
     def save_abstentions(self, abstentions: Abstentions) -> None: ...
+    def date_files(self) -> None: ...
 
 
 def earlier_guess(note: bytes) -> bytes:
@@ -57,3 +58,6 @@ class NoVolume:
 
     def save_abstentions(self, abstentions: Abstentions) -> None:
         self.abstentions = abstentions
+
+    def date_files(self) -> None:
+        """It has none."""
