@@ -8,6 +8,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.serve.node import Node
 from kvpact.node.volume.dates import Dates
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
+from kvpact.node.volume.notes import FORKS, VERDICTS
 from kvpact.node.volume.volume import NoVolume
 from kvpact.timing import HEARTBEAT_S
 from simulation.drive import Drive, disks_of
@@ -63,6 +64,9 @@ class NodeHost:
         self._endpoint = network
         self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
         self._node.rack = self.rack
+        for name, own in {FORKS: self._node.fork_points, VERDICTS: self._node.entrusted}.items():
+            if self._ledger or self.drives:
+                own.keep(self._notes.read_note(name), partial(self._notes.try_to_write, name))
         if self._dates and self._dates.has_lost_time:
             self._node.shortenings.end_all_expiring()
         process.turn, process.frame_cost_s = partial(self._turn, network), self._frame_cost_s

@@ -95,6 +95,9 @@ class Nodes:
     def walk(self, place, ids, successors, answered, terms):
         self._questions.append((place, split_ids(ids), successors, answered))
 
+    def note_head(self, place, heads):
+        pass
+
     def mark_fork(self, place, block):
         self.indexes[self.node_of(place)].published.marks.add(block)
         self._tell(self._forks, [block])

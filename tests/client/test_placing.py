@@ -81,6 +81,9 @@ class Nodes:
     def withdraw(self, answered):
         pass
 
+    def note_head(self, place, heads):
+        pass
+
     def mark_fork(self, place, block):
         self.indexes[self.node(place)].published.marks.add(block)
         note(self._forks, [block])

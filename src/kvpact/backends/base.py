@@ -148,6 +148,17 @@ class NodeClient(Protocol):
     def mark_fork(self, block: bytes) -> None:
         """As `Mark`. Called only if the backend `grants_turns`."""
 
+    @property
+    def relays(self) -> bool:
+        """Whether the node takes the next two, which are as in `protocol/relays.py`."""
+        return False
+
+    def note_head(self, heads: list[bytes]) -> None:
+        raise NotImplementedError
+
+    def entrust(self, notice: Notice, addresses: list[str], done: Callable[[], None]) -> None:
+        raise NotImplementedError
+
     def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
         """The place's fork points, if the node is known to lack all these blocks there. Names are
         as in `Inventory`. The call may begin a `Watch`."""

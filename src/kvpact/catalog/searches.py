@@ -46,6 +46,9 @@ class _QuietWalks(Walks):
     def mark_fork(self, place: int, block: bytes) -> None:
         """That is left to the replicas."""
 
+    def note_head(self, place: int, heads: list[bytes]) -> None:
+        """Likewise."""
+
     def prefetch(self, place: int, ids: bytes) -> None:
         if self._prefetches:
             super().prefetch(place, ids)

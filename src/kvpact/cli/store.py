@@ -165,7 +165,17 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
-    from kvpact.node.volume.notes import DRIVES, GUESS, LISTS, MODELS, InCache, Notes, Place
+    from kvpact.node.volume.notes import (
+        DRIVES,
+        FORKS,
+        GUESS,
+        LISTS,
+        MODELS,
+        VERDICTS,
+        InCache,
+        Notes,
+        Place,
+    )
     from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.sites import Site
     from kvpact.node.volume.volume import NO_ID, NoVolume, Volume, only_id
@@ -278,6 +288,8 @@ def run(arguments: argparse.Namespace) -> None:
     had_files = LEVEL in labelled or (has_header and level == LEVEL)
     resume_quarantine(node.context.quarantine, notes, saved_logs, had_files, node.clock())
     node.uses.keep(notes.read_note(MODELS), partial(notes.try_to_write, MODELS))
+    node.fork_points.keep(notes.read_note(FORKS), partial(notes.write_soon, FORKS))
+    node.entrusted.keep(notes.read_note(VERDICTS), partial(notes.write_soon, VERDICTS))
     node.erasures.buffers.append(loop.inbox)
     if directory:
         node.level.mark_with(directory.mark_level)
@@ -318,5 +330,6 @@ def run(arguments: argparse.Namespace) -> None:
     if agent:
         agent.leave()
     dates.save()
+    notes.flush()
     logs.drain()
     os._exit(0)  # workers may be in mid-copy

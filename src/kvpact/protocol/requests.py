@@ -33,6 +33,7 @@ from kvpact.protocol.messages import (
     Withdraw,
 )
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped
+from kvpact.protocol.relays import Entrust, Forks
 from kvpact.protocol.rounds import Expire
 from kvpact.protocol.vouching import Vouch
 
@@ -41,7 +42,7 @@ BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | 
 NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog | Vouch | Shorten | Expire
 TenantRequest = AskWiped | AskTenants
-CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed
+CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed | Forks | Entrust
 Request = BlockRequest | Watch | NodeRequest | LogRequest | CopyRequest | TenantRequest
 
 _REQUEST_TAGS = {request.__struct_config__.tag for request in get_args(Request)}

@@ -31,6 +31,7 @@ from kvpact.protocol.messages import (
     Shorten,
     Trial,
 )
+from kvpact.protocol.relays import Entrust, Forks
 from kvpact.protocol.version import NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.protocol.vouching import Vouch
 from kvpact.timing import OVERDUE_S
@@ -193,6 +194,19 @@ class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner, Vouchee):
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))
+
+    @property
+    def relays(self) -> bool:
+        return self.level > TERMS_LEVEL
+
+    def note_head(self, heads: list[bytes]) -> None:
+        self._tell_list()
+        self.tell(Forks(0, heads, []))
+
+    def entrust(self, notice: Notice, addresses: list[str], done: Callable[[], None]) -> None:
+        self._tell_list()
+        request_id = self.expect(lambda answer: None if answer.codes else done())
+        self.tell(Entrust(request_id, notice.offload.tag, notice.verdict, addresses))
 
     def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
         if self.level < TERMS_LEVEL:

@@ -74,6 +74,9 @@ class Store(Protocol):
 
     def mark_fork(self, place: int, block: bytes) -> None: ...
 
+    def note_head(self, place: int, heads: list[bytes]) -> None:
+        """As `Forks.heads`."""
+
     def prefetch(self, place: int, ids: bytes) -> None: ...
 
 

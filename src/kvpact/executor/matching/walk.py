@@ -6,7 +6,8 @@ begins at a boundary, and at every such position asks both homes. It leaves out 
 begin after the first missing block. A block that was lost and stored again, or copied, is not known
 as a fork point. So walks have each fork point *marked* at both homes of its run and in their own
 executor, and look for a run after each mark too. Each of the three brings the others back. Walks
-also look for a run that begins at the first missing block.
+also look for a run that begins at the first missing block. And the node at which a run begins is
+told of the fork points before it, and renews their marks (`node/serve/fork_points.py`).
 
 A viral prefix is read from a *spare*, a further copy. Its homes are then left in peace, provided
 that the spare has all of it, and that the executor's watches (see `node/serve/inventories.py`) show
@@ -27,9 +28,9 @@ from msgspec.structs import replace
 from kvpact.executor.matching.answers import Answers, Question, Store
 from kvpact.executor.matching.originals import stamps_of_prefix
 from kvpact.executor.matching.placing import MatchResult, conclude, originals_of_hits
-from kvpact.executor.matching.prompts import Prompt, Prompts
+from kvpact.executor.matching.prompts import Marked, Prompt, Prompts
 from kvpact.executor.matching.spares import Spares
-from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Tail, deal
+from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, Plan, Tail, deal
 from kvpact.protocol import codes
 from kvpact.protocol.messages import HELD, MAX_WALK_BLOCKS, PENDING, SUCCESSOR_BYTES, Reach
 from kvpact.protocol.terms import Terms
@@ -38,6 +39,8 @@ from kvpact.timing import TICK_S
 # Release 0.2 kept a run on one node, up to a lane's length. Such a run is *narrow*. It may end
 # anywhere, and may have a rival that was cut in parts at these positions.
 NARROW_CUTS = (64, 128, 192)
+
+MAX_FORKS_OF_HEAD = 4  # earlier ones are left to the runs between
 
 _NO_SUCCESSOR = bytes(SUCCESSOR_BYTES)
 _as_successor = itemgetter(slice(SUCCESSOR_BYTES))
@@ -120,12 +123,14 @@ class Walk:
         if marked := answers.marked | self._recalled:
             self._prompts.remember(self._names, marked)
             for place, at in answers.unmarked(marked):
-                self._store.mark_fork(place, place.to_bytes(4, "little") + self._names[at])
+                self._store.mark_fork(place, self._id(place, at))
         for places in answers.twins():
             self._prompts.note_twins(places)
         result = conclude(answers, code if code and self._awaited() else 0)
         if self._terms and self._terms.retain_s:
             result.originals = originals_of_hits(answers)
+        if marked and not self.found_all:
+            self._note_head(marked, result.plan)
         self._prefetch(result)
         self._done(result)
 
@@ -183,6 +188,21 @@ class Walk:
             return True
         forks = set() if look.spare else set(map(look.end_of, reach.forks))
         return not forks <= answers.forks | answers.marks
+
+    def _note_head(self, marked: set[Marked], plan: Plan) -> None:
+        """Of the run that the missing blocks are to begin or join."""
+        answers, left = self._answers, plan.hits
+        places = {q.head: q.place for q in answers.holders if q.is_first_lane}
+        if answers.hits in answers.forks:
+            places[answers.hits] = next(at for at, n in plan.pieces if (left := left - n) < 0)
+        forks = sorted((at, head, lane) for head, lane, at in marked if at in places and head >= 0)
+        if forks and answers.hits < answers.boundary_after(last := forks[-1][0]):
+            own = self._id(places[last], last)
+            ids = [self._id(answers.homes(head)[0][lane], at - 1) for at, head, lane in forks]
+            self._store.note_head(places[last], [own + fork for fork in ids[-MAX_FORKS_OF_HEAD:]])
+
+    def _id(self, place: int, position: int) -> bytes:
+        return place.to_bytes(4, "little") + self._names[position]
 
     def _prefetch(self, result: MatchResult) -> None:
         """No node can tell which of its blocks are part of the prefix, or which copy is read."""

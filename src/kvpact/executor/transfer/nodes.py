@@ -313,6 +313,12 @@ class Nodes:
             node.client.mark_fork(block)
             self._watched[address] = node
 
+    def note_head(self, address: str, heads: list[bytes]) -> None:
+        """Likewise."""
+        if (node := self.in_use.get(address)) and node.linked and node.client.relays:
+            node.client.note_head(heads)
+            self._watched[address] = node
+
     def keep_link(self, address: str) -> None:
         self.in_use[address].keep_until_s = self._loop.now + IDLE_LINK_S
 

@@ -117,7 +117,7 @@ def merge(reaches: Sequence[Reach | None]) -> Reach | None:
         last.id,
         bytes(held),
         forks=sorted({fork for reach in said for fork in reach.forks}),
-        marks=last.marks,
+        marks=sorted({mark for reach in said for mark in reach.marks}),
         shared=max(reach.shared for reach in said),
         viral=max(reach.viral for reach in said),
         retained=max(reach.retained for reach in said),

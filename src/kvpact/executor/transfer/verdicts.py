@@ -5,7 +5,8 @@ nodes itself, and owes it until they acknowledge it, with no time limit.
 
 An offload is entered in a table in shared memory before its first slice is sent, and its verdict
 before anybody hears of that from this rank. A successor finds there what it has yet to tell the
-nodes. After the last executor, a courier does the telling.
+nodes. After the last executor, a courier does the telling. If a node cannot be reached, `stored` is
+also left with another, since the whole machine may die.
 
 In a store with a map, the writes may no longer be at the addresses that they were sent to. Whenever
 that cannot be ruled out, `stored` is owed to all nodes. It names only its offload, so it harms no
@@ -26,6 +27,7 @@ from kvpact.backends.base import Notice
 from kvpact.backends.task import Task
 from kvpact.executor.transfer.log_exchange import withdrawal_entry
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.executor.transfer.trustees import Trustees
 from kvpact.ipc.table import Table
 from kvpact.keys.chains import owner
 from kvpact.keys.identity import ID_BYTES
@@ -70,6 +72,7 @@ class _Debt(Struct, gc=False):
     nodes: set[str] = field(default_factory=set)
     members: frozenset[str] = frozenset()  # of the store, then
     givers: tuple[tuple[int, str], ...] = ()  # that have passed its writes on, and by which map
+    is_entrusted: bool = False
 
 
 _encode = msgpack.Encoder().encode
@@ -91,6 +94,7 @@ class Verdicts:
         self._nodes = nodes
         self._loop = loop
         self._on_told = on_told
+        self._trustees = Trustees(nodes, lambda: loop.now)
         # All of these are by tag.
         self._entries = {tag: _decode(value) for tag, value in table.entries.items()}
         self._undecided: dict[bytes, float] = {}  # since when
@@ -162,6 +166,9 @@ class Verdicts:
             unsent, self._unsent = self._unsent, []
             for tag in unsent:
                 self._send(tag)
+        for debt in self._debts.values() if self._nodes.shares else ():
+            self._entrust_if_unreached(debt)
+        self._trustees.tick()
         for tag in [t for t, at_s in self._undecided.items() if self._loop.now - at_s > COURIER_S]:
             del self._undecided[tag]
             if abstention := self._abstentions.pop(tag, None):
@@ -204,8 +211,9 @@ class Verdicts:
     def awaits(self, task: Task) -> bool:
         """Whether a node that is up has yet to acknowledge the task's verdict."""
         assert task.offload
-        debt = self._debts.get(task.offload.tag)
-        return debt is not None and any(map(self._nodes.is_up, debt.nodes))
+        if debt := self._debts.get(tag := task.offload.tag):
+            self._entrust_if_unreached(debt)
+        return bool(debt and any(map(self._nodes.is_up, debt.nodes))) or self._trustees.awaits(tag)
 
     def reported(self, task: Task) -> None:
         assert task.offload
@@ -375,7 +383,9 @@ class Verdicts:
 
     def _send(self, tag: bytes, unless_sick_s: float = -inf) -> None:
         entry, debt = self._entries[tag], self._debts[tag]
-        notice = self._routed(entry)
+        was_undelivered, notice = tag in self._undelivered, self._routed(entry)
+        if tag in self._undelivered and not (was_undelivered or set(entry.nodes) <= self._members):
+            self._trustees.entrust(notice, sorted(entry.nodes))
         nodes = [node for node in notice.nodes if not self._nodes.is_sick(node, unless_sick_s)]
         debt.notice, debt.nodes, debt.members = notice, set(nodes), self._nodes.members
         if not self._has_map_for(tag):
@@ -387,6 +397,13 @@ class Verdicts:
             del self._debts[tag]
             if entry.handle <= 0:
                 self._remove(tag)
+
+    def _entrust_if_unreached(self, debt: _Debt) -> None:
+        if debt.is_entrusted or not debt.notice or codes.STORED not in debt.notice.verdict:
+            return
+        if not all(map(self._nodes.is_up, nodes := debt.nodes - {_SOME_NODE})):
+            debt.is_entrusted = True
+            self._trustees.entrust(debt.notice, sorted(nodes))
 
     def _send_again(self, tag: bytes) -> None:
         """The store has other nodes than those that it was sent to."""
@@ -407,6 +424,7 @@ class Verdicts:
         self._displaced.discard(tag)
         if tag not in self._undelivered:
             self._table.remove(tag)
+            self._trustees.forget(tag)
 
 
 def _withdrawal_of(write: bytes) -> bytes:

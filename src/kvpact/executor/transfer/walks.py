@@ -170,6 +170,10 @@ class Walks:
         if owners := self.owners:
             self._nodes.mark_fork(owner(owners, place), block)
 
+    def note_head(self, place: int, heads: list[bytes]) -> None:
+        if owners := self.owners:
+            self._nodes.note_head(owner(owners, place), heads)
+
     def prefetch(self, place: int, ids: bytes) -> None:
         for node in route(self._backend, place) if self.owners else ():
             self._nodes.prefetch(node, ids)

@@ -89,7 +89,7 @@ class Branches(Struct, gc=False):
 
 
 class Marks:
-    """They are not saved: any walk that passes the fork point brings a lost one back."""
+    """A walk that passes the fork point brings a lost one back; so does `serve/fork_points.py`."""
 
     def __init__(self) -> None:
         self._blocks = OrderedDict[bytes, None]()  # the last to be met is last

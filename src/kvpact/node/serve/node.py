@@ -17,7 +17,9 @@ from kvpact.node.disk.seam import Disks
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.serve.context import Context
+from kvpact.node.serve.entrusted import Entrusted
 from kvpact.node.serve.erasures import Erasures
+from kvpact.node.serve.fork_points import ForkPoints
 from kvpact.node.serve.identities import Uses
 from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.level import Level
@@ -106,6 +108,8 @@ class Node:
         self.logs.implied = self.uses.retirements
         self._inventories = Inventories(self.context)
         self.shortenings = Shortenings(self.context, self.logs)
+        self.fork_points = ForkPoints(self.context, self._inventories.note_mark)
+        self.entrusted = Entrusted(self.context)
         self._desk = Desk(
             self.logs,
             self.uses,
@@ -114,6 +118,8 @@ class Node:
             self._inventories,
             self.erasures,
             self.shortenings,
+            self.fork_points,
+            self.entrusted,
         )
         self._inbound_busy_s = 0.0  # as last seen
         self._stop_by_s = self._tick_s = 0.0
@@ -161,6 +167,8 @@ class Node:
         """Take no more writes, and go on serving until `stopped`."""
         if not self.stopping:
             self.uses.save()
+            self.fork_points.save()
+            self.entrusted.save()
             self.context.stopping, self._stop_by_s = True, self.loop.now + VERDICT_S
 
     def turn(self) -> float:
@@ -185,6 +193,7 @@ class Node:
             self._tick_s = now + TICK_S
             self._report_progress(now)
             self.trials.tick()
+            self.fork_points.follow()
             context.is_unfit = self.trials.is_unfit
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
@@ -325,6 +334,8 @@ class Node:
         self.context.quarantine.report(now)
         self.uses.save()
         self._volume.date_files()
+        self.fork_points.sweep(now)
+        self.entrusted.sweep()
         self.index.expire(now)
         self.context.note_lists()
         self.context.clients.begin_checks()

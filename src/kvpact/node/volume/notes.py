@@ -1,6 +1,7 @@
 """What a node must know at its next start, kept wherever its id is: a reboot may leave only one
 drive of it."""
 
+import threading
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Protocol
@@ -9,8 +10,8 @@ from msgspec import Raw
 
 from kvpact.notes import cache_path, write_note
 
-NAMES = "members", "lists", "clock", "models", "guess", "drives", "born"
-MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN = NAMES
+NAMES = "members", "lists", "clock", "models", "guess", "drives", "born", "forks", "verdicts"
+MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS = NAMES
 
 
 class Place(Protocol):
@@ -38,6 +39,8 @@ class Notes:
     def __init__(self, places: Sequence[Place]) -> None:
         """The first is believed first."""
         self._places = places
+        self._unwritten: dict[str, bytes] = {}
+        self._writing = threading.Lock()
 
     def read_note(self, name: str) -> bytes:
         """Places that are new or behind then get it too."""
@@ -55,6 +58,18 @@ class Notes:
         """Raises OSError unless the first place has it."""
         for place in reversed(self._places):
             place.write_note(name, data)
+
+    def write_soon(self, name: str, data: bytes) -> None:
+        """On a thread, since a sync may take seconds."""
+        if self._places:
+            self._unwritten[name] = data
+            with suppress(RuntimeError):  # no thread can be had, so the next one writes it
+                threading.Thread(target=self.flush, name="notes", daemon=True).start()
+
+    def flush(self) -> None:
+        with self._writing:
+            while self._unwritten:
+                self.try_to_write(*self._unwritten.popitem())
 
     def try_to_write(self, name: str, data: bytes) -> None:
         with suppress(OSError):
