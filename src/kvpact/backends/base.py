@@ -148,17 +148,6 @@ class NodeClient(Protocol):
     def mark_fork(self, block: bytes) -> None:
         """As `Mark`. Called only if the backend `grants_turns`."""
 
-    @property
-    def relays(self) -> bool:
-        """Whether the node takes the next two, which are as in `protocol/relays.py`."""
-        return False
-
-    def note_head(self, heads: list[bytes]) -> None:
-        raise NotImplementedError
-
-    def entrust(self, notice: Notice, addresses: list[str], done: Callable[[], None]) -> None:
-        raise NotImplementedError
-
     def forks_without(self, place: int, names: set[bytes]) -> set[bytes] | None:
         """The place's fork points, if the node is known to lack all these blocks there. Names are
         as in `Inventory`. The call may begin a `Watch`."""
@@ -231,6 +220,21 @@ class Vouchee(ABC):
     @abstractmethod
     def vouch(self, since_s: float) -> None:
         """As `Vouch`. It holds for every batch that is sent after this call."""
+
+
+class Relayer(ABC):
+    """A `NodeClient` whose node may be able to keep things for others: see `protocol/relays.py`."""
+
+    @property
+    @abstractmethod
+    def relays(self) -> bool:
+        """Known once the node has answered."""
+
+    @abstractmethod
+    def note_head(self, heads: list[bytes]) -> None: ...
+
+    @abstractmethod
+    def entrust(self, notice: Notice, addresses: list[str], done: Callable[[], None]) -> None: ...
 
 
 class Backend(Protocol):

@@ -5,7 +5,15 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from math import inf
 
-from kvpact.backends.base import Context, CopyMaker, Notice, Shortener, TrialRunner, Vouchee
+from kvpact.backends.base import (
+    Context,
+    CopyMaker,
+    Notice,
+    Relayer,
+    Shortener,
+    TrialRunner,
+    Vouchee,
+)
 from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.link import NodeLink
 from kvpact.backends.native.stripes import Stripes, is_large
@@ -39,7 +47,7 @@ from kvpact.timing import OVERDUE_S
 PROBE_ID = 0
 
 
-class NativeClient(NodeLink, CopyMaker, Shortener, TrialRunner, Vouchee):
+class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee):
     def __init__(
         self,
         node: str,

@@ -19,7 +19,7 @@ from itertools import chain, islice
 from math import inf
 from typing import NamedTuple, Protocol
 
-from kvpact.backends.base import Backend, Context, Notice
+from kvpact.backends.base import Backend, Context, Notice, Relayer
 from kvpact.backends.serials import Serials
 from kvpact.backends.task import CLAIM, Batch, Task
 from kvpact.executor.transfer.examined import MAX_YARDSTICKS, ExaminedNodes
@@ -315,9 +315,13 @@ class Nodes:
 
     def note_head(self, address: str, heads: list[bytes]) -> None:
         """Likewise."""
-        if (node := self.in_use.get(address)) and node.linked and node.client.relays:
-            node.client.note_head(heads)
-            self._watched[address] = node
+        if client := self.relayer(address):
+            client.note_head(heads)
+            self._watched[address] = self.in_use[address]
+
+    def relayer(self, address: str) -> Relayer | None:
+        client = node.client if (node := self.in_use.get(address)) and node.linked else None
+        return client if isinstance(client, Relayer) and client.relays else None
 
     def keep_link(self, address: str) -> None:
         self.in_use[address].keep_until_s = self._loop.now + IDLE_LINK_S

@@ -44,13 +44,12 @@ class Trustees:
         for tag, own in list(self.untaken.items()):
             if now - own.asked_s > NODE_SILENCE_S:
                 own.asked_s = now
-                if trustee := self._choose():
-                    client = self._nodes.in_use[trustee].client
+                if client := self._nodes.relayer(trustee := self._choose()):
                     client.entrust(own.notice, own.addresses, partial(self.forget, tag))
                     self._nodes.written_to(trustee)
 
     def _choose(self) -> str:
         """The one that has spoken last."""
         in_use, is_up = self._nodes.in_use, self._nodes.is_up
-        able = (at for at, n in in_use.items() if n.linked and n.client.relays and is_up(at))
+        able = filter(is_up, filter(self._nodes.relayer, in_use))
         return max(able, key=lambda address: in_use[address].heard_s, default="")

@@ -15,7 +15,9 @@ from kvpact.node.serve.amendments import Amending
 from kvpact.node.serve.batches import unpack_ids
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
+from kvpact.node.serve.entrusted import Entrusted
 from kvpact.node.serve.erasures import Erasures
+from kvpact.node.serve.fork_points import ForkPoints
 from kvpact.node.serve.identities import Uses
 from kvpact.node.serve.inheritance import inherited
 from kvpact.node.serve.inventories import Inventories
@@ -54,6 +56,7 @@ from kvpact.protocol.messages import (
     Withdraw,
 )
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped, NodeStats, Wiped
+from kvpact.protocol.relays import Entrust, Forks
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.rounds import Expire
@@ -73,6 +76,8 @@ class Desk(NamedTuple):
     inventories: Inventories
     erasures: Erasures
     shortenings: Shortenings
+    fork_points: ForkPoints
+    entrusted: Entrusted
 
 
 class Session(Channel):
@@ -121,8 +126,7 @@ class Session(Channel):
                 self.offloads.ask(request)
             case Mark():
                 self._begin_use()
-                index.published.marks.add(request.block)
-                self._desk.inventories.note_mark(request.block)
+                self._desk.fork_points.add([], [request.block])
             case Watch():
                 self._begin_use()
                 self._desk.inventories.watch(self, request.place)
@@ -295,6 +299,13 @@ class Session(Channel):
                     desk.logs.add(self.store_id, self.use.retirements(index.published.revoked))
             case AskWiped():
                 self.send(self._report_wipe(request))
+            case Forks():
+                desk.fork_points.add(request.heads, request.marks)
+                if request.id:
+                    self.send(Answer(request.id))
+            case Entrust():
+                is_kept = desk.entrusted.add(self.store_id, request)
+                self.answer(Answer(request.id, b"" if is_kept else codes.whole(codes.UNSUPPORTED)))
             case AskTenants():
                 self.send(report_tenants(request, node))
             case Trial():
