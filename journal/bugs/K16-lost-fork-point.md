@@ -1,5 +1,7 @@
 # K16: A match stops short after a node has lost a fork point
 
+State: Open
+
 **Found by** the project's own notes, and shown on real processes by an independent test of the core.
 
 **How it showed.** A node restarted empty, and its prompts were stored again. Matches then stopped at the prompt's end,
@@ -43,7 +45,14 @@ That left two cases: both homes lose the fork point with no walk between the los
 
 **Cost.** A second unanswered message for each new fork point, and one pass over a chain's names for each walk.
 
+## The run's own node
+
+Since [K584](K584-join-forgets-fork-points.md) the node that holds a run's first block renews the marks, one owner every 0.5 s. So on nodes the case below ends by itself.
+It lasts on Valkey, whose servers call nobody, and between listed nodes that cannot reach each other.
+
 ## What is left, and why
+
+Argument: it holds only until the run's node has spoken.
 
 Both homes lose the fork point at once, a part of a chat is stored again, and no replica that remembers the prompt has walked past it since. The chat's rest is then
 computed and stored again, as it would be had it lain on the lost nodes. Its old blocks still hit by their keys.

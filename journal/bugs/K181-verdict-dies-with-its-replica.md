@@ -1,6 +1,8 @@
 # K181, K182: A verdict dies with its replica, or `close()` waits for it
 
-K182 is fixed. K181 is fixed unless every process of the replica dies at once.
+State: Open
+
+K182 is fixed. K181 is fixed unless every process of the replica dies before any node has the verdict.
 
 **Found by** a review of the fix of [K55](K55-close-loses-stored.md).
 
@@ -23,7 +25,7 @@ writing then missed, and so did its earlier write (K181). And `close()` kept its
 **Cost.** A process of an executor's size can outlive its rank by 10 minutes, if a node is away. A program that ends its container by
 `os._exit` right after `close()` skips the wait that it had before.
 
-**What no fix can reach.** The replica's machine or container may die whole, between a write becoming complete and its node hearing the verdict.
+Argument: the replica's machine or container may die whole, between a write becoming complete and its node hearing the verdict.
 
 - Take the runs of one offload in which the node's link is cut after 0, 1, 2, ... messages, and the replica dies once it has reported.
   It must report within 2 s. The first run must say `failed`, since the node knows nothing and serves the old write. The last says `stored`.
@@ -35,9 +37,9 @@ This holds for any protocol. Designs that were weighed against it:
 
 - A further message, "all ranks have voted yes", before the verdict. The doubt then begins with that message, and lasts as long.
 - Taking a link's orderly end as "no verdict was sent". A proxy turns a reset into an orderly end.
-- Leaving the verdict with other nodes or etcd. The same cut can hide those too.
+- Leaving the verdict with another node, which is [built](#a-trustee). The same cut can hide that one too.
 
-A node that is away for over 10 minutes after its writer has ended is left in the same doubt. Any limit has that effect, and a courier without one would
+Without such a node, one that is away for over 10 minutes after its writer has ended is left in the same doubt. Any limit has that effect, and a courier without one would
 stay for good for each node that never returns. Each case has a test that is expected to fail, in `tests/known_bugs/test_by_design.py` and
 `tests/simulated/test_verdict_delivery.py`.
 
@@ -78,3 +80,10 @@ An independent test of the core suspected both, and the simulation showed them. 
 
 An exact key exists only for a write that was agreed `stored`, so its holder brings the verdict that the node lacks. The node serves a write in doubt to
 that key, and no write hides an earlier one. The argument above still holds for a reader with no exact key, who misses. The test is `tests/store/test_doubts.py`.
+
+## A trustee
+
+An executor that finds a node out of reach leaves `stored` with another, and waits up to 0.1 s for that before it reports. This *trustee* saves its latest 1,024 verdicts, and passes
+them on with no time limit, also to a node that returns at a new address. The test is `tests/simulated/test_entrusted_verdicts.py`. It costs one request and a side file.
+
+Left to try: an offload that another fault or a deadline has hurried reports before a node's silence is known, and so before it has a trustee. Valkey has none.

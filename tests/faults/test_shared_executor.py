@@ -286,6 +286,17 @@ def test_calls_end_in_time_when_the_executor_and_all_keepers_but_one_freeze(clus
     assert_recovers_in_time(replica, pid)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K887")
+def test_calls_end_in_time_when_the_executor_and_all_keepers_freeze(cluster):
+    replica = cluster.replica(1)
+    [call] = replica.submit("match", new_keys(1), wait_s=60)
+    os.killpg(group := os.getpgid(executor_of(*replica.ranks)), signal.SIGSTOP)
+    try:
+        call.result(3)
+    finally:
+        os.killpg(group, signal.SIGCONT)
+
+
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_no_keeper_is_needed_while_the_executor_is_well(cluster, number):
     replica = cluster.replica(3)

@@ -1,9 +1,12 @@
 """K181: a verdict outlives its replica, if that could reach any other node."""
 
+from itertools import product
+
 import pytest
 from simulated.test_verdict_delivery import about_to_write, at_first_verdict, served
 
 from kvpact import Kind
+from kvpact.keys.forms import inexact
 from kvpact.timing import COURIER_S
 from simulation.membership import World
 from simulation.membership.stories import _write_with_an_ambush, form, heal
@@ -44,3 +47,33 @@ def test_in_a_store_with_a_map(away_s, moves):
         world.wait(5)
         heal(world)
         assert not any(node.index.awaits_verdicts or node.index._by_tag for node in world.living())
+
+
+def test_an_exact_key_without_any_verdict_outlasts_a_drain():
+    """Its replica is cut off from every node."""
+
+    def cut_off():
+        for rank, node in product(writer.ranks, nodes):
+            world.network.cut(rank.name, node.host, 2 * COURIER_S)
+
+    def store():
+        keys = (yield "match", [b"a", b"b"]).keys
+        at_first_verdict(world, cut_off)
+        return (yield "offload", keys, range(2)).exact_keys
+
+    def reload(keys):
+        return (yield "reload", keys, range(2)).ok
+
+    with World(0) as world:
+        world.copies = 1
+        nodes, writer, reader = [world.join() for _ in range(2)], world.replica(), world.replica()
+        world.settle()
+        keys = world.finish(writer, store())
+        world.replicas.pop(0).end()
+        world.join()
+        world.wait(2)
+        list(map(world.drain, nodes))
+        world.until(lambda: len(world.living()) == 1, 60, "recovery", "the drain has not ended")
+        world.wait(3)
+        assert all(world.finish(reader, reload(keys)))
+        assert not any(world.finish(reader, reload(list(map(inexact, keys)))))

@@ -135,6 +135,14 @@ def test_an_offload_waits_for_one_long_rival_after_another(seed):
         assert all(world.finish(offload).ok for offload in offloads)
 
 
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(reason="K888", strict=True, raises=AssertionError)
+def test_it_does_so_in_every_run():
+    for seed in range(400):
+        test_an_offload_waits_for_one_long_rival_after_another(seed)
+
+
 def test_an_offload_waits_for_the_checksums_of_those_before_it(monkeypatch):
     """K759."""
     with running(Clock(0, given={"shape": "together"}), Setup(ranks_a_shard=2)) as world:
