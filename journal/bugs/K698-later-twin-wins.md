@@ -1,13 +1,19 @@
 # K698: a copy of a directory replaces a paused node, and the original exits
-State: Fixed
+State: Open
 
 Found by an independent test of membership, etcd and racks. A third of the blocks missed.
 
 **Cause.** A twin was known only by its record, and whichever had to register next gave way.
 
-**Fix.** A starting node asks the map's address for its id in every store. A record has its process's start, and a node that has been registered takes its place back from a later one.
+**Fix.** A starting node asks the map's address for its id in every store. A record has its process's start, and a node that was registered within the last 12 s takes its place back from a later one.
 The copy still serves during the pause, and takes along what it stored then. A paused original cannot be told from the silent old address of a node that has moved, which must not wait.
 
 **Test.** tests/membership/test_absent_nodes.py.
 
-**Cost.** A node that moves starts up to 1 s later if its old address is silent. A frozen process that wakes ends its copy however long that has served, so end it before you move its directory.
+**Cost.** A node that moves starts up to 1 s later if its old address is silent.
+
+**Remains.** That is fixed for a short pause. After one of over about 12 s the copy keeps the place, and the original exits. Shown by `test_a_copy_gives_way_to_an_original_that_was_paused_for_long` in tests/known_bugs/test_partly_fixed.py.
+
+**Tried.** Letting the original take its place back after a pause of any length. An independent test then lost 11 of 40 retained chains that the copy had stored meanwhile, so it was undone.
+
+**Left to try.** Either twin may have blocks that the other lacks, so the one that gives way must hand its own over first. Handovers know nodes only by their ids, which twins share.

@@ -45,6 +45,7 @@ from kvpact.cluster.timing import (
     VISIT_S,
 )
 from kvpact.protocol.version import OLDEST_LEVEL
+from kvpact.timing import RECOVERY_S
 
 RECORDS_A_SECOND = 2500  # that one editor reads
 NO_SPACE = "database space exceeded"
@@ -289,7 +290,8 @@ class Rounds:
         for rival in others:
             found = findings.get(at := rival.volume.address, Finding())
             what = f"the address {at}" if at == address else f"this directory's id, at {at}"
-            if self._lease and at != address and record.started_s < rival.started_s:
+            was_just_in = self._host.now() < self._kept_s + RECOVERY_S + ALIVE_TTL_S
+            if was_just_in and at != address and record.started_s < rival.started_s:
                 continue  # a copy has used this node's pause, and ends once it sees this record
             if found.record and found.record.process == rival.process:
                 raise TwinError(
