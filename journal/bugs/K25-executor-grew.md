@@ -12,3 +12,15 @@
 | `--rate 200000 --plain-keys --request-blocks 2` | No evidence: the load generator fell behind, and made almost no calls |
 
 **Test.** `tests/known_bugs/test_under_load.py` has the case, which passes.
+
+**An hour's soak** of 93c71fd0 (`python -m benchmarks.soak`, one run) had three nodes with drives, a new replica every 15 s or so, and a new tenant for each chat. The replica that stayed stored 198,529 blocks, and none failed.
+No process gained threads, or more than three descriptors.
+
+| Private MiB at minute | 0 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| A node | 28 | 67 | 78 | 85 | 91 | 97 | 97 |
+| The executor | 20 | 22 | 24 | 24 | 26 | 27 | 27 |
+| Its two ranks | 17 | 19 | 19 | 20 | 20 | 20 | 20 |
+
+The other two nodes ended at 99 and 100 MiB, and still grew. By the code, each new tenant costs every node and executor an entry in the log, up to 65,536, and a node an account, up to 16,384.
+That would explain a growth that slows after 45 minutes, but no heap was examined, and the run was too short to show the end.

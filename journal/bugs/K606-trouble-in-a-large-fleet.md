@@ -2,10 +2,18 @@
 
 State: Open
 
-**Found by** a scale model of a fleet. Healthy nodes were briefly taken for sick, some agents' reloads were shed, executors on one VM ended, and `kvpact retire` was not confirmed. The causes are unknown, and it has no test.
+**Found by** a scale model of a fleet. Healthy nodes were briefly taken for sick, some agents' reloads were shed, executors on one VM ended, and `kvpact retire` was not confirmed.
+The logs were not kept. The worst VM lost 29% of its busy time to other tenants. [Its design entry](../fleet-0.10.md) has the runs.
 
-**Cause.** Untraced. Many nodes on one machine, with CPU withheld in bursts, are left to try. [Its design entry](../fleet-0.10.md) has what is known, and what was tried.
+**Tried.** `kvpact bench` on three busy cores, with CPU withheld in bursts by `throttle`. One run each, of 60 s with 24 nodes in etcd, or in the last row 25 s with four.
 
-**Fix.** None has been tried since 0.10.
+| CPU withheld from | Bursts | Result |
+|---|---|---|
+| Replicas' whole machines | 0.45, 0.7 and 2 s | No node was taken for sick, and no executor ended |
+| Twelve nodes, during a switch and a `retire` | 0.3, 0.9 and 2.4 s | Nodes were taken for sick 156 times, after 0.8 s of silence. No promise was broken |
+| An executor alone | 0.6 and 1.5 s | At 1.5 s its keeper killed it, and the checker gave the fleet's flag: a process ended that no fault was aimed at |
 
-**Test.** None. It has not been reproduced.
+**Cause.** So stolen time of a second or more would explain two of the four symptoms, and both reactions are by design. A sleeping executor whose own virtual core is stolen looks frozen
+to a keeper on another. That this happened in the fleet is not shown. The shed reloads and the unconfirmed `retire` did not appear.
+
+**Test.** None, since no broken promise has been reproduced.

@@ -142,6 +142,12 @@ def test_a_line_end_makes_no_new_tenant(cluster, capsys, command):
     assert "'acme'" in capsys.readouterr().err
 
 
+def test_a_tenant_that_the_nodes_have_forgotten_can_be_erased_whatever_its_name(cluster):
+    """K859."""
+    cluster.replica(1).run("offload", [b"a"], [0])
+    assert main(["erase", "acme ", "--yes", "--force", "--store", cluster.store]) == 0
+
+
 @real
 def test_an_upgrade_waits_for_a_drained_node_that_runs(store, monkeypatch, capsys):
     """K781."""

@@ -26,6 +26,8 @@ def test_a_list_succeeds_one_whose_replicas_never_told_it():
     lists, untold, other, new = Lists(), store_id("a"), store_id("x,y,a"), store_id("a,b")
     lists.note_use([other], 1), lists.learn(["x", "y", "a"], 2)
     lists.note_use([new], 2), lists.learn(["a", "b"], 0)
+    assert not lists.succeeded_by(new, [untold, other, new])  # it may only have forgotten
+    lists.are_kept = True
     assert lists.succeeded_by(new, [untold, other, new]) == [untold]
 
 

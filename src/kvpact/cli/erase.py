@@ -24,6 +24,9 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.add_argument("tenant", metavar="TENANT")
     parser.add_argument("--store", required=True, help="HOST:PORT,..., etcd://... or valkey://...")
     parser.add_argument("--yes", action="store_true", help="do not ask first")
+    parser.add_argument(
+        "--force", action="store_true", help="even if the name has blank space at an end"
+    )
     parser.set_defaults(run=run)
 
 
@@ -42,7 +45,9 @@ def run(arguments: argparse.Namespace) -> int:
     if isinstance(store, ValkeyStore):
         unconfirmed = _erase_on_valkey(store, name, tenant, LogFile(arguments.store))
     else:
-        unconfirmed = _erase_on_nodes(store, name, tenant, LogFile(arguments.store))
+        unconfirmed = _erase_on_nodes(
+            store, name, tenant, LogFile(arguments.store), arguments.force
+        )
     for error in unconfirmed:
         say(f"kvpact erase: not confirmed by {error}")
     if unconfirmed:
@@ -53,11 +58,13 @@ def run(arguments: argparse.Namespace) -> int:
     return 1 if unconfirmed else 0
 
 
-def check_name(name: str, held: "Iterable[HeldTenant]") -> None:
+def check_name(name: str, held: "Iterable[HeldTenant]", hint: str = "") -> None:
     """A name that a script has read from a file may have its line's end, which nobody sees."""
     bare = name.strip().removeprefix("\ufeff")
     if bare != name and all(each == type(each)(each.tenant, era=each.era) for each in held):
-        raise ValueError(f"no node knows {name!r}, so nothing was changed; did you mean {bare!r}?")
+        raise ValueError(
+            f"no node knows {name!r}, so nothing was changed; did you mean {bare!r}?{hint}"
+        )
 
 
 def _confirm(name: str) -> None:
@@ -69,13 +76,15 @@ def _confirm(name: str) -> None:
 
 
 def _erase_on_nodes(
-    store: "FixedStore | EtcdStore", name: str, tenant: bytes, own_log: "LogFile"
+    store: "FixedStore | EtcdStore", name: str, tenant: bytes, own_log: "LogFile", force: bool
 ) -> list[ConnectionError]:
     from kvpact.cli.revoking import add_entry, ask_about, await_wipes
     from kvpact.cli.tenants import number_after
     from kvpact.protocol.revocations import Log, erasure
 
-    check_name(name, (held := ask_about(store, tenant)).values())
+    held = ask_about(store, tenant)
+    if not force:
+        check_name(name, held.values(), " If not, give --force")
     eras = [Log(own_log.load()).eras.get(tenant, 0), *(each.era for each in held.values())]
     outcome = add_entry(store, entry := erasure(tenant, number_after(eras))).only_of(held)
     if outcome.confirmed:

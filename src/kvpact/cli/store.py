@@ -303,6 +303,7 @@ def run(arguments: argparse.Namespace) -> None:
         )
     else:
         node.logs.share_with_address(SavedLogs.of_address(name))
+        node.context.lists.are_kept = bool(data_dir or disks)
         node.resume_lists(notes.read_note(LISTS), partial(notes.try_to_write, LISTS))
     index.stats.started_s = time.time()
     tier, indexed_s = node.context.tier, network.clock() + DISKS_START_S

@@ -30,6 +30,7 @@ class Lists:
     def __init__(self) -> None:
         self._lists: dict[bytes, _List] = {}  # by store
         self._in_use: set[bytes] = set()
+        self.are_kept = False  # across restarts, which takes a directory or a drive
         self._save: Callable[[bytes], object] = lambda _: None
 
     def keep(self, saved: bytes, save: Callable[[bytes], object]) -> None:
@@ -84,7 +85,7 @@ class Lists:
         new = self._lists[store]
         return [
             other
-            for other in others
+            for other in (others if self.are_kept else self._lists)
             if (old := self._lists.get(other, _List(-1, 0))).number < new.number
             and 2 * len({*old.nodes} & {*new.nodes}) >= len(old.nodes)
         ]
