@@ -87,6 +87,7 @@ spares a plain restart that wait. Refusing all work instead would let one dead n
 
 Argument: (1) A ban succeeds, and then every node and the rank's machine are put back; or there is no ban, and the same ones are put back. All that exists is equal, and the second run must hit.
 (2) The nodes in reach have lost the ban, and the others are away; or the store is new, and those others have yet to start. The second must store new blocks and serve them, so in the first a straggler stores and hits *new* blocks of its retired generation until one of them is back.
+(3) A node stops, a copy of it or a stand-in confirms a ban on another machine, and the node starts again while all others are away; or it merely restarts then. Its machine is equal, and the second run must hit.
 
 These are not argued, and no fix has been built:
 

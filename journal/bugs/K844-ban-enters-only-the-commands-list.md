@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools. 16 of 40 erased chains hit
 
 **Cause.** The ban entered only the log of the command's list. Ranks pass on only that of their own.
 
-**Fix.** A node that has no objection to the command's list enters the ban in the log of every list by which replicas have called it, replaced ones too.
+**Fix.** A node that has no objection to the command's list enters the ban in the log of every [akin](K890-ban-spreads-through-a-lent-node.md) list by which replicas have called it, replaced ones too.
 
 **Test.** tests/tenants/test_changed_lists.py.
 

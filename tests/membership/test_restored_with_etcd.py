@@ -3,7 +3,8 @@
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
-from membership.blocks import COUNT, offload, real, store_all
+from disk.nodes import disk_flags
+from membership.blocks import COUNT, offload, real, stop, store_all
 
 
 @real
@@ -32,3 +33,17 @@ def test_it_serves_no_old_block_until_the_other_node(store_alone, cluster, tmp_p
     else:
         assert store.run("drain", "--gone", away.address) == 0
         eventually(lambda: kept.hits(replica), 30)
+
+
+@real
+def test_a_plain_restart_of_a_member_with_only_a_drive_needs_no_other_node(store, tmp_path):
+    """K891."""
+    node, other = store.node(*disk_flags(tmp_path)), store.node()
+    store.admin.wait_even(2, 30)
+    blocks = store_all(replica := store.replica())
+    own = node.stats().blocks
+    eventually(lambda: node.stats().disk_blocks == own)
+    other.kill()
+    stop(node)
+    node.start()
+    eventually(lambda: blocks.hits(replica) == own)

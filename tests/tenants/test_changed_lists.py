@@ -178,3 +178,18 @@ def test_a_node_that_was_out_of_the_list_erases_once_it_is_back(cluster, tmp_pat
     used(cluster, kept, spare)
     from_afar(tmp_path, listed(kept, spare), *COMMANDS[0].split())
     assert out.stats().blocks and not hits(cluster.replica(1, store=listed(kept, out)), keys)
+
+
+@pytest.mark.slow
+def test_a_lent_node_takes_no_ban_home(cluster, tmp_path):
+    """K890."""
+    *own, lent, foreign = (cluster.node() for _ in range(4))
+    keys = [b"%d" % n for n in range(64)]
+    replica = cluster.replica(1, 64, store=listed(*own, lent))
+    replica.run("offload", keys, range(64), tenant="acme")
+    replica.close()
+    held = sum(node.stats().blocks for node in own)
+    used(cluster, lent, foreign)
+    from_afar(tmp_path, listed(lent, foreign), *COMMANDS[0].split())
+    replica = cluster.replica(1, store=listed(*own, lent))
+    assert sum(replica.run("lookup", keys, tenant="acme").ok) == held > 0

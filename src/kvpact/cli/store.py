@@ -244,7 +244,8 @@ def run(arguments: argparse.Namespace) -> None:
     else:
         region, index = Region.create("the store's arena", capacity_bytes), Index(capacity_bytes)
         node_id, saved_id = disks_id or new_id, disks_id or (NO_ID if is_guess else new_id)
-        volume = NoVolume(node_id) if location else CachedVolume(name, node_id)
+        key = node_id.hex() if location else name  # a member may start at any address
+        volume = NoVolume(node_id) if location and not folders else CachedVolume(key, node_id)
     if (spare_bytes := available_bytes()) < WORKING_BYTES:
         raise ValueError(
             f"only {format_size(spare_bytes)} of memory are left beside the blocks, and the "

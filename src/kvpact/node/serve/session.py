@@ -277,7 +277,7 @@ class Session(Channel):
 
     def _report_wipe(self, request: AskWiped) -> Wiped:
         """A command's list need be no replica's, and ranks pass on only their own list's log. So a
-        ban that has reached the nodes of every list enters the logs of all."""
+        ban to which the node does not object enters the logs of all akin lists."""
         wiped, logs, lists = self._desk.erasures.report(request), self._desk.logs, self.node.lists
         self.node.note_lists()
         wiped.knows_no_list = not lists.used
@@ -286,7 +286,7 @@ class Session(Channel):
         elif request.nodes and request.entry in logs.of(self.store_id):
             lists.note_command(self.store_id, request.nodes)
             if request.entry in logs.of(self.store_id).erasing:
-                for store_id in lists.used:
+                for store_id in lists.akin_to(request.nodes):
                     logs.add(store_id, [request.entry])
         return wiped
 

@@ -1,15 +1,15 @@
-"""The volume of a listed node that has no data directory."""
+"""The volume of a node that has no data directory, and is listed or has drives."""
 
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import NoVolume
 
 
 class CachedVolume(NoVolume):
-    """A fixed list has no etcd to keep its log, so each node keeps a copy in the cache folder."""
+    """Its log is in the cache folder. A fixed list has no etcd for it, and drives have no seal."""
 
-    def __init__(self, address: str, node_id: bytes) -> None:
+    def __init__(self, key: str, node_id: bytes) -> None:
         super().__init__(node_id)
-        self.saved_logs = SavedLogs.in_cache(address)
+        self.saved_logs = SavedLogs.in_cache(key)
         self.logs = self.saved_logs.logs
 
     def append_log(self, store_id: bytes, entries: list[bytes]) -> None:

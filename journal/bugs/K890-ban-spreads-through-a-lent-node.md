@@ -1,0 +1,13 @@
+# K890: a ban spreads to an unrelated list through a lent node
+
+State: Fixed
+
+Found by an independent test of the fix of K844. 60 of 60 retained chains of the other store missed.
+
+**Cause.** That fix entered a ban in the log of every list that the node had served.
+
+**Fix.** Only of those of which the command names half the addresses, or is a part, or whose addresses the node was never told.
+
+**Test.** tests/tenants/test_changed_lists.py.
+
+**Cost.** Going back to a list that has less in common needs the ban again.

@@ -1,0 +1,13 @@
+# K891: members with drives and no data directory withhold their blocks after a plain restart
+
+State: Fixed
+
+Found by an independent test of the fix of K6. With one node dead and the others restarted, 40 of 40 chains missed.
+
+**Cause.** Such a node had no log file that could have a seal.
+
+**Fix.** It keeps one in the cache folder, under its id.
+
+**Test.** tests/membership/test_restored_with_etcd.py.
+
+**Cost.** One more sync for each addition to the log.
