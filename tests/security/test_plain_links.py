@@ -71,7 +71,7 @@ def test_a_valkey_store_of_0_10_needs_neither_until_its_upgrade(
     assert main(["upgrade", "--store", valkey.url]) != 0 and VARIABLE in capsys.readouterr().err
     assert reason(running := stored(cluster, valkey.url)) is None
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))  # K886
-    assert reason(stored(cluster, valkey.url)) is None
+    assert reason(stored(cluster, valkey.url, keys=[b"b"])) is None
     with monkeypatch.context() as trusting:
         trusting.setenv(VARIABLE, "1")
         assert main(["upgrade", "--store", valkey.url]) == 0
