@@ -12,10 +12,13 @@ from kvpact.backends.valkey import log
 from kvpact.backends.valkey.keys import key_in_slot
 from kvpact.backends.valkey.library import LIBRARY
 from kvpact.backends.valkey.link import LONGEST_WAIT_S
+from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.server import Server
 from kvpact.protocol import codes
 from kvpact.protocol.debts import Debt
 from kvpact.protocol.expiries import Outlasting, expiries
-from tests.valkey.steps import KEYS, call, is_block, migrate, publish, restart, step
+from tests.valkey.steps import KEYS, call, is_block, migrate, only_block, publish, restart, step
+from tests.valkey.test_resharding import Move
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -171,6 +174,32 @@ def test_a_debt_spares_a_later_write_of_0_10(start, called_in_s, code):
     debt = Debt(bytes(8), time.time() + called_in_s, 0)
     call(server, "revoke", log.with_sums([debt.entry(b"", 0)]))
     assert step(server, "get", key)[0] == code
+
+
+def test_it_reaches_a_write_that_is_on_its_way_to_a_server_with_no_hash_slot(cluster, start):
+    store = start(3, "--cluster-allow-replica-migration", "no")
+    migrate(store[2], store[0], store)
+    hashes, keys = hidden_chat(replica := replica_of(cluster, store=store.url), store)
+    move = Move(store, *only_block(store))
+    move.target = store[2]
+    move.begin()
+    move.carry()
+    store_anew(replica, hashes, expire_s=0)
+    move.finish()
+    assert not count_hits(replica, keys)
+
+
+def test_a_server_is_not_brought_again_what_it_has_saved_itself(start):
+    """Each executor would read the whole log every few seconds, for as long as it grows."""
+    store = (server,) = start()
+    server.connect()
+    with Server(parse_location(store.url), server.address) as link:
+        log.catch_up(link)
+        log.bring(link, [Debt(bytes(8), 1, 1).entry(b"", 0)])
+        log.save(link)
+        readings = server.calls("function|list")
+        log.catch_up(link)
+    assert server.calls("function|list") == readings
 
 
 def test_each_stamp_has_the_earliest_of_its_times(start):

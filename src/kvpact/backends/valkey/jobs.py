@@ -125,22 +125,24 @@ class Revoke(LinkJob):
     is_saved = False
 
     def __init__(self, entries: bytes, dial: Callable[[], Server]) -> None:
-        self._entries, self._dial = entries, dial
+        self._entries, self.dial = entries, dial
 
     def send(self, stream: Stream) -> None:
         stream.send([library_call(b"revoke", log.with_sums(split_entries(self._entries)))])
 
     def receive(self, stream: Stream) -> bool:
-        self._has_unsaved = bool(stream.number(b":"))
+        self.has_unsaved = bool(stream.number(b":"))
         return True
 
-    def save(self) -> None:
-        """After `receive`. It needs another connection, and so may take seconds."""
+    @staticmethod
+    def save(jobs: "Sequence[Revoke]") -> None:
+        """After their `receive`. It needs another connection, and so may take seconds."""
         try:
-            if self._has_unsaved:
-                with self._dial() as server:
+            if jobs[-1].has_unsaved:
+                with jobs[-1].dial() as server:
                     log.save(server)
-            self.is_saved = True
+            for job in jobs:
+                job.is_saved = True
         except ServerError as error:
             if str(error) != FULL:  # a full server goes on serving, with the entries in force
                 raise

@@ -158,10 +158,9 @@ class ValkeyLink:
             with self._at_work:
                 if not self._closed:
                     waiting = self._exchange(stream, jobs)
-            for job in jobs:
-                if isinstance(job, Revoke) and not self._closed:
-                    job.save()
-                    self._report(job.then)
+            if (revokes := [job for job in jobs if isinstance(job, Revoke)]) and not self._closed:
+                Revoke.save(revokes)
+                self._report(*[job.then for job in revokes])
             used_s = time.monotonic()
         return []
 

@@ -11,7 +11,8 @@ local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 local entries, is_saved = {}, {} -- the latter has all the entries as its keys
 local unsaved = 0 -- how many
 local sum = {0, 0, 0, 0}
-local libraries_read = '' -- how many libraries the server had when its saved entries were read
+local own_libraries, own_count = {}, 0 -- that this copy's entries were saved as, by name
+local libraries_read = '' -- how many others the server had when its saved entries were read
 
 local retired = {} -- true by generation
 local eras = {} -- by tenant
@@ -170,8 +171,9 @@ end
 -- Answers a page of those.
 function requests.unsaved()
   local page = {}
-  for _, entry in ipairs(entries) do
-    if not is_saved[entry] and #page < PAGE_ENTRIES then page[#page + 1] = entry end
+  for at = #entries, 1, -1 do
+    if #page == math.min(unsaved, PAGE_ENTRIES) then break end
+    if not is_saved[entries[at]] then page[#page + 1] = entries[at] end
   end
   return table.concat(page)
 end
@@ -193,10 +195,17 @@ function requests.read_log(arguments)
   return {#entries, own .. table.concat(entries, '', skip + 1, last)}
 end
 
--- `arguments[2]` may be a new value of `libraries_read`. Answers that, how many libraries there are
+-- Library `arguments[2]` has only entries of this copy, and so need not be read.
+function requests.saved_as(arguments)
+  if not own_libraries[arguments[2]] then own_count = own_count + 1 end
+  own_libraries[arguments[2]] = true
+  return 0
+end
+
+-- `arguments[2]` may be a new value of `libraries_read`. Answers that, how many others there are
 -- now, and how many entries are not saved.
 function requests.log_state(arguments)
   libraries_read = arguments[2] or libraries_read
   local libraries = string.match(call('INFO', 'memory'), 'number_of_libraries:(%d+)')
-  return {libraries_read, libraries, unsaved}
+  return {libraries_read, tostring(libraries - own_count), unsaved}
 end

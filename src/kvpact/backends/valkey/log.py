@@ -17,6 +17,7 @@ from kvpact.protocol.version import NAMES_LEVEL
 
 UPGRADED = upgrade_to(NAMES_LEVEL)  # `kvpact upgrade` has said that no replica of 0.10 is left
 _SAVED = b"kvpact_log_"
+_MORE_LOOKS = 8  # a library that is just being saved seems foreign for a moment
 _HAS_LOG = b"function requests.revoke("  # as every library since release 0.8 has
 
 
@@ -35,7 +36,8 @@ def save(server: Server) -> None:
     """All entries that are in force. Each release's library has its own copy of the log, and all
     get them now."""
     while page := server.call("unsaved"):
-        server.load_mark(_SAVED + hexlify(digest(page)), page)
+        server.load_mark(name := _SAVED + hexlify(digest(page)), page)
+        server.call("saved_as", name)
         entries = split_entries(unhexlify(page))
         for library in other_libraries(server):
             server.ask("FCALL", library, 0, "revoke", with_sums(entries), "saved")
@@ -59,6 +61,8 @@ def catch_up(server: Server) -> None:
     """Puts in force what has been saved, as by an earlier process or a former primary, and saves
     what is in force."""
     libraries_read, libraries, unsaved = server.call("log_state")
+    for _ in range(_MORE_LOOKS if libraries_read != libraries else 0):
+        libraries = min(libraries, server.call("log_state")[1], key=int)
     if libraries_read != libraries:
         bring(server, saved(server), "saved")
         bring(server, earlier.marked_retirements(server))

@@ -36,15 +36,21 @@ do
     return string.gmatch(current.keys[name] or '', '%S+')
   end
 
+  -- It speaks for none while keys are leaving for a server that has none yet, and so is not asked.
+  local function own_slots()
+    local nodes = '\n' .. call('CLUSTER', 'NODES')
+    for target in string.gmatch(nodes, '%->%-(%x+)') do
+      if not find(nodes, '\n' .. target .. '[^\n]-connected %d') then return '' end
+    end
+    return string.match(nodes, 'myself[^\n]- connected([^\n%[]*)')
+  end
+
   -- What changes with each failover, RESTORE, migration or upgrade; and the server's hash slots.
   local function circumstances()
-    local info, slots = call('INFO', 'replication', 'commandstats'), ''
+    local info, slots = call('INFO', 'replication', 'commandstats'), clustered and own_slots() or ''
     local facts = {upgrades, string.match(info, 'master_replid:(%x+)')}
     for _, command in ipairs({'_restore', '_restore%-asking', '|resetstat', '|syncslots'}) do
       facts[#facts + 1] = string.match(info, command .. ':(%S+)') or ''
-    end
-    if clustered then
-      slots = string.match(call('CLUSTER', 'NODES'), 'myself[^\n]- connected([^\n%[]*)') or ''
     end
     return table.concat(facts, ' ') .. slots, slots
   end
