@@ -11,6 +11,7 @@ For a new write's second copy the giver now converts it, by the date in the take
 **What failed (K583).** At first every copy was converted. But a node that restarts with its date behind takes its expired blocks for live, and gave them years on healthy nodes: 120 of 160 were served again.
 
 **A node that was away** took an earlier time by the date of the node that kept the debt. If that was behind, it took none. An executor now measures how the clocks differ, and the debt is entered for each absent node's clock.
+At first it took only the least that they may differ by, and so missed a write made just before the call. It now takes both bounds. Clocks within 0.25 s count as one, so a write that close to the call can still be missed.
 
 **What is left.** A stored block that is copied or handed to a node whose date is ahead ends early there, or is refused. An earlier time is one date for all copies of a write. So the slowest clock among their nodes ends
 them all, and a shortened block that then moves to a node that is behind lasts longer there. A debt for a node that its executor has never heard goes by the other nodes' clocks. This is X6.

@@ -11,6 +11,7 @@ from kvpact import Kind
 from kvpact.executor.transfer.expiry_rounds import ExpiryRounds
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.protocol import debts, expiries
+from kvpact.protocol.dates import Dates
 from kvpact.protocol.messages import ExecutorGreeting
 from kvpact.protocol.revocations import Log
 from kvpact.protocol.version import TERMS_LEVEL
@@ -297,3 +298,22 @@ def test_a_blanket_stands_for_no_later_call_with_a_shorter_life():
         assert call(world, Kind.OFFLOAD, second, other, expire_s=30).ok
         wait(world, 31)
         assert not hits(world, longer)
+
+
+@pytest.mark.parametrize("ahead_s", [0, 3600])
+def test_a_debt_covers_a_write_just_before_its_call_though_greetings_came_late(
+    ahead_s, monkeypatch
+):
+    note, measure = Dates.note, Dates.measure
+    monkeypatch.setattr(Dates, "note", lambda *said: note(*said[:-1], said[-1] + 0.5))
+    monkeypatch.setattr(Dates, "measure", lambda *said: measure(*said[:-1], said[-1] + 0.5))
+    with store_of(2) as world:
+        chain, (own, away) = world.fresh_keys(4), world.nodes
+        world.network.ahead_s[away.host] = ahead_s
+        Faults(world).restart_now(away, 0.1)
+        wait(world, RECOVERY_S)
+        first = store_on(world, away, chain)
+        Faults(world).restart_now(away, 2)
+        assert all(store_on(world, own, chain, expire_s=1).ok)
+        wait(world, RECOVERY_S)
+        assert not hits(world, first)

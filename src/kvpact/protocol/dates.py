@@ -59,8 +59,9 @@ class Dates:
             for low_s, high_s in (
                 [self._bounds_s[other]] if other in self._bounds_s else [own, usual]
             ):
-                lead_s = max(low_s - own[1], 0) + min(high_s - own[0], 0)
-                leads_s.add(round(lead_s, 2) if abs(lead_s) > LEAST_SKEW_S else 0.0)
+                # By the least no write ends late, and by the most none passes for a later one.
+                least_s, most_s = low_s - own[1], high_s - own[0]
+                leads_s |= {least_s, most_s} if max(least_s, -most_s) > LEAST_SKEW_S else {0.0}
         # A clock that was behind may have been set since.
         *lower, highest = sorted(leads_s | {max(*leads_s, 0.0)})
         return *lower[: MOST_LEADS - 1], highest

@@ -101,7 +101,8 @@ class Shortenings:
         if is_vague or (len(most) > len(writes) and not request.is_repeated):
             return channel.send(Expired(request.id, b"", index.clock_s))
         entries = self.enter(store_id, writes, end)
-        debts = [Debt(name, called_s, end.time_s) for name in names]
+        # Whoever pays these cannot ask for a fresh date.
+        debts = [Debt(name, latest_call_s, end.time_s) for name in names]
         if request.owed_to:
             entries += (owed := self._owe(store_id, request, debts))
             is_blind = not owed
