@@ -13,4 +13,6 @@ A giver used to delete a block that was too large for its taker, or over by that
 **Cost.** A node that is over 94% full takes nothing until 2 s after its share last changed, nor until it has given its own blocks away. A block that fits on no other node holds up a drain. `Parcel` has one more field.
 
 **With drives,** a move evicts from memory only what a drive has. If the next victim was declined, the parcel waits until that has been written, beyond the budget.
-It does not wait where offloads are evicting such blocks anyway, nor for an expired victim, for which an independent test found the first version waiting. tests/disk/test_moves.py shows that. See also K839.
+It does not wait where offloads are evicting such blocks anyway, nor for an expired victim, for which an independent test found the first version waiting.
+That test also lost 4 to 23 of 900 chains with a spent budget. Reading blocks in order to give them evicted declined ones, and so did a copy that a taker passed on to the other keeper. Both now wait in the same way, and three runs lost none.
+tests/disk/test_moves.py shows all but the passing on. See also K839.

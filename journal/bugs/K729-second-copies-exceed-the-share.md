@@ -1,6 +1,6 @@
 # K729: With unequal racks, one tenant's second copies pin 80% of a node
 
-State: Fixed
+State: Open
 
 **Found by** an independent check of clients' records. Another tenant got 0 of 9 blocks retained there.
 
@@ -8,8 +8,9 @@ State: Fixed
 
 **Fix.** A retention that is asked for needs the tenant's own room on both nodes: see K876. The script then shows 38%, and 9 of 9.
 An independent test still pinned a whole node with many offloads at once, which all saw the same room. So a copy's room is checked again once its bytes have come.
-One that has been confirmed still gets a drain's room wherever its block is copied: in a repair, or when a retained block is later given `copies=2`. Refusing it there would break that promise.
 
-**Test.** tests/simulated/test_retained_pairs.py.
+**What remains.** A retention that has been confirmed still gets a drain's room wherever its block is copied: in a repair, or when a retained block is later given `copies=2`. Refusing it there would break that promise. Left to try: failing such an offload as `no_second_copy`.
+
+**Test.** tests/simulated/test_retained_pairs.py, where `paired_later` is expected to fail.
 
 **Cost.** With unequal racks, the smaller one limits how many pairs are retained.

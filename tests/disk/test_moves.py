@@ -1,5 +1,6 @@
 """Moves between nodes with drives evict nothing that there is room for."""
 
+from array import array
 from random import Random
 
 import pytest
@@ -137,3 +138,16 @@ def test_a_move_does_not_wait_for_a_drive_to_take_expired_blocks():
     fill(rig, rng, 512, terms=Terms(expire_s=100))
     rig.settle(200)
     assert rig.tier.make_room(64 * SIZE)
+
+
+def test_reading_blocks_to_give_evicts_none_that_the_drive_has_declined():
+    """K663."""
+    rng, rig = Random(0), Rig(256, DISK_BYTES, Allowance(1))
+    given = rig.store(run_of(rng, 16))
+    rig.tier.writer.offer_handed(b"".join(given), stamps := array("Q", given.values()))
+    chains = fill(rig, rng, 256)
+    assert not any(rig.in_memory(list(given))) and not lost([rig], chains)
+    for _ in range(20):
+        ready = rig.tier.stream(list(given), stamps, is_use=False).ready(0, len(given))
+        rig.settle(TICK_S)
+    assert ready == len(given) and not lost([rig], chains)

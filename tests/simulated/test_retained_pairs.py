@@ -43,6 +43,10 @@ def renewed(world, chains):
     return [store(world, keys, copies=2) and new(world, [keys])[0] for keys in chains]
 
 
+def paired_later(world, chains):
+    return [store(world, keys, retain_s=3600) and new(world, [keys])[0] for keys in chains]
+
+
 def at_once(world, chains):
     (rank,), offloads = (replica := world.replicas[0]).ranks, []
     for keys in chains:
@@ -61,7 +65,18 @@ def while_it_is_paused(world, chains):
     return matches + [call(world, Kind.MATCH, each, retain_s=3600) for each in hashes[20:]]
 
 
-@pytest.mark.parametrize("retain", [new, renewed, at_once, while_it_is_paused])
+@pytest.mark.parametrize(
+    "retain",
+    [
+        new,
+        renewed,
+        at_once,
+        while_it_is_paused,
+        pytest.param(
+            paired_later, marks=pytest.mark.xfail(reason="K729", strict=True, raises=AssertionError)
+        ),
+    ],
+)
 def test_a_lone_node_in_its_rack_keeps_all_that_was_called_retained(world, retain):
     (*others, lone), clock = world.nodes, world.clock
     calls = retain(world, [keys_on(world, node) for node in others * (CAPACITY_BLOCKS // 3 - 1)])

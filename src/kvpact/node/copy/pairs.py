@@ -17,6 +17,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
+from math import inf
 from typing import NamedTuple
 
 from kvpact.keys.seconds import pair_of
@@ -92,6 +93,7 @@ class Pairs:
         self._losses = self._shelf.losses  # of its own drives, that it has acted on
         self._damaged = self._mendings = 0  # blocks that it has acted on, and how often
         self._next_mending_s = self._loop.now
+        self._moved_in_s = -inf  # when a move last brought blocks, which the other keeper may lack
         self._their_losses: dict[str, int] = {}
         self._processes: dict[str, bytes] = {}  # by address, like the next two
         self._heard_s = defaultdict[str, float](partial(float, self._loop.now))  # or its own start
@@ -177,8 +179,11 @@ class Pairs:
             self._quits.clear()
         self._review()
 
-    def note(self, blocks: Sequence[bytes], stamps: Sequence[int], pair: int) -> None:
+    def note(
+        self, blocks: Sequence[bytes], stamps: Sequence[int], pair: int, is_move: bool = False
+    ) -> None:
         """These writes are new here, or were used or amended."""
+        self._moved_in_s = self._loop.now if is_move else self._moved_in_s
         for route, writes in self._sort(blocks, stamps, pair).items():
             line = self._line(route._replace(is_news=bool(route.takers) and not route.is_stray))
             line.later.update(dict.fromkeys(writes))
@@ -325,6 +330,8 @@ class Pairs:
             if link:
                 line.has_second |= taker == route.takers[-1]
                 view = layout.view(taker) if route.is_stray else b""
+                is_recent = self._loop.now < self._moved_in_s + RECOVERY_S
+                line.is_move |= is_recent and not route.is_news
                 is_refresh = not (line.is_move or route.is_stray)
                 manner = Manner(view, route.is_news, None, layout.version, is_refresh)
                 outcome = yield from self._copier.give(link, batch, manner)

@@ -67,7 +67,7 @@ class Receiver:
         self.views: set[bytes] = set()  # as in `Check`: those that the node shares now
         self.elsewhere: Callable[[list[bytes]], Collection[bytes]] = lambda _: ()  # as in `Member`
         self.is_parting: Callable[[], bool] = bool  # it may have said that it has nothing left
-        self.is_checking = False
+        self.is_checking = self.is_moving_in = False
         self._ends, self._shelf, self._loop = ends, ends.shelf, ends.network.loop
         self._moves = moves
         self._givers: dict[Peer, _Giver] = {}
@@ -229,8 +229,10 @@ class Receiver:
         outcome = _for_all(parcel, codes.MOVED)
         if self._belongs_here(parcel):
             berths, arriving.berths = arriving.berths, []
+            self.is_moving_in = parcel.is_move
             how = now, parcel.is_urgent, parcel.is_move
             outcome = b"".join([self._shelf.adopt(each, *how) for each in berths])
+            self.is_moving_in = False
         self._end(arriving)
         arriving.peer.send(Answer(parcel.id, outcome))
 

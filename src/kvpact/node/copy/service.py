@@ -109,7 +109,7 @@ class Copying:
     def _changed(self, blocks: Sequence[bytes], stamps: Sequence[int], pair: int) -> None:
         if not self.receiver.is_checking:  # or the two keepers would tell each other for ever
             for pairs in self._pairs.values():
-                pairs.note(blocks, stamps, pair)
+                pairs.note(blocks, stamps, pair, self.receiver.is_moving_in)
 
     def answer(
         self, peer: Peer, store: bytes, request: Check | Parcel | Copy | Roster | AskOwed

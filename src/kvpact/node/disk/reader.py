@@ -74,6 +74,7 @@ class Reader:
         self._index, self._memory, self._wake = index, memory, wake
         self._read_bytes = min(READ_BYTES, self.ahead_bytes // 2)
         self.published.pins.read_bytes = self._most_bytes
+        self.make_room: Callable[[int], bool] = lambda _: True  # as in `Tier`
         self._lines = {bay: _Line() for bay in bays}
         self._fetches: dict[tuple[bytes, int], _Fetch] = {}  # by each of their ids and stamps
         self._now = 0.0
@@ -106,6 +107,7 @@ class Reader:
     def hurry(self, spot: Spot, is_use: bool) -> _Fetch:
         """A request waits for this block."""
         fetch = self.fetch_of(spot.entry) or self._add(spot, is_use, None)
+        fetch.is_use |= is_use
         if not (fetch.is_urgent or fetch.has_begun):
             fetch.is_urgent, fetch.due_s = True, self._now + DRIVE_S
             self._lines[fetch.bay].urgent.append(fetch)
@@ -133,6 +135,8 @@ class Reader:
             if not ((fetch := queue[0]).has_begun or fetch.is_over):
                 if self._now > fetch.due_s or not bay.is_readable:
                     self._end(fetch)
+                elif may_begin and not (fetch.is_use or self.make_room(fetch.size_bytes)):
+                    return queue.rotate(-1)  # so that no reload waits behind a move
                 elif not (may_begin and self._begin(fetch, self._lines[bay])):
                     return
             queue.popleft()

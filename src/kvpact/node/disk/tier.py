@@ -69,6 +69,7 @@ class Tier:
         self._stats.disk_capacity_bytes = len(bays) * disks.capacity_bytes
         self._gains = Gains(self._stats.disk_capacity_bytes, index.stats)
         self.reader = Reader(bays, index, memory, wake)
+        self.reader.make_room = self.make_room
         self.shares = Shares(bays, index)
         self.writer = Writer(bays, index, memory, disks.allowance, self._gains, self.shares)
         self._retainer = Retainer(bays, index.published, self.writer)
