@@ -1,13 +1,13 @@
 # K883: On Valkey, a debt ends later writes of release 0.10
 
-State: Fixed
+State: Open
 
 **Found by** an independent test of the fixes. During a roll, new readers deleted 17 of 20 chains that an old replica had just stored.
 
 **Cause.** K835's fix took a write with no date for older than every debt.
 
-**Fix.** Such a write is dated by its key's life of ten years. One that has an expiry cannot be dated, and so still counts as older.
+**Fix, in part.** A write with no expiry is now dated by its key's life of ten years. One with an expiry still counts as older, and misses until a new replica has stored the block.
 
-**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py).
+Argument: a key of 0.10 ends in an hour. In one run it was written just now with that life. In the other it was written before the debt, with a longer one. Release 0.10 saves only the end, so the keys are the same, and the second must miss.
 
-**Cost.** During a roll, a block with a debt misses if 0.10 stores it again with an expiry, until a new replica has stored it.
+**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py). [test_valkey.py](../../tests/known_bugs/test_valkey.py) shows what stays, and is expected to fail.

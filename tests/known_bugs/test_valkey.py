@@ -1,6 +1,7 @@
 """Open bugs and limits with Valkey as the store. See the README."""
 
 import json
+import time
 
 import pytest
 from cluster import eventually
@@ -8,14 +9,16 @@ from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
 from kvpact.backends.valkey import log
+from kvpact.backends.valkey.keys import key_in_slot
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.server import Server
 from kvpact.executor.transfer.log_file import LogFile
+from kvpact.protocol import codes
 from kvpact.protocol.debts import MOST_DEBTS, Debt
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.steps import restart
+from tests.valkey.steps import call, publish, restart, step
 from tests.valkey.test_every_write import count_hits
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
@@ -147,3 +150,15 @@ def fill_log_with_debts(store):
         with Server(parse_location(store.url), server.address) as link:
             log.bring(link, entries)
             log.save(link)
+
+
+@open_bug("K883")
+def test_a_debt_spares_a_later_write_of_0_10_that_expires(start):
+    (server,), key = start(), key_in_slot(0, b"0" * 32)
+    server.connect()
+    publish(server, key, 1)
+    server.ask("HDEL", key, "born")
+    server.ask("HSET", key, "expires", "")
+    server.ask("EXPIRE", key, 3600)
+    call(server, "revoke", log.with_sums([Debt(bytes(8), time.time() - 60, 0).entry(b"", 0)]))
+    assert step(server, "get", key)[0] == codes.HIT

@@ -7,10 +7,12 @@ copy that cannot be read or written costs a warning and no more.
 import fcntl
 import logging
 import threading
+import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Annotated
 
 from msgspec import Meta, MsgspecError, json
@@ -21,6 +23,7 @@ from kvpact.protocol.revocations import ENTRY
 from kvpact.store_option.locator import FixedStore, ValkeyStore, parse_store
 
 DRAIN_S = 0.5
+REST_TIMES = 9  # as long as a write has computed, since rewriting a long log holds the GIL
 MAX_WAITING_READERS = 1024  # while the disk hangs; their callers do not wait for ever
 
 _Entry = Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
@@ -88,14 +91,20 @@ class LogFile:
 
     def _work(self) -> None:
         jobs: list[Sequence[bytes] | _Reader | None] = []
+        entries, due_s = list[bytes](), 0.0
         while None not in jobs:
-            jobs = [self._jobs.get()]
+            jobs, left_s = [], max(due_s - time.monotonic(), 0) if entries else None
+            with suppress(Empty):
+                jobs.append(self._jobs.get(timeout=left_s))
             while not self._jobs.empty():
                 jobs.append(self._jobs.get())
             for reader in [job for job in jobs if callable(job)]:
                 self._on_loop(partial(reader, self._load_if_changed()))
-            if entries := [entry for job in jobs if job and not callable(job) for entry in job]:
+            entries += [entry for job in jobs if job and not callable(job) for entry in job]
+            if entries and (None in jobs or time.monotonic() >= due_s):
+                began_s = time.thread_time()
                 self.add(entries)
+                entries, due_s = [], time.monotonic() + REST_TIMES * (time.thread_time() - began_s)
 
     def _load_if_changed(self) -> list[bytes]:
         try:
