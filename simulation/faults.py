@@ -427,6 +427,7 @@ class Faults:
     def _spy(self, link, frame):
         """Strike at moments that a fault at a random time would seldom hit."""
         tag = frame.tag
+        is_ranks_verdict = tag == SETTLE_TAG and hasattr(link.process, "rank")  # nodes pass some on
         if link.purpose != PURPOSE:
             if self._seal_ambushes and tag in SEAL_TAGS and self._clock.chance(0.2):
                 self._seal_ambushes -= 1
@@ -440,7 +441,7 @@ class Faults:
             self._clock.note("FAULT", "strands a link of", link.process.host, f"{seconds:.3f} s")
             link.strand(seconds)
             self._mark(self._ends(link), 0.3)
-        elif self._verdict_ambushes and tag == SETTLE_TAG and self._clock.chance(0.5):
+        elif self._verdict_ambushes and is_ranks_verdict and self._clock.chance(0.5):
             strike = self._verdict_ambushes.pop()
             self._clock.note("FAULT", "strikes as", link.process.host, "sends a verdict")
             strike(link, link.process.rank)

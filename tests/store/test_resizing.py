@@ -1,11 +1,19 @@
 """A node keeps its blocks through a restart with another `--capacity`."""
 
+import time
 from random import Random
 
 import pytest
 from disk.nodes import quiet_folder
+from indexes import complete, run_of
 from raw import RawClient, block_id
 from retention.prompts import Prompt, replica_of
+
+from kvpact.node.index.index import Index
+from kvpact.node.volume.directory import DataDirectory
+from kvpact.node.volume.folder import Files
+from kvpact.protocol import codes
+from kvpact.protocol.terms import Terms
 
 
 def restart(node, capacity):
@@ -52,3 +60,49 @@ def test_a_smaller_node_keeps_its_retained_blocks(cluster):
     fill(range(256, 320))
     prompt.replica = replica_of(cluster, machines=1)
     assert prompt.hits() == hits
+
+
+def written(path, blocks, **names):
+    """Into a directory of 4 MiB. Each has 64 KiB."""
+    with DataDirectory(path, 4 << 20) as directory:
+        (index := Index(4 << 20, directory.ledger)).restore(directory.saved)
+        index.clock_s = names.pop("clock_s", time.time())
+        for block in (ids := run_of(Random(index.clock_s), blocks)):
+            index.settle(*complete(index, [block], 64 << 10, **names))
+    return ids
+
+
+def held(path, capacity_bytes, blocks):
+    with DataDirectory(path, capacity_bytes) as directory:
+        (index := Index(capacity_bytes, directory.ledger)).restore(directory.saved)
+        return index.look_up(blocks, index.order)[0].count(codes.HIT)
+
+
+def test_a_node_that_is_too_small_for_its_retained_blocks_does_not_start(tmp_path):
+    blocks = written(tmp_path, 20, terms=Terms(retain_s=3600))
+    with pytest.raises(ValueError, match="retained"):
+        held(tmp_path, 1 << 20, blocks)
+    assert held(tmp_path, 4 << 20, blocks) == 20
+
+
+def test_a_retention_that_is_over_counts_for_nothing(tmp_path):
+    blocks = written(tmp_path, 4, terms=Terms(retain_s=3600), clock_s=time.time() - 200)
+    written(tmp_path, 20, terms=Terms(retain_s=50), clock_s=time.time() - 100)
+    assert held(tmp_path, 1 << 20, blocks) == 4
+
+
+@pytest.mark.parametrize("renames", range(3))
+@pytest.mark.parametrize("next_bytes", [2 << 20, 4 << 20])
+def test_a_kill_during_the_change_loses_nothing(tmp_path, monkeypatch, renames, next_bytes):
+    blocks, left = written(tmp_path, 8), iter(range(renames))
+
+    def rename(*arguments, real=Files.rename):
+        if next(left, None) is None:
+            raise SystemExit
+        real(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Files, "rename", rename)
+        with pytest.raises(SystemExit):
+            held(tmp_path, 2 << 20, blocks)
+    assert held(tmp_path, next_bytes, blocks) == 8

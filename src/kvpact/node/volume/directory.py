@@ -100,6 +100,11 @@ def _file_sizes(capacity_bytes: int) -> dict[str, int]:
     return {BLOCKS: capacity_bytes, LEDGER: ledger_bytes(capacity_bytes), DIGEST: 8 * LEDGER_WORDS}
 
 
+def _drafts(capacity_bytes: int | str) -> tuple[str, str]:
+    """Of the ledger and its digest."""
+    return f"{LEDGER}.for-{capacity_bytes}", f"{DIGEST}.for-{capacity_bytes}"
+
+
 @contextmanager
 def new_ledger(folder: Folder, capacity_bytes: int, name: str, digest: str) -> Iterator[Ledger]:
     """An empty one, which is then saved in the files with these names."""
@@ -257,6 +262,7 @@ class DataDirectory(ExitStack):
         )
 
     def _resume(self, header: Header, log_file: LogFile) -> Saved:
+        self._finish_resizing(header.capacity_bytes)
         if header.capacity_bytes != self._capacity_bytes:
             self._resize(header)
         self._check_sizes(self._sizes)
@@ -278,8 +284,8 @@ class DataDirectory(ExitStack):
                 raise Unproven(f"{name} is missing or resized")
 
     def _resize(self, header: Header) -> None:
-        """A kill between its last steps leaves files that do not match, and so no blocks."""
-        folder, old_bytes = self._folder, header.capacity_bytes
+        """The old files count until the header is saved, and the drafts from then on."""
+        folder, old_bytes, new_bytes = self._folder, header.capacity_bytes, self._capacity_bytes
         self._check_room()
         self._check_sizes(_file_sizes(old_bytes))
         self._check_readable(LEDGER)
@@ -289,13 +295,31 @@ class DataDirectory(ExitStack):
             files = [stack.enter_context(folder.open(name)) for name in (BLOCKS, LEDGER, DIGEST)]
             folder.lock(files[1].fileno())
             blocks, cells, words = (memoryview(mmap(file.fileno(), 0)) for file in files)
-            with new_ledger(folder, self._capacity_bytes, f"{LEDGER}.new", f"{DIGEST}.new") as new:
-                resize(blocks, Ledger(cells, words.cast("Q")), new, self._capacity_bytes)
+            with new_ledger(folder, new_bytes, *_drafts(new_bytes)) as new:
+                resize(blocks, Ledger(cells, words.cast("Q")), new, new_bytes, time.time())
+                disk = os.statvfs(self.path)
+                if disk.f_bavail * disk.f_frsize < new.used_bytes + 2 * HUGE_PAGE_BYTES:
+                    files[0].truncate(min(old_bytes, new_bytes))  # which makes room for the drafts
+                    files[0].truncate(old_bytes)
             header.capacity_bytes = self._capacity_bytes
             header.save(folder)
-            for name in (LEDGER, DIGEST):
-                folder.rename(f"{name}.new", name)
+            self._finish_resizing(new_bytes)
         self.use_huge_pages(old_bytes + -old_bytes % HUGE_PAGE_BYTES)
+
+    def _finish_resizing(self, capacity_bytes: int) -> None:
+        """To the header's capacity, if that has been begun."""
+        folder, (ledger, digest) = self._folder, _drafts(capacity_bytes)
+        if folder.status(digest) and folder.status(BLOCKS):
+            with folder.open(BLOCKS) as file:
+                file.truncate(capacity_bytes)
+            if folder.status(ledger):
+                folder.rename(ledger, LEDGER)
+            folder.rename(digest, DIGEST)
+        self._remove_drafts()
+
+    def _remove_drafts(self) -> None:
+        for pattern in _drafts("*"):
+            self._folder.remove(*[path.name for path in self._folder.held.glob(pattern)])
 
     def _check_readable(self, name: str) -> None:
         """Through a mapping, an error would kill the node. One that passes must cost nothing."""
@@ -318,6 +342,7 @@ class DataDirectory(ExitStack):
         folder = self._folder
         self._check_room()
         try:
+            self._remove_drafts()
             folder.remove(*self._sizes)  # new files, since a hard-linked copy may share the old
             header.capacity_bytes = self._capacity_bytes
             log_file.rewrite()

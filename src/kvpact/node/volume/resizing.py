@@ -9,23 +9,32 @@ from collections.abc import Iterator
 from mmap import mmap
 
 from kvpact.net._pump import gather, scatter
+from kvpact.node.index.pins import MOST_SHARE
 from kvpact.node.memory.arena import Arena, footprint
 from kvpact.node.memory.segment import Doubt, Segment
 from kvpact.node.volume.ledger import Ledger
+from kvpact.sizes import format_size
 
 _Held = tuple[Doubt | None, Segment]
 
 
-def resize(blocks: memoryview, old: Ledger, new: Ledger, capacity_bytes: int) -> None:
-    """Fills the `new` ledger. Raises Unproven if the old one is damaged."""
+def resize(
+    blocks: memoryview, old: Ledger, new: Ledger, capacity_bytes: int, date_s: float
+) -> None:
+    """Fills the `new` ledger. If it raises Unproven or ValueError, it has changed nothing."""
     arena, end = Arena(len(blocks)), Arena(capacity_bytes).capacity_bytes
     held = _read(old, arena)
-    latest_s = max([segment.origin.written_s for _, segment in held], default=0.0)
 
     def worth(each: _Held) -> tuple[bool, float]:
         _, segment = each
-        return segment.retained_s > latest_s and not segment.is_passed_on, segment.origin.written_s
+        return segment.retained_s > date_s and not segment.is_passed_on, segment.origin.written_s
 
+    least_bytes = int(sum([each[1].total_bytes for each in held if worth(each)[0]]) / MOST_SHARE)
+    if end < min(arena.capacity_bytes, least_bytes):
+        raise ValueError(
+            f"the node's retained blocks need a --capacity of over {format_size(least_bytes)}; "
+            "give that, or remove kvpact.ledger to drop all blocks"
+        )
     for doubt, segment in list(_fitting(sorted(held, key=worth, reverse=True), old, arena, end)):
         if not all(_move_below(end, blocks, arena, segment, at) for at in range(segment.count)):
             continue
