@@ -101,3 +101,16 @@ def test_a_clock_that_came_through_a_reboot_follows_the_date_forward_but_not_bac
 def test_a_note_without_the_uptime_is_read():
     machine = Machine(clock=b'[30000.0, "first", 1000030000.0]')
     assert machine.start("first").clock() == 1e9 + 30_000
+
+
+def test_a_clock_that_is_far_ahead_costs_no_blocks_at_a_reboot_until_the_date_has_passed_it():
+    dates = (machine := Machine()).start("first")
+    machine.date_s -= 10**6
+    dates.follow()
+    for number in (1, 2):
+        machine.date_s += 60
+        dates = machine.start(f"boot {number}")
+        assert dates.clock() == 1e9 + 60 * number and not dates.has_lost_time
+    machine.date_s = 2e9
+    dates = machine.start("last")
+    assert dates.has_lost_time and dates.clock() == 2e9

@@ -317,3 +317,14 @@ def test_a_debt_covers_a_write_just_before_its_call_though_greetings_came_late(
         assert all(store_on(world, own, chain, expire_s=1).ok)
         wait(world, RECOVERY_S)
         assert not hits(world, first)
+
+
+@patch.object(debts, "MOST_DEBTS_IN_CENSUS", 0)
+def test_a_node_that_misses_the_census_drops_nothing_while_the_log_has_room():
+    with store_of(2) as world:
+        own, away = world.nodes
+        kept = store_on(world, away, world.fresh_keys(4), "t")
+        Faults(world).restart_now(away, AWAY_S)
+        assert all(store_on(world, own, world.fresh_keys(1), "t", expire_s=60).ok)
+        wait(world, AWAY_S + RECOVERY_S)
+        assert hits(world, kept, "t") == 4

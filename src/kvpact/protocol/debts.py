@@ -24,7 +24,7 @@ from kvpact.protocol.horizons import EXPIRY
 NAME_BYTES = 8  # the end of a block's id, which is the same at every place. As in ids.c
 MOST_DEBTS = 1 << 17  # of all tenants
 ASSURED_DEBTS = 256  # of one, whatever the others have, until the log has twice as many
-# For tenants that only a node which has missed the census may have longer lives of.
+# On Valkey, for tenants that only a server which has missed the census may have longer lives of.
 MOST_DEBTS_IN_CENSUS = 1 << 13
 MOST_BLANKETS = 1 << 14  # further ones are for all tenants, until there are twice as many
 MOST_OPEN = 256  # blankets for one tenant and node. The next covers every time

@@ -200,9 +200,8 @@ class Shortenings:
         in_force, tenant = self._index.published.revoked, request.tenant
         until_s = needed_for(max(self._index.clock_s, in_force.horizon_s), in_force.horizon_s)
         debts = [debt.for_clock(lead_s) for lead_s in request.leads_s for debt in debts]
-        is_for_census = not in_force.lives.exceed(tenant, request.expire_s)
-        how = until_s, is_for_census, with_lead(request.expire_s)
-        entries = in_force.debts.entries_for(tenant, debts, request.owed_to, *how)
+        life_s = with_lead(request.expire_s)
+        entries = in_force.debts.entries_for(tenant, debts, request.owed_to, until_s, life_s=life_s)
         self._add(store_id, entries, bool(entries))
         return entries
 

@@ -21,7 +21,7 @@ BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 LEAST_STEP_S = 0.25
 REBOOT_S = 900.0  # at most, with the time between two notes
 NOTES_APART_S, NOTE_BYTES = 60.0, 160
-MOST_AHEAD_S = 86_400.0  # that is added to the date after a reboot
+MOST_AHEAD_S = 86_400.0  # that is added after a reboot, if the date has passed the clock
 
 log = logging.getLogger(__name__)
 
@@ -80,7 +80,8 @@ class Dates:
             ahead_s = max(last.ahead_s, 0)
             if 0 <= date_s - last.clock_s < REBOOT_S < ahead_s / 2:
                 ahead_s = 0  # the date is ahead at every boot
-            if date_s + ahead_s + LEAST_STEP_S < last.clock_s or ahead_s > MOST_AHEAD_S:
+            has_caught_up = ahead_s > MOST_AHEAD_S and date_s >= last.clock_s
+            if has_caught_up or date_s + ahead_s + LEAST_STEP_S < last.clock_s:
                 self.has_lost_time, ahead_s = True, 0
             self._note.least_ahead_s = ahead_s
             self._lead_s += max(ahead_s, last.clock_s - date_s)
