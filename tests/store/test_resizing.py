@@ -1,7 +1,9 @@
 """A node keeps its blocks through a restart with another `--capacity`."""
 
+import os
 import time
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from disk.nodes import quiet_folder
@@ -83,6 +85,15 @@ def test_a_node_that_is_too_small_for_its_retained_blocks_does_not_start(tmp_pat
     with pytest.raises(ValueError, match="retained"):
         held(tmp_path, 1 << 20, blocks)
     assert held(tmp_path, 4 << 20, blocks) == 20
+
+
+def test_a_full_file_system_stops_the_change_before_it_drops_a_block(tmp_path, monkeypatch):
+    blocks, full = written(tmp_path, 40), SimpleNamespace(f_blocks=1, f_bavail=1, f_frsize=1 << 20)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "statvfs", lambda _: full)
+        with pytest.raises(OSError, match="changing the capacity"):
+            held(tmp_path, 1 << 20, blocks)
+    assert held(tmp_path, 4 << 20, blocks) == 40
 
 
 def test_a_retention_that_is_over_counts_for_nothing(tmp_path):

@@ -295,12 +295,16 @@ class DataDirectory(ExitStack):
             files = [stack.enter_context(folder.open(name)) for name in (BLOCKS, LEDGER, DIGEST)]
             folder.lock(files[1].fileno())
             blocks, cells, words = (memoryview(mmap(file.fileno(), 0)) for file in files)
+            (old := Ledger(cells, words.cast("Q"))).load()
+            needed, disk = old.used_bytes + 2 * HUGE_PAGE_BYTES, os.statvfs(self.path)
+            if disk.f_blocks and disk.f_bavail * disk.f_frsize < needed:
+                raise OSError(
+                    errno.ENOSPC,
+                    f"changing the capacity of {self.path} needs {format_size(needed)} of free "
+                    f"space; make room, or remove {LEDGER} to drop all blocks",
+                )
             with new_ledger(folder, new_bytes, *_drafts(new_bytes)) as new:
-                resize(blocks, Ledger(cells, words.cast("Q")), new, new_bytes, time.time())
-                disk = os.statvfs(self.path)
-                if disk.f_bavail * disk.f_frsize < new.used_bytes + 2 * HUGE_PAGE_BYTES:
-                    files[0].truncate(min(old_bytes, new_bytes))  # which makes room for the drafts
-                    files[0].truncate(old_bytes)
+                resize(blocks, old, new, new_bytes, time.time())
             header.capacity_bytes = self._capacity_bytes
             header.save(folder)
             self._finish_resizing(new_bytes)
