@@ -94,4 +94,4 @@ These are not argued, and no fix has been built:
 - Valkey's servers have no such state, so there a silent server is still passed over.
 - Replicas of 0.10 cannot vouch, and are served all. A backup from before `kvpact upgrade` is trusted, or an upgrade would cost hits.
 - A node that withholds still hands blocks over and repairs copies, and a node that has started empty serves those (`tests/known_bugs/test_bans.py`). Pausing that would stall a drain while no replica runs.
-- A file system that is rolled back without a reboot keeps its seal.
+- A file system that is rolled back without a reboot keeps its seal. Drives that are restored into a new container without one are trusted too.

@@ -1,6 +1,6 @@
 # K851: one node drains all nodes of 0.10, with no `kvpact upgrade`
 
-State: Fixed
+State: Open
 
 Found by an independent test of the operator's tools. The node had once been started with a mistyped store name, or with no `--join`. 56 of 120 chains were lost.
 
@@ -11,3 +11,8 @@ Found by an independent test of the operator's tools. The node had once been sta
 **Test.** tests/upgrade/test_rolling_upgrade.py.
 
 **Cost.** A store of 0.10 that is renamed during its upgrade still needs `kvpact upgrade`.
+
+**Remains.** Two other triggers, for which no fix was tried. etcd is lost during the upgrade, and an upgraded node with an empty directory founds the store anew (tests/known_bugs/test_refounded_stores.py).
+Or etcd and all directories are put back to before a finished upgrade, and a cache folder brings its entry back.
+
+**Left to try.** A founder could take its level from the map in its cache folder.

@@ -7,7 +7,9 @@ import time
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
+from disk.nodes import disk_flags
 from durable import restart
+from membership.blocks import stop
 from raw import revoke
 from writes import new_keys
 
@@ -127,3 +129,15 @@ def test_an_old_erasure_that_comes_back_takes_no_newer_block(cluster, tmp_path, 
     assert hits(replica_of(cluster), exact) == len(exact) == node.stats().blocks
     from_afar(tmp_path, cluster.store, *BANS["erase"])
     assert not node.stats().blocks
+
+
+def test_a_drive_in_a_new_container_serves_while_another_node_is_dead(cluster, tmp_path):
+    """K891."""
+    node, other = cluster.node("4MiB", *disk_flags(tmp_path)), cluster.node()
+    keys = cluster.replica(1, 64).run("offload", new_keys(64), range(64)).exact_keys
+    own = node.stats().blocks
+    eventually(lambda: node.stats().disk_blocks == own)
+    other.kill(), stop(node)
+    node.env["XDG_CACHE_HOME"] = str(tmp_path / "new")
+    node.start()
+    assert sum(cluster.replica(1, 64).run("reload", keys, range(64)).ok) == own > 0

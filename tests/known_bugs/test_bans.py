@@ -42,3 +42,16 @@ def test_a_node_that_withholds_its_blocks_repairs_no_copy_of_them(cluster, tmp_p
     eventually(lambda: emptied.stats().blocks)
     if any(reader.run("reload", keys, range(64)).ok):
         pytest.fail("a retired block is served")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K853", strict=True, raises=pytest.fail.Exception)
+def test_a_node_that_was_out_of_a_list_of_two_erases_once_it_is_back(cluster, tmp_path):
+    kept, out, spare = (cluster.node().address for _ in range(3))
+    writer = cluster.replica(1, 64, store=f"{kept},{out}")
+    keys = writer.run("offload", new_keys(64), range(64), tenant="acme").exact_keys
+    writer.close()
+    cluster.replica(1, store=f"{kept},{spare}")
+    from_afar(tmp_path, f"{kept},{spare}", "erase", "acme", "--yes")
+    if any(cluster.replica(1, 64, store=f"{kept},{out}").run("reload", keys, range(64)).ok):
+        pytest.fail("an erased block is served")

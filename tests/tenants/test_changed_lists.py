@@ -172,12 +172,15 @@ def test_a_node_that_has_not_checked_the_list_has_not_confirmed(cluster, monkeyp
 @pytest.mark.slow
 def test_a_node_that_was_out_of_the_list_erases_once_it_is_back(cluster, tmp_path):
     """K853."""
-    kept, out, spare = cluster.node(), cluster.node(), cluster.node()
-    earlier, keys = used(cluster, kept, out)
+    *kept, out, spare = (cluster.node() for _ in range(4))
+    earlier, keys = cluster.replica(1, 64, store=listed(*kept, out)), [b"%d" % n for n in range(64)]
+    assert all(earlier.run("offload", keys, range(64), tenant="acme").ok)
     earlier.close()
-    used(cluster, kept, spare)
-    from_afar(tmp_path, listed(kept, spare), *COMMANDS[0].split())
-    assert out.stats().blocks and not hits(cluster.replica(1, store=listed(kept, out)), keys)
+    used(cluster, *kept, spare)
+    from_afar(tmp_path, listed(*kept, spare), *COMMANDS[0].split())
+    assert out.stats().blocks
+    replica = cluster.replica(1, store=listed(*kept, out))
+    assert not any(replica.run("lookup", keys, tenant="acme").ok)
 
 
 @pytest.mark.slow

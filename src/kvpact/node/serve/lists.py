@@ -44,13 +44,13 @@ class Lists:
         return [store for store, each in self._lists.items() if each.used_s]
 
     def akin_to(self, nodes: Sequence[str]) -> list[bytes]:
-        """Those of them that may be other forms of this list: it has half of their addresses, or
+        """Those of them that may be other forms of this list: it has most of their addresses, or
         no other. The rest are other stores, which have only lent it this node."""
         shared = {store: len({*self.nodes_of(store)} & {*nodes}) for store in self.used}
         return [
             store
             for store, count in shared.items()
-            if 2 * count >= len(self.nodes_of(store)) or count == len(nodes)
+            if 2 * count > len(self.nodes_of(store)) or count == len(nodes)
         ]
 
     def nodes_of(self, store: bytes) -> list[str]:

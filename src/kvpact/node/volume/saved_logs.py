@@ -36,6 +36,7 @@ class LogFile:
         self._is_named = True  # a power cut cannot bring back the file that it has replaced
         data = self.sealed = b""  # what `seal` was last given, if that is unbroken
         self._seal_path = path.with_suffix(".note-seal")
+        self.has_seal = os.path.exists(self._seal_path)
         with suppress(OSError):
             mark, _, content = self._seal_path.read_bytes().rstrip().partition(b" ")
             self.sealed = content if mark == self._mark(content) and not is_lost else b""
@@ -110,6 +111,7 @@ class SavedLogs:
         add_records(self._records, [*self._records, *(self._spare.records if self._spare else ())])
         # As in `LogFile`. The node may have run on another machine since the spare was written.
         witness = main if main and not main.is_new else self._spare
+        self.is_new = not witness or (witness.is_new and not witness.has_seal)
         self.sealed, self._has_failed = witness.sealed if witness else b"", False
         if main:
             main.add(self._records)
