@@ -87,3 +87,4 @@ An executor that finds a node out of reach leaves `stored` with another, and wai
 them on with no time limit, also to a node that returns at a new address. The test is `tests/simulated/test_entrusted_verdicts.py`. It costs one request and a side file.
 
 Left to try: an offload that another fault or a deadline has hurried reports before a node's silence is known, and so before it has a trustee. Valkey has none.
+An independent test showed two more gaps, if the replica is dead by then: a trustee saves up to 1 s after it has confirmed, so its crash can lose the verdict, and one that is drained hands none over.

@@ -8,4 +8,4 @@ State: Open
 
 **Fix.** None has been tried since 0.10.
 
-**Test.** None. That seed now gives another run, which passes. That shows no fix.
+**Test.** `tests/known_bugs/test_by_design.py`, expected to fail. Its seeds are the 2 of 600 that showed it with cuts and pauses. With only cuts between nodes, none of 300 did.

@@ -6,4 +6,4 @@ Found by [the simulation](../many-seeds.md), with seed 45767. It ended 23 ms lat
 
 **Cause.** Not traced.
 
-**Test.** None.
+**Test.** None. A search of 900 seeds with two copies did not show it.
