@@ -6,7 +6,7 @@ Found by an independent test of the fix of K844. 60 of 60 retained chains of the
 
 **Cause.** That fix entered a ban in the log of every list that the node had served.
 
-**Fix.** Only of those of which the command names most addresses, or is a part. Half was too few for a store of two, and an untold list may be anyone's.
+**Fix.** Only of those of which the command names most addresses. Half was too few for a store of two, and an untold list may be anyone's.
 
 **Test.** tests/tenants/test_changed_lists.py.
 

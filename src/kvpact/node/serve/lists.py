@@ -44,14 +44,10 @@ class Lists:
         return [store for store, each in self._lists.items() if each.used_s]
 
     def akin_to(self, nodes: Sequence[str]) -> list[bytes]:
-        """Those of them that may be other forms of this list: it has most of their addresses, or
-        no other. The rest are other stores, which have only lent it this node."""
-        shared = {store: len({*self.nodes_of(store)} & {*nodes}) for store in self.used}
-        return [
-            store
-            for store, count in shared.items()
-            if 2 * count > len(self.nodes_of(store)) or count == len(nodes)
-        ]
+        """Those of them of whose addresses this list has most. The rest may be other stores, which
+        have only lent it this node."""
+        lists = {store: {*self.nodes_of(store)} for store in self.used}
+        return [store for store, own in lists.items() if 2 * len(own & {*nodes}) > len(own)]
 
     def nodes_of(self, store: bytes) -> list[str]:
         return self._lists[store].nodes if store in self._lists else []
