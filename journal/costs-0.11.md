@@ -16,6 +16,17 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | A node keeps its clock (K638) | A restart no longer sets a wrong one right |
 | Valkey logs every earlier expiry (K637) | Each takes an entry for good |
 | Engines store only what they can vouch for (K624, K791, K793) | Servers with LoRA start empty, long `longrope` contexts share nothing, and three set-ups are refused |
+| A restored node serves nothing banned (K6) | **If all nodes reboot and one stays away, all earlier blocks miss** until it is back or given up on. New ones are stored and served |
+| An earlier expiry reaches absent nodes without limit (K541) | **A loss in place of a wrong answer:** K877 |
+| A date that is behind revives nothing (K638) | **The same:** K898. Also one synced note a minute |
+| The same on Valkey (K835) | While a server is away or reads its keys, hits fail for a tenant that has used a longer `expire_s`. An index in Lua lies beyond `maxmemory`. K862 and K883 are new |
+| Plain links to etcd and Valkey are refused (K389) | A store with a secret needs TLS or a setting |
+| Moves wait for sick drives (K857) | A drain with a dead drive never ends, until its node restarts without that drive |
+| Moves count the drives' room (K839, K663) | Drives rewrite blocks beyond their budget |
+| `retained` covers both copies (K876, K729) | A round trip between nodes for each renewal. The smaller rack is the limit |
+| Nodes keep fork points and verdicts (K584, K181) | Up to two dials a second from each node, and two side files. `stored` comes up to 0.1 s later after a node's fault |
+| Large pools are unmapped as calls end (K720) | Page faults, with over 6 GiB in small pages |
+| A repeated key is bounded (K850) | Repeats beyond 64 fail |
 
 Directories have format 9, and new drives version 3, once `kvpact upgrade` has run.
 
@@ -56,6 +67,20 @@ An independent review read each of these, and accepted its last form.
 | Two tests of vLLM | They empty the store by an erasure | They relied on K660 |
 | `tests/valkey/test_retirements.py` | One case keeps its old snapshot by a patch | `retire` now renews it |
 
+These changed in the second hand-in. Those with (*) were not reviewed.
+
+| Check | Change | Why |
+|---|---|---|
+| `simulation/excuses.py` | Stricter: an eviction excuses a miss only if the node was nearly full, or the tenant at its quota | K839 |
+| The new scenario `absences` (*) | It has dates that are set back, drives that are out and full lists of debts. **Its judge excuses K877 and K545** | Those are open |
+| `tests/disk/test_node.py` | One larger block fills memory, and a drive has more files | K572 |
+| `tests/store/test_data_dir.py` | Another capacity no longer gives an empty node | K875 |
+| `tests/retention/test_wrong_dates.py` | One test hides the clock's note | A restart no longer sets the clock back |
+| `tests/membership/test_owed_expiries.py` | One of its tests has 4 blocks, and had 32 | No reason was recorded |
+| `tests/store/test_repeated_keys.py` | 16 keys 32 times, and not one 512 times. It still fails without K706's fix | K850 |
+| Three tests of `erase` (*) | A replica connects first | K864 |
+| Rigs beyond loopback | They set `KVPACT_TRUSTED_NETWORK` | K389 |
+
 ## What was run afterwards
 
 - At 3e4bc446, the 500 new seeds from 50,000 on all passed.
@@ -69,3 +94,11 @@ Not checked:
 - The tests of K789, K817, K819, K821 and K822 were not seen to fail without their fixes. K777's passes on 0.10 too. K775, K797 and K837 have no test of their own.
 - No independent test ran against the last fixes: K824, K825, K828 to K833 and K838. Many others were only read by one.
 - The simulation and the audit have learned few of the new faults.
+
+Not checked in the second hand-in:
+
+- The tests of K840, K859, K865, K889, K890, K892 and SGLang's half of K842 were not seen to fail without their fixes.
+- No independent test ran against the fixes from K896 on, or the last forms of K890 and K891. Those of K545, K567, K572, K659, K707, K812, K836, K840 to K843, K864 to K866 and K888 were only read by one.
+- No test reboots a machine. Copied files, or another boot id, stand in for that. The simulation does not know that a restored node withholds blocks.
+- Three simulated runs of 300 failed, and are untraced. At 4136adee or just before, they were seed 184, and seeds 12 and 82 of `--scenario mixed`. The first two look like K810, and the last like K492.
+- The arguments of K164, K358, K752 and K883 have had no review.

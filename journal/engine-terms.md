@@ -17,8 +17,7 @@ The price is that requests with different expiries share nothing. Retention is a
 
 Both engines' endpoints may drop the terms before the scheduler sees them, so they are [read at the entrance](bugs/K620-beam-search-drops-terms.md).
 
-Three caveats stay:
+Two caveats stay:
 
 - **X29, weights that change past the engine's calls.** A step with such a write and one without make the same calls, and only hashing all weights in each step tells them apart. Tensors' version counters are untried, and would miss writes through `.data` or from another process.
 - **X37, an erased block that is stored again.** That takes a new request of the same tenant with the same tokens, which would store the same block if it were computed.
-- **X38, a server's `copies` for its hits.** Only an offload makes a second copy, so every request would have to move its whole prefix once more. A lookup that asks for copies is left to try.
