@@ -239,7 +239,7 @@ class DataDirectory(ExitStack):
             log.warning("starting empty in %s: %s", self.path, why)
         self.earlier_address = header.earlier_address
         self.level = min(n for n in FORMATS if FORMATS[n] == header.kvpact_data_version)
-        self.saved_logs = SavedLogs(log_file, spare_path(header.id))
+        self.saved_logs = SavedLogs(log_file, spare_path(self.id.hex()))
         self.logs = self.saved_logs.logs
         self.region = self._map(BLOCKS)
         self.callback(self.region.close)
