@@ -156,6 +156,11 @@ class Debts:
         else:
             self._receipts.add(entry)
 
+    @property
+    def are_at_limit(self) -> bool:
+        """So many that no tenant has room, not even its assured one."""
+        return self.count >= 2 * MOST_DEBTS
+
     def any_before(self, horizon_s: int) -> bool:
         return min(self._by_until, default=horizon_s) < horizon_s
 

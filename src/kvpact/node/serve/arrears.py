@@ -20,6 +20,7 @@ class Arrears:
     def __init__(self, node: Context, logs: Logs) -> None:
         self._node, self._logs = node, logs
         self._log = Log()  # with what this process has yet to save
+        self._for_late_drives = Log()  # only what this process has entered for them
         self._emptied_s, self._has_parted = -inf, False
         self._most_drives = 0  # that the node has ever had
         # A drive may have paid an earlier process's blankets, so those stand for no further call.
@@ -42,11 +43,9 @@ class Arrears:
         """The function tells whether they have been saved."""
         if not (debts and self.lacks_a_drive):
             return lambda: True
-        logs = self._logs
-        if not self._log.entries:
-            self._log.merge(logs.of(OWN_LOG).entries)
-        entries = self._log.debts.entries_for(tenant, debts, [self._name], self._until())
-        self._log.merge(entries)
+        logs, counted = self._logs, self._counted()
+        entries = counted.debts.entries_for(tenant, debts, [self._name], self._until())
+        counted.merge(entries)
         logs.add(OWN_LOG, entries)
         return lambda: bool(entries) and not logs.of(OWN_LOG).lacks(entries)
 
@@ -67,6 +66,17 @@ class Arrears:
         if is_due and tier and tier.has_saved(True) and not logs.awaits_drives:
             logs.add(OWN_LOG, [horizon(max(logs.of(OWN_LOG).passing) + 1)])
             self._log, self._emptied_s = Log(), now
+
+    def _counted(self) -> Log:
+        """The debts that take up room. Those for a drive that has left the flags may stay for good,
+        and must not cost a blanket to one that is only late."""
+        tier, saved = self._node.tier, self._logs.of(OWN_LOG)
+        is_late = tier and tier.listed_drives < tier.drives < self._most_drives
+        if is_late and not saved.debts.are_at_limit:
+            return self._for_late_drives
+        if not self._log.entries:
+            self._log.merge(saved.entries)
+        return self._log
 
     def _until(self) -> int:
         """It lies far in the past, since release 0.10 would obey this log's horizon."""

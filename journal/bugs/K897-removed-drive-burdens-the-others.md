@@ -1,0 +1,20 @@
+# K897: The debts for a drive that is gone for good cost the node's other drives blocks
+
+State: Open
+
+Found by an independent test of the fix of [K811](K811-expiry-misses-unopened-drive.md), which caused it. No wrong answer comes of it.
+
+**How it showed.** On a node with fewer drives than it once had:
+
+1. A tenant with several lives stored 135,000 blocks over nine restarts. At the next the remaining drive answered late, and 512 more blocks cost it 20 of 20 retained chats.
+2. The node was drained, got a new drive, and rejoined as 0.10. Its next upgrade voided all that the drive had got since.
+
+**Cause.** The missing drive may return, so the node's own log is never emptied. Its debts take up room, and any drive whose log lacks one of its blankets pays that at its present position.
+
+**Fixed so far.** The first case. While a drive in its flags is late, such a node counts only the debts that this process has entered (`tests/simulated/test_removed_drives.py`).
+Its own log may thus grow to twice the earlier limit. The extra room ends once that log has 262,144 debts, which takes one tenant over 131,072 blocks in all while drives are late.
+
+**Left to try.** A blanket could name the drives of its time, but a node knows only how many it has had. Paid debts could be folded into blankets, if the present drives save those before the node does.
+An operator has no way to give a drive up.
+
+**Test.** `tests/known_bugs/test_old_drains.py`, expected to fail, for the second case.
