@@ -31,3 +31,6 @@ handshake, and the table shows about 0.65 ms. So what is left is the cost of a h
 ## In release 0.10
 
 A restart no longer makes a crowd, since idle links are not dialled again ([figures](../many-links.md)). A handshake costs what it did.
+
+**In release 0.11,** `tests/known_bugs/test_under_load.py` has 2,000 callers, a node with 1/25 of a core, and a ping that dials anew each time. It failed 2 runs of 2:
+the longest waits were 8.4 and 7.3 s, against a limit of 0.8 s. One run without the callers passed.

@@ -18,8 +18,10 @@ Earlier, 200 reloads of 60 slices of 2 MiB with a deadline of 10 ms had none tha
 **Cause, probably.** A verdict takes several hops among the ranks, and each waits for a core. The fleet's worst case was on a machine with 17% stolen time.
 Nothing was found in the code, and nothing was changed.
 
-**Test.** `tests/known_bugs/test_under_load.py` has the case, which passes.
+**Test.** `tests/known_bugs/test_under_load.py` has the case, which is expected to fail.
 
 **Since 0.9** a verdict takes no hop among the ranks of one machine. The third run was made again with `--rate 1200`, no capped links, and each node paused once. About 55
 operations a run reached the deadline. Counted from the last rank's submit, the latest ended 33, 12 and 13 ms after it with 0.8, and 5 and 4 ms after it now. An earlier run of the
 new design had 130 ms, when making the copier's buffers still [stopped the loop](../one-process.md#following-the-bottleneck). The executor and the schedulers must still get a core, so the bug stays open.
+
+**In release 0.11,** the test runs beside eight busy processes on each of its two cores. It failed 2 runs of 2: the latest reloads ended 68 and 58 ms after their deadline.

@@ -40,3 +40,9 @@ one must have failed by then.
 
 Links to nodes repeat a lost packet after 50 ms, from Linux 6.15 on. Three runs with 10% loss then had no failure at all ([figures](../slow-nodes.md)).
 Older kernels are as before, and so is a connection that is silent for 2 s.
+
+## In release 0.11
+
+- The test with 2% loss passed. In its place, 8 executors and 8 nodes share one link of 40 Mbit/s. That failed 2 runs of 2, with 126 and 123 violations. One run at 2,000 Mbit/s had none.
+- The test with 10% loss now refuses `TCP_RTO_MIN_US`, as older kernels do, and has 6 executors, 6 nodes and packets of 1,500 bytes. It failed 2 runs of 2, with 43 and 30 violations.
+  With packets of 9,000 bytes it failed 2 of 3.

@@ -28,3 +28,5 @@ for up to 4 s more. The test is in `tests/simulated/test_capped_links.py`.
 **The last.** A lookup or a match behind such a slice still missed as `overloaded`. A request waits for those, and a node that a fault has slowed looks
 the same, so they could not wait longer. Large slices now have [connections of their own](../stripes.md), and that test's lookup passes.
 `tests/known_bugs/test_under_load.py` has the original run, which passes.
+
+**In release 0.11,** one run of 25 s with an executor for each rank and `--rate 520 --request-blocks 100` had no violation, but only 40 of its operations were judged.

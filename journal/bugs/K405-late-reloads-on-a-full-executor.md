@@ -9,3 +9,6 @@ State: Open
 **Fix.** None has been tried since 0.10.
 
 **Test.** [test_under_load.py](../../tests/known_bugs/test_under_load.py), expected to fail.
+
+**In release 0.11,** the test offers 9,000 blocks a second to one executor of 2 ranks, on four cores. It failed 2 runs of 2, with 16,190 and 14,276 violations of `failed`. So it shows the check's
+mistake, and does not measure the late reloads. Two like runs on two cores had no violation: full cores excuse every refusal.
