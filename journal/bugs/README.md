@@ -1,14 +1,14 @@
 # Bugs
 
-**Hand-in 1 of 4 in the round for correctness: 195 fixed, 78 open, 78 new (of which 68 are among the fixed). The next free id is K840.**
+**Hand-in 2 of 4 in the round for correctness: 65 fixed (260 in the round), 73 open, 60 new (of which 42 are among the fixed). The next free id is K900.**
 
 Open, worst first:
 
-- Wrong answers and leaks: K835, K541, K638, K811, K812, K545, K659, K803, K826, K827, K6, K550, K389, K1, K653.
-- Stored blocks that miss: K839, K663, K584, K572, K698, K701, K181, K748, K747, K15, K16, K396, K358.
-- Hangs, and work that fails: K810, K836, K22, K707, K709, K604, K606, K306, K164, K513, K566, K732, K320, K37, K36, K270, K18, K377, K526, K99.
+- Wrong answers and leaks: K541, K638, K545, K6, K853, K867, K862, K860, K550, K1, K653.
+- Stored blocks that miss: K877, K851, K897, K898, K871, K883, K698, K899, K181, K748, K15, K16, K873, K882, K396, K861, K358.
+- Hangs, and work that fails: K810, K22, K887, K709, K604, K606, K164, K513, K863, K566, K732, K320, K37, K36, K270, K18, K377, K526, K888, K99.
 - Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
-- Delays and waste: K605, K723, K720, K721, K29, K208, K546, K412, K393, K531, K571, K738, K739, K795, K30, K751, K31, K183, K527, K577, K567.
+- Delays and waste: K605, K723, K881, K29, K208, K546, K412, K393, K531, K571, K795, K30, K751, K31, K183, K527.
 
 [What the fixes cost](../costs-0.11.md) has the timings, the lost availability and the checks that changed. [The caveats](../caveats.md) have a table of their own.
 
@@ -274,7 +274,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K303](K303-working-folder-in-the-fingerprint.md) | Fixed | A folder of logs split equal servers, or ended the launch |
 | [K304](K304-backups-keep-sglang-from-flushing.md) | Fixed | Open backups kept SGLang from flushing after an update |
 | [K305](K305-long-pause-drops-last-blocks.md) | Fixed | A pause that waited for running requests dropped their last blocks |
-| [K306](K306-reset-with-steps-in-flight.md) | Open | With asynchronous scheduling, a reset of running requests fails |
+| [K306](K306-reset-with-steps-in-flight.md) | Fixed | With asynchronous scheduling, a reset of running requests fails |
 | [K314](K314-handover-revives-a-snapshot.md) | Fixed | A handover brought back the replaced writes of a snapshot |
 | [K317](K317-cut-rank-on-a-slow-link.md) | Fixed | On a slow link, a rank that was cut off from a node held completions up for 5 s |
 | [K319](K319-trickling-ranks-hold-a-rival.md) | Fixed | Ranks that each trickled kept a healthy rival waiting |
@@ -324,7 +324,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K386](K386-silent-node-hides-new-map.md) | Fixed | A silent node hides a new map, and stored blocks are called `absent` |
 | [K387](K387-odd-arguments.md) | Fixed | Some odd arguments get an obscure error, or none |
 | [K388](K388-update-missed-by-a-match.md) | Fixed | A request hits vLLM's own blocks of the old weights, just after an update in the workers |
-| [K389](K389-secret-and-other-servers.md) | Open | The secret does not cover Valkey or etcd |
+| [K389](K389-secret-and-other-servers.md) | Fixed | The secret does not cover Valkey or etcd |
 | [K390](K390-old-replicas-wait-for-a-term.md) | Fixed | On a lone Valkey server, a new replica can stop the plain offloads of 0.6 for 12 s |
 | [K391](K391-cluster-without-config.md) | Fixed | An ACL user could not open a Valkey cluster that has no `CONFIG` |
 | [K392](K392-restart-just-before-an-upgrade.md) | Fixed | A Valkey server that restarted just after a link opened is emptied at the upgrade |
@@ -353,13 +353,13 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K551](K551-one-copy-is-damaged.md) | Fixed | A block missed if one of its two copies was damaged |
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |
 | [K566](K566-sick-drive-fails-a-shortening.md) | Open | On a fixed list, a sick drive fails an offload that shortens an expiry |
-| [K567](K567-second-copy-never-settled.md) | Open | A stand-in's second copy may never hear its verdict |
+| [K567](K567-second-copy-never-settled.md) | Fixed | A stand-in's second copy may never hear its verdict |
 | [K571](K571-slow-miss-after-a-start.md) | Open | A miss is slow on lossy links after a node's start |
-| [K572](K572-no-room-to-read.md) | Open | Blocks on drives miss while retention and unfinished offloads fill memory |
+| [K572](K572-no-room-to-read.md) | Fixed | Blocks on drives miss while retention and unfinished offloads fill memory |
 | [K576](K576-a-second-copy-in-doubt.md) | Fixed | A second copy in doubt is not given back |
-| [K577](K577-copies-sent-in-vain.md) | Open | Second copies are sent in vain to a node whose quota is full |
+| [K577](K577-copies-sent-in-vain.md) | Fixed | Second copies are sent in vain to a node whose quota is full |
 | [K582](K582-a-node-outlives-its-drive.md) | Fixed | Two copies in a handover (K581), and on a failed drive. |
-| [K584](K584-join-forgets-fork-points.md) | Open | A join forgets fork points, and matches stop short |
+| [K584](K584-join-forgets-fork-points.md) | Fixed | A join forgets fork points, and matches stop short |
 | [K586](K586-late-copy-misses-other-home.md) | Fixed | Some keys of a prompt that got `copies=2` late miss while a rack is away |
 | [K604](K604-lossy-node-on-full-links.md) | Open | A lossy node is not told from healthy ones while all links are full |
 | [K605](K605-late-reloads-in-a-fleet.md) | Open | In a fleet with nearly full links, many reloads are late |
@@ -405,11 +405,11 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K656](K656-drive-file-of-another-user.md) | Fixed | a node writes blocks into another user's kvpact.disk |
 | [K657](K657-retire-skips-unopened-drive.md) | Fixed | `retire` passes over a drive that cannot be opened |
 | [K658](K658-no-home.md) | Fixed | With no home folder, bans were kept under the working folder |
-| [K659](K659-waiting-match-hits-after-retire.md) | Open | A waiting match hits after `retire` has succeeded |
+| [K659](K659-waiting-match-hits-after-retire.md) | Fixed | A waiting match hits after `retire` has succeeded |
 | [K660](K660-retired-blocks-move-on.md) | Fixed | vLLM's cache carries blocks into the next generation |
 | [K661](K661-restored-key-outlives-its-expiry.md) | Fixed | A key that `RESTORE` brought back was served after its expiry |
 | [K662](K662-divided-reload-skips-second.md) | Fixed | A large reload never asks the second copy while its owner refills |
-| [K663](K663-lost-rack-evicts-last-copies.md) | Open | when one of two racks dies, the other evicts last copies |
+| [K663](K663-lost-rack-evicts-last-copies.md) | Fixed | when one of two racks dies, the other evicts last copies |
 | [K664](K664-returning-node-owns-nothing.md) | Fixed | a node that once rebooted returns from the dead owning nothing |
 | [K665](K665-join-evicts-a-tenant.md) | Fixed | a join evicts a tenant that is under its quota |
 | [K666](K666-giving-racks-evicts.md) | Fixed | giving racks to a running store evicts blocks |
@@ -447,13 +447,13 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K698](K698-later-twin-wins.md) | Open | a copy of a directory replaces a paused node, and the original exits |
 | [K699](K699-drive-takes-bans-along.md) | Fixed | a rebooted node takes its bans to another etcd |
 | [K700](K700-wrong-store-name.md) | Fixed | one start under another store's name gives that store the node's blocks |
-| [K701](K701-old-erasure-takes-new-blocks.md) | Open | an old erasure that is brought back to an emptied store takes newer blocks |
+| [K701](K701-old-erasure-takes-new-blocks.md) | Fixed | an old erasure that is brought back to an emptied store takes newer blocks |
 | [K702](K702-drain-took-retention-off-drives.md) | Fixed | A drain left retentions in memory alone that had been safe on drives |
 | [K703](K703-renewals-emptied-a-drive.md) | Fixed | Renewals alone pushed the blocks off a drive that was 2% full |
 | [K704](K704-stale-ledger-hid-drive-copies.md) | Fixed | After a power cut, a stale data directory made a drive's blocks miss once |
 | [K705](K705-ban-hits-another-model.md) | Fixed | `retire --model` hits another model too |
 | [K706](K706-repeated-key-stalls-a-node.md) | Fixed | an offload that repeats one key 4,096 times stops its node for 10 to 48 s |
-| [K707](K707-new-executor-forgets-the-cluster.md) | Open | After a scale-in, a replaced executor never finds the Valkey cluster |
+| [K707](K707-new-executor-forgets-the-cluster.md) | Fixed | After a scale-in, a replaced executor never finds the Valkey cluster |
 | [K708](K708-unmounted-drive-splits-the-node.md) | Fixed | after one start without its drive, a node refuses to start with it |
 | [K709](K709-bad-sector-kills-the-node.md) | Open | a bad sector in kvpact.blocks kills the node |
 | [K710](K710-bad-sector-in-the-ledger.md) | Fixed | a bad sector in the ledger kills the node at every start |
@@ -466,8 +466,8 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K717](K717-catalogs-thread-dies.md) | Fixed | One odd timeout killed a catalog's thread, and all its callers hung |
 | [K718](K718-rebooted-minority-evicts.md) | Fixed | once nodes have rebooted, a minority declares the rest dead |
 | [K719](K719-restore-revives-a-dead-node.md) | Fixed | a restored etcd gives a dead node its share |
-| [K720](K720-large-pool-outlasts-two-seconds.md) | Open | With large pools, calls end over 2 s after an executor's fault |
-| [K721](K721-late-rank-waits-for-failed-call.md) | Open | After an executor dies, a late rank waits for all of `peer_timeout_s` |
+| [K720](K720-large-pool-outlasts-two-seconds.md) | Fixed | With large pools, calls end over 2 s after an executor's fault |
+| [K721](K721-late-rank-waits-for-failed-call.md) | Fixed | After an executor dies, a late rank waits for all of `peer_timeout_s` |
 | [K722](K722-renewing-match-waits-twice.md) | Fixed | A match with `retain_s` ends 2.7 s after the store pauses |
 | [K723](K723-slow-store-queues-requests.md) | Open | on a slow store, SGLang's requests wait out each other's deadlines |
 | [K724](K724-expiring-at-once-on-valkey.md) | Fixed | On Valkey, `expire_s=0` always failed in a replica across machines |
@@ -484,8 +484,8 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K735](K735-reboot-needs-etcd.md) | Fixed | a node that reboots while etcd is down serves nothing |
 | [K736](K736-new-etcd-addresses.md) | Fixed | nodes do not note etcd's new addresses |
 | [K737](K737-drive-fills-its-file-system.md) | Fixed | a drive that does not fit fills its file system every 3 s |
-| [K738](K738-waits-that-end-together.md) | Open | Thousands of waits that end together hold up other calls |
-| [K739](K739-wait-overlooks-stored-chain.md) | Open | A wait ends 0.95 s after its chain is stored |
+| [K738](K738-waits-that-end-together.md) | Fixed | Thousands of waits that end together hold up other calls |
+| [K739](K739-wait-overlooks-stored-chain.md) | Fixed | A wait ends 0.95 s after its chain is stored |
 | [K740](K740-streams-hide-errors.md) | Fixed | a streamed answer has no `kvpact_error` |
 | [K741](K741-examples-raise-on-a-hit.md) | Fixed | Two examples of the manual raised on a hit |
 | [K742](K742-damage-raised-no-alert.md) | Fixed | Damaged blocks on a drive raised no alert |
@@ -493,7 +493,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K744](K744-tls-files-blamed-on-etcd.md) | Fixed | Unusable TLS files were blamed on etcd |
 | [K745](K745-line-end-in-a-path.md) | Fixed | a path that ends in a carriage return makes a new drive |
 | [K746](K746-token-with-a-bom.md) | Fixed | A token file with a BOM locked the routers out |
-| [K747](K747-secrets-delete-each-others-blocks.md) | Open | On Valkey, replicas with different secrets delete each other's blocks |
+| [K747](K747-secrets-delete-each-others-blocks.md) | Fixed | On Valkey, replicas with different secrets delete each other's blocks |
 | [K748](K748-audit-missed-stored-blocks.md) | Open | Two runs of the audit missed stored blocks |
 | [K749](K749-quota-with-part-of-a-list.md) | Fixed | `quota` and `upgrade` succeed with part of a fixed list |
 | [K750](K750-written-again-for-a-quota.md) | Fixed | A tenant was over its quota on a drive for 1 s in every 10 |
@@ -549,7 +549,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K800](K800-switch-stops-a-chats-offloads.md) | Fixed | a chat that spans a new generation is no longer offloaded |
 | [K801](K801-pause-hides-a-lost-expiry.md) | Fixed | a paused server does not repeat an expiry |
 | [K802](K802-copies-dropped-under-load.md) | Fixed | a busy server drops `kvpact_copies` |
-| [K803](K803-sglang-pages-move-on.md) | Open | SGLang's cache carries pages into the next generation |
+| [K803](K803-sglang-pages-move-on.md) | Fixed | SGLang's cache carries pages into the next generation |
 | [K804](K804-streamed-input-loses-cache.md) | Fixed | streamed input no longer hits vLLM's own cache |
 | [K805](K805-plugin-list-turns-caches-off.md) | Fixed | a server without the plugin starts, and caches nothing |
 | [K806](K806-absent-node-stops-offloads.md) | Fixed | One absent node stops a tenant's expiring offloads |
@@ -557,8 +557,8 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K808](K808-census-ends-without-a-node.md) | Fixed | An expiry misses a node that was away throughout the census |
 | [K809](K809-damaged-leaver-spoils-a-copy.md) | Fixed | a damaged leaver makes a keeper give up its sound copy |
 | [K810](K810-unrelated-node-fails-offloads.md) | Open | An unrelated node fails offloads that shorten nothing |
-| [K811](K811-expiry-misses-unopened-drive.md) | Open | An earlier expiry misses a drive that cannot be opened |
-| [K812](K812-old-replica-drops-debts.md) | Open | A replica of 0.10 drops unpaid debts from the log |
+| [K811](K811-expiry-misses-unopened-drive.md) | Fixed | An earlier expiry misses a drive that cannot be opened |
+| [K812](K812-old-replica-drops-debts.md) | Fixed | A replica of 0.10 drops unpaid debts from the log |
 | [K813](K813-longer-list-erases-new-blocks.md) | Fixed | after a list grows, an old erasure takes new blocks |
 | [K814](K814-unlisted-drive-emptied-another.md) | Fixed | A drive that could not be trimmed yet cost a tenant all its blocks on the others |
 | [K815](K815-retries-stopped-writes.md) | Fixed | Repeated reads of slow bad sectors kept a drive from writing |
@@ -572,8 +572,8 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K823](K823-stray-list-hides-a-node.md) | Fixed | a stray replica lets `erase` succeed with part of a list |
 | [K824](K824-waitaof-on-a-new-connection.md) | Fixed | An erasure did not wait for Valkey's append-only file |
 | [K825](K825-retire-overlooks-another-release.md) | Fixed | On Valkey, `retire` did not see replicas of another release |
-| [K826](K826-replicas-snapshot-undoes-an-erasure.md) | Open | A Valkey replica's own snapshot can undo an erasure |
-| [K827](K827-reset-statistics-hide-a-snapshot.md) | Open | After `CONFIG RESETSTAT`, an erasure can overlook Valkey's snapshot |
+| [K826](K826-replicas-snapshot-undoes-an-erasure.md) | Fixed | A Valkey replica's own snapshot can undo an erasure |
+| [K827](K827-reset-statistics-hide-a-snapshot.md) | Fixed | After `CONFIG RESETSTAT`, an erasure can overlook Valkey's snapshot |
 | [K828](K828-full-valkey-cannot-be-erased.md) | Fixed | On a full Valkey server without `CONFIG`, an erasure deleted nothing |
 | [K829](K829-scrapers-connection-closes-silently.md) | Fixed | A scraper that reused its connection failed |
 | [K830](K830-moves-crawl-above-drives.md) | Fixed | moves crawl between nodes with drives |
@@ -581,8 +581,68 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K832](K832-failed-offload-makes-no-copy.md) | Fixed | a node's pause leaves a request's blocks with one copy |
 | [K833](K833-read-error-ends-the-data-dir.md) | Fixed | after one passing read error, a data directory keeps no later block |
 | [K834](K834-hit-without-a-cut-off-node.md) | Fixed | A hit is confirmed without a node that is cut off |
-| [K835](K835-expiry-passes-paused-valkey.md) | Open | on Valkey, an expiry passes over a paused server |
-| [K836](K836-one-node-fails-a-debt.md) | Open | New blocks fail if the node that is to log a debt cannot |
+| [K835](K835-expiry-passes-paused-valkey.md) | Fixed | on Valkey, an expiry passes over a paused server |
+| [K836](K836-one-node-fails-a-debt.md) | Fixed | New blocks fail if the node that is to log a debt cannot |
 | [K837](K837-reused-address-cancels-an-expiry.md) | Fixed | A dead node whose address was reused was owed no earlier expiry |
 | [K838](K838-stop-as-long-as-the-lead.md) | Fixed | A node that was stopped for as long as its clock was ahead revived expired blocks |
-| [K839](K839-new-racks-evict-from-drives.md) | Open | Moves evict blocks from drives that are nearly full |
+| [K839](K839-new-racks-evict-from-drives.md) | Fixed | Moves evict blocks from drives that are nearly full |
+| [K840](K840-erase-claims-unconfirmed-deletion.md) | Fixed | `kvpact erase` says that Valkey has deleted blocks when no server has confirmed |
+| [K841](K841-peek-counts-as-use-on-valkey.md) | Fixed | On Valkey, a router's peek makes a generation seem in use |
+| [K842](K842-servers-copies-miss-its-hits.md) | Fixed | a server's `copies=2` does not reach the blocks that it reloads |
+| [K843](K843-media-hashes-cross-tenants.md) | Fixed | two tenants' media with the same `mm_hashes` are taken for the same |
+| [K844](K844-ban-enters-only-the-commands-list.md) | Fixed | a ban given with the nodes of two lists never reaches a restored node |
+| [K845](K845-respelled-list-loses-eras.md) | Fixed | after an erasure and a list that is spelled anew, two copies are confirmed with one |
+| [K846](K846-undo-revives-a-dead-id.md) | Fixed | `drain --undo HOST:PORT` revives an id that was given up on |
+| [K847](K847-brief-hang-skips-repair.md) | Fixed | A drive that hangs briefly during a repair leaves blocks with one copy |
+| [K848](K848-retained-long-prompt-stalls-executor.md) | Fixed | Matches of a long retained prompt stall the executor |
+| [K849](K849-shortened-prompt-stalls-valkey.md) | Fixed | On Valkey, reading a long prompt that has an earlier expiry stalls the server |
+| [K850](K850-repeated-key-with-expiry-stalls-node.md) | Fixed | an offload that repeats one key 4,096 times stops a node, if it has an expiry or the node a drive |
+| [K851](K851-one-node-drains-the-earlier-release.md) | Open | one node drains all nodes of 0.10, with no `kvpact upgrade` |
+| [K852](K852-undo-is-refused-after-a-reboot.md) | Fixed | `drain --undo HOST:PORT` is refused if the machine has ever rebooted |
+| [K853](K853-node-back-in-its-list-serves-erased.md) | Open | a node that was out of a list during an erasure serves the blocks once it is back |
+| [K854](K854-list-grown-with-the-upgrade.md) | Fixed | a list that grows together with the upgrade keeps no quota and no eras |
+| [K855](K855-refreshed-backup-is-empty.md) | Fixed | a backup that is brought up to date by file times restores an empty node |
+| [K856](K856-restart-revives-forgotten-write.md) | Fixed | A restart revives a write that a drive had forgotten |
+| [K857](K857-drain-leaves-unread-blocks.md) | Fixed | A drain ends without the blocks that a drive cannot read just then |
+| [K858](K858-gone-forgets-only-one-id.md) | Fixed | `drain --gone HOST:PORT` forgets only the first dead id of that address |
+| [K859](K859-name-with-a-space-cannot-be-erased.md) | Fixed | a tenant whose name ends in a space cannot be erased once the nodes have forgotten it |
+| [K860](K860-valkey-crash-undoes-earlier-expiry.md) | Open | A crash or failover of Valkey can undo an earlier expiry |
+| [K861](K861-removed-key-blocks-stay.md) | Open | A block whose encryption key was removed is not stored again |
+| [K862](K862-valkey-debts-run-out.md) | Open | On Valkey, the room for expiries that absent servers are owed runs out |
+| [K863](K863-dates-were-far-ahead.md) | Open | Expiring offloads fail after all dates were far ahead |
+| [K864](K864-erase-passes-for-an-uncalled-part.md) | Fixed | `erase` succeeds for a part of a fixed list that no replica has called |
+| [K865](K865-scale-in-deletes-undrained-claims.md) | Fixed | a scale-in deletes the volumes of a node that was not drained |
+| [K866](K866-silent-check-of-a-list-passes.md) | Fixed | a node that does not answer the check of a list counts as having passed it |
+| [K867](K867-forgotten-node-misses-bans.md) | Open | a node that the store has forgotten, and that still runs, misses later bans |
+| [K868](K868-valkey-expiry-misses-other-place.md) | Fixed | On Valkey, an earlier expiry misses a write of the block at another place |
+| [K869](K869-servers-expiry-misses-unawaited-hits.md) | Fixed | a vLLM server's `expire_s` misses the hits that a request did not wait for |
+| [K870](K870-waiting-match-holds-up-answers.md) | Fixed | one request's wait for a prefill holds up the offloads of all answers |
+| [K871](K871-late-expiry-ends-later-write.md) | Open | An earlier expiry that comes late ends a later write |
+| [K872](K872-expiry-misses-write-to-hung-drive.md) | Fixed | An earlier expiry misses a write that is on its way to a drive |
+| [K873](K873-offloads-retention-misses-other-home.md) | Open | An offload's retention misses a shared prompt's other home |
+| [K874](K874-moves-make-a-flood.md) | Fixed | A move makes a quiet tenant a flood |
+| [K875](K875-capacity-empties-directory.md) | Fixed | Another `--capacity` empties a data directory |
+| [K876](K876-retained-spoke-of-one-copy.md) | Fixed | `retained` speaks only of the first copy |
+| [K877](K877-blanket-drops-retained-blocks.md) | Open | A node that misses too many earlier expiries drops blocks that none of them named |
+| [K878](K878-new-tenants-stall-a-node.md) | Fixed | Many new tenants stall a node |
+| [K879](K879-longest-expiry-fails.md) | Fixed | After nine rising values, a tenant's longest expiry fails while a node is away |
+| [K880](K880-one-query-stalls-gateway.md) | Fixed | one query with an odd recipe stops the gateway for over 15 s |
+| [K881](K881-recipe-misses-expiring-requests.md) | Open | SGLang's recipe forecasts no hit for a request that names an expiry |
+| [K882](K882-node-moves-while-etcd-is-down.md) | Open | a node that changes its address while etcd is down is not found |
+| [K883](K883-debt-ends-later-writes-of-0-10.md) | Open | On Valkey, a debt ends later writes of release 0.10 |
+| [K884](K884-second-write-lost-with-the-first.md) | Fixed | On Valkey, a block's second write is lost when the first expires |
+| [K885](K885-router-blind-after-change-of-secret.md) | Fixed | On Valkey, a router with the old secret finds no new block |
+| [K886](K886-restart-ends-grace-for-plain-links.md) | Fixed | An empty restart of Valkey makes new machines refuse plain links too early |
+| [K887](K887-all-keepers-paused.md) | Open | Calls wait while the executor and all its keepers are paused |
+| [K888](K888-waiter-behind-several-long-rivals.md) | Open | An offload behind several long rivals can still fail as `rival_write` |
+| [K889](K889-unrelated-quota-spreads.md) | Fixed | an unrelated list's quota spreads through a node with no folders |
+| [K890](K890-ban-spreads-through-a-lent-node.md) | Fixed | a ban spreads to an unrelated list through a lent node |
+| [K891](K891-members-with-only-drives-withhold.md) | Fixed | members with drives and no data directory withhold their blocks after a plain restart |
+| [K892](K892-debts-stall-living-valkey-servers.md) | Fixed | With one Valkey server dead, debts stall the others |
+| [K893](K893-expiry-misses-slot-on-its-way.md) | Fixed | An earlier expiry misses a write on its way to a new Valkey server |
+| [K894](K894-roll-drops-retained-blocks.md) | Fixed | A roll from 0.10 under load drops a quiet tenant's retained blocks |
+| [K895](K895-every-reboot-drops-expiring-blocks.md) | Fixed | After a date was once far ahead, every reboot drops all expiring blocks |
+| [K896](K896-second-reboot-forgets-debts.md) | Fixed | A second reboot revives expired blocks on a drive that was out |
+| [K897](K897-removed-drive-burdens-the-others.md) | Open | The debts for a drive that is gone for good cost the node's other drives blocks |
+| [K898](K898-date-set-back-drops-expiring-blocks.md) | Open | a reboot with an earlier date drops all blocks that have an expiry |
+| [K899](K899-full-copying-file-system.md) | Open | on a full ZFS or btrfs, a restart loses blocks that were confirmed |
