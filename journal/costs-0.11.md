@@ -51,6 +51,16 @@ On another such VM, with all the fixes:
 The medians at 64 KiB are 0.85 of 0.10's in the first table, and 1.07 in the second. So these runs cannot tell a cost of that size from noise.
 Three of the six new runs at that size were over the budget, and none of 0.10's.
 
+On a third, with the fixes of the second hand-in:
+
+| Slices | 451f76b (0.10) | be1c1262 | Ratio of medians |
+|---|---|---|---|
+| 2 MiB | 1,299, 1,184, 1,268 | 1,234, 1,426, 1,303 (over the budget) | 1.03 |
+| 64 KiB | 28,086, 28,890, 29,590 | 27,356 (over the budget), 27,716, 29,116 | 0.96 |
+| 4 KiB | 75,430 (over the budget), 81,835, 86,364 | 73,718 (over the budget), 66,975 (over the budget), 81,634 | 0.90 |
+
+A match of a new chat behind a viral prompt now takes 4.1 messages, and took 3.1 (K584).
+
 ## Checks that changed
 
 An independent review read each of these, and accepted its last form.
@@ -79,6 +89,9 @@ These changed in the second hand-in. Those with (*) were not reviewed.
 | `tests/membership/test_owed_expiries.py` | One of its tests has 4 blocks, and had 32 | No reason was recorded |
 | `tests/store/test_repeated_keys.py` | 16 keys 32 times, and not one 512 times. It still fails without K706's fix | K850 |
 | Three tests of `erase` (*) | A replica connects first | K864 |
+| `tests/client/test_viral_prompts.py` | Its count of questions leaves out one unanswered message for each match. The bound is the same | K584 |
+| The story `lost_verdict` | It is new, and has `late_verdict`'s planted bug | In that story a trustee now brings the verdict (K181), so the bug did no harm |
+| `tests/known_bugs/test_under_load.py` | Six cases have harder set-ups, and now show their bugs. In one run of CI, three others there and six quick ones were still expected to fail, and passed | They showed nothing |
 | Rigs beyond loopback | They set `KVPACT_TRUSTED_NETWORK` | K389 |
 
 ## What was run afterwards

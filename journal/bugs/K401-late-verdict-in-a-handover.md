@@ -39,4 +39,4 @@ may have got its copy since. A restarted node says MOVED for every offload that 
 `tests/membership/test_late_verdicts.py` has that case.
 
 **Test.** `test_a_write_whose_verdict_never_comes_stays_readable_for_its_exact_key_alone` and those after it in `tests/store/test_shelf.py`.
-The story `late_verdict` has a planted bug for it.
+The story `lost_verdict` has a planted bug for it.

@@ -28,7 +28,7 @@ BUGS = {
         "self._shelf.drop(done, terms)", "pass",
     ),
     "giver leaves a write in doubt behind": (
-        stories.late_verdict, "lost", handover.Giver, "_look_for_strays",
+        stories.lost_verdict, "lost", handover.Giver, "_look_for_strays",
         "if write not in self._copied", "if False",
     ),
     "verdict stays with its address": (

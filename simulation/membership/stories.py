@@ -6,8 +6,10 @@ destroyed. `traffic.py` has the checks on the way.
 
 from functools import partial
 from math import inf
+from unittest.mock import patch
 
 from kvpact.cluster.timing import RESTART_S, VISIT_S
+from kvpact.node.serve.entrusted import Entrusted
 from kvpact.protocol.messages import PURPOSE, Settle
 from kvpact.timing import EXPIRY_S
 from simulation.checks import Violation
@@ -278,7 +280,7 @@ def rollout(world):
 
 
 def late_verdict(world):
-    """A node never gets a verdict, and is drained. Others may join or leave meanwhile."""
+    """No rank can tell a node a verdict, and it is drained. Others may join or leave meanwhile."""
     nodes, rng = form(world, durable=True), world.rng
     victims = []
 
@@ -296,6 +298,12 @@ def late_verdict(world):
     world.until(lambda: not victims[0].alive, 2 * EXPIRY_S, "recovery", "the drain has not ended")
     world.settle()
     world.require_all_blocks()
+
+
+def lost_verdict(world):
+    """The same, but the trustee forgets the verdict, as it does if it crashes at once."""
+    with patch.object(Entrusted, "add", return_value=True):
+        late_verdict(world)
 
 
 def swap(world):
@@ -880,7 +888,7 @@ STORIES = {
         *(storm, planned, handovers, rollout, restore, quiet_restore, forgetful, old_directory),
         *(missed_retirement, rack, comeback, nuisance, breaks, blackout, last_map, new_login),
         *(replaced, straggler, long_load, crossing, stopped_leaver, twins, late_verdict, swap),
-        *(on_disks, blind_editors, minority, power_cut, reboot, erasure),
+        *(on_disks, blind_editors, minority, power_cut, reboot, erasure, lost_verdict),
     )
 }
 

@@ -170,16 +170,17 @@ def test_real_nodes_tell_of_a_chain_that_joins_a_viral_prompts_run_late(cluster)
     late_keys = writer.run("match", late).keys
     assert all(writer.run("offload", writer.run("match", early).keys, range(9)).ok)
 
-    def requests_for(matches):
+    def questions_for(matches):
+        """Each match also tells its run's node of the fork point. That is no question."""
         before = sum(node.stats().requests for node in cluster.nodes)
         for _ in range(matches):
             found = reader.run("match", [*prompt, b"chat %d" % next(chats)])
             assert found.leading_hits == len(prompt)
             places.add(place_of(found.keys[0]))
-        return sum(node.stats().requests for node in cluster.nodes) - before
+        return sum(node.stats().requests for node in cluster.nodes) - before - matches
 
     # One question for the spare, and two for the chat's own run.
-    eventually(lambda: requests_for(100) < 350, 60)
+    eventually(lambda: questions_for(100) < 350, 60)
     assert reader.run("match", early).leading_hits == 9
     assert all(writer.run("offload", late_keys, range(9)).ok)
     assert reader.run("match", late).leading_hits == 9

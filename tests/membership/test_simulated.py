@@ -41,7 +41,7 @@ def test_the_promises_hold(story, seed):
 
 SHORT_STORIES = (
     *("rollout", "forgetful", "old_directory", "missed_retirement", "replaced", "straggler"),
-    *("long_load", "twins", "late_verdict", "swap"),
+    *("long_load", "twins", "late_verdict", "lost_verdict", "swap"),
 )
 
 
