@@ -86,12 +86,12 @@ These changed in the second hand-in. Those with (*) were not reviewed.
 | `tests/disk/test_node.py` | One larger block fills memory, and a drive has more files | K572 |
 | `tests/store/test_data_dir.py` | Another capacity no longer gives an empty node | K875 |
 | `tests/retention/test_wrong_dates.py` | One test hides the clock's note | A restart no longer sets the clock back |
-| `tests/membership/test_owed_expiries.py` | One of its tests has 4 blocks, and had 32 | No reason was recorded |
+| `tests/membership/test_owed_expiries.py` | One of its tests has 4 blocks, and had 32 | With 32, offloads failed in its set-up. It caught three planted bugs |
 | `tests/store/test_repeated_keys.py` | 16 keys 32 times, and not one 512 times. It still fails without K706's fix | K850 |
 | Three tests of `erase` (*) | A replica connects first | K864 |
 | `tests/client/test_viral_prompts.py` | Its count of questions leaves out one unanswered message for each match. The bound is the same | K584 |
 | The story `lost_verdict` | It is new, and has `late_verdict`'s planted bug | In that story a trustee now brings the verdict (K181), so the bug did no harm |
-| `tests/known_bugs/test_under_load.py` | Six cases have harder set-ups, and now show their bugs. In one run of CI, three others there and six quick ones were still expected to fail, and passed | They showed nothing |
+| `tests/known_bugs/test_under_load.py` | Six cases have harder set-ups, and now show their bugs. About five others there, and six quick ones, are still expected to fail, and usually pass | They showed nothing |
 | Rigs beyond loopback | They set `KVPACT_TRUSTED_NETWORK` | K389 |
 
 ## What was run afterwards
@@ -108,10 +108,18 @@ Not checked:
 - No independent test ran against the last fixes: K824, K825, K828 to K833 and K838. Many others were only read by one.
 - The simulation and the audit have learned few of the new faults.
 
+At be1c1262, in the second hand-in:
+
+- The 140 scripts ran once each, with `KVPACT_TRUSTED_NETWORK=1`. 136 passed, and K732's showed its bug. Three could not set their scenes: those of K586 and K632 as before,
+  and `valkey/shortening_freezes_executor`, whose earlier expiry is no longer confirmed while a server takes no connections. That one has no mended copy.
+- The same independent checker judged four replays of 135 s under faults: a full store, failing drives, a fixed list, and 8 ranks with slices of 2 MB, where it compared only 370 blocks.
+  None had a wrong answer or a loss. The one with drives showed K901, and 14 late or failed calls on full cores, which are untraced.
+
 Not checked in the second hand-in:
 
 - The tests of K840, K859, K865, K889, K890, K892 and SGLang's half of K842 were not seen to fail without their fixes.
-- No independent test ran against the fixes from K896 on, or the last forms of K890 and K891. Those of K545, K567, K572, K659, K707, K812, K836, K840 to K843, K864 to K866 and K888 were only read by one.
+- The fixes of K896, K897 and the last form of K890 were read by an independent test, which only reran their scripts. Those of K545, K567, K572, K659, K707, K812, K836, K840 to K843, K864 to K866 and K888 were only read by one.
 - No test reboots a machine. Copied files, or another boot id, stand in for that. The simulation does not know that a restored node withholds blocks.
-- Three simulated runs of 300 failed, and are untraced. At 4136adee or just before, they were seed 184, and seeds 12 and 82 of `--scenario mixed`. The first two look like K810, and the last like K492.
+- Of about 1,200 simulated runs, five failed. Seeds 184 and 561 are listed under K566. The others are untraced: seed 1975 retains nothing while another node is frozen, which looks like K876's cost.
+  Seeds 12 and 82 of `--scenario mixed` look like K810 and K492. With the settings of K531's test, seeds 32 and 469 fail too.
 - The arguments of K164, K358, K752 and K883 have had no review.

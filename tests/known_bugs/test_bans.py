@@ -1,8 +1,12 @@
 """Where a banned block can still be served. See the README."""
 
+import shutil
+
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
+from disk.nodes import disk_flags
+from membership.blocks import stop
 from writes import new_keys
 
 from simulation.checks import Violation
@@ -54,4 +58,25 @@ def test_a_node_that_was_out_of_a_list_of_two_erases_once_it_is_back(cluster, tm
     cluster.replica(1, store=f"{kept},{spare}")
     from_afar(tmp_path, f"{kept},{spare}", "erase", "acme", "--yes")
     if any(cluster.replica(1, 64, store=f"{kept},{out}").run("reload", keys, range(64)).ok):
+        pytest.fail("an erased block is served")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K900", strict=True, raises=pytest.fail.Exception)
+def test_a_drive_that_is_restored_into_a_new_container_serves_nothing_erased(cluster, tmp_path):
+    (drive := tmp_path / "drive").mkdir()
+    node, other = cluster.node("4MiB", *disk_flags(drive)), cluster.node()
+    writer = cluster.replica(1, 64)
+    keys = writer.run("offload", new_keys(64), range(64), tenant="acme").exact_keys
+    eventually(lambda: node.stats().disk_blocks == node.stats().blocks)
+    writer.close(), stop(node)
+    shutil.copytree(drive, tmp_path / "backup")
+    node.start()
+    cluster.replica(1, 64).close()
+    from_afar(tmp_path, cluster.store, "erase", "acme", "--yes")
+    other.kill(), stop(node)
+    shutil.rmtree(drive), shutil.copytree(tmp_path / "backup", drive)
+    node.env["XDG_CACHE_HOME"] = str(tmp_path / "new")
+    node.start()
+    if any(cluster.replica(1, 64).run("reload", keys, range(64)).ok):
         pytest.fail("an erased block is served")

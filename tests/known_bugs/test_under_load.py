@@ -9,6 +9,7 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,7 @@ from pathlib import Path
 import pytest
 from raw import RawClient
 
+from benchmarks.handshakes import connect
 from kvpact.net.address import TCP_RTO_MIN_US
 from kvpact.protocol.messages import Ping
 from kvpact.timing import NODE_SILENCE_S
@@ -57,6 +59,7 @@ def case(bug, rule, options, faults="", marks=()):
             f"{NEARLY_FULL} --seconds 30",
             "8 pause node:0 for=5; 18 switch replica:* over=2",
         ),
+        case("K36", "taken_for_sick", f"{NEARLY_FULL} --loss 0.02 --seconds 30"),
         case("K36", "taken_for_sick", f"{ONE_LINK} --replica-mbit 40 --slice-bytes 1MiB"),
         case(
             "K320",
@@ -158,6 +161,22 @@ def test_a_node_on_a_shared_core_answers_while_thousands_dial_it(cluster):
         with suppress(OSError), RawClient(node.address) as client:
             client.ask(Ping(1))
         waits_s.append(time.monotonic() - began_s)
+    assert max(waits_s) < NODE_SILENCE_S
+
+
+@known("K18")
+def test_it_answers_on_an_open_link_meanwhile(cluster):
+    node, core = cluster.node(), min(os.sched_getaffinity(0))
+    os.sched_setaffinity(node.process.pid, {core})
+    keep_busy(cluster, core, rivals=8)
+    callers = threading.Thread(target=connect, args=(node.address, 900), daemon=True)
+    waits_s = []
+    with RawClient(node.address) as client:
+        callers.start()
+        while callers.is_alive() and len(waits_s) < 2000:
+            began_s = time.monotonic()
+            client.ask(Ping(1))
+            waits_s.append(time.monotonic() - began_s)
     assert max(waits_s) < NODE_SILENCE_S
 
 
