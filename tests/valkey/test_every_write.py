@@ -17,7 +17,7 @@ from kvpact.backends.valkey.server import Server
 from kvpact.protocol import codes
 from kvpact.protocol.debts import Debt
 from kvpact.protocol.expiries import Outlasting, expiries
-from tests.valkey.steps import KEYS, call, is_block, migrate, only_block, publish, restart, step
+from tests.valkey.steps import call, is_block, migrate, only_block, publish, restart, step
 from tests.valkey.test_resharding import Move
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -71,12 +71,13 @@ def test_it_reaches_a_write_behind_a_forgotten_fork_point(cluster, start, event)
         restart(store[0])
     elif event == "migration":
         migrate(store[2], store[0], store)
-        count_hits(replica, KEYS)  # by when it knows the new owners
+        # Each rank has an executor of its own, which learns the new owners by itself.
+        eventually(lambda: all(len(rank.stats().nodes) == 2 for rank in replica.ranks))
     for dump in dumps * (event == "restore"):
         store[0].ask("RESTORE", *dump)
     *keys, untouched = [key for _, (key,) in chats]
     assert count_hits(replica, keys) == len(keys)
-    eventually(lambda: set(replica.ranks[0].stats().nodes.values()) == {1})
+    eventually(lambda: all(set(rank.stats().nodes.values()) == {1} for rank in replica.ranks))
     for hashes, _ in chats[:-1]:
         store_anew(replica, hashes, expire_s=1)
     time.sleep(1)
