@@ -92,7 +92,7 @@ These changed in the second hand-in. Those with (*) were not reviewed.
 | `tests/client/test_viral_prompts.py` | Its count of questions leaves out one unanswered message for each match. The bound is the same, but the test would not notice if that message stopped | K584 |
 | The story `lost_verdict` | It is new, and has `late_verdict`'s planted bug | In that story a trustee now brings the verdict (K181), so the bug did no harm |
 | `tests/known_bugs/test_under_load.py` | Six cases have harder set-ups, and now show their bugs. About five others there, and six quick ones, are still expected to fail, and usually pass | They showed nothing |
-| `tests/valkey/test_every_write.py`, after a migration | It waits until both ranks know the new owners. It had made sure of only one, and failed 6 of 160 runs | An offload fails if one executor is turned away by the old owner. The manual speaks only of a miss then, so that is yet to be judged |
+| `tests/valkey/test_every_write.py`, after a migration | It waits until both ranks know the new owners. It had made sure of only one, and failed 6 of 160 runs | An offload fails if one executor is turned away by the old owner. That is K902 |
 | Rigs beyond loopback | They set `KVPACT_TRUSTED_NETWORK` | K389 |
 
 ## What was run afterwards

@@ -1,12 +1,12 @@
 # Bugs
 
-**Hand-in 2 of 4 in the round for correctness: 65 fixed (260 in the round), 75 open, 62 new (of which 42 are among the fixed). The next free id is K902.**
+**Hand-in 2 of 4 in the round for correctness: 65 fixed (260 in the round), 76 open, 63 new (of which 42 are among the fixed). The next free id is K903.**
 
 Open, worst first:
 
 - Wrong answers and leaks: K541, K638, K545, K6, K853, K900, K867, K862, K860, K550, K1, K653.
 - Stored blocks that miss: K877, K851, K897, K898, K871, K883, K698, K899, K181, K748, K15, K16, K873, K882, K396, K861, K358.
-- Hangs, and work that fails: K810, K22, K887, K709, K604, K606, K164, K513, K863, K566, K732, K320, K37, K36, K270, K18, K377, K526, K888, K901, K99.
+- Hangs, and work that fails: K810, K22, K887, K709, K604, K606, K164, K513, K863, K566, K732, K320, K37, K36, K270, K18, K377, K526, K888, K901, K902, K99.
 - Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
 - Delays and waste: K605, K723, K881, K29, K208, K546, K412, K393, K531, K571, K795, K30, K751, K31, K183, K527.
 
@@ -648,3 +648,4 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K899](K899-full-copying-file-system.md) | Open | on a full ZFS or btrfs, a restart loses blocks that were confirmed |
 | [K900](K900-restored-drive-in-new-container.md) | Open | a drive that is restored into a new container serves erased blocks |
 | [K901](K901-expiry-in-a-call-fails-second-copy.md) | Open | an offload of two copies fails if its stored block expires during the call |
+| [K902](K902-offload-fails-after-a-migration.md) | Open | an offload fails just after a Valkey migration that succeeded |
