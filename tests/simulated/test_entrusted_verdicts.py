@@ -31,19 +31,25 @@ def test_on_a_fixed_list(trustee_restarts, away_s):
         assert served(world, keys) is offload
 
 
+def without_its_verdict(world):
+    """Returns a node that died with a complete write, whose replica has died too."""
+    world.copies, absent = 1, []
+    form(world, 4, durable=True)
+    _write_with_an_ambush(world, lambda n: (absent.append(n), world.clock.after(0, n.kill)))
+    for rank in (writer := world.replicas.pop(0)).ranks:
+        for host in [node.host for node in world.nodes] + ["elsewhere"]:
+            world.network.cut(rank.name, host, 2 * COURIER_S)
+    writer.end()
+    return absent[0]
+
+
 @pytest.mark.parametrize("moves", [False, True])
 @pytest.mark.parametrize("away_s", [0, 30])
 def test_in_a_store_with_a_map(away_s, moves):
     with World(0) as world:
-        world.copies, absent = 1, []
-        form(world, 4, durable=True)
-        _write_with_an_ambush(world, lambda n: (absent.append(n), world.clock.after(0, n.kill)))
-        for rank in (writer := world.replicas.pop(0)).ranks:
-            for host in [node.host for node in world.nodes] + ["elsewhere"]:
-                world.network.cut(rank.name, host, 2 * COURIER_S)
-        writer.end()
+        absent = without_its_verdict(world)
         world.wait(away_s)
-        world.start(absent[0], "elsewhere" if moves else None)
+        world.start(absent, "elsewhere" if moves else None)
         world.wait(5)
         heal(world)
         assert not any(node.index.awaits_verdicts or node.index._by_tag for node in world.living())
@@ -77,3 +83,18 @@ def test_an_exact_key_without_any_verdict_outlasts_a_drain():
         world.wait(3)
         assert all(world.finish(reader, reload(keys)))
         assert not any(world.finish(reader, reload(list(map(inexact, keys)))))
+
+
+@pytest.mark.parametrize("away_s", [0, 30])
+def test_a_trustee_that_is_drained_leaves_its_verdicts_with_another(away_s):
+    with World(0) as world:
+        absent = without_its_verdict(world)
+        trustees = world.living()
+        world.wait(away_s)
+        heirs = [world.join(durable=True) for _ in range(2)]
+        world.wait(2)
+        list(map(world.drain, trustees))
+        world.until(lambda: world.living() == heirs, 90, "recovery", "the drain has not ended")
+        world.start(absent)
+        world.wait(10)
+        assert not any(node.index.awaits_verdicts or node.index._by_tag for node in world.living())

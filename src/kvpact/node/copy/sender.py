@@ -35,7 +35,7 @@ from kvpact.protocol.messages import (
     Shed,
     Withdraw,
 )
-from kvpact.protocol.relays import Forks
+from kvpact.protocol.relays import Entrust, Forks
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.timing import HEARTBEAT_S, LONGEST_WAIT_S, NODE_SILENCE_S, RECOVERY_S
 
@@ -100,7 +100,9 @@ class Sender:
         if self._link and not self.is_closed:
             self._link.send(_encode(message), payload)
 
-    def ask(self, request: Check | Parcel | AskOwed | Ping | Hand | Forks | Settle) -> Pending:
+    def ask(
+        self, request: Check | Parcel | AskOwed | Ping | Hand | Forks | Settle | Entrust
+    ) -> Pending:
         """Once it has `opened`. It gives the request its id."""
         reply = Pending()
         if self.is_closed:

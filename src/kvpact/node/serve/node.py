@@ -194,6 +194,7 @@ class Node:
             self._report_progress(now)
             self.trials.tick()
             self.fork_points.follow()
+            self.entrusted.tick()
             context.is_unfit = self.trials.is_unfit
             if now - self._swept_s >= SWEEP_S:
                 self._sweep(now)
