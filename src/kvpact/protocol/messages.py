@@ -42,6 +42,7 @@ Ranks = Annotated[
     tuple[Annotated[int, Meta(ge=0, lt=MAX_RANKS)], ...], Meta(min_length=1, max_length=MAX_RANKS)
 ]
 Stamps = bytes  # array("Q")
+Place = Annotated[int, Meta(ge=0, lt=1 << 32)]
 Places = Annotated[bytes, Meta(max_length=4096)]  # array("I")
 # Under overload the highest are shed first. A conversation's offloads all have the same.
 Ticket = Annotated[int, Meta(ge=1, le=TICKETS)]
@@ -476,3 +477,5 @@ class Answer(Tagged, tag=10):
     map_version: int = 0  # the node's, by which it said MOVED
     is_refilling: bool = False  # so the seconds may have blocks that it lacks
     cause: Annotated[int, Meta(ge=0, le=255)] = 0  # of a read's first miss, as in `details.py`
+    # Of a retention: places of its blocks, each with another that may have copies of them.
+    twins: tuple[tuple[Place, Place], ...] = ()

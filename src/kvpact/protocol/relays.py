@@ -11,7 +11,8 @@ from kvpact.sizes import MAX_KEYS
 MAX_FORKS = 1024  # of each sort, in one message
 
 Head = Annotated[bytes, Meta(min_length=2 * ID_BYTES, max_length=2 * ID_BYTES)]
-"""The id of a run's first block, and then that of a fork point by which walks come to it."""
+"""The id of a run's first block, and then that of a fork point by which walks come to it.
+Or two ids of one block, at two homes that both have its lane."""
 
 
 class Forks(Tagged, tag=110):

@@ -75,7 +75,8 @@ class Amending:
         if self._until_s:
             self._index.stats.retentions += outcome.count(RETAINED_HIT)
             self._index.stats.retentions_refused += outcome.count(codes.HIT)
-        channel.answer(Answer(self._id, outcome, self._stamps.tobytes()))
+        twins = channel.node.twins.of(self._blocks) if self._until_s else ()
+        channel.answer(Answer(self._id, outcome, self._stamps.tobytes(), twins=twins))
         return True
 
     def _wake(self) -> None:

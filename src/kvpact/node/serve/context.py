@@ -18,6 +18,7 @@ from kvpact.node.serve.clients import Client, Clients
 from kvpact.node.serve.lists import Lists
 from kvpact.node.serve.member import Member
 from kvpact.node.serve.quarantine import Quarantine
+from kvpact.node.serve.twins import Twins
 from kvpact.protocol.messages import Busy
 from kvpact.timing import OVERDUE_S
 
@@ -60,6 +61,7 @@ class Context:
         self.tier: Tier | None = None
         self.clients, self.lists = Clients(), Lists()
         self.quarantine = Quarantine(index)
+        self.twins = Twins()
         self.inbound = Turns(OFFLOAD_STRETCH)
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
         # The latest reloads of release 0.9, by their jobs' names. Its other reads make copies.

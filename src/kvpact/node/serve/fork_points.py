@@ -2,7 +2,8 @@
 
 A walk finds a run only by the fork point before it, whose block may be long gone. So the node with
 the run's first block, its *head*, knows that fork point too, and marks it at its owner again and
-again. Heads and marks are saved, and follow their places to new owners.
+again. Heads and marks are saved, and follow their places to new owners. So do the heads that
+name twins (`twins.py`), each of which renews its mirror image.
 
 A needless mark costs a walk some questions, so nothing here has to be exact.
 """
@@ -20,6 +21,7 @@ from kvpact.keys.seconds import pair_of
 from kvpact.node.copy.chores import Chore
 from kvpact.node.copy.layouts import Layout
 from kvpact.node.serve.context import Context
+from kvpact.node.serve.twins import names_twins
 from kvpact.protocol.debts import names_of
 from kvpact.protocol.messages import Id
 from kvpact.protocol.relays import MAX_FORKS, Forks, Head
@@ -79,8 +81,9 @@ class ForkPoints:
     def _meet(self, head: bytes) -> None:
         self._heads[head] = None
         self._heads.move_to_end(head)
+        self._node.twins.add(head)
         if len(self._heads) > MAX_HEADS:
-            self._heads.popitem(last=False)
+            self._node.twins.discard(self._heads.popitem(last=False)[0])
 
     def _hand_over(self, store: bytes, earlier: Layout, layout: Layout) -> Chore[None]:
         old_owner, owner = _owners(store, earlier), _owners(store, layout)
@@ -101,16 +104,17 @@ class ForkPoints:
             held = set(self._node.index.ids_named(names_of(head[:ID_BYTES] for head in some)))
             for head in [head for head in some if head[:ID_BYTES] in held]:
                 self._meet(head)
+                entry = head[ID_BYTES:] + (head[:ID_BYTES] if names_twins(head) else b"")
                 for store, owner in owners.items():
-                    by_owner[store, owner(head[ID_BYTES:])].add(head[ID_BYTES:])
+                    by_owner[store, owner(entry)].add(entry)
             yield len(some) / HEADS_PER_S
-        for (store, address), marks in by_owner.items():
+        for (store, address), entries in by_owner.items():
             if address != layouts[store].own:
-                copying.copier.chores.start(self._give(store, address, sorted(marks)))
+                copying.copier.chores.start(self._give(store, address, sorted(entries)))
                 yield OWNER_GAP_S
                 continue
-            for some in _in_parts(sorted(marks)):
-                self.add([], some)
+            for some in _in_parts(sorted(entries)):
+                self.add(*_heads_and_marks(some))
                 yield SUBMIT_S
         self._renew_s = self._node.loop.now + SWEEP_S
 
@@ -119,8 +123,11 @@ class ForkPoints:
         sender = self._node.copying.copier.sender(store, address)
         if (greeting := (yield sender.opened)) and greeting.level >= NAMES_LEVEL:
             for some in _in_parts(entries):
-                heads = [entry for entry in some if len(entry) > ID_BYTES]
-                yield sender.ask(Forks(0, heads, [e for e in some if len(e) == ID_BYTES]))
+                yield sender.ask(Forks(0, *_heads_and_marks(some)))
+
+
+def _heads_and_marks(entries: list[bytes]) -> tuple[list[bytes], list[bytes]]:
+    return [e for e in entries if len(e) > ID_BYTES], [e for e in entries if len(e) == ID_BYTES]
 
 
 def _owners(store: bytes, layout: Layout) -> _Owner:
