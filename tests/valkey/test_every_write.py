@@ -198,9 +198,11 @@ def test_a_server_is_not_brought_again_what_it_has_saved_itself(start):
         log.catch_up(link)
         log.bring(link, [Debt(bytes(8), 1, 1).entry(b"", 0)])
         log.save(link)
-        readings = server.calls("function|list")
+        server.ask("CONFIG", "SET", "slowlog-log-slower-than", 0)
+        server.ask("SLOWLOG", "RESET")
         log.catch_up(link)
-    assert server.calls("function|list") == readings
+    words = {word for _, _, _, command, *_ in server.ask("SLOWLOG", "GET", -1) for word in command}
+    assert b"log_state" in words and not words & {b"WITHCODE", b"revoke"}
 
 
 def test_each_stamp_has_the_earliest_of_its_times(start):

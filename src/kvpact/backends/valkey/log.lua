@@ -11,8 +11,6 @@ local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 local entries, is_saved = {}, {} -- the latter has all the entries as its keys
 local unsaved = 0 -- how many
 local sum = {0, 0, 0, 0}
-local own_libraries, own_count = {}, 0 -- that this copy's entries were saved as, by name
-local libraries_read = '' -- how many others the server had when its saved entries were read
 
 local retired = {} -- true by generation
 local eras = {} -- by tenant
@@ -195,17 +193,46 @@ function requests.read_log(arguments)
   return {#entries, own .. table.concat(entries, '', skip + 1, last)}
 end
 
--- Library `arguments[2]` has only entries of this copy, and so need not be read.
-function requests.saved_as(arguments)
-  if not own_libraries[arguments[2]] then own_count = own_count + 1 end
-  own_libraries[arguments[2]] = true
-  return 0
-end
+do
+  local MERGED_AT, MOST_MERGED = 32, 256 -- libraries
+  -- By name, the libraries that need not be read: how many entries each has, or 0 if it is not to be merged.
+  local sizes = {}
+  local read_at = '' -- the state in which all of the server's libraries were among them
 
--- `arguments[2]` may be a new value of `libraries_read`. Answers that, how many others there are
--- now, and how many entries are not saved.
-function requests.log_state(arguments)
-  libraries_read = arguments[2] or libraries_read
-  local libraries = string.match(call('INFO', 'memory'), 'number_of_libraries:(%d+)')
-  return {libraries_read, tostring(libraries - own_count), unsaved}
+  -- The arguments are names, each followed by its size, or by nothing once it is deleted.
+  function requests.saved_as(arguments)
+    for at = 2, #arguments, 2 do sizes[arguments[at]] = tonumber(arguments[at + 1]) end
+    return 0
+  end
+
+  -- Answers those of the names in the arguments that have to be read.
+  function requests.unread(arguments)
+    local names = {}
+    for at = 2, #arguments do
+      if not sizes[arguments[at]] then names[#names + 1] = arguments[at] end
+    end
+    return names
+  end
+
+  -- Answers small libraries, once there are many. Only one caller hears of each.
+  function requests.to_merge()
+    local small, names, total = {}, {}, 0
+    for name, size in pairs(sizes) do
+      if 0 < size and size < PAGE_ENTRIES / 2 then small[#small + 1] = name end
+    end
+    for _, name in ipairs(#small >= MERGED_AT and small or {}) do
+      if #names == MOST_MERGED or total >= PAGE_ENTRIES then break end
+      names[#names + 1], total, sizes[name] = name, total + sizes[name], 0
+    end
+    return names
+  end
+
+  -- `arguments[2]` may be a new value of `read_at`. Answers that, the present state of the
+  -- libraries, and how many entries are not saved.
+  function requests.log_state(arguments)
+    read_at = arguments[2] or read_at
+    local info = call('INFO', 'memory', 'commandstats')
+    local loads = string.match(info, 'function|load:%S+') or ''
+    return {read_at, string.match(info, 'number_of_libraries:(%d+)') .. loads, unsaved}
+  end
 end
