@@ -10,16 +10,12 @@ from retention.prompts import Prompt, replica_of
 from kvpact import Reason
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.keys import key_in_slot
-from kvpact.backends.valkey.location import parse_location
-from kvpact.backends.valkey.server import Server
-from kvpact.executor.transfer.log_file import LogFile
 from kvpact.protocol import codes
-from kvpact.protocol.debts import MOST_DEBTS, Debt
+from kvpact.protocol.debts import Debt
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
 from tests.valkey.steps import call, publish, restart, step
-from tests.valkey.test_every_write import count_hits
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
@@ -123,33 +119,6 @@ def test_an_earlier_expiry_outlasts_a_crash_on_a_new_machine(cluster, start, mon
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
     prompt.replica = replica_of(cluster, store=store.url)
     assert not (is_confirmed and prompt.hits())
-
-
-@open_bug("K862")
-def test_a_new_blocks_expiry_reaches_an_absent_server_however_many_did_before(cluster, start):
-    replica = replica_of(cluster, store=(store := start(3)).url)
-    prompts = [Prompt(replica, 1, number) for number in range(12)]
-    fill_log_with_debts(store)
-    replica.close()
-    replica = replica_of(cluster, store=store.url)
-    store[1].pause()
-    stored = []
-    for prompt in prompts:
-        prompt.replica = replica
-        if all(prompt.offload(prompt.match().keys, expire_s=0).ok):
-            stored += prompt.stored.exact_keys
-    replica.close()
-    store[1].resume()
-    assert not count_hits(replica_of(cluster, store=store.url), stored)
-
-
-def fill_log_with_debts(store):
-    entries = [Debt(n.to_bytes(8), 1, 1).entry(b"", 0) for n in range(MOST_DEBTS // 2)]
-    LogFile(store.url).add(entries)
-    for server in store:
-        with Server(parse_location(store.url), server.address) as link:
-            log.bring(link, entries)
-            log.save(link)
 
 
 @open_bug("K883")

@@ -3,9 +3,10 @@
 import logging
 import random
 from collections.abc import Callable, Sequence
+from math import inf
 
 from kvpact.backends.base import Context
-from kvpact.backends.task import Task
+from kvpact.backends.task import Batch, Task
 from kvpact.backends.valkey.client import ValkeyClient
 from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.follower import TopologyFollower
@@ -19,6 +20,7 @@ from kvpact.backends.valkey.topology import Topology
 from kvpact.keys.chains import Groups
 from kvpact.keys.identity import split_ids
 from kvpact.net.exposure import secret_of
+from kvpact.protocol.debts import name_of_node
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +42,7 @@ class ValkeyBackend:
         self.leniency = Leniency(context.log, secret := secret_of(context.network))
         self.exposure = Exposure(location, secret, context.log)
         self._topology: Topology | None = None
+        self._moved_s = -inf  # when it last gave a hash slot another owner
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop
         self._follower = TopologyFollower(
@@ -82,6 +85,13 @@ class ValkeyBackend:
     def slots_of(self, node: str) -> list[tuple[int, int]]:
         return self._topology.slots_of(node) if self._topology else []
 
+    def unconfirmed(self, debts: Batch) -> list[tuple[int, int]]:
+        """The hash slots of the servers that are owed them. None if any may have moved since."""
+        if not self._topology or self._moved_s >= debts.task.called_s:
+            return []
+        confirmed = {node for node in self.nodes if name_of_node(node) not in debts.owed_to}
+        return self._topology.slots_apart_from(confirmed)
+
     def closed(self, client: ValkeyClient) -> None:
         del self._clients[client.node]
 
@@ -109,6 +119,7 @@ class ValkeyBackend:
         self._topology = topology
         if before is None or topology.ranges != before.ranges:
             self.owners, self.nodes = topology.owners(), topology.servers
+            self._moved_s = self.context.network.loop.now if before else -inf
             self.context.listener.nodes_changed()
 
     def _reached(self, node: str, process: str, dialled_s: float) -> None:

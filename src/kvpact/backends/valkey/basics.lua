@@ -29,6 +29,22 @@ local function name_in(key)
   return sub(key, at, at + 15)
 end
 
+local HASH_SLOTS = 16384
+
+local function slot_of(key)
+  local tag, crc = string.match(key, '{(.-)}'), 0
+  for i = 1, #tag do
+    crc = bit.bxor(crc, string.byte(tag, i) * 256)
+    for _ = 1, 8 do crc = crc < 32768 and crc * 2 or bit.bxor(crc * 2, 0x11021) end
+  end
+  return crc % HASH_SLOTS
+end
+
+-- The start of a tenant's id, by which entries of the log name it. `tenant` may be a tenancy.
+local function account_of(tenant)
+  return tenant and tenant ~= '' and sub(tenant, 1, 10) or '0000000000'
+end
+
 -- When the write under a key became complete. Of one of release 0.10 only its key's life tells that,
 -- so it seems the older if it expires.
 local function born_ms(key)

@@ -15,6 +15,7 @@ local STORE_FULL = '\7'
 local FOREIGN, SHORTEN = '\252', '\253' -- as in jobs.py
 local MOST_WRITES = 8 -- of one block, that a search goes through
 local LONGEST_PLAIN_TAIL = 48 -- bytes, as in slices.py
+local ROUNDING_MS = 2 -- of a blanket's life
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 
 -- By ticket: how far its write has got, or the stamp of the write that was there first.
@@ -115,8 +116,9 @@ function steps.get(block, wanted, arguments)
     key, stamp = find_exact(block, wanted), wanted
   end
   if not key then return ABSENT end
-  if arguments[4] and (call('HEXISTS', key, 'expires') == 1 or owed_ms(key) < math.huge) then
-    return ABSENT
+  if arguments[4] then
+    local fields = call('HMGET', key, 'expires', 'tenancy')
+    if fields[1] or owed_ms(key, fields[2]) < math.huge then return ABSENT end
   end
   return key == block and HIT or ELSEWHERE, stamp, key
 end
@@ -182,13 +184,15 @@ function steps.put(block, ticket, arguments, number)
   end
   local code = objection(block, ticket)
   if code then return code end
+  local ends_ms = now_ms + (tonumber(arguments[8] or '') or math.huge)
+  if blanketed_ms(write, tenancy, now_ms) + ROUNDING_MS < ends_ms then return MOVED end
   local stamp = sub(arguments[6] or '', (number - 1) * STAMP + 1, number * STAMP)
   local born = string.format('%.0f', now_ms)
   call('HSET', write, 'stamp', stamp ~= '' and stamp or ticket, 'generation', generation, 'born', born)
   note_key(write)
   call('EXPIRE', write, BLOCK_LIFE_S) -- it may be reported `stored` from now on
-  if (arguments[8] or '') ~= '' then
-    call('HSET', write, 'expires', string.format('%.0f', now_ms + arguments[8]))
+  if ends_ms < math.huge then
+    call('HSET', write, 'expires', string.format('%.0f', ends_ms))
     call('PEXPIRE', write, arguments[8])
   end
   begin_doubt(block, ticket)

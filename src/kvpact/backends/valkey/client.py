@@ -9,7 +9,14 @@ from typing import Protocol
 
 from kvpact.backends.base import Context, Notice
 from kvpact.backends.task import Batch, Step, Task
-from kvpact.backends.valkey.expiry import AskLife, ExpireJob, Shortening, depends_on_life, job_for
+from kvpact.backends.valkey.expiry import (
+    AskEntries,
+    ExpireJob,
+    OweJob,
+    Shortening,
+    depends_on_life,
+    job_for,
+)
 from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
@@ -36,6 +43,7 @@ from kvpact.backends.valkey.slices import fields_of
 from kvpact.backends.valkey.tags import Leniency
 from kvpact.net.loop import Loop
 from kvpact.protocol import codes
+from kvpact.protocol.debts import receipt_for
 from kvpact.protocol.messages import LogPage
 from kvpact.protocol.revocations import PAGE_ENTRIES
 from kvpact.protocol.terms import NO_TERMS
@@ -60,6 +68,8 @@ class Cluster(Protocol):
     def redirected(self, node: str) -> None: ...
 
     def slots_of(self, node: str) -> list[tuple[int, int]]: ...
+
+    def unconfirmed(self, debts: Batch) -> list[tuple[int, int]]: ...
 
     def closed(self, client: "ValkeyClient") -> None: ...
 
@@ -128,18 +138,21 @@ class ValkeyClient:
         self._start(job)
 
     def _start(self, job: BatchJob) -> None:
-        step = job.batch.step
+        step, tenant = job.batch.step, (job.batch.task.terms or NO_TERMS).tenant
         link = self._links[-1 if step is Step.PUT else 0]
         if depends_on_life(step, self._context.log.lives):
-            question = AskLife((job.batch.task.terms or NO_TERMS).tenant)
+            question = AskEntries(b"life", tenant)
             link.add(question, partial(self._learn_life, question, job.batch.task))
+        if isinstance(job, OweJob) and (blankets := self._context.log.debts.open_blankets(tenant)):
+            receipts = AskEntries(b"known", *map(receipt_for, blankets))
+            link.add(receipts, lambda: self._listener.revoked(self.node, receipts.entries))
         if isinstance(job, ExpireJob):
             if self._last_round:
                 self._last_round.has_successor = True
             self._last_round = job
         link.add(job, partial(self._finish, job))
 
-    def _learn_life(self, question: AskLife, task: Task) -> None:
+    def _learn_life(self, question: AskEntries, task: Task) -> None:
         self._listener.revoked(self.node, question.entries)
         if task.offload and not task.wanted:
             terms = task.terms or NO_TERMS
@@ -243,6 +256,8 @@ class ValkeyClient:
             job.codes = job.codes.replace(codes.whole(SHORTEN), codes.whole(code))
             self._finish(job)
 
+        if isinstance(job, OweJob):
+            job.unconfirmed = self._cluster.unconfirmed(job.batch)
         if not (entries := job.entries_for(self._context.log)):
             return self._finish(job)
         revoke = Revoke(b"".join(entries), partial(Server, self._location, self.node))

@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 
 from kvpact.backends.positions import pick
 from kvpact.backends.task import Batch, Step
+from kvpact.backends.valkey.blankets import READING_KEYS_S, names_for
 from kvpact.backends.valkey.jobs import (
     JOBS,
     MOVED,
@@ -21,27 +22,25 @@ from kvpact.backends.valkey.jobs import (
     pack_writes,
 )
 from kvpact.backends.valkey.stream import Stream, command
-from kvpact.backends.valkey.topology import first_and_last
+from kvpact.backends.valkey.topology import slot_ranges
 from kvpact.keys.identity import split_ids
 from kvpact.protocol import codes
-from kvpact.protocol.debts import Debt, names_a_block, names_of
-from kvpact.protocol.expiries import End, Outlasting, expiries
+from kvpact.protocol.debts import Debt, is_blanket, names_a_block, names_of
+from kvpact.protocol.expiries import End, Outlasting, expiries, with_lead
 from kvpact.protocol.lives import Lives
 from kvpact.protocol.revocations import Log, split_entries
 
-READING_KEYS_S = 30.0  # a link's latest job keeps its server at that so long, even if abandoned
 
-
-class AskLife(LinkJob):
-    """Servers announce nothing, and another replica may just have stored a block for longer."""
+class AskEntries(LinkJob):
+    """Servers announce nothing, so a call asks for the entries that would change its course."""
 
     entries: list[bytes]
 
-    def __init__(self, tenant: bytes) -> None:
-        self._tenant = tenant
+    def __init__(self, request: bytes, *subjects: bytes) -> None:
+        self._command = library_call(request, *map(hexlify, subjects))
 
     def send(self, stream: Stream) -> None:
-        stream.send([library_call(b"life", hexlify(self._tenant))])
+        stream.send([self._command])
 
     def receive(self, stream: Stream) -> bool:
         self.entries = split_entries(unhexlify(stream.string()))
@@ -121,7 +120,7 @@ class ExpireJob(Shortening):
     def receive(self, stream: Stream) -> bool:
         stream.line()  # if an ACL refuses it, the keys only count as used
         if stream.number(b"*"):
-            self.slots = list(map(first_and_last, stream.string().decode().split()))
+            self.slots = slot_ranges(stream.string())
             lives = [each.split(b":") for each in stream.string().split()]
             self.lives_s = {unhexlify(tenant): int(life_ms) / 1000 for tenant, life_ms in lives}
             self._outlasting = self._read_answer(stream)
@@ -134,6 +133,8 @@ class ExpireJob(Shortening):
 
 class OweJob(Shortening):
     """For the servers that have not confirmed. This one gives the date, and keeps the debts."""
+
+    unconfirmed: Sequence[tuple[int, int]] = ()  # their hash slots, if those are known
 
     def send(self, stream: Stream) -> None:
         self._least_age_s = self._age_s
@@ -148,16 +149,21 @@ class OweJob(Shortening):
         return True
 
     def entries_for(self, log: Log) -> list[bytes]:
-        debts = [Debt(name, *self._times_s) for name in self._names()]
-        may_shorten = log.lives.exceed(self._tenant, self._expire_s)
-        entries = log.debts.entries_for(self._tenant, debts, self.batch.owed_to, 0, not may_shorten)
-        if entries := list(filter(names_a_block, entries)):  # no server could pay a blanket
-            return entries
-        # A new block must be stored all the same, but a lookup can be repeated.
-        for i, code in enumerate(pick(self._task.codes, self.batch.positions)):
-            is_refused = may_shorten and code == codes.ABSENT
-            self.codes[i] = codes.NODE_UNHEALTHY if is_refused else codes.STORE_FULL
-        return []
+        tenant, (called_s, time_s) = self._tenant, self._times_s
+        is_for_census = not log.lives.exceed(tenant, self._expire_s)
+
+        def entries(called_s: float, nodes: Sequence[bytes]) -> list[bytes]:
+            debts = [Debt(name, called_s, time_s) for name in self._names()]
+            return log.debts.entries_for(tenant, debts, nodes, 0, is_for_census, self._expire_s)
+
+        # A blanket's life must be that of this call's own writes, or it would keep their like out.
+        ranges = names_for(self.unconfirmed, log.debts.open_blankets(tenant).values())
+        found = entries(time_s - with_lead(self._expire_s) if time_s else called_s, ranges)
+        if not (found and is_blanket(found[0])):
+            found = list(filter(names_a_block, entries(called_s, self.batch.owed_to)))
+        if not found:
+            self.codes[:] = codes.whole(codes.NODE_UNHEALTHY) * len(self.codes)
+        return found
 
 
 def job_for(batch: Batch) -> type[BatchJob]:

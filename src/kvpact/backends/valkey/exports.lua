@@ -63,15 +63,6 @@ local function follow_exports()
   orders_seen = orders
 end
 
-local function slot_of(key)
-  local tag, crc = string.match(key, '{(.-)}'), 0
-  for i = 1, #tag do
-    crc = bit.bxor(crc, string.byte(tag, i) * 256)
-    for _ = 1, 8 do crc = crc < 32768 and crc * 2 or bit.bxor(crc * 2, 0x11021) end
-  end
-  return crc % 16384
-end
-
 local is_followed = false -- in this call
 
 local function may_have_left(block)

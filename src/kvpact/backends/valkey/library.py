@@ -30,6 +30,6 @@ def _read(*names: str) -> list[bytes]:
 
 # Each may use the names that those before it define.
 _LATER = "exports", "rivals", "names", "blocks", "expiry", "links", "walk"
-_CODE = b"\n".join([*_read("basics", "log"), READER, *_read(*_LATER)])
+_CODE = b"\n".join([*_read("basics", "blankets", "log"), READER, *_read(*_LATER)])
 FUNCTION = b"kvpact_" + blake2b(_FRAME + _CODE, digest_size=6).hexdigest().encode()
 LIBRARY = _FRAME % {b"name": FUNCTION, b"code": _CODE}

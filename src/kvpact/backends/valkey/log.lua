@@ -4,7 +4,8 @@
 local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
 local ERASURE, EXPIRY = '0300000000000000', '0900000000' -- a tenant follows the latter
 local UPGRADE, LIFE, CENSUS = '0700000000000000', '1400000000000000', '1500000000000000'
-local DEBT = 'deff' -- in place of the top of an expiry's stamp
+local CLOSING = '2800000000000000'
+local DEBT, BLANKET, RECEIPT = 'deff', 'ddff', 'dcff' -- in place of the top of an expiry's stamp
 local ENTRY, SUM, TENANT = 64, 32, 24 -- characters
 local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 
@@ -75,9 +76,9 @@ local function add_debt(subject, at_ms)
   table.insert(debts[name], {little_endian(sub(subject, 1, 12)), at_ms})
 end
 
--- The earliest time that any debt gives the write under a key.
-local function owed_ms(key)
-  local own, earliest_ms = next(debts) and debts[name_in(key)], math.huge
+-- The earliest time that any debt or blanket gives the write under a key.
+local function owed_ms(key, tenancy)
+  local own, earliest_ms = next(debts) and debts[name_in(key)], blanketed_ms(key, tenancy)
   local since_ms = own and born_ms(key)
   for _, debt in ipairs(own or {}) do
     if since_ms <= debt[1] then earliest_ms = math.min(earliest_ms, debt[2]) end
@@ -95,7 +96,7 @@ end
 -- As `Expiries.has_room_for`.
 local MOST_EXPIRIES, ASSURED, ASSURED_TIMES = 262144, 8, 3
 local function has_room_for_expiry(tenant)
-  local own = expiries[tenant ~= '' and sub(tenant, 1, 10) or '0000000000'] or 0
+  local own = expiries[account_of(tenant)] or 0
   return own + 1 < MOST_EXPIRIES - all_expiries
     or (own < ASSURED and #entries < ASSURED_TIMES * MOST_EXPIRIES)
 end
@@ -117,7 +118,7 @@ end
 
 local function is_revoked(key, stamp, generation, tenancy)
   return retired[generation] or is_erased(tenancy) or is_withdrawn(stamp, now_ms)
-    or owed_ms(key) <= now_ms
+    or owed_ms(key, tenancy) <= now_ms
 end
 
 local function add(entry, its_sum)
@@ -128,12 +129,19 @@ local function add(entry, its_sum)
     retired[(string.gsub(subject, '..', from_hex))] = true
   elseif kind == WITHDRAWAL then
     withdraw(subject, little_endian(sub(entry, 49)))
-  elseif sub(kind, 1, #EXPIRY) == EXPIRY and sub(subject, 13, STAMP) == DEBT then
-    add_debt(subject, little_endian(sub(entry, 49, 60)))
   elseif sub(kind, 1, #EXPIRY) == EXPIRY then
-    local tenant = sub(kind, #EXPIRY + 1) .. sub(entry, 61)
-    expiries[tenant], all_expiries = (expiries[tenant] or 0) + 1, all_expiries + 1
-    expire(subject, little_endian(sub(entry, 49, 60)))
+    local account, mark = sub(kind, #EXPIRY + 1) .. sub(entry, 61), sub(subject, 13, STAMP)
+    local at_ms = little_endian(sub(entry, 49, 60))
+    if mark == DEBT then
+      add_debt(subject, at_ms)
+    elseif mark == BLANKET then
+      add_blanket(entry, its_sum, account, little_endian(sub(subject, 1, 12)), at_ms)
+    elseif mark ~= RECEIPT then
+      expiries[account], all_expiries = (expiries[account] or 0) + 1, all_expiries + 1
+      expire(subject, at_ms)
+    end
+  elseif kind == CLOSING then
+    close_blanket(subject, little_endian(sub(entry, 49)))
   elseif kind == ERASURE then
     local tenant = sub(subject, 1, TENANT)
     eras[tenant] = math.max(eras[tenant] or 0, little_endian(sub(subject, TENANT + 1)))
@@ -174,6 +182,15 @@ function requests.unsaved()
     if not is_saved[entries[at]] then page[#page + 1] = entries[at] end
   end
   return table.concat(page)
+end
+
+-- Answers those of the entries in the arguments that the log has.
+function requests.known(arguments)
+  local found = {}
+  for at = 2, #arguments do
+    if is_saved[arguments[at]] ~= nil then found[#found + 1] = arguments[at] end
+  end
+  return table.concat(found)
 end
 
 -- Answers the era of tenant `arguments[2]`.

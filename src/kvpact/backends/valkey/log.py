@@ -68,7 +68,7 @@ def _merge(server: Server) -> None:
         small = _libraries(server, *names)
         small.pop(_load(server, sorted(set(_entries_in(small.values())))), None)
         server.ask_all([("FUNCTION", "DELETE", name) for name in small])
-        server.call("saved_as", *chain(*[(name, "") for name in small]))
+        server.call("saved_as", *chain(*[(name, b"") for name in small]))
 
 
 def _may_delete(server: Server) -> bool:
@@ -119,7 +119,7 @@ def _read_new_libraries(server: Server) -> None:
         found = _libraries(server, _SAVED + b"*")
     entries = {name: _entries_in([code]) for name, code in found.items()}
     _bring_saved(server, [*chain(*entries.values())])
-    server.call("saved_as", *chain(*[(name, len(own)) for name, own in entries.items()]))
+    server.call("saved_as", *chain(*[(name, b"%d" % len(own)) for name, own in entries.items()]))
 
 
 def saved(server: Server) -> list[bytes]:
