@@ -1,14 +1,19 @@
 # K860: A crash or failover of Valkey can undo an earlier expiry
 
-State: Open
+State: Fixed
 
 **Found by** an independent test of the fixes, as a lead. A server restarted from a snapshot that was older than the call, and a replica on a new machine reloaded the blocks.
 
-**Cause.** The entry is confirmed once Valkey has it in memory. Other servers, running replicas and their machines bring it back, so it is lost only if none of those takes part, as in K6.
+**Cause.** The entry was confirmed once Valkey had it in memory.
 
-**Fix.** None was built. `erase` waits for a new snapshot, which would cost each offload a fork. Left to try: wait for `WAIT` and `WAITAOF` on a thread of its own, which covers replicas and append-only files.
+**Fix.** The library numbers the earlier times that it gives, and confirms none for a block until the latest is known to last. So a repeat, or another rank, waits too.
+A thread of the executor runs `WAIT`, and then `WAITAOF` or a new snapshot, and tells the library. A call whose round fails or takes over 2.5 s is not confirmed.
 
-Argument: a lone server starts from a snapshot, and a replica on a new machine asks it. In one run a block's time was shortened after the snapshot, and in the other it was not. The first must miss, and the manual promises that the second hits.
-This excuses only servers that have snapshots and no append-only file.
+To miss after a restart instead would have cost a server its blocks at every restart, since a snapshot does not say whether anything followed it.
 
-**Test.** [test_valkey.py](../../tests/known_bugs/test_valkey.py), expected to fail.
+A file that is put back by hand, or a Valkey replica that restarts from its own old file and is made primary, is a backup, as in K6.
+
+**Test.** [test_lasting_expiries.py](../../tests/valkey/test_lasting_expiries.py).
+
+**Cost.** Only calls that really shorten a stored write pay: a new connection and a few round trips, or up to about 2 s with `appendfsync everysec`.
+A server that has snapshots alone is forked, and if it is large, such calls fail until its next snapshot. They also fail while a Valkey replica is away. An ACL user needs `+wait +waitaof +bgsave`.

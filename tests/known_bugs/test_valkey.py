@@ -5,7 +5,6 @@ import time
 
 import pytest
 from cluster import eventually
-from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
 from kvpact.backends.valkey import log
@@ -15,7 +14,7 @@ from kvpact.protocol.debts import Debt
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.steps import call, publish, restart, step
+from tests.valkey.steps import call, publish, step
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
@@ -106,19 +105,6 @@ def test_a_forger_gains_nothing_by_feigning_release_0_9_to_a_new_machine(
     server.ask("HDEL", key, "a00")
     replica = cluster.replica(1, 4, protection.SIZE, store=store.url, secret="secret")
     assert protection.reason(replica) is Reason.CHECKSUM
-
-
-@open_bug("K860")
-def test_an_earlier_expiry_outlasts_a_crash_on_a_new_machine(cluster, start, monkeypatch, tmp_path):
-    store = (server,) = start()
-    prompt = Prompt(replica_of(cluster, store=store.url), expire_s=86_400)
-    server.ask("SAVE")
-    is_confirmed = all(prompt.offload(expire_s=0).ok)
-    prompt.replica.close()
-    restart(server)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
-    prompt.replica = replica_of(cluster, store=store.url)
-    assert not (is_confirmed and prompt.hits())
 
 
 @open_bug("K883")

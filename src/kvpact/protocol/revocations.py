@@ -36,6 +36,7 @@ RACK = 8  # the subject is a node's position in a fixed list, and its rack; the 
 # 9 and 11 are in `horizons.py`, and 20 and 21 in `lives.py`.
 PAIRS = 10  # no subject; a number stands for some tenants
 ERA = 30  # as an erasure, but it only begins the era, and leaves earlier writes alone
+# 40 is in `backends/valkey/blankets.py`.
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 EVERY_TENANT = bytes(TENANT_BYTES)  # in an ERA
 PAGE_ENTRIES = 2048  # in one message

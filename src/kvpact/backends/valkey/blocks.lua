@@ -12,7 +12,7 @@
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
 
 local STORE_FULL = '\7'
-local FOREIGN, SHORTEN = '\252', '\253' -- as in jobs.py
+local UNSYNCED, FOREIGN, SHORTEN = '\251', '\252', '\253' -- as in jobs.py
 local MOST_WRITES = 8 -- of one block, that a search goes through
 local LONGEST_PLAIN_TAIL = 48 -- bytes, as in slices.py
 local ROUNDING_MS = 2 -- of a blanket's life

@@ -11,6 +11,7 @@ from kvpact.backends.base import Context, Notice
 from kvpact.backends.task import Batch, Step, Task
 from kvpact.backends.valkey.expiry import (
     AskEntries,
+    Confirm,
     ExpireJob,
     OweJob,
     Shortening,
@@ -22,6 +23,7 @@ from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
     MOVED,
     SHORTEN,
+    UNSYNCED,
     BatchJob,
     Check,
     LookForEarlierReleases,
@@ -40,6 +42,7 @@ from kvpact.backends.valkey.log import UPGRADED
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import fields_of
+from kvpact.backends.valkey.syncer import Syncer
 from kvpact.backends.valkey.tags import Leniency
 from kvpact.net.loop import Loop
 from kvpact.protocol import codes
@@ -86,7 +89,8 @@ class ValkeyClient:
         self.admitted_s, self.log_sum = inf, b""  # likewise
         self._links: list[ValkeyLink] = []
         self._serial = context.serials.draw(node)
-        self._location = location
+        self._location, self._dial = location, partial(Server, location, node)
+        self._syncer = Syncer(node, self._dial)
         self._context = context
         self._listener = context.listener
         self._cluster = cluster
@@ -114,7 +118,7 @@ class ValkeyClient:
         self._links[0].add(job, lambda: done(job.page))
 
     def revoke(self, entries: bytes, done: Callable[[], None]) -> None:
-        job = Revoke(entries, partial(Server, self._location, self.node))
+        job = Revoke(entries, self._dial)
         self._links[0].add(job, lambda: done() if job.is_saved else None)
 
     def takes_offer(self, batch: Batch) -> bool:
@@ -225,6 +229,8 @@ class ValkeyClient:
     def _finish(self, job: BatchJob) -> None:
         if isinstance(job, Shortening) and SHORTEN in job.codes:
             return self._log_expiries(job)
+        if isinstance(job, Shortening) and UNSYNCED in job.codes:
+            return self._await_sync(job)
         if isinstance(job, ExpireJob):
             self._take_census(job)
         batch = job.batch
@@ -250,9 +256,17 @@ class ValkeyClient:
         is_mixed = self.setup and self.setup.has_earlier_release and UPGRADED not in log
         job.batch.is_counted = len(job.lives_s) < PAGE_ENTRIES and not is_mixed
 
+    def _await_sync(self, job: Shortening) -> None:
+        """As a node would, it says meanwhile that the batch is in its queue."""
+        job.batch.task.progress.moved(self._context.network.loop.now)
+        self._links[0].add(Confirm(job, self._syncer), partial(self._finish, job))
+        self._listener.finished(job.batch, b"", ())
+
     def _log_expiries(self, job: Shortening) -> None:
+        done = codes.HIT if isinstance(job, OweJob) else UNSYNCED
+
         def answered() -> None:
-            code = codes.HIT if revoke.is_saved else codes.STORE_FULL
+            code = done if revoke.is_saved else codes.STORE_FULL
             job.codes = job.codes.replace(codes.whole(SHORTEN), codes.whole(code))
             self._finish(job)
 
@@ -260,7 +274,7 @@ class ValkeyClient:
             job.unconfirmed = self._cluster.unconfirmed(job.batch)
         if not (entries := job.entries_for(self._context.log)):
             return self._finish(job)
-        revoke = Revoke(b"".join(entries), partial(Server, self._location, self.node))
+        revoke = Revoke(b"".join(entries), self._dial)
         self._links[0].add(revoke, answered)
         self._listener.revoked(self.node, entries)  # which brings them to all other servers
 

@@ -2,6 +2,19 @@
 
 local shortened = bounded_table(32768) -- by stamp, so that all ranks hear the same of an ended write
 
+-- Earlier times are numbered as they are given. See syncer.py.
+local given, lasting, latest_given = 0, 0, bounded_table(65536) -- the last is by a block's name
+
+-- The first `arguments[2]` of them would outlast a crash. Answers how many there are, and how many would.
+function requests.lasting(arguments)
+  lasting = math.max(lasting, math.min(tonumber(arguments[2]), given))
+  return {given, lasting}
+end
+
+local function confirmation(name)
+  return (latest_given.get(name) or 0) > lasting and UNSYNCED or HIT
+end
+
 -- When the write under a key ends by itself. A backup of it may have no earlier time.
 local function own_end_ms(key)
   local expires = call('HGET', key, 'expires')
@@ -18,22 +31,30 @@ end
 -- for entries of the log: it gives the time in place of a stamp, and the stamps in place of a key.
 -- The write that is `doubted` got its time when it arrived, and may have `arguments[6]`.
 -- `arguments[7]` is the tenant.
-local function shorten(writes, arguments, doubted)
-  local stamps = {}
+local function shorten(name, writes, arguments, doubted)
+  local stamps, changed = {}, {}
   for stamp, key in pairs(writes) do
     local latest_ms = now_ms + arguments[stamp == doubted and 6 or 4]
-    if own_end_ms(key) > latest_ms and not is_withdrawn(stamp, latest_ms) then
-      if not has_room_for_expiry(arguments[7]) then return STORE_FULL end
-      stamps[#stamps + 1] = stamp
+    if own_end_ms(key) > latest_ms then
+      local is_logged = is_withdrawn(stamp, latest_ms)
+      if not (is_logged or has_room_for_expiry(arguments[7])) then return STORE_FULL end
+      if not is_logged then stamps[#stamps + 1] = stamp end
+      -- An entry that was made on another server may not be in this one's files yet.
+      if not (is_logged and shortened.get(stamp) and latest_given.get(name)) then changed[stamp] = key end
     end
   end
-  if #stamps == 0 then return HIT end
-  for _, stamp in ipairs(stamps) do
+  for stamp, key in pairs(changed) do
+    given = given + 1
+    latest_given.set(name, given)
     shortened.set(stamp, true)
-    call('PEXPIRE', writes[stamp], arguments[5], 'LT')
+    call('PEXPIRE', key, arguments[5], 'LT')
   end
+  if #stamps == 0 then return confirmation(name) end
   return SHORTEN, string.format('%016x', now_ms + arguments[5]), table.concat(stamps)
 end
+
+-- It takes a name in place of a key.
+steps.confirm, requests.confirm = confirmation, for_each_block
 
 function steps.shorten(block, wanted, arguments)
   local key = find_exact(block, wanted)
@@ -43,7 +64,7 @@ function steps.shorten(block, wanted, arguments)
     local stamp = write_at(other)
     if stamp then writes[stamp] = other end
   end
-  local code, time, stamps = shorten(writes, arguments, (doubts.get(block) or {}).ticket)
+  local code, time, stamps = shorten(name_in(block), writes, arguments, (doubts.get(block) or {}).ticket)
   return code, time or wanted, stamps
 end
 
@@ -58,7 +79,7 @@ function steps.expire(name, _, arguments)
       writes[stamp] = key
     end
   end
-  return shorten(writes, arguments)
+  return shorten(name, writes, arguments)
 end
 
 -- The census of protocol/lives.py.

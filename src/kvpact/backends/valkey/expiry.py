@@ -13,8 +13,10 @@ from kvpact.backends.valkey.jobs import (
     JOBS,
     MOVED,
     NO_TOUCH,
+    PATIENCE_S,
     SHORTEN,
     TOUCH,
+    UNSYNCED,
     BatchJob,
     LinkJob,
     ReadJob,
@@ -22,6 +24,7 @@ from kvpact.backends.valkey.jobs import (
     pack_writes,
 )
 from kvpact.backends.valkey.stream import Stream, command
+from kvpact.backends.valkey.syncer import Syncer
 from kvpact.backends.valkey.topology import slot_ranges
 from kvpact.keys.identity import split_ids
 from kvpact.protocol import codes
@@ -56,7 +59,8 @@ def depends_on_life(step: Step, lives: Lives) -> bool:
 
 
 class Shortening(ReadJob):
-    """Each SHORTEN among its codes stands for a HIT, once the log has the job's entries."""
+    """Each SHORTEN among its codes stands for a HIT, once the log has the job's entries and a
+    `Confirm` has followed. Each UNSYNCED needs only the latter."""
 
     _outlasting: Mapping[int, bytes] = {}  # stamps, by index
 
@@ -77,7 +81,10 @@ class Shortening(ReadJob):
 
     @property
     def _age_s(self) -> float:
-        return max(time.monotonic() - self._called_s, 0.0)
+        return max(time.monotonic() - self.called_s, 0.0)
+
+    def confirmation(self) -> bytes:
+        return self._request(b"confirm", b" ".join(map(hexlify, self._names())), b"")
 
     def _names(self) -> list[bytes]:
         return names_of(split_ids(self._task.ids_at(self.batch.positions)))
@@ -86,6 +93,25 @@ class Shortening(ReadJob):
         end = End.of_call(0.0, self._age_s, self._expire_s)
         lives_s = end.latest_s, end.time_s, self._expire_s
         return [*[b"%d" % (life_s * 1000) for life_s in lives_s], hexlify(self._tenant)]
+
+
+class Confirm(LinkJob):
+    """Waits a moment for a job's UNSYNCED codes to turn into hits. They fail if they will not."""
+
+    def __init__(self, job: Shortening, syncer: Syncer) -> None:
+        self._job, self._syncer, self._until_s = job, syncer, time.monotonic() + PATIENCE_S
+        self._command = job.confirmation()
+
+    def send(self, stream: Stream) -> None:
+        stream.send([self._command])
+
+    def receive(self, stream: Stream) -> bool:
+        job = self._job
+        pairs = zip(job.codes, stream.string(), strict=False)
+        job.codes = bytearray(new if old == UNSYNCED else old for old, new in pairs)
+        if UNSYNCED in job.codes and not self._syncer.is_worth_awaiting(job.called_s):
+            job.codes = job.codes.replace(codes.whole(UNSYNCED), codes.whole(codes.NODE_UNHEALTHY))
+        return UNSYNCED not in job.codes or time.monotonic() > self._until_s
 
 
 class ShortenJob(Shortening):

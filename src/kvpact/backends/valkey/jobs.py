@@ -37,6 +37,7 @@ ELSEWHERE = 254  # the library's code for a hit that is not under the block's ke
 GIVE_UP = 255  # and for a rival that is not worth waiting for
 SHORTEN = 253  # and for a hit whose earlier expiry must go into the log
 FOREIGN = 252  # and for a block of which no write has a tag of the reader's secrets
+UNSYNCED = 251  # and for a hit whose earlier expiry a crash could still undo
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 MAX_DETOURS = 4  # of a reload, after a write that is renamed each time just as it is fetched
 
@@ -197,7 +198,7 @@ class BatchJob(LinkJob):
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
         patience_s = self._patience_s(queued_for_s) * batch.task.progress.patient
         self._patient_until_s = time.monotonic() + patience_s
-        self._called_s = time.monotonic() - (batch.queued_s + queued_for_s - batch.task.called_s)
+        self.called_s = time.monotonic() - (batch.queued_s + queued_for_s - batch.task.called_s)
         self._loan = Loan()
 
     def abandon(self) -> None:

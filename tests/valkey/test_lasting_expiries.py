@@ -1,0 +1,71 @@
+"""K860: an earlier expiry is confirmed only once no crash or failover would undo it."""
+
+import pytest
+from cluster import eventually
+from retention.prompts import Prompt, replica_of
+
+from kvpact import Reason
+from tests.valkey.steps import AT_ONCE, replicated, restart
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+
+
+@pytest.mark.parametrize("appends", ["no", "yes"])
+def test_it_outlasts_a_crash_on_a_new_machine(cluster, start, monkeypatch, tmp_path, appends):
+    store = (server,) = start(1, "--appendonly", appends)
+    replica = replica_of(cluster, store=store.url, machines=2)
+    prompt, untouched = (Prompt(replica, expire_s=86_400) for _ in range(2))
+    server.ask("SAVE")
+    assert all(prompt.offload(expire_s=0).ok)
+    server.kill()
+    replica.close()
+    restart(server)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    prompt.replica = untouched.replica = replica_of(cluster, store=store.url)
+    assert (prompt.hits(), untouched.hits()) == (0, 4)
+
+
+def is_refused(prompt):
+    """Also when it is repeated, and finds nothing left to change."""
+    reasons = {why for _ in range(2) for why in prompt.offload(expire_s=300).reasons}
+    return reasons == {Reason.NODE_UNHEALTHY}
+
+
+def test_it_is_not_confirmed_until_the_append_only_file_is_synced(cluster, start):
+    store = (server,) = start(1, "--appendonly", "yes", "--appendfsync", "no")
+    prompt = Prompt(replica_of(cluster, store=store.url))
+    assert is_refused(prompt)
+    Prompt(prompt.replica, expire_s=300)
+    server.ask("CONFIG", "SET", "appendfsync", "everysec")
+    eventually(lambda: all(prompt.offload(expire_s=300).ok), 20)
+
+
+def test_it_is_not_confirmed_until_the_servers_replica_has_it(cluster, start):
+    store, (follower,) = start(1, *AT_ONCE), start()
+    follower.ask("REPLICAOF", store[0].host, store[0].port)
+    prompt = Prompt(replica_of(cluster, store=store.url))
+    replicated(follower, store[0])
+    follower.pause()
+    assert is_refused(prompt)
+    Prompt(prompt.replica, expire_s=300)
+    follower.resume()
+    eventually(lambda: all(prompt.offload(expire_s=300).ok))
+
+
+def test_a_repeat_is_confirmed_once_a_slow_snapshot_has_ended(cluster, start):
+    store = (server,) = start()
+    prompt = Prompt(replica_of(cluster, store=store.url), 6)
+    server.ask("SAVE")
+    server.ask("CONFIG", "SET", "rdb-key-save-delay", 900_000)
+    assert set(prompt.offload(expire_s=300).reasons) == {Reason.NODE_UNHEALTHY}
+    server.ask("CONFIG", "SET", "rdb-key-save-delay", 0, "save", "1 0")
+    eventually(lambda: all(prompt.offload(expire_s=300).ok), 30)
+
+
+def test_only_a_change_on_a_server_that_has_a_snapshot_makes_it_write_one(cluster, start):
+    store = (server,) = start()
+    prompt = Prompt(replica_of(cluster, store=store.url))
+    assert all(prompt.offload(expire_s=300).ok)
+    server.ask("SAVE")
+    assert all(prompt.offload(expire_s=300).ok) and Prompt(prompt.replica, expire_s=60).hits()
+    assert not server.calls("bgsave")
