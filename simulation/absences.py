@@ -20,6 +20,7 @@ from simulation.world import Setup, running
 AWAY_S = 12
 FAULTS = "death", "pause", "cut", "power", "drive out", "date back", "reboot with date back"
 ROOMS = 0, 12, debts.MOST_DEBTS
+ALIASED = 0, debts.MOST_ALIASED, debts.MOST_ALIASED
 
 
 @dataclass
@@ -37,7 +38,8 @@ def absences(clock, ranks):
     rng, room = clock.rng, clock.draw("room", ROOMS)
     setup = Setup(min(ranks, 3), replicas=2, nodes=clock.draw("nodes", (2, 3)), durable=True)
     setup.drives = clock.draw("drives", (1, 2))
-    limits = patch.multiple(debts, MOST_DEBTS=room, ASSURED_DEBTS=0)
+    aliased = clock.draw("aliased", ALIASED)
+    limits = patch.multiple(debts, MOST_DEBTS=room, ASSURED_DEBTS=0, MOST_ALIASED=aliased)
     with limits, running(clock, setup) as world:
         writes = {}  # by stamp
         for node in world.nodes:
@@ -57,9 +59,9 @@ def absences(clock, ranks):
             if fault == "drive out" and clock.chance(0.5):
                 Faults(world).restart_now(away, 0.1)
             clock.run(back_s + RECOVERY_S)
-            if room < max(ROOMS) or fault == "reboot with date back":
+            if room < max(ROOMS) and not aliased:  # K877: no bill can come
                 for write in [each for each in writes.values() if each.node is away]:
-                    write.may_go_s = 0 if room < max(ROOMS) or write.may_go_s < inf else inf
+                    write.may_go_s = 0
             _judge(world, writes)
         for node in world.nodes:
             _strike(world, node, "power")

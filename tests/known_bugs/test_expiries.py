@@ -10,7 +10,8 @@ from membership.blocks import stop
 from raw import RawClient
 from retention.prompts import Prompt, flood, replica_of, run
 from retention.test_stepped_dates import REBOOTED, WRONG, restart_behind
-from simulated.test_absences import hits_after_a_late_debt, no_room
+from simulated.test_absences import full_log, hits_after_a_late_debt
+from simulated.test_bills import end_executors
 from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Reason
@@ -103,13 +104,14 @@ def test_a_late_debt_ends_no_later_write_of_an_earlier_process():
 
 
 @open_bug("K877")
-@no_room
-def test_a_node_that_was_owed_too_much_keeps_its_other_retained_blocks():
+@full_log
+def test_a_node_whose_bill_is_lost_keeps_its_other_retained_blocks():
     with store_of(2) as world:
         own, away = world.nodes
         kept = store_on(world, away, world.fresh_keys(4), retain_s=300)
         Faults(world).lose_nodes([away], "pause", 3)
         assert all(kept.retained + store_on(world, own, world.fresh_keys(4), expire_s=600).ok)
+        end_executors(world)
         wait(world, RECOVERY_S)
         if hits(world, kept) < 4:
             pytest.fail("retained blocks are lost")

@@ -23,8 +23,9 @@ def exact_hits(prompt):
 
 @real
 @pytest.mark.parametrize("is_evicted", [False, True])
-def test_it_drops_that_tenants_blocks_and_no_others(store, tmp_path, is_evicted):
-    """K541."""
+@pytest.mark.parametrize("gets_bill", [False, True])
+def test_it_drops_only_what_may_have_been_shortened(store, tmp_path, is_evicted, gets_bill):
+    """K541 and K877."""
     (tmp_path / "sitecustomize.py").write_text(NO_ROOM)
     store.cluster.node("64MiB", "--join", store.url, env={"PYTHONPATH": str(tmp_path)})
     away = store.node("--disk", quiet_folder(store.cluster), "--disk-capacity", "16MiB")
@@ -35,7 +36,7 @@ def test_it_drops_that_tenants_blocks_and_no_others(store, tmp_path, is_evicted)
         before, prompt = away.stats().blocks, Prompt(replica, tenant=tenant)
         return away.stats().blocks > before and prompt
 
-    shortened, other = (eventually(partial(on_that_node, tenant)) for tenant in "ab")
+    kept, shortened, other = (eventually(partial(on_that_node, tenant)) for tenant in "aab")
     eventually(lambda: away.stats().disk_blocks == away.stats().blocks)
     other.wait_out(3)  # for the drive's commit
     if is_evicted:
@@ -44,9 +45,12 @@ def test_it_drops_that_tenants_blocks_and_no_others(store, tmp_path, is_evicted)
     else:
         stop(away)
     eventually(lambda: all(shortened.offload(shortened.match().keys, expire_s=0).ok), 30)
-    replica.close()
+    if not gets_bill:
+        replica.close()
     away.start()
     store.admin.wait_even(2, 60)
+    if gets_bill:
+        eventually(lambda: exact_hits(kept) == 4, 30)
     shortened.replica = other.replica = replica_of(store.cluster, machines=1, store=store.url)
     assert (exact_hits(shortened), exact_hits(other)) == (0, 4)
 

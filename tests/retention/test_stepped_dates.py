@@ -71,6 +71,16 @@ def test_after_a_reboot_with_the_date_behind_all_that_expires_is_gone_for_good(c
     assert [prompt.hits() for prompt in prompts] == [0, 0, 4, 4]
 
 
+@pytest.mark.slow
+def test_what_expires_is_served_again_once_the_date_has_been_set_after_a_reboot(cluster, tmp_path):
+    """K898."""
+    _, patch, prompts = restart_behind(cluster, tmp_path, WRONG.format(-3600) + REBOOTED, 6, 3e7)
+    assert [prompt.hits() for prompt in prompts] == [0, 0]
+    patch.unlink()
+    eventually(lambda: prompts[1].match().leading_hits == 4, 30)
+    assert [prompt.hits() for prompt in prompts] == [0, 4]
+
+
 class Machine(dict):
     """As the place of a node's notes."""
 

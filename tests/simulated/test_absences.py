@@ -23,8 +23,13 @@ from simulation.places import moved_to
 from simulation.retention import _call as call
 from simulation.scenarios import simulate
 
-no_room = patch.multiple(debts, MOST_DEBTS=0, ASSURED_DEBTS=0)
+full_log = patch.multiple(debts, MOST_DEBTS=0, ASSURED_DEBTS=0)
 quick_horizons = patch.multiple(expiries, ROUND_S=1, SKEW_S=0.02)
+
+
+def no_room(test):
+    """Not even for the blankets of bills."""
+    return full_log(patch.object(debts, "MOST_ALIASED", 0)(test))
 
 
 @pytest.mark.parametrize("seed", [*range(6), 62, 106, 192])

@@ -21,6 +21,7 @@ from kvpact.net.links import Network
 from kvpact.protocol.dates import Dates
 from kvpact.protocol.messages import Finding, LogPage, Offload, Reach, Trial
 from kvpact.protocol.revocations import Log
+from kvpact.protocol.rounds import Itemize
 
 
 class Notice(Struct, eq=False, gc=False):
@@ -210,6 +211,10 @@ class Shortener(ABC):
     ) -> None:
         """As `Shorten`, for an offload at that time on the network's clock. `done` is given False
         if the node must be asked again."""
+
+    @abstractmethod
+    def itemize(self, request: Itemize, done: Callable[[bool], None]) -> None:
+        """It sets the id. `done` is given False if the bill must be sent again."""
 
 
 class Vouchee(ABC):

@@ -34,6 +34,9 @@ class Maps(Protocol):
     def names_of_absent(self, silent: Iterable[str]) -> list[str]:
         """Those nodes, and the members at these addresses."""
 
+    def address_of(self, name: str) -> str:
+        """Empty unless that node is a member."""
+
     def holders(self, place: int) -> Sequence[str]:
         """The earlier owners that may still have blocks of this place, oldest first. All are among
         `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""

@@ -148,7 +148,10 @@ class Batch(Struct, eq=False, gc=False):
     heartbeats: int = 0  # answers with no code
     asked_s: float = 0.0  # of an EXPIRE, on the network's clock
     is_owed: bool = False  # its node is to enter debts
-    owed_to: tuple[bytes, ...] = ()  # as in `Expire`, like the next
+    owed_to: tuple[bytes, ...] = ()  # as in `Expire`, like the next two
     leads_s: tuple[float, ...] = (0.0,)
-    is_counted: bool = False  # as in `Expired`
+    aliases: tuple[bytes, ...] = ()
+    is_counted: bool = False  # as in `Expired`, like the next two
+    billed: tuple[bytes, ...] = ()
+    times_s: tuple[tuple[float, float], ...] = ()
     is_refilling: bool = False  # as in the last `Answer`

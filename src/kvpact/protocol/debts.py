@@ -6,8 +6,9 @@ block: it enters those writes as in `expiries.py`. A debt is passing, but no exe
 beyond it until every node has saved it.
 
 Once there is no room for more names, a *blanket* stands for all of a tenant's further calls. Its
-node pays it by dropping whatever those may have shortened, and enters a *receipt*. From then on it
-stands for no more calls.
+node pays it by withholding whatever those may have shortened, and enters a *receipt*. From then on
+it stands for no more calls. A blanket for an *alias* of the node stands only for the calls of one
+executor, which keeps the names and brings them later (`executor/transfer/bills.py`).
 
 Release 0.10 takes all three for expiries of stamps that no write has, and so only passes them on.
 """
@@ -27,6 +28,8 @@ ASSURED_DEBTS = 256  # of one, whatever the others have, until the log has twice
 # On Valkey, for tenants that only a server which has missed the census may have longer lives of.
 MOST_DEBTS_IN_CENSUS = 1 << 13
 MOST_BLANKETS = 1 << 14  # further ones are for all tenants, until there are twice as many
+MOST_ALIASED = 1 << 13  # blankets of the log, beyond which no new one is for an alias
+MOST_EXACT = 4  # blankets for one tenant and alias. Further ones halve the life
 MOST_OPEN = 256  # blankets for one tenant and node. The next covers every time
 ROUNDING_S = 0.01  # of a life, by entries and drives
 
@@ -37,6 +40,7 @@ ALL_TENANTS, ALL_EXPIRING = b"\xff" * 5, b"\xfe" * 5
 _ENTRY = struct.Struct(f"<BI3s6s2s{NAME_BYTES}s6s2s")
 _DEBT, _BLANKET, _RECEIPT = _MARKS = b"\xde\xff", b"\xdd\xff", b"\xdc\xff"
 _MARK_AT = 14
+STEM_BYTES = 4  # that a node's name shares with its aliases
 
 
 class Debt(NamedTuple):
@@ -62,7 +66,7 @@ class Debt(NamedTuple):
 
 class Blanket(NamedTuple):
     account: bytes
-    node: bytes  # as `name_of_node` gives it
+    node: bytes  # as `name_of_node` or `alias_of` gives it
     called_s: float  # of its first call
     expires_s: float  # none of its calls gives an earlier time
 
@@ -113,6 +117,10 @@ def accounts_of(tenant: bytes, expires_s: float = inf) -> list[bytes]:
 def name_of_node(name: str) -> bytes:
     """From its name in the map, or its address in a fixed list."""
     return digest("node", name)[:NAME_BYTES]
+
+
+def alias_of(node: bytes, token: bytes) -> bytes:
+    return node[:STEM_BYTES] + token[: NAME_BYTES - STEM_BYTES]
 
 
 def names_of(blocks: Iterable[bytes]) -> list[bytes]:
@@ -196,6 +204,7 @@ class Debts:
         until_s: int,
         is_for_census: bool = False,
         life_s: float = inf,
+        aliases: Iterable[bytes] = (),
     ) -> list[bytes]:
         """Those that the log needs if these nodes are to pay, old or new. Empty if it is full.
         Give the call's `life_s` if they spare writes by a blanket's."""
@@ -207,7 +216,9 @@ class Debts:
             for entry, each in unpaid.items()
             if each.expires_s <= time_s and each.life_s <= life_s + ROUNDING_S
         }
-        if uncovered := [node for node in nodes if node not in found]:
+        by_stem = {alias[:STEM_BYTES]: alias for alias in aliases}
+        names = {n: n if n in found else by_stem.get(n[:STEM_BYTES], n) for n in nodes}
+        if uncovered := [node for node in nodes if names[node] not in found]:
             is_long = is_for_census and self.count >= MOST_DEBTS_IN_CENSUS
             if self._has_room(account, len(debts)) and not is_long:
                 return [debt.entry(tenant, until_s) for debt in debts]
@@ -216,15 +227,18 @@ class Debts:
             account = account if count < MOST_BLANKETS else ALL_TENANTS
             by_node = Counter(each.node for each in unpaid.values())
             for node in uncovered:
-                expires_s = time_s if by_node[node] < MOST_OPEN else 0
-                found[node] = Blanket(account, node, called_s, expires_s).entry(until_s)
-        return [found[node] for node in nodes]
+                name = names[node] = names[node] if count < MOST_ALIASED else node
+                expires_s = time_s if by_node[name] < MOST_OPEN else 0
+                if name != node and by_node[name] >= MOST_EXACT:
+                    expires_s = min(expires_s, (called_s + time_s) / 2)
+                found[name] = Blanket(account, name, called_s, expires_s).entry(until_s)
+        return [found[name] for name in names.values()]
 
     def _has_room(self, account: bytes, more: int) -> bool:
         """A tenant may have as many as it leaves for the others. Each absence that has ended in a
         blanket gives it some more, or the next node that is slow for a moment would need one."""
         blankets = self._blankets.get(account, {}).values()
-        absences = {(b.node, int(max(b.expires_s - b.called_s, 0)).bit_length()) for b in blankets}
+        absences = {(b.node[:STEM_BYTES], int(b.life_s).bit_length()) for b in blankets}
         own, total = self._by_account[account], self.count + more
         is_assured = own < ASSURED_DEBTS and total <= 2 * MOST_DEBTS
         return is_assured or own + more <= MOST_DEBTS * (2 - 0.5 ** len(absences)) - total

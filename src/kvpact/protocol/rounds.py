@@ -5,12 +5,12 @@ from typing import Annotated
 from msgspec import Meta
 
 from kvpact.protocol.debts import NAME_BYTES
-from kvpact.protocol.messages import Age, Blocks, Tagged
+from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Age, Blocks, Plain, Tagged
 from kvpact.protocol.terms import Tenant
 
 _Date = Annotated[float, Meta(ge=-2e12, le=2e12)]  # Unix time, by the node's clock
 _Name = Annotated[bytes, Meta(min_length=NAME_BYTES, max_length=NAME_BYTES)]
-MOST_LEADS = 4
+MOST_LEADS, MOST_ITEMS = 4, 256
 
 
 class Expire(Tagged, tag=100):
@@ -27,6 +27,7 @@ class Expire(Tagged, tag=100):
     owed_to: tuple[_Name, ...] = ()  # other nodes, for which this one is to enter debts
     # How far their clocks are ahead of its own.
     leads_s: Annotated[tuple[_Date, ...], Meta(min_length=1, max_length=MOST_LEADS)] = (0.0,)
+    aliases: tuple[_Name, ...] = ()  # of those nodes, should the log have no room
 
 
 class Expired(Tagged, tag=101):
@@ -36,3 +37,24 @@ class Expired(Tagged, tag=101):
     codes: bytes
     date_s: _Date
     is_counted: bool = False  # its census is over, and it has announced the result
+    billed: tuple[_Name, ...] = ()  # the aliases whose blankets stand for the call
+    times_s: tuple[tuple[_Date, _Date], ...] = ()  # for each `Item` that their bills need
+
+
+class Item(Plain):
+    """The debts of one call."""
+
+    called_s: _Date
+    expires_s: _Date
+    names: Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * NAME_BYTES)]  # end to end
+
+
+class Itemize(Tagged, tag=102):
+    """A part of the bill for that alias. All parts come on one link. The `Answer` has a code if
+    they must be sent again."""
+
+    id: int
+    alias: _Name
+    items: Annotated[list[Item], Meta(max_length=MOST_ITEMS)]
+    is_first: bool
+    is_last: bool

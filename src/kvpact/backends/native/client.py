@@ -40,6 +40,7 @@ from kvpact.protocol.messages import (
     Trial,
 )
 from kvpact.protocol.relays import Entrust, Forks
+from kvpact.protocol.rounds import Itemize
 from kvpact.protocol.version import NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.protocol.vouching import Vouch
 from kvpact.timing import OVERDUE_S
@@ -199,6 +200,11 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
     ) -> None:
         when = self._network.clock() - since_s, self._context.dates.of(self.node, since_s)
         self.tell(Shorten(self.expect(lambda said: done(not said.codes)), blocks, expire_s, *when))
+
+    def itemize(self, request: Itemize, done: Callable[[bool], None]) -> None:
+        """A node of release 0.10 has withheld nothing."""
+        request.id = self.expect(lambda said: done(not said.codes))
+        self.tell(request if self.level >= NAMES_LEVEL else Ping(request.id))
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))

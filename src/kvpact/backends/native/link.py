@@ -348,6 +348,7 @@ class NodeLink(ABC):
             if batch.step is not EXPIRE or len(outcome) != len(batch.positions):
                 raise ProtocolError("an answer that does not match its request")
             batch.is_counted, clock_s = reply.is_counted, self._network.clock()
+            batch.billed, batch.times_s = reply.billed, reply.times_s
             self._dates.measure(self.node, reply.date_s, batch.asked_s, clock_s)
             self._forget(batch)
             receiver.finished(batch, outcome, ())

@@ -74,7 +74,7 @@ def expire(request_id: int, batch: Batch, age_s: float, date_s: float) -> Expire
     terms, blocks = batch.task.terms, batch.task.ids_at(batch.positions)
     assert terms and terms.expire_s is not None
     when = terms.expire_s, age_s, date_s
-    owed = batch.owed_to, batch.leads_s
+    owed = batch.owed_to, batch.leads_s, batch.aliases
     return Expire(request_id, blocks, terms.tenant, *when, batch.hop > 0, *owed)
 
 

@@ -91,6 +91,10 @@ class Follower:
         members = [each for each in self.current.members if each.address in addresses]
         return [each.name for each in (*members, *self.current.absent)]
 
+    def address_of(self, name: str) -> str:
+        members = self.current.members if self.current else ()
+        return next((each.address for each in members if each.name == name), "")
+
     def holders(self, place: int) -> Sequence[str]:
         return self._holders.get(place % len(self.owners), ())
 

@@ -13,12 +13,15 @@ from dataclasses import dataclass, field
 from math import inf
 
 from kvpact.backends.task import EXPIRE, Batch, Task
+from kvpact.executor.transfer.bills import Bill, Bills
 from kvpact.executor.transfer.detours import NO_NODE
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.keys.identity import split_ids
 from kvpact.protocol import codes
-from kvpact.protocol.debts import name_of_node
+from kvpact.protocol.debts import name_of_node, names_of
 from kvpact.protocol.lives import CENSUS_IS_OVER
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
+from kvpact.protocol.rounds import Item
 from kvpact.protocol.terms import NO_TERMS, Terms
 from kvpact.timing import OVERDUE_S
 
@@ -37,6 +40,7 @@ class _Round:
     away: set[str] = field(default_factory=set)  # nodes that have left some unconfirmed
     keepers: list[str] = field(default_factory=list)  # that have been asked for a debt
     owed_to: tuple[bytes, ...] = ()  # as in `Expire`
+    bills: list[Bill] = field(default_factory=list)  # for those nodes
     unconfirmed: set[int] = field(default_factory=set)  # positions
     unkept: set[int] = field(default_factory=set)  # positions that need a debt, and have none
     refused: set[int] = field(default_factory=set)  # positions for which a log has no room
@@ -50,15 +54,17 @@ class _Round:
 
 
 class ExpiryRounds:
-    def __init__(self, nodes: Nodes, now: Callable[[], float]) -> None:
+    def __init__(self, nodes: Nodes, now: Callable[[], float], seed: bytes) -> None:
+        self.bills = Bills(nodes, now, seed)
         self._nodes, self._backend, self._log = nodes, nodes.backend, nodes.revocations.log
         self._now = now
         self._rounds: dict[Task, _Round] = {}
         self._only_absent_uncounted = False  # by the census, as of the last round
+        self._absent: tuple[bytes, ...] = ()  # likewise
 
     @property
     def idle(self) -> bool:
-        return not self._rounds
+        return not self._rounds and self.bills.idle
 
     def note_offload(self, task: Task) -> None:
         """Before any of it is sent."""
@@ -77,7 +83,8 @@ class ExpiryRounds:
             return may_shorten
         # A node that never returns must not cost every call a round.
         blankets = self._log.debts.open_blankets(terms.tenant).values()
-        is_covered = any(blanket.life_s <= life_s for blanket in blankets)
+        covered = {blanket.node for blanket in blankets if blanket.life_s <= life_s}
+        is_covered = self._absent and covered.issuperset(self._absent)
         return not (is_covered and self._only_absent_uncounted)
 
     def begin(self, task: Task) -> list[Batch]:
@@ -102,11 +109,15 @@ class ExpiryRounds:
             again = _batches(
                 batch.task, [batch.node], batch.positions, batch.owed_to, batch.leads_s
             )
-            again[0].hop = batch.hop + 1
+            again[0].hop, again[0].aliases = batch.hop + 1, batch.aliases
             return again
         own = self._rounds[batch.task]
         own.heard[batch.node] = {codes.HIT, codes.ABSENT}.issuperset(outcome)
         own.all_counted &= batch.is_counted
+        for bill in [each for each in own.bills if each.alias in batch.billed]:
+            names = b"".join(names_of(split_ids(batch.task.ids_at(batch.positions))))
+            for times_s in batch.times_s:
+                self.bills.add(bill, Item(*times_s, names))
         for position, code in zip(batch.positions, outcome, strict=True):
             if code == codes.STORE_FULL:
                 needs_all = own.before[position] == codes.HIT and self._may_shorten(batch.task)
@@ -137,7 +148,7 @@ class ExpiryRounds:
             self._find_owed(task, own)
         if own.unkept and not task.stopped and (batches := self._ask_keeper(task, own)):
             return batches
-        del self._rounds[task]
+        self.bills.release(self._rounds.pop(task).bills)
         task.fail(sorted(own.unconfirmed | own.unkept), task.stopped or codes.NODE_UNHEALTHY)
         task.fail(sorted(own.refused), codes.STORE_FULL)
         return []
@@ -166,7 +177,8 @@ class ExpiryRounds:
         own.unkept = owed - own.unconfirmed - own.refused
         if own.unkept:
             names = (maps and maps.names_of_absent(own.away)) or sorted(own.away)
-            own.owed_to = tuple(map(name_of_node, names))
+            own.owed_to, own.bills = tuple(map(name_of_node, names)), self.bills.take(names)
+            self._absent = own.owed_to
             own.away.update([NO_NODE] * has_absent)  # whose clocks are unknown
 
     def _ask_keeper(self, task: Task, own: _Round) -> list[Batch]:
@@ -177,7 +189,9 @@ class ExpiryRounds:
         own.keepers.append(keeper := max(usable, key=lambda node: own.heard.get(node, False)))
         positions, own.unkept, own.until_s = sorted(own.unkept), set(), inf
         leads_s = self._nodes.dates.leads_over(keeper, own.away)
-        return _batches(task, [keeper], positions, own.owed_to, leads_s)
+        for batch in (batches := _batches(task, [keeper], positions, own.owed_to, leads_s)):
+            batch.aliases = tuple(bill.alias for bill in own.bills)
+        return batches
 
 
 def _batches(

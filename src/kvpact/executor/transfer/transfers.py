@@ -104,7 +104,8 @@ class Transfers:
         )
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
         self.nodes.fallbacks = self._fallbacks
-        self.rounds = ExpiryRounds(self.nodes, lambda: self._loop.now)
+        seed = repr((scheduler, ranks, network.clock())).encode()
+        self.rounds = ExpiryRounds(self.nodes, lambda: self._loop.now, seed)
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told, ranks, size)
 
     @property
@@ -124,6 +125,7 @@ class Transfers:
         self.nodes.tick(alone=not verdicts_can_come, owes_unsent=not self.verdicts.idle)
         self.walks.tick()
         self._detours.tick()
+        self.rounds.bills.tick()
         for batch in self.rounds.overdue():
             if batch in batch.task.batches and self.nodes.withdraw(batch, TICK_S):
                 self._fail_rest(batch, codes.NODE_UNHEALTHY)

@@ -4,13 +4,15 @@ The node keeps them in a log of its own (`serve/arrears.py`). A drive saves such
 it has paid it, so its next start knows which are left.
 
 An entry does not say when its write began. So a drive pays a blanket with a *mark*, which only its
-own log has: the blocks that the blanket covers are void if they lie before that position.
+own log has: the blocks that the blanket covers are void if they lie before that position. The
+process that has made a mark may *lift* it, as `serve/withholding.py` says.
 """
 
 import struct
 from bisect import bisect_right
-from collections.abc import Callable, Collection
-from math import inf
+from collections.abc import Callable, Collection, Iterable
+from itertools import chain
+from math import inf, nextafter
 
 from kvpact.keys.identity import digest
 from kvpact.node.disk.layout import Entry, Region
@@ -23,14 +25,16 @@ OWN_LOG, MARKS = digest("a node's own log"), digest("a drive's marks")
 Position = tuple[int, int]
 """As `Drive.position`."""
 
-_KIND = 22  # which no other entry has
+_KIND, _LIFTED = 22, 29  # which no other entry has
 _MARK = struct.Struct("<B5s6sQId")  # the account, the label's salt, the position, and the time
 
 
 class Marks:
-    def __init__(self) -> None:
+    def __init__(self, entries: Iterable[bytes] = ()) -> None:
         # Each has a position and a time, and both rise along a list.
         self.by_account: dict[bytes, list[tuple[Position, float]]] = {}
+        for _, account, _, number, sector, expires_s in sorted(map(_MARK.unpack, entries)):
+            self.add(account, (number, sector), expires_s)
 
     def add(self, account: bytes, position: Position, expires_s: float) -> None:
         marks = self.by_account.setdefault(account, [])
@@ -57,11 +61,46 @@ class DriveArrears:
         self._unpaid: dict[Record, None] = {}
         self._paid: set[Record] = set()  # by an earlier process
         self._marks, self._salt = Marks(), b""
+        self._entries: set[bytes] = set()  # of all its marks, lifted ones too
+        self._final, self._final_marks = list[bytes](), Marks()  # those that stay
+        # These go by the blankets' `node`. The first has further writes that are void.
+        self.stamps: dict[bytes, Callable[[int], bool]] = {}
+        self._liftable: dict[bytes, list[bytes]] = {}
+        self._lifted: set[bytes] = set()  # before the drive was listed
+        self._lifts: list[bytes] = []  # that it has yet to save
 
     def voids(self, region: Region, entry: Entry) -> bool:
         if self.unmarked and any(b.covers(entry.tenant, entry.expires_s) for b in self.unmarked):
             return True
+        if self.stamps and any(covers(entry.stamp) for covers in self.stamps.values()):
+            return True
         return bool(self._marks.by_account) and self._marks.void(region, entry)
+
+    def drops(self, region: Region, entry: Entry) -> bool:
+        """Whether it is void for good."""
+        return self.voids(region, entry) and (
+            not self._liftable or self._final_marks.void(region, entry)
+        )
+
+    @property
+    def is_withholding(self) -> bool:
+        return bool(self._liftable)
+
+    def may_lift(self, name: bytes) -> None:
+        self._liftable.setdefault(name, [])
+
+    def lift(self, name: bytes) -> None:
+        self._lifts += [bytes([_LIFTED]) + entry[1:] for entry in self._liftable.pop(name, ())]
+        self.unmarked = [blanket for blanket in self.unmarked if blanket.node != name]
+        self._marks = Marks(chain(self._final, *self._liftable.values()))
+        self.stamps.pop(name, None)
+        if not self.is_listed:
+            self._lifted.add(name)
+
+    def confirm(self, names: Iterable[bytes]) -> None:
+        """They will not be lifted."""
+        self._final += [entry for name in names for entry in self._liftable.pop(name, ())]
+        self._final_marks = Marks(self._final)
 
     def withhold(self, records: Collection[Record]) -> Collection[Record]:
         """Returns those that the drive may save now."""
@@ -76,24 +115,36 @@ class DriveArrears:
         self._paid = {record for record in records if record[0] == OWN_LOG}
         for record in self._paid:
             self._unpaid.pop(record, None)
-        marks = sorted([_MARK.unpack(entry) for store, entry in records if store == MARKS])
-        for _, account, own_salt, number, sector, expires_s in marks:
-            if own_salt == self._salt:
-                self._marks.add(account, (number, sector), expires_s)
+        own = {e for store, e in records if store == MARKS and _MARK.unpack(e)[2] == self._salt}
+        self._entries = {bytes([_KIND]) + entry[1:] for entry in own}
+        self._final = [entry for entry in own if bytes([_LIFTED]) + entry[1:] not in own]
+        self._marks, self._final_marks = Marks(self._final), Marks(self._final)
 
     def turn(self, position: Position | None, is_listed: bool) -> list[Record]:
         """Before a search sees what has been listed. There is no `position` during a write.
         Returns what the drive is to save."""
         if self.is_due and self._unpaid:
             entries = [entry for _, entry in self._unpaid]
-            self.unmarked += map(Blanket.of, filter(is_blanket, entries))
+            blankets = map(Blanket.of, filter(is_blanket, entries))
+            self.unmarked += [blanket for blanket in blankets if blanket.node not in self._lifted]
             self.pay([*map(Debt.of, filter(names_a_block, entries))])
-        self.is_due, records = False, list[Record]()
+        records: list[Record] = [(MARKS, entry) for entry in self._lifts]
+        self.is_due, self._lifts = False, []
         while position and self.unmarked:
-            account, _, _, expires_s = self.unmarked.pop()
-            self._marks.add(account, position, expires_s)
-            records.append((MARKS, _MARK.pack(_KIND, account, self._salt, *position, expires_s)))
+            records.append((MARKS, self._mark(self.unmarked.pop(), position)))
         if is_listed and not (self.is_listed or self.unmarked):
             records += self._unpaid
             self.is_listed, self._unpaid, self._paid = True, {}, set()
         return records
+
+    def _mark(self, blanket: Blanket, position: Position) -> bytes:
+        """No two are equal, or one lift would end both."""
+        account, name, _, time_s = blanket
+        while (entry := _MARK.pack(_KIND, account, self._salt, *position, time_s)) in self._entries:
+            time_s = nextafter(time_s, -inf)
+        self._entries.add(entry)
+        self._marks.add(account, position, time_s)
+        self._liftable.get(name, self._final).append(entry)
+        if name not in self._liftable:
+            self._final_marks.add(account, position, time_s)
+        return entry

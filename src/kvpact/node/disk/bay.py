@@ -107,7 +107,7 @@ class Bay:
         self.ring = Ring(label)
         self.unsaved: dict[Record, None] = {}  # of the node's log
         self.arrears = DriveArrears()
-        self.index.is_void = self.arrears.voids
+        self.index.is_void, self.index.is_dropped = self.arrears.voids, self.arrears.drops
         self.wiped = 0  # of the log's `erasing` entries
         self._revoked = revoked
         self._wipe: tuple[DriveWipe, int] | None = None  # with the entries that it covers
@@ -167,7 +167,8 @@ class Bay:
     def may_hide_blocks(self) -> bool:
         """Whether it may have sound blocks that cannot be read now. Bad sectors do not count."""
         has_unread = self._retries.due_s < inf and not self._retries.is_lasting
-        return has_unread or not self.is_indexed or (self.index.blocks > 0 and not self.is_readable)
+        is_closed = self.arrears.is_withholding or not self.is_readable
+        return has_unread or not self.is_indexed or (self.index.blocks > 0 and is_closed)
 
     @property
     def takes_blocks(self) -> bool:

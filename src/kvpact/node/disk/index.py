@@ -66,6 +66,7 @@ class DriveIndex:
         self.on_overwrite: Callable[[bytes], None] = lambda _: None  # gets the packed ids
         self.reserved = Reserved()
         self.is_void: Callable[[Region, Entry], bool] = lambda *_: False  # as in `arrears.py`
+        self.is_dropped = self.is_void  # void for good
         self.on_loss: Callable[[Entry], None] = lambda _: None  # by a fault
         self.cost_bytes: Callable[[int], int] = int  # as `Drive.cost_bytes`
         # Those that may have a retained block. The ring passes over these regions.
@@ -214,9 +215,9 @@ class DriveIndex:
                 e
                 for e in entries
                 if e.retained_s > self._clock()
-                and not (self._is_revoked(e) or self.is_void(region, e))
+                and not (self._is_revoked(e) or self.is_dropped(region, e))
             ]:
-                yield from (entry for entry in reversed(live) if entry[:2] not in self.unread)
+                yield from (entry for entry in reversed(live) if self._can_serve(region, entry))
             else:
                 del self.retaining[region][group]
         if not self.retaining[region]:

@@ -13,6 +13,7 @@ from math import inf
 from operator import attrgetter
 from random import Random
 
+from kvpact.node.disk.arrears import DriveArrears
 from kvpact.node.disk.bay import Bay, Spot, find, note_use
 from kvpact.node.disk.gains import Gains
 from kvpact.node.disk.index import DriveIndex
@@ -75,9 +76,12 @@ class Tier:
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
         self._unsaved: int | None = None  # as `Evictor.unsaved`, since a move waits for room
-        published = index.published
-        self._replacing = {b: prefer_drive(b, published) for b in bays if published.may_be_stale}
+        self._replace_stale()
         index.published.below = self
+
+    def _replace_stale(self) -> None:
+        published, bays = self._index.published, self._bays
+        self._replacing = {b: prefer_drive(b, published) for b in bays if published.may_be_stale}
 
     def _note_loss(self, entry: Entry) -> None:
         """If memory still has the block, it is written again, and pinned if need be."""
@@ -205,6 +209,16 @@ class Tier:
     def forfeit(self, blankets: list[Blanket]) -> None:
         for bay in self._bays:
             bay.arrears.unmarked += blankets * bay.is_indexed
+
+    @property
+    def arrears(self) -> list[DriveArrears]:
+        return [bay.arrears for bay in self._bays]
+
+    def note_lift(self) -> None:
+        """Blocks that were withheld can be found again."""
+        self._replace_stale()
+        for bay in self._bays:
+            bay.index.relisted += 1
 
     def has_saved(self, on_sick_drives: bool) -> bool:
         """Whether all records have reached the drives."""

@@ -76,7 +76,7 @@ class Keeper:
         if (segments := next(self._review, None)) is None:
             self._review = None
         for segment in segments or ():
-            if segment.is_passed_on and segment.published:
+            if segment.is_passed_on and segment.published and segment not in published.withheld:
                 published.amend(segment, segment.keeping, is_promised=True)
         return True
 

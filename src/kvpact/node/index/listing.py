@@ -26,6 +26,7 @@ from kvpact.node.index.damage import Damage
 from kvpact.node.index.evictor import TURN_WORK, Evictor
 from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
+from kvpact.node.index.withheld import Withheld
 from kvpact.node.memory._native import IdTable, locate, untrack
 from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.departures import Departures
@@ -33,7 +34,7 @@ from kvpact.node.memory.forks import AbsentBranches
 from kvpact.node.memory.loans import Loans
 from kvpact.node.memory.segment import Origin, Persistence, Saved, Segment
 from kvpact.protocol import details
-from kvpact.protocol.debts import with_names
+from kvpact.protocol.debts import names_of, with_names
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
 from kvpact.protocol.lives import CENSUS, LIFE
@@ -109,7 +110,7 @@ class Listing:
         self._first_expiry_s = inf  # of the listed segments that no sweep is about to look at
         self._swept_s = -inf  # for expired blocks
         self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
-        self.absent = AbsentBranches()
+        self.absent, self.withheld = AbsentBranches(), Withheld()
         self._listed_blocks = self._sums = 0
         self.evictor = Evictor(self, arena, stats, persistence, memory_bytes)
 
@@ -155,6 +156,7 @@ class Listing:
     def ids_named(self, names: list[bytes]) -> list[bytes]:
         """As in `protocol/debts.py`. Those on disks count, and revoked ones may."""
         found = self.segments.named(b"".join(names)) + with_names(self._superseded, names)
+        found += [block for block, _ in self.withheld.named(names)]
         return found + self.below.ids_named(names) if self.below else found
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
@@ -190,9 +192,12 @@ class Listing:
         return found
 
     def all_with(self, blocks: list[bytes]) -> Iterable[Segment]:
-        """The segments with any write of any of these."""
+        """The segments with any write of any of these, withheld ones too."""
         latest = [segment for _, segment, _, _ in self.stretches(blocks)]
         others = [each for block in blocks for each in self._superseded.get(block, {}).values()]
+        if self.withheld:
+            wanted = set(blocks)
+            others += [s for block, s in self.withheld.named(names_of(blocks)) if block in wanted]
         return dict.fromkeys(latest + others)
 
     def gaps(self, blocks: list[bytes], stamps: "Numbers | None" = None) -> list[range]:
@@ -309,7 +314,11 @@ class Listing:
 
     def _make_way(self, new: Segment) -> list[Segment]:
         """The parts of it that are to be listed. Of two writes of a block the earlier becomes
-        superseded, and a write that is here already is freed."""
+        superseded, and a write that is here already is freed, unless it is withheld."""
+        for write in new.writes if self.withheld else ():
+            if twin := self.withheld.get(write):
+                start = twin.ids.index(write[0])
+                self.remove(self._narrow(twin, start, start + 1))
         if self.segments.first(new.ids) is None and not self._any_superseded(new.ids):
             return [new]
         fates = [self._fate(write, new.origin.written_s) for write in new.writes]
@@ -466,13 +475,17 @@ class Listing:
         return tail
 
     def _name(self, segment: Segment) -> None:
-        if segment.superseded:
+        if segment in self.withheld:
+            self.withheld.add(segment)
+        elif segment.superseded:
             for block, stamp in segment.writes:
                 self._superseded.setdefault(block, {})[stamp] = segment
         else:
             self.segments.put(segment.packed_ids, segment)
 
     def _unname(self, segment: Segment) -> None:
+        if segment in self.withheld:
+            return self.withheld.remove(segment)
         if not segment.superseded:
             return self.segments.remove(segment.packed_ids)
         for block, stamp in segment.writes:

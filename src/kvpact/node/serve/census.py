@@ -12,6 +12,7 @@ from kvpact.node.disk.layout import Entry
 from kvpact.node.memory.segment import Origin
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
+from kvpact.node.serve.withholding import Withholding
 from kvpact.protocol.expiries import SKEW_S
 from kvpact.protocol.terms import NO_TERMS, Terms
 from kvpact.timing import TICK_S, WIPE_PAUSE_S
@@ -22,8 +23,8 @@ REQUEST_STEPS, REQUEST_WRITES = 2048, 4096
 
 
 class Census:
-    def __init__(self, node: Context, logs: Logs) -> None:
-        self._node, self._logs = node, logs
+    def __init__(self, node: Context, logs: Logs, withholding: Withholding) -> None:
+        self._node, self._logs, self._withholding = node, logs, withholding
         self._lives = node.index.published.revoked.lives
         self._steps: Iterator[int] | None = self._count()  # None once it is over
         self._latest_s: dict[bytes, float] = {}  # expiry, by tenant
@@ -64,7 +65,9 @@ class Census:
     @property
     def _is_blind(self) -> bool:
         tier = self._node.tier
-        return self._node.is_reading_indexes or bool(tier and not tier.is_indexed)
+        return self._node.is_reading_indexes or bool(
+            tier and (self._withholding.has_doubts or not tier.is_indexed)
+        )
 
     def _tell(self, store_id: bytes) -> None:
         if self._steps or store_id in self._told:

@@ -59,7 +59,7 @@ from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWipe
 from kvpact.protocol.relays import Entrust, Forks
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.revocations import split_entries
-from kvpact.protocol.rounds import Expire
+from kvpact.protocol.rounds import Expire, Itemize
 from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.protocol.vouching import Vouch
@@ -171,6 +171,8 @@ class Session(Channel):
                 self._about_copies(request)
             case Expire():
                 shortenings.expire(self, request)
+            case Itemize():
+                shortenings.itemize(self, request)
             case Shorten():
                 shortenings.shorten(self, request)
             case Revoke() | AskLog() | Vouch():

@@ -5,7 +5,6 @@ before the call are shortened, so a late message ends no block that has been sto
 an earlier process left on a drive counts as earlier.
 """
 
-import logging
 from collections.abc import Iterable
 from itertools import chain
 from math import inf
@@ -19,12 +18,13 @@ from kvpact.node.serve.census import Census
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
-from kvpact.protocol import codes, details
+from kvpact.node.serve.withholding import Withholding
+from kvpact.protocol import codes
 from kvpact.protocol.dates import told_lag_s
 from kvpact.protocol.debts import (
-    ALL_EXPIRING,
     NAME_BYTES,
     ROUNDING_S,
+    STEM_BYTES,
     Blanket,
     Debt,
     account_in,
@@ -37,13 +37,11 @@ from kvpact.protocol.debts import (
 )
 from kvpact.protocol.expiries import End, Outlasting, expiries, needed_for, with_lead
 from kvpact.protocol.messages import Answer, Shorten
-from kvpact.protocol.rounds import Expire, Expired
+from kvpact.protocol.rounds import Expire, Expired, Itemize
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
 SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry or a renewal
 FORFEITS_APART_S = 2.0  # each goes through all of memory
-
-log = logging.getLogger(__name__)
 
 
 def _by_call(debts: Iterable[Debt]) -> dict[Debt, list[bytes]]:
@@ -55,7 +53,9 @@ def _by_call(debts: Iterable[Debt]) -> dict[Debt, list[bytes]]:
 
 class Shortenings:
     def __init__(self, node: Context, logs: Logs) -> None:
-        self.census, self.arrears = Census(node, logs), Arrears(node, logs)
+        self.arrears = Arrears(node, logs)
+        self.withholding = Withholding(node, logs, self.arrears)
+        self.census = Census(node, logs, self.withholding)
         # While the node still reads its indexes. By name, with their stores.
         self.unpaid: dict[bytes, dict[bytes, bytes]] = {}
         self._node, self._index, self._logs = node, node.index, logs
@@ -72,6 +72,7 @@ class Shortenings:
             put_off, self._put_off = self._put_off, {}
             self._add_all(put_off.items())
         self.arrears.turn()
+        self.withholding.turn()
         sleep_s = self.census.turn()
         return 0 if self._logs.save_lives() else sleep_s
 
@@ -108,6 +109,9 @@ class Shortenings:
             is_blind = not owed
         else:
             is_blind = self._node.is_reading_indexes
+        covered = [Blanket.of(entry).node for entry in filter(is_blanket, entries)]
+        billed = tuple(alias for alias in request.aliases if alias in covered)
+        times_s = tuple(debts[0].for_clock(lead_s)[1:] for lead_s in request.leads_s if billed)
         for_drives = [] if is_blind or request.owed_to else debts
         drives_will_pay = self.arrears.owe(request.tenant, for_drives)
         lives, outlasting = self.census.hurry(store_id), index.keeper.outlasting
@@ -128,7 +132,8 @@ class Shortenings:
                 code = code if unsaved else codes.HIT
                 outcome = bytes(code if name in shortened else codes.ABSENT for name in names)
             is_counted = lives is not None and not logs.of(store_id).lacks(lives)
-            channel.send(Expired(request.id, outcome, self._node.clock(), is_counted))
+            date_s = self._node.clock()
+            channel.send(Expired(request.id, outcome, date_s, is_counted, billed, times_s))
             return True
 
         channel.attempt(answer)
@@ -143,9 +148,21 @@ class Shortenings:
         must_ask_again = is_saving or self._node.is_reading_indexes
         channel.answer(Answer(request.id, codes.whole(codes.STAGED) * must_ask_again))
 
-    def forfeit(self, blankets: list[Blanket]) -> list[bytes]:
-        """Drops the writes that they cover, here alone. Returns entries for those that have long
-        awaited their verdicts, and so may have been reported `stored`."""
+    def itemize(self, channel: Channel, request: Itemize) -> None:
+        if self._node.is_reading_indexes or not channel.store_id:
+            return channel.answer(Answer(request.id, codes.whole(codes.STAGED)))
+        payment: list[bytes] = []
+        for item in request.items:
+            starts = range(0, len(item.names) - NAME_BYTES + 1, NAME_BYTES)
+            if blocks := self._index.ids_named([item.names[at : at + NAME_BYTES] for at in starts]):
+                payment += chain(*self._payment(blocks, Debt(b"", item.called_s, item.expires_s)))
+        self._logs.add(channel.store_id, payment)
+        self.withholding.note_items(channel.store_id, request, payment)
+        channel.answer(Answer(request.id))
+
+    def _withhold(self, blankets: list[Blanket], own_name: bytes) -> list[bytes]:
+        """The writes that they cover, here alone. Returns entries for those that have long awaited
+        their verdicts, and so may have been reported `stored`."""
         published, by_account = self._index.published, dict[bytes, Blanket]()
         for blanket in sorted(blankets, key=attrgetter("expires_s")):
             first = by_account.setdefault(blanket.account, blanket)
@@ -159,16 +176,7 @@ class Shortenings:
             found = map(by_account.get, accounts_of(*write))
             return [b for b in found if b and b.covers(*write) and life_s > b.life_s + ROUNDING_S]
 
-        log.warning("dropping blocks that may have expired unknown to it; see docs/retention.md")
-        self.arrears.forfeit(list(by_account.values()))
-        for segment in [
-            each for some in published.scan() for each in some if covering(each.origin)
-        ]:
-            if segment.published:
-                published.remove(segment, details.EXPIRED)
-            self._node.keep_talking()
-        published.pins.may_lack_some = True  # a drive does not go by lives
-        published.damage.note(0, published.clock_s)  # so that partners give their copies back
+        self.withholding.pay(blankets, own_name, lambda segment: bool(covering(segment.origin)))
         entries: list[bytes] = []
         for segment in chain.from_iterable(self._index.scan_doubts()):
             origin = segment.origin
@@ -177,12 +185,6 @@ class Shortenings:
                 if origin.written_s < max(blanket.called_s, published.clock_s - OVERDUE_S):
                     entries += chain(*self._entries_for(writes, self._end_at(blanket.expires_s)))
         return entries
-
-    def end_all_expiring(self) -> None:
-        """For a node that cannot tell how long it was down."""
-        self._index.clock_s = inf  # so that all earlier times lapse
-        self._index.clock_s = self._node.clock()
-        self.forfeit([Blanket(ALL_EXPIRING, b"", self._index.clock_s, 0)])
 
     def pay_on(self, drive: DriveIndex, debts: list[Debt]) -> None:
         """For the writes that it has just listed. All others have had these debts, or are later."""
@@ -201,7 +203,9 @@ class Shortenings:
         until_s = needed_for(max(self._index.clock_s, in_force.horizon_s), in_force.horizon_s)
         debts = [debt.for_clock(lead_s) for lead_s in request.leads_s for debt in debts]
         life_s = with_lead(request.expire_s)
-        entries = in_force.debts.entries_for(tenant, debts, request.owed_to, until_s, life_s=life_s)
+        entries = in_force.debts.entries_for(
+            tenant, debts, request.owed_to, until_s, life_s=life_s, aliases=request.aliases
+        )
         self._add(store_id, entries, bool(entries))
         return entries
 
@@ -236,7 +240,8 @@ class Shortenings:
         node, clock_s = self._node, self._index.clock_s
         if not (name := node.member.name if node.member else node.lists.own_address(store_id)):
             return []
-        own = {e: each for e in entries if (each := Blanket.of(e)).node == name_of_node(name)}
+        stem = (own_name := name_of_node(name))[:STEM_BYTES]
+        own = {e: each for e in entries if (each := Blanket.of(e)).node.startswith(stem)}
         if not own:
             return entries
         # A replica that cannot reach the node answers each receipt with a new blanket.
@@ -245,7 +250,7 @@ class Shortenings:
             self._put_off.update(dict.fromkeys(own, store_id))
             return [entry for entry in entries if entry not in own]
         self._forfeited_s = clock_s - OVERDUE_S  # calls that had begun may yet make one
-        return [*self.forfeit(list(own.values())), *map(receipt_for, own), *entries]
+        return [*self._withhold(list(own.values()), own_name), *map(receipt_for, own), *entries]
 
     def _add_all(self, stores: Iterable[tuple[bytes, bytes]]) -> None:
         """Entries, each with its store."""

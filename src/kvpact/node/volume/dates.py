@@ -2,7 +2,8 @@
 
 Expiries and retentions are saved as times on that clock. Within one boot it goes by the uptime.
 After a reboot only the date can tell how long the node was down. If that date is stepped forward
-later, the node was down for longer, and its clock takes the same step.
+later, the node was down for longer, and its clock takes the same step. A date that is earlier than
+before the reboot tells nothing until it has been set.
 """
 
 import logging
@@ -22,6 +23,7 @@ LEAST_STEP_S = 0.25
 REBOOT_S = 900.0  # at most, with the time between two notes
 NOTES_APART_S, NOTE_BYTES = 60.0, 160
 MOST_AHEAD_S = 86_400.0  # that is added after a reboot, if the date has passed the clock
+MOST_KEPT_S = 60.0  # likewise if it has not, and is set later
 
 log = logging.getLogger(__name__)
 
@@ -39,6 +41,7 @@ class Dates:
         self, date: Callable[[], float], uptime: Callable[[], float], notes: Notes, boot: str = ""
     ) -> None:
         self.has_lost_time = False  # nothing tells how long the node was down
+        self._set_ahead_s = -inf  # the date tells, once the clock is no further ahead of it
         self._date, self._uptime, self._notes = date, uptime, notes
         self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0)
         self._lead_s = date() - uptime()
@@ -58,6 +61,8 @@ class Dates:
             self._lead_s += note.ahead_s - ahead_s
             log.warning("its clock is %+.1f s from the date; see docs/retention.md", note.ahead_s)
             self.save()
+        if after_s - before_s < LEAST_STEP_S and clock_s - before_s <= self._set_ahead_s:
+            self.has_lost_time = False
         if clock_s >= self._due_s:
             self._due_s = self.clock() + NOTES_APART_S
             self.save_later()
@@ -82,7 +87,9 @@ class Dates:
                 ahead_s = 0  # the date is ahead at every boot
             has_caught_up = ahead_s > MOST_AHEAD_S and date_s >= last.clock_s
             if has_caught_up or date_s + ahead_s + LEAST_STEP_S < last.clock_s:
-                self.has_lost_time, ahead_s = True, 0
+                self.has_lost_time = True
+                self._set_ahead_s = ahead_s if ahead_s <= MOST_KEPT_S else -inf
+                ahead_s = max(self._set_ahead_s, 0)
             self._note.least_ahead_s = ahead_s
             self._lead_s += max(ahead_s, last.clock_s - date_s)
         elif last.uptime_s is None:
