@@ -62,11 +62,6 @@ def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals():
         world.judge_work()
 
 
-@pytest.mark.xfail(reason="K526", strict=True, raises=Violation)
-def test_racing_offloads_of_two_copies_succeed_with_no_fault():
-    simulate(23648)
-
-
 @pytest.mark.xfail(reason="K531", strict=False, raises=Violation)
 @pytest.mark.parametrize("seed", [367, 567])
 def test_an_offload_of_two_copies_ends_in_2_s_under_cuts_and_pauses(seed):

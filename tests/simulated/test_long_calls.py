@@ -116,9 +116,9 @@ def test_a_match_that_renews_ends_in_time_if_the_whole_store_pauses(after_ms):
         assert match.ended_s - match.began_s < VERDICT_S
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 49, 59])
 def test_an_offload_waits_for_one_long_rival_after_another(seed):
-    """K758."""
+    """K758 and K888."""
     setup = Setup(replicas=4, nodes=4, slice_sizes=(BLOCK_BYTES // 2,))
     setup.node_bytes_per_s = 15 * BLOCK_BYTES
     with running(Clock(seed, given={"shape": "together"}), setup) as world:
@@ -136,10 +136,9 @@ def test_an_offload_waits_for_one_long_rival_after_another(seed):
 
 
 @pytest.mark.slow
-@pytest.mark.timeout(900)
-@pytest.mark.xfail(reason="K888", strict=True, raises=AssertionError)
-def test_it_does_so_in_every_run():
-    for seed in range(400):
+@pytest.mark.parametrize("first", range(0, 400, 20))
+def test_it_does_so_in_every_run(first):
+    for seed in range(first, first + 20):
         test_an_offload_waits_for_one_long_rival_after_another(seed)
 
 

@@ -132,3 +132,8 @@ def test_a_writer_waits_for_a_rival_whose_second_copy_is_on_a_slow_link():
         first, _ = map(world.finish, both)
         assert first.ended_s - first.began_s > 2.5
         assert [set(each.first.verdicts) for each in both] == [{Verdict.STORED}, {Verdict.HIT}]
+
+
+def test_racing_offloads_of_two_copies_succeed_with_no_fault():
+    """K526."""
+    simulate(23648)

@@ -184,3 +184,11 @@ def test_all_ranks_hear_that_a_block_has_moved_until_the_node_learns_that_it_is_
     hand_over(index, BLOCKS[:1], [1])
     moved.remove(BLOCKS[1])
     assert claim(0) == [codes.MOVED, codes.STAGED, codes.STAGED]
+
+
+@pytest.mark.parametrize(("still_s", "answer"), [(0.5, None), (0.8, codes.RIVAL_WRITE)])
+def test_the_last_patience_goes_to_a_complete_write_whose_news_may_be_on_its_way(still_s, answer):
+    """K526."""
+    index = Index(16 * GRAIN_BYTES)
+    overtake(index, BLOCKS[:1], now=0)
+    assert asking(index, 2, BLOCKS[:1])(still_s, still_s + 0.1) == [answer]

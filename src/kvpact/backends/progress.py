@@ -61,8 +61,13 @@ class Progress(Struct, gc=False):
             self.long_transfer_s = max(self.long_transfer_s, at_s)
 
     def answered(self, now: float, rival_still_s: float = 0.0) -> None:
-        """If the answer is to wait for a rival, that one's progress counts as its own."""
-        self.troubled |= now - self.moved_s > QUIET_S
+        """If the answer is to wait for a rival, that one's progress counts as its own.
+
+        News of a long transfer ages with each waiter that passes it on. That is no fault, for as
+        long as the transfer prolongs the wait."""
+        is_following = self.met_rival and now < self.long_transfer_s + QUIET_S + OVERDUE_S
+        since_s = max(self.moved_s, self.answered_s) if is_following else self.moved_s
+        self.troubled |= now - since_s > QUIET_S
         self.moved_s, self.answered_s = max(self.moved_s, now - rival_still_s), now
 
     def follow_long_transfer(self, rivals_s: float) -> None:

@@ -262,11 +262,12 @@ def _keeps_its_place(rival: Staging, now: float) -> bool:
 
 
 def _is_worth_waiting_for(rival: Staging, staging: Staging, now: float) -> bool:
-    return _has_time_for(rival, staging, now) and now - rival.progress_s < STILL_S
+    """Giving up on a complete write is a sure failure, so its news gets all its time."""
+    return _has_time_for(rival, staging, now, QUIET_S) and now - rival.progress_s < STILL_S
 
 
-def _has_time_for(rival: Staging, staging: Staging, now: float) -> bool:
+def _has_time_for(rival: Staging, staging: Staging, now: float, still_s: float = OVERDUE_S) -> bool:
     """The last of an offload's patience is kept for rivals that move. Otherwise one that is stuck
     would use it all up, and the offload would then fail on the next, which is about to end."""
-    kept_s = OVERDUE_S if now - rival.progress_s > OVERDUE_S else 0
+    kept_s = OVERDUE_S if now - rival.progress_s > still_s else 0
     return now < staging.patient_until_s - kept_s
