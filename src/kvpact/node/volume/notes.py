@@ -66,6 +66,9 @@ class Notes:
             with suppress(RuntimeError):  # no thread can be had, so the next one writes it
                 threading.Thread(target=self.flush, name="notes", daemon=True).start()
 
+    def is_writing(self) -> bool:
+        return bool(self._unwritten) or self._writing.locked()
+
     def flush(self) -> None:
         with self._writing:
             while self._unwritten:
