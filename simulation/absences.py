@@ -56,10 +56,10 @@ def absences(clock, ranks):
             for chain in chains[: rng.randint(1, 4)]:
                 _store(world, writes, rng.choice(others), chain, rng.choice((0, 1, 30)))
                 clock.run(clock.now + rng.uniform(0, 2))
-            if fault == "drive out" and clock.chance(0.5):
+            if loses_bills := fault == "drive out" and clock.chance(0.5):
                 Faults(world).restart_now(away, 0.1)
             clock.run(back_s + RECOVERY_S)
-            if room < max(ROOMS) and not aliased:  # K877: no bill can come
+            if room < max(ROOMS) and (loses_bills or not aliased):  # K877
                 for write in [each for each in writes.values() if each.node is away]:
                     write.may_go_s = 0
             _judge(world, writes)

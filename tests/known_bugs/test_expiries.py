@@ -10,7 +10,7 @@ from membership.blocks import stop
 from raw import RawClient
 from retention.prompts import Prompt, flood, replica_of, run
 from retention.test_stepped_dates import REBOOTED, WRONG, restart_behind
-from simulated.test_absences import full_log, hits_after_a_late_debt
+from simulated.test_absences import full_log
 from simulated.test_bills import end_executors
 from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
@@ -95,12 +95,6 @@ def test_new_blocks_need_no_entries_once_dates_that_were_far_ahead_are_right(clu
     assert all(done[0].ok)
     if Reason.STORE_FULL in done[1].reasons:
         pytest.fail("the log is full")
-
-
-@open_bug("K871")
-def test_a_late_debt_ends_no_later_write_of_an_earlier_process():
-    if hits_after_a_late_debt(reboots=True) < 4:
-        pytest.fail("the later write has expired")
 
 
 @open_bug("K877")

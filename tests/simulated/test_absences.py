@@ -256,10 +256,11 @@ def test_it_reaches_a_write_that_is_on_its_way_to_a_hung_drive():
 
 
 def hits_after_a_late_debt(reboots):
-    """Of a later write, that is only on a drive by then."""
+    """Of an earlier and a later write, that are only on a drive by then."""
     with store_of(2, drives=1, capacity_blocks=40) as world:
         chain, (own, away), (_, other) = world.fresh_keys(4), world.nodes, world.replicas
         match = call(world, Kind.MATCH, chain, other)
+        earlier = store_on(world, away, chain[:2])
         split(world, 30)
         keys = moved_to(own, match.first.completion.keys, match)
         assert call(world, Kind.OFFLOAD, keys, other, expire_s=0.1).ok
@@ -268,13 +269,16 @@ def hits_after_a_late_debt(reboots):
         reboot(world, away, 1) if reboots else flood(world, away)
         assert not debts_of(away)
         wait(world, 30 + RECOVERY_S)
-        assert debts_of(away)
-        return hits(world, later)
+        assert debts_of(away) or not debts.MOST_DEBTS
+        return [hits(world, earlier), hits(world, later)]
 
 
-def test_a_late_debt_ends_no_later_write_that_has_left_memory():
+@pytest.mark.parametrize("reboots", [False, True])
+@pytest.mark.parametrize("room", [0, debts.MOST_DEBTS])
+def test_a_late_debt_ends_only_the_earlier_writes_on_a_drive(reboots, room):
     """K871."""
-    assert hits_after_a_late_debt(reboots=False) == 4
+    with patch.multiple(debts, MOST_DEBTS=room):
+        assert hits_after_a_late_debt(reboots) == [0, 2]
 
 
 @no_room
@@ -333,3 +337,19 @@ def test_a_node_that_misses_the_census_drops_nothing_while_the_log_has_room():
         assert all(store_on(world, own, world.fresh_keys(1), "t", expire_s=60).ok)
         wait(world, AWAY_S + RECOVERY_S)
         assert hits(world, kept, "t") == 4
+
+
+def test_a_shortened_block_lasts_no_longer_on_a_node_that_is_behind():
+    """K545."""
+    with store_of(2) as world:
+        chain, (own, _) = world.fresh_keys(4), world.nodes
+        world.network.ahead_s[own.host] = 3600
+        Faults(world).restart_now(own, 0.1)
+        wait(world, RECOVERY_S)
+        first = store_on(world, own, chain)
+        assert all(store_on(world, own, chain[:3], expire_s=20).ok)
+        assert all(store_on(world, own, chain, copies=2).ok)
+        Faults(world).restart_now(own, 100)
+        assert hits(world, first) == 4
+        wait(world, 20)
+        assert hits(world, first) == 1

@@ -8,7 +8,7 @@ from simulated.test_unheard_nodes import AWAY_S, hits, store_of, store_on, wait
 
 from kvpact import Kind
 from kvpact.executor.transfer import bills
-from kvpact.node.serve import withholding
+from kvpact.node.serve import arrears, withholding
 from kvpact.timing import RECOVERY_S
 from simulation.faults import Faults
 from simulation.places import moved_to
@@ -87,13 +87,23 @@ def test_a_restart_before_the_bill_revives_nothing(drives):
         assert hits_of(world, writes)[1] <= 1
 
 
+@pytest.mark.parametrize("down_s", [1, AWAY_S])
+@pytest.mark.parametrize(("room", "kept"), [(1000, [4, 1]), (300, [0, 0])])
 @full_log
-def test_a_drive_that_opens_after_the_bill_revives_nothing():
-    with store_of(2, drives=1) as world:
-        writes = miss_a_call(world, "reboot")
-        world.nodes[1].drives[0].fail(["read"], 4 * RECOVERY_S)
-        assert all(hits_of(world, writes)[1] <= 1 for _ in range(4))
-        assert world.nodes[1].stats().drives_well
+def test_a_drive_that_opens_late_is_told_the_names_that_its_node_has_kept(room, kept, down_s):
+    with patch.object(arrears, "MOST_KEPT_BYTES", room), store_of(2, drives=1) as world:
+        chain, (own, away) = world.fresh_keys(4), world.nodes
+        writes = [store_on(world, away, each) for each in (world.fresh_keys(4), chain)]
+        wait(world, 2)
+        reboot(world, away, down_s)
+        away.drives[0].fail(["read"], 4 * RECOVERY_S)
+        wait(world, AWAY_S - 2)
+        for each in world.fresh_keys(4), chain[:3]:
+            assert all(store_on(world, own, each, expire_s=1).ok)
+        wait(world, 4 * RECOVERY_S)
+        for _ in range(2):
+            assert hits_of(world, writes) == kept
+            reboot(world, away, 1)
 
 
 @full_log
@@ -110,7 +120,7 @@ def test_one_bill_does_not_stand_for_another_that_is_lost():
 
 
 @full_log
-@patch.object(bills, "MOST_BILLED_BYTES", 2 * bills.ITEM_BYTES)
+@patch.object(bills, "MOST_BILLED_BYTES", 300)
 def test_the_rest_of_a_bill_that_has_overflowed_lifts_nothing():
     with store_of(2) as world:
         writes = miss_a_call(world)

@@ -1,10 +1,11 @@
 """The messages by which an executor takes a call's `expire_s` to every node."""
 
+from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Meta
 
-from kvpact.protocol.debts import NAME_BYTES
+from kvpact.protocol.debts import NAME_BYTES, Debt
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Age, Blocks, Plain, Tagged
 from kvpact.protocol.terms import Tenant
 
@@ -47,6 +48,24 @@ class Item(Plain):
     called_s: _Date
     expires_s: _Date
     names: Annotated[bytes, Meta(max_length=MAX_BATCH_BLOCKS * NAME_BYTES)]  # end to end
+
+    @property
+    def cost_bytes(self) -> int:
+        """In memory."""
+        return 150 + len(self.names)
+
+    def split(self) -> tuple[Debt, list[bytes]]:
+        """A debt with no name, and the names."""
+        starts = range(0, len(self.names) - NAME_BYTES + 1, NAME_BYTES)
+        names = [self.names[at : at + NAME_BYTES] for at in starts]
+        return Debt(b"", self.called_s, self.expires_s), names
+
+
+def items_of(debts: Iterable[Debt]) -> list[Item]:
+    names: dict[tuple[float, float], list[bytes]] = {}
+    for debt in debts:
+        names.setdefault(debt[1:], []).append(debt.name)
+    return [Item(*times_s, b"".join(own)) for times_s, own in names.items()]
 
 
 class Itemize(Tagged, tag=102):

@@ -21,7 +21,6 @@ from kvpact.protocol.rounds import MOST_ITEMS, Item, Itemize
 from kvpact.timing import SWEEP_S
 
 MOST_BILLED_BYTES = 64 << 20  # for all nodes together
-ITEM_BYTES = 150  # that one takes beside its names
 PAGE_NAMES = 2048  # in one request
 
 log = logging.getLogger(__name__)
@@ -70,8 +69,8 @@ class Bills:
     def add(self, bill: Bill, item: Item) -> None:
         if not bill.is_lost:
             bill.items.append(item)
-            bill.size_bytes += ITEM_BYTES + len(item.names)
-            self._size_bytes += ITEM_BYTES + len(item.names)
+            bill.size_bytes += item.cost_bytes
+            self._size_bytes += item.cost_bytes
             self._owed[bill], bill.added_s = None, self._now()
         if self._size_bytes > MOST_BILLED_BYTES:
             lost = max(self._owed, key=attrgetter("size_bytes"))

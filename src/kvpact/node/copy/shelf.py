@@ -285,7 +285,7 @@ class Shelf:
         if self._tier:
             writes = writes[: self._tier.stream(*_apart(writes), False).ready(0, len(writes))]
         lot, lent, slices = Lot(len(writes)), list[Stretch](), MAX_LOT_SLICES
-        for at, segment, start, stop in self._find(writes):
+        for at, segment, start, stop in self._by_earlier_time(self._find(writes)):
             ends = list(accumulate(sizes := segment.stored_sizes(start, stop)))
             fitting = min(bisect(ends, most_bytes), slices // segment.origin.ranks)
             if count := max(fitting, not lent):
@@ -502,6 +502,15 @@ class Shelf:
         index.clock_s = self._clock()
         return _joined(index.find(blocks, index.order, stamps)[1]) if writes else []
 
+    def _by_earlier_time(self, stretches: list[Stretch]) -> Iterator[Stretch]:
+        """So that the log gives all blocks of each the same."""
+        expiries = self._published.expiries
+        for at, segment, start, stop in stretches:
+            times_s = map(expiries.of, segment.stamps[start:stop]) if expiries.count else ()
+            for count in [len(list(same)) for _, same in groupby(times_s)] or [stop - start]:
+                yield at, segment, start, start + count
+                at, start = at + count, start + count
+
     def _scan(self) -> Iterator[list[Held]]:
         latest = self._published.policy.passed_bytes + 1
         for segments in self._published.scan():
@@ -531,8 +540,14 @@ class Shelf:
         return (segment.tier + 1) * RECENCIES - min(max(age, 0), RECENCIES - 1)
 
     def _piece(self, segment: Segment, start: int, stop: int) -> Piece:
-        origin, count, terms = segment.origin, stop - start, self._on_wire(segment.keeping)
-        if not terms and min(map(self._published.expiries.of, segment.stamps[start:stop])) < inf:
+        """The log has an earlier time only as a date, and the taker's clock may be behind. So that
+        becomes the copy's own expiry. Writes in doubt keep the one that their offload shares."""
+        origin, count, keeping = segment.origin, stop - start, segment.keeping
+        doubt = self._index.doubt_about(segment, start, stop)
+        ends_s = self._published.expiries.of(segment.stamps[start])
+        if self._published.revoked.horizon_s < ends_s < inf and not doubt:
+            keeping = Keeping(min(ends_s, keeping.expires_s)).amended(keeping)
+        if not (terms := self._on_wire(keeping)) and ends_s < inf:
             terms = Amendment()  # the log has its expiry, which release 0.9 would not obey
         return Piece(
             *(origin.generation, origin.identity, origin.size, origin.ranks, segment.depth),
@@ -542,7 +557,7 @@ class Shelf:
             segment.sums[start * origin.ranks : stop * origin.ranks].tobytes(),
             bytes(count - 1) + bytes([stop == segment.count and segment.is_fork]),
             *(0, b""),
-            self._index.doubt_about(segment, start, stop),
+            doubt,
             segment.sizes[start * origin.ranks : stop * origin.ranks].tobytes(),
             on_disk=self._tier is not None and self._tier.holds_any(segment.ids[start:stop]),
             tenant=origin.tenant,

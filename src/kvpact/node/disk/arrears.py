@@ -58,6 +58,9 @@ class DriveArrears:
         self.is_due = False  # blocks of an earlier process have just been listed
         self.is_listed = False  # all of those have
         self.unmarked: list[Blanket] = []  # for now they cover the whole drive
+        # By stamp: writes that are void until their trailers tell whether a debt covers them.
+        self.undated: dict[int, tuple[Region, Entry]] = {}
+        self._must_pay_again = False  # once they have
         self._unpaid: dict[Record, None] = {}
         self._paid: set[Record] = set()  # by an earlier process
         self._marks, self._salt = Marks(), b""
@@ -66,10 +69,12 @@ class DriveArrears:
         # These go by the blankets' `node`. The first has further writes that are void.
         self.stamps: dict[bytes, Callable[[int], bool]] = {}
         self._liftable: dict[bytes, list[bytes]] = {}
-        self._lifted: set[bytes] = set()  # before the drive was listed
+        self.spared: set[bytes] = set()  # that it need not pay once it is listed
         self._lifts: list[bytes] = []  # that it has yet to save
 
     def voids(self, region: Region, entry: Entry) -> bool:
+        if self.undated and entry.stamp in self.undated:
+            return True
         if self.unmarked and any(b.covers(entry.tenant, entry.expires_s) for b in self.unmarked):
             return True
         if self.stamps and any(covers(entry.stamp) for covers in self.stamps.values()):
@@ -79,7 +84,7 @@ class DriveArrears:
     def drops(self, region: Region, entry: Entry) -> bool:
         """Whether it is void for good."""
         return self.voids(region, entry) and (
-            not self._liftable or self._final_marks.void(region, entry)
+            not (self._liftable or self.undated) or self._final_marks.void(region, entry)
         )
 
     @property
@@ -95,7 +100,7 @@ class DriveArrears:
         self._marks = Marks(chain(self._final, *self._liftable.values()))
         self.stamps.pop(name, None)
         if not self.is_listed:
-            self._lifted.add(name)
+            self.spared.add(name)
 
     def confirm(self, names: Iterable[bytes]) -> None:
         """They will not be lifted."""
@@ -123,16 +128,17 @@ class DriveArrears:
     def turn(self, position: Position | None, is_listed: bool) -> list[Record]:
         """Before a search sees what has been listed. There is no `position` during a write.
         Returns what the drive is to save."""
-        if self.is_due and self._unpaid:
-            entries = [entry for _, entry in self._unpaid]
-            blankets = map(Blanket.of, filter(is_blanket, entries))
-            self.unmarked += [blanket for blanket in blankets if blanket.node not in self._lifted]
-            self.pay([*map(Debt.of, filter(names_a_block, entries))])
+        if self.is_due:
+            blankets = [Blanket.of(entry) for _, entry in self._unpaid if is_blanket(entry)]
+            self.unmarked += [blanket for blanket in blankets if blanket.node not in self.spared]
+        if self.is_due or (self._must_pay_again and not self.undated):
+            self.pay([Debt.of(entry) for _, entry in self._unpaid if names_a_block(entry)])
+            self._must_pay_again = bool(self.undated)
         records: list[Record] = [(MARKS, entry) for entry in self._lifts]
         self.is_due, self._lifts = False, []
         while position and self.unmarked:
             records.append((MARKS, self._mark(self.unmarked.pop(), position)))
-        if is_listed and not (self.is_listed or self.unmarked):
+        if is_listed and not (self.is_listed or self.unmarked or self._must_pay_again):
             records += self._unpaid
             self.is_listed, self._unpaid, self._paid = True, {}, set()
         return records

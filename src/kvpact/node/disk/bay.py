@@ -9,7 +9,7 @@ have revoked any of them, and the drive starts empty.
 
 import logging
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from heapq import merge
@@ -41,6 +41,7 @@ MOST_FAILURES = 3  # in a row, before that kind of call rests
 DRIVES_PART = 0.5
 LEAST_RETAINING_CELLS = 16  # a smaller ring has no room to carry retained blocks forward
 RETRIED_BLOCKS, RETRIED_BYTES = 256, 32 << 20  # in one call, unless one block is larger
+DATED_BLOCKS, DATED_BYTES = 16, 4 << 20  # likewise, for their trailers
 TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
 
 _Result = TypeVar("_Result")
@@ -82,6 +83,13 @@ class _Lane:
 
     def _hangs(self, now: float) -> bool:
         return self.calls > 0 and now - self._moved_s > self._patience_s
+
+
+def _first(
+    blocks: Iterable[tuple[Region, Entry]], most: int, most_bytes: int
+) -> list[tuple[Region, Entry]]:
+    first = list(islice(blocks, most))
+    return first[: most_bytes // max([entry.size for _, entry in first], default=1) + 1]
 
 
 class Bay:
@@ -127,6 +135,7 @@ class Bay:
         self._now = self._read_well_s = self._checked_s = 0.0
         self._took_blocks_s = inf  # until its first turn
         self._said = ""
+        self._is_dating, self._dated_by_s = False, inf
 
     @property
     def trouble(self) -> str:
@@ -270,6 +279,8 @@ class Bay:
             self.returns += self.is_indexed and not could_scan
         if self.drive:
             self._watch(self.drive)
+        if self.drive and self.arrears.undated:
+            self._date(self.drive)
         self._took_blocks_s = (
             now
             if self.takes_blocks and not self._writes.trouble(now)
@@ -367,6 +378,30 @@ class Bay:
             self._is_doubted = False
             self._run(self._reads, drive.probe, lambda _: None)
 
+    def _date(self, drive: Drive) -> None:
+        """A write whose trailer cannot be read in time counts as earlier than any call. All stay
+        void until the turn in which their debts are paid."""
+        undated, read = self.arrears.undated, self.index.beginnings.read
+        self._dated_by_s = min(self._dated_by_s, self._now + RECOVERY_S)
+        left = (block for stamp, block in undated.items() if stamp not in read)
+        blocks = _first(left, DATED_BLOCKS, DATED_BYTES)
+        if not (blocks and self.is_readable and self._now < self._dated_by_s):
+            read.update(dict.fromkeys(undated.keys() - read, -inf))
+            undated.clear()
+            self._dated_by_s = inf
+            self.index.relisted += 1
+        if not undated or self._is_dating or not self.can_read_more:
+            return
+
+        def dated(readings: list[Reading] | Exception) -> None:
+            self._is_dating = False
+            if not isinstance(readings, Exception):
+                for (_, entry), own in zip(blocks, readings, strict=True):
+                    read[entry.stamp] = own.written_s if isinstance(own, Trailer) else -inf
+
+        self._is_dating = True
+        self._run(self._reads, lambda: [drive.load(r, [e])[0][1] for r, e in blocks], dated)
+
     def _spare(self, region: Region) -> bool:
         """Whether the ring will pass over it from now on."""
         assert self.drive
@@ -382,8 +417,7 @@ class Bay:
         write waits for that, since a bad sector may take seconds to fail."""
         drive, index, retries = self.drive, self.index, self._retries
         assert drive
-        blocks = list(islice(index.unread.values(), RETRIED_BLOCKS))
-        del blocks[RETRIED_BYTES // max([e.size for _, e in blocks], default=1) + 1 :]
+        blocks = _first(index.unread.values(), RETRIED_BLOCKS, RETRIED_BYTES)
         gives_up = retries.is_lasting and self.wiped < len(self._revoked.erasing)
         readings, findings = list[tuple[Region, Entry, Reading]](), dict[int, Finding]()
         began_s = self._now
@@ -450,6 +484,9 @@ class Bay:
             self.index.last_markable = self.ring.last_markable
             if change.entries and not change.are_lost and change.committed_s is None:
                 self.index.beginnings.place(change.region, change.entries)
+            if change.committed_s is not None:
+                known = self.index.beginnings
+                known.earlier_by_s = max(known.earlier_by_s, change.committed_s)
             for _ in self.index.apply(change):
                 self.arrears.is_due |= change.committed_s is not None
                 yield

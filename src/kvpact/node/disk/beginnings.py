@@ -1,7 +1,7 @@
-"""When the writes began that this process has given to a drive. Pure: no I/O and no clock.
+"""When a drive's writes began. Pure: no I/O and no clock.
 
 An earlier expiry that comes late must spare the writes that began after its call. Only their
-trailers say so, and it cannot wait for those to be read.
+trailers say so. Those are read only for an earlier process's writes, and only where it matters.
 """
 
 from array import array
@@ -14,6 +14,8 @@ from kvpact.node.disk.layout import ENTRY, Entry, Region
 
 class Beginnings:
     def __init__(self) -> None:
+        self.earlier_by_s = -inf  # all writes of earlier processes had begun
+        self.read: dict[int, float] = {}  # from trailers, by stamp
         # By id and then by stamp: the writes that are on their way to the drive, with their times.
         self.coming: dict[bytes, dict[int, tuple[Entry, float]]] = {}
         # The sectors at which the time changes, and the times from there on.
@@ -36,7 +38,9 @@ class Beginnings:
         self._by_region.pop(region, None)
 
     def of(self, region: Region, entry: Entry) -> float:
-        """Before all time, if an earlier process wrote it."""
+        """Before all time, if it is not known."""
+        if entry.stamp in self.read:
+            return self.read[entry.stamp]
         if region not in self._by_region:
             return -inf
         sectors, times_s = self._by_region[region]

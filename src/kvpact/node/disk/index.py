@@ -186,6 +186,15 @@ class DriveIndex:
         known = [entry for entry, begun_s in writes if begun_s <= begun_by_s]
         return known + self._forgotten.writes_of(block, begun_by_s)
 
+    def undated(self, blocks: list[bytes], called_s: float) -> Iterator[tuple[Region, Entry]]:
+        """The writes of which only their trailers tell whether they began before that."""
+        known = self.beginnings
+        for block in blocks if called_s < known.earlier_by_s else ():
+            for group, at in self._places(block):
+                entry = Entry._make(ENTRY.unpack_from(group.entries, at))
+                if entry.stamp not in known.read and known.of(group.region, entry) == -inf:
+                    yield group.region, entry
+
     def entries_in(self, region: Region) -> bytes:
         """Packed. Any thread may call it."""
         return b"".join([group.entries for group in self._groups.get(region, [])])

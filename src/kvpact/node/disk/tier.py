@@ -214,6 +214,21 @@ class Tier:
     def arrears(self) -> list[DriveArrears]:
         return [bay.arrears for bay in self._bays]
 
+    @property
+    def is_dating(self) -> bool:
+        return any(bay.arrears.undated for bay in self._bays)
+
+    def date(self, blocks: list[bytes], stamps: set[int], called_s: float) -> set[int]:
+        """Begins to find out whether these writes began before that. Returns the unknown ones."""
+        unknown = set()
+        for bay in self._bays:
+            for region, entry in bay.index.undated(blocks, called_s):
+                in_memory = self._index.published.all_with([entry.id])
+                if entry.stamp in stamps and all(entry.stamp not in s.stamps for s in in_memory):
+                    bay.arrears.undated[entry.stamp] = region, entry
+                    unknown.add(entry.stamp)
+        return unknown
+
     def note_lift(self) -> None:
         """Blocks that were withheld can be found again."""
         self._replace_stale()

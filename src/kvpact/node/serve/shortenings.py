@@ -1,8 +1,8 @@
 """Gives an earlier expiry to a node's writes of some blocks, at whichever places they lie.
 
 It is asked to by `Expire`, or by a debt in the log (`protocol/debts.py`). Only writes that began
-before the call are shortened, so a late message ends no block that has been stored anew. One that
-an earlier process left on a drive counts as earlier.
+before the call are shortened, so a late message ends no block that has been stored anew.
+A debt stays unpaid while a drive is finding out when some write began.
 """
 
 from collections.abc import Iterable
@@ -37,18 +37,11 @@ from kvpact.protocol.debts import (
 )
 from kvpact.protocol.expiries import End, Outlasting, expiries, needed_for, with_lead
 from kvpact.protocol.messages import Answer, Shorten
-from kvpact.protocol.rounds import Expire, Expired, Itemize
+from kvpact.protocol.rounds import Expire, Expired, Itemize, items_of
 from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
 SYNC_WAIT_S = NODE_SILENCE_S - OVERDUE_S  # for the drives to save an entry or a renewal
 FORFEITS_APART_S = 2.0  # each goes through all of memory
-
-
-def _by_call(debts: Iterable[Debt]) -> dict[Debt, list[bytes]]:
-    names: dict[Debt, list[bytes]] = {}
-    for debt in debts:
-        names.setdefault(debt._replace(name=b""), []).append(debt.name)
-    return names
 
 
 class Shortenings:
@@ -56,16 +49,21 @@ class Shortenings:
         self.arrears = Arrears(node, logs)
         self.withholding = Withholding(node, logs, self.arrears)
         self.census = Census(node, logs, self.withholding)
-        # While the node still reads its indexes. By name, with their stores.
+        # While the node reads its indexes, or trailers. By name, with their stores.
         self.unpaid: dict[bytes, dict[bytes, bytes]] = {}
         self._node, self._index, self._logs = node, node.index, logs
         self._put_off: dict[bytes, bytes] = {}  # blankets, with their stores
         self._forfeited_s = -inf
         logs.pay = self._pay
 
+    @property
+    def _is_reading(self) -> bool:
+        tier = self._node.tier
+        return self._node.is_reading_indexes or bool(tier and tier.is_dating)
+
     def turn(self) -> float:
         """Returns how long the node may then sleep."""
-        if self.unpaid and not self._node.is_reading_indexes:
+        if self.unpaid and not self._is_reading:
             unpaid, self.unpaid = self.unpaid, {}
             self._add_all(each for some in unpaid.values() for each in some.items())
         if self._put_off and self._index.clock_s >= self._forfeited_s + FORFEITS_APART_S:
@@ -142,21 +140,23 @@ class Shortenings:
         index, logs, blocks = self._index, self._logs, unpack_ids(request.blocks)
         end = End.of_call(index.clock_s, request.age_s, request.expire_s)
         called_s = min(index.clock_s - request.age_s, request.date_s + told_lag_s(channel.level))
-        writes = index.keeper.outlasting(blocks, end.latest_s, called_s)
+        writes = self._begun_before(blocks, end, called_s)
         entries = self.enter(channel.store_id, writes, end)
         is_saving = bool(logs.of(channel.store_id).lacks(entries)) and logs.awaits_drives
-        must_ask_again = is_saving or self._node.is_reading_indexes
+        must_ask_again = is_saving or self._is_reading
         channel.answer(Answer(request.id, codes.whole(codes.STAGED) * must_ask_again))
 
     def itemize(self, channel: Channel, request: Itemize) -> None:
         if self._node.is_reading_indexes or not channel.store_id:
             return channel.answer(Answer(request.id, codes.whole(codes.STAGED)))
         payment: list[bytes] = []
-        for item in request.items:
-            starts = range(0, len(item.names) - NAME_BYTES + 1, NAME_BYTES)
-            if blocks := self._index.ids_named([item.names[at : at + NAME_BYTES] for at in starts]):
-                payment += chain(*self._payment(blocks, Debt(b"", item.called_s, item.expires_s)))
+        for debt, names in (item.split() for item in request.items):
+            if blocks := self._index.ids_named(names):
+                payment += chain(*self._payment(blocks, debt))
         self._logs.add(channel.store_id, payment)
+        if self._is_reading:
+            return channel.answer(Answer(request.id, codes.whole(codes.STAGED)))
+        self.arrears.keep(request.items)
         self.withholding.note_items(channel.store_id, request, payment)
         channel.answer(Answer(request.id))
 
@@ -189,11 +189,14 @@ class Shortenings:
     def pay_on(self, drive: DriveIndex, debts: list[Debt]) -> None:
         """For the writes that it has just listed. All others have had these debts, or are later."""
         entries: list[bytes] = []
-        for debt, names in _by_call(debts).items():
-            blocks, end = drive.ids_named(names), self._end_at(debt.expires_s)
-            stamps = {entry.stamp for block in blocks for entry in drive.lasting_writes(block)}
-            writes = self._index.keeper.outlasting(blocks, end.latest_s, debt.called_s)
-            entries += chain(*self._entries_for([w for w in writes if w.stamp in stamps], end))
+        for debt, names in (item.split() for item in items_of(debts) + self.arrears.items):
+            if blocks := drive.ids_named(names):
+                stamps = {entry.stamp for block in blocks for entry in drive.lasting_writes(block)}
+                writes = self._begun_before(
+                    blocks, end := self._end_at(debt.expires_s), debt.called_s
+                )
+                entries += chain(*self._entries_for([w for w in writes if w.stamp in stamps], end))
+            self._node.keep_talking()
         for store_id in self._logs.stores:
             self._logs.add(store_id, entries)
 
@@ -222,18 +225,18 @@ class Shortenings:
         return self._pay_debts(store_id, debts) + self._pay_blankets(store_id, blankets) + receipts
 
     def _pay_debts(self, store_id: bytes, entries: list[bytes]) -> list[bytes]:
-        if self._node.is_reading_indexes:
-            for entry in entries:
-                self.unpaid.setdefault(Debt.of(entry).name, {})[entry] = store_id
-            return []
         by_account, payment = dict[bytes, list[Debt]](), list[bytes]()
-        for entry in entries:
+        for entry in () if self._node.is_reading_indexes else entries:
             by_account.setdefault(account_in(entry), []).append(Debt.of(entry))
         for account, debts in by_account.items():
             self.arrears.owe(account, debts)
-            for debt, names in _by_call(debts).items():
+            for debt, names in (item.split() for item in items_of(debts)):
                 payment += chain(*self._payment(self._index.ids_named(names), debt))
-        return payment + entries
+        if not self._is_reading:
+            return payment + entries
+        for entry in entries:
+            self.unpaid.setdefault(Debt.of(entry).name, {})[entry] = store_id
+        return payment
 
     def _pay_blankets(self, store_id: bytes, entries: list[bytes]) -> list[bytes]:
         """A listed node is told its address by the first rank, which then brings them again."""
@@ -266,8 +269,16 @@ class Shortenings:
     def _payment(self, blocks: list[bytes], debt: Debt) -> tuple[list[bytes], list[bytes]]:
         """The call has been confirmed, so these take what room they need."""
         end = self._end_at(debt.expires_s)
-        writes = self._index.keeper.outlasting(blocks, end.latest_s, debt.called_s)
-        return self._entries_for(writes, end)
+        return self._entries_for(self._begun_before(blocks, end, debt.called_s), end)
+
+    def _begun_before(self, blocks: list[bytes], end: End, called_s: float) -> list[Outlasting]:
+        """While the node `_is_reading` there may be more, which no reader is served."""
+        writes, tier = (
+            self._index.keeper.outlasting(blocks, end.latest_s, called_s),
+            self._node.tier,
+        )
+        unknown = tier.date(blocks, {each.stamp for each in writes}, called_s) if tier else ()
+        return [write for write in writes if write.stamp not in unknown]
 
     def _entries_for(
         self, writes: Iterable[Outlasting], end: End

@@ -36,7 +36,7 @@ class _Doubt:
     blankets: list[Blanket] = field(default_factory=list)  # none once it is lifted
     covers_stamp: Callable[[int], bool] | None = None  # beside those
     is_over: Callable[[], bool] = bool
-    drives: list[DriveArrears] | None = None  # on which it is then lifted
+    drives: list[DriveArrears] | None = None  # that are sure to know those times then
     payment: list[bytes] = field(default_factory=list)  # of the bill so far
 
 
@@ -90,7 +90,7 @@ class Withholding:
         self._withhold(doubt.blankets, _covering([doubt]))
 
     def note_items(self, store_id: bytes, request: Itemize, payment: list[bytes]) -> None:
-        """A bill may come before its blanket. It tells nothing to a drive that is listed later."""
+        """A bill may come before its blanket."""
         doubt = self._doubt(request.alias, BILL_WAIT_S)
         doubt.payment += payment
         if request.is_first:
@@ -133,7 +133,7 @@ class Withholding:
             return
         for name, doubt in over.items():
             doubt.blankets, doubt.covers_stamp = [], None
-            for drive in doubt.drives or ():
+            for drive in self._drives() if self._arrears.has_all_items else doubt.drives or ():
                 drive.lift(name)
         covers = _covering(self._doubts.values())
         for segment in self._published.withheld.segments():
