@@ -6,6 +6,11 @@ State: Open
 
 **Cause.** The store does not know which key a write has, and a reader must not delete a block that others can read.
 
-**Fix.** None was built. Left to try: as for tags in K747, let each request name its keys, and store a second write beside the first. A node would have to keep each write's key id in memory and on its drives, which is a change of format.
+**Fix, on Valkey.** As for tags in K747, each request names its keys. The library passes over writes of other keys, so the caller stores its own beside them.
 
-**Test.** [test_removed_key.py](../../tests/known_bugs/test_removed_key.py), expected to fail.
+It stays open on kvpact's own nodes. Left to try: the same there. A node would have to keep each write's key id in memory and on its drives, which is a change of format, and choose among a block's writes by it in every walk, claim and read.
+Letting the reader drop or shorten the write was weighed, and not built: one replica with a wrong key would then destroy the others' blocks.
+
+**Test.** [test_protection.py](../../tests/valkey/test_protection.py). [test_removed_key.py](../../tests/known_bugs/test_removed_key.py) shows what stays, and is expected to fail.
+
+**Cost.** An encrypted write on Valkey has one more field, which 0.10 passes over. For a write of 0.10 the server copies one slice, once, to read the id.

@@ -334,3 +334,19 @@ def test_each_mistake_in_tls_is_named(
     monkeypatch.setenv(variable, str(certificates / file) if file else "")
     with pytest.raises(ServerError, match=cause):
         servers_known_to(url)
+
+
+@pytest.mark.parametrize("size", [20, SIZE])
+@pytest.mark.parametrize("is_of_0_10", [False, True])
+def test_a_block_whose_key_was_removed_is_stored_again_beside_it(cluster, start, size, is_of_0_10):
+    """K861."""
+    store = start()
+    old, new = (cluster.replica(2, 4, size, store=store.url, encryption_keys=k) for k in (OLD, NEW))
+    for replica in old, new:
+        replica.fill(0, "x")
+        found = replica.run("match", [b"a"])
+        assert not found.leading_hits and all(replica.run("offload", found.keys, [0]).ok)
+        assert replica.run("match", [b"a"]).leading_hits
+        for server, key in store.held() * is_of_0_10:
+            server.ask("HDEL", key, "key")
+    assert [reason(replica, found.keys[0]) for replica in (old, new)] == [None, None]

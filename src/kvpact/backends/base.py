@@ -90,6 +90,7 @@ class Context:
     slow_frames: SlowFrames
     log: Log = field(default_factory=Log)  # the executor's copy
     dates: Dates = field(default_factory=Dates)
+    key_ids: bytes = b""  # as `Keyring.ids`, if its slices are encrypted
 
 
 class NodeClient(Protocol):

@@ -144,6 +144,7 @@ class Service:
             offloads=Table(shared.offloads),
             scheduler=shared.words[NAME],
             log_copy=log_copy,
+            key_ids=config.keyring.ids if config.keyring else b"",
         )
         self._nodes, self._verdicts = self._transfers.nodes, self._transfers.verdicts
         self._health: SharedHealth = SharedHealth(config.rank, size, self._peers, self._nodes)

@@ -28,6 +28,12 @@ class Keyring(Struct, frozen=True):
     def first_id(self) -> bytes:
         return self.packed[:KEY_ID_BYTES]
 
+    @property
+    def ids(self) -> bytes:
+        """End to end."""
+        starts = range(0, len(self.packed), KEY_ID_BYTES + SECRET_BYTES)
+        return b"".join([self.packed[at : at + KEY_ID_BYTES] for at in starts])
+
     def mark(self, namespace: tuple[str, str, str, str]) -> tuple[str, str, str, str]:
         """The fields of a namespace, for its encrypted blocks."""
         model, dtype, revision, layout = namespace

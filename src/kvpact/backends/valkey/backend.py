@@ -39,10 +39,11 @@ class ValkeyBackend:
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
         self.racks: dict[str, str] = {}
-        self.leniency = Leniency(context.log, secret := secret_of(context.network))
+        secret = secret_of(context.network)
+        self.leniency = Leniency(context.log, secret, context.key_ids)
         self.exposure = Exposure(location, secret, context.log)
         self._topology: Topology | None = None
-        self._moved_s = -inf  # when it last gave a hash slot another owner
+        self.moved_s = -inf  # when it last gave a hash slot another owner
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop
         self._follower = TopologyFollower(
@@ -87,7 +88,7 @@ class ValkeyBackend:
 
     def unconfirmed(self, debts: Batch) -> list[tuple[int, int]]:
         """The hash slots of the servers that are owed them. None if any may have moved since."""
-        if not self._topology or self._moved_s >= debts.task.called_s:
+        if not self._topology or self.moved_s >= debts.task.called_s:
             return []
         confirmed = {node for node in self.nodes if name_of_node(node) not in debts.owed_to}
         return self._topology.slots_apart_from(confirmed)
@@ -119,7 +120,7 @@ class ValkeyBackend:
         self._topology = topology
         if before is None or topology.ranges != before.ranges:
             self.owners, self.nodes = topology.owners(), topology.servers
-            self._moved_s = self.context.network.loop.now if before else -inf
+            self.moved_s = self.context.network.loop.now if before else -inf
             self.context.listener.nodes_changed()
 
     def _reached(self, node: str, process: str, dialled_s: float) -> None:

@@ -11,10 +11,9 @@
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
 
-local STORE_FULL = '\7'
+local STORE_FULL, WRONG_KEY = '\7', '\26'
 local UNSYNCED, FOREIGN, SHORTEN = '\251', '\252', '\253' -- as in jobs.py
 local MOST_WRITES = 8 -- of one block, that a search goes through
-local LONGEST_PLAIN_TAIL = 48 -- bytes, as in slices.py
 local ROUNDING_MS = 2 -- of a blanket's life
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 
@@ -56,24 +55,36 @@ local function write_at(key)
   return write_at(key)
 end
 
-local required_ids -- of this call; see tags.py
+local required_ids, is_encrypted -- of this call; see tags.py
 
--- The request from `arguments[3]` on passes over writes with no tag of the secrets in `arguments[2]`.
--- Their writers may still use them, so the caller stores a write of its own beside them.
+-- The request from `arguments[3]` on passes over writes that have none of the secrets, or of the
+-- encryption keys, in `arguments[2]`. Their writers may still use them, so the caller stores a write
+-- of its own beside them.
 function requests.tagged_by(arguments)
-  required_ids = arguments[2]
+  required_ids, is_encrypted = arguments[2], arguments[1] == 'encrypted_by'
   local done, answer = pcall(requests[arguments[3]], {unpack(arguments, 3)})
-  required_ids = nil
+  required_ids, is_encrypted = nil, false
   if not done then error(type(answer) == 'table' and answer or {err = answer}) end
   return answer
 end
 
--- An encrypted slice has its tag in its tail.
+requests.encrypted_by = requests.tagged_by
+
+-- The id of a write's encryption key. Its slices begin with that, and release 0.10 kept it only there.
+local function key_id_of(key)
+  local id = call('HGET', key, 'key')
+  if not id then
+    local slice = call('HMGET', key, 'b00', 't00')
+    id = sub(sub(slice[1] or '', 1, 8) .. (slice[2] or ''), 1, 8)
+    call('HSET', key, 'key', id)
+  end
+  return id
+end
+
 local function is_foreign(key)
   if not required_ids then return false end
-  local fields = call('HMGET', key, 'a00', 't00')
-  if fields[1] then return not find(required_ids, sub(fields[1], 1, 8), 1, true) end
-  return #(fields[2] or '') <= LONGEST_PLAIN_TAIL
+  local id = is_encrypted and key_id_of(key) or call('HGET', key, 'a00')
+  return not (id and find(required_ids, sub(id, 1, 8), 1, true))
 end
 
 -- The key, the stamp and the `ways` of a stored write of the block.
@@ -111,7 +122,7 @@ function steps.get(block, wanted, arguments)
   if wanted == '' or wanted == NO_STAMP then
     key, stamp = find_any(block)
     if not key and is_awaited(block) then return RIVAL_WRITE end
-    if not key and required_ids and write_at(block) then return FOREIGN end
+    if not key and required_ids and write_at(block) then return is_encrypted and WRONG_KEY or FOREIGN end
   else
     key, stamp = find_exact(block, wanted), wanted
   end
@@ -189,6 +200,7 @@ function steps.put(block, ticket, arguments, number)
   local stamp = sub(arguments[6] or '', (number - 1) * STAMP + 1, number * STAMP)
   local born = string.format('%.0f', now_ms)
   call('HSET', write, 'stamp', stamp ~= '' and stamp or ticket, 'generation', generation, 'born', born)
+  if is_encrypted then call('HSET', write, 'key', sub(required_ids, 1, 8)) end
   note_key(write)
   call('EXPIRE', write, BLOCK_LIFE_S) -- it may be reported `stored` from now on
   if ends_ms < math.huge then
@@ -215,10 +227,12 @@ local function settle(block, ticket)
   fates.set(ticket, SETTLED)
 end
 
--- A spare is found only through the first write. So of two that serve different secrets, the first
+-- A spare is found only through the first write. So of two that serve different secrets or keys, the first
 -- must be the one that lasts.
 local function displaces(write, block)
-  local function secret_of(key) return sub(call('HGET', key, 'a00') or '', 1, 8) end
+  local function secret_of(key)
+    return sub(call('HGET', key, 'a00') or call('HGET', key, 'key') or '', 1, 8)
+  end
   return secret_of(write) ~= secret_of(block)
     and call('PEXPIRETIME', write) > call('PEXPIRETIME', block)
 end

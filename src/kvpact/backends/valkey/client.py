@@ -60,6 +60,7 @@ class Cluster(Protocol):
 
     leniency: Leniency
     exposure: Exposure
+    moved_s: float
 
     @property
     def all_answer(self) -> bool: ...
@@ -153,7 +154,7 @@ class ValkeyClient:
         if isinstance(job, ExpireJob):
             if self._last_round:
                 self._last_round.has_successor = True
-            self._last_round = job
+            self._last_round, job.is_news = job, self._is_news
         link.add(job, partial(self._finish, job))
 
     def _learn_life(self, question: AskEntries, task: Task) -> None:
@@ -243,12 +244,19 @@ class ValkeyClient:
             damaged = [i for i, code in enumerate(job.codes) if code == codes.CHECKSUM]
             keys = keys_at(batch.task, [batch.positions[i] for i in damaged])
             drop = b"drop", keys, [job.stamps[i] for i in damaged]
-            self._links[0].add(WriteSteps([drop], self._cluster.leniency.required_ids))
+            self._links[0].add(WriteSteps([drop], self._cluster.leniency.demand))
         self._listener.finished(batch, bytes(job.codes), job.stamps)
+
+    def _is_news(self, slots: Sequence[tuple[int, int]]) -> bool:
+        """If so, the executor looks into it. Any thread may call it."""
+        if is_news := slots != self._cluster.slots_of(self.node):
+            self._cluster.redirected(self.node)
+        return is_news
 
     def _take_census(self, job: ExpireJob) -> None:
         """The servers' answers cover the store only if their hash slots add up to all of it."""
-        if job.slots != self._cluster.slots_of(self.node):
+        has_moved = self._cluster.moved_s > job.batch.queued_s
+        if has_moved or job.slots != self._cluster.slots_of(self.node):
             job.codes[:] = codes.whole(MOVED) * len(job.codes)
             return
         log = self._context.log

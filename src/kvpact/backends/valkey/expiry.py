@@ -4,7 +4,8 @@
 import struct
 import time
 from binascii import hexlify, unhexlify
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from math import inf
 
 from kvpact.backends.positions import pick
 from kvpact.backends.task import Batch, Step
@@ -32,6 +33,7 @@ from kvpact.protocol.debts import Debt, is_blanket, names_a_block, names_of
 from kvpact.protocol.expiries import End, Outlasting, expiries, with_lead
 from kvpact.protocol.lives import Lives
 from kvpact.protocol.revocations import Log, split_entries
+from kvpact.timing import MAP_LAG_S
 
 
 class AskEntries(LinkJob):
@@ -138,6 +140,8 @@ class ExpireJob(Shortening):
     slots: Sequence[tuple[int, int]] | None = None  # that the answer speaks for, in a cluster
     lives_s: Mapping[bytes, float] = {}  # by tenant, that the server's log lacks
     has_successor = False  # on its link
+    is_news: Callable[[Sequence[tuple[int, int]]], bool]  # such slots, to the executor
+    _patient_for_news_s = inf
 
     def send(self, stream: Stream) -> None:
         names, age_ms = b" ".join(map(hexlify, self._names())), b"%d" % (self._age_s * 1000)
@@ -151,9 +155,13 @@ class ExpireJob(Shortening):
             self.lives_s = {unhexlify(tenant): int(life_ms) / 1000 for tenant, life_ms in lives}
             self._outlasting = self._read_answer(stream)
         else:
-            self.codes[:] = codes.whole(MOVED) * len(self.codes)
+            self.codes[:], self.slots = codes.whole(MOVED) * len(self.codes), None
         stream.line()
         is_needless = self._loan.has_ended and self.has_successor
+        # Its round is repeated if the executor has learned of the move by the time that it ends.
+        if self.slots is not None and SHORTEN not in self.codes and self.is_news(self.slots):
+            self._patient_for_news_s = min(self._patient_for_news_s, self._age_s + MAP_LAG_S)
+            return self._loan.has_ended or self._age_s > self._patient_for_news_s
         return self.slots is not None or is_needless or self._age_s > READING_KEYS_S
 
 

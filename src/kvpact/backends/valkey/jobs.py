@@ -153,17 +153,19 @@ class WriteSteps(LinkJob):
     """Publishes, aborts, drops or holds some writes."""
 
     def __init__(
-        self, calls: Sequence[tuple[bytes, list[bytes], Sequence[int]]], required_ids: bytes = b""
+        self,
+        calls: Sequence[tuple[bytes, list[bytes], Sequence[int]]],
+        demand: Sequence[bytes] = (),
     ) -> None:
         """Each call is a step, the blocks' keys and the writes' tickets. A step is a name, and
         perhaps arguments of its own after spaces."""
         self.codes: list[bytes] = []  # for each call, one a write
-        self._calls, self._tagged = calls, _tagged_by(required_ids)
+        self._calls, self._demand = calls, demand
 
     def send(self, stream: Stream) -> None:
         for step, keys, tickets in self._calls:
             name, *more = step.split()
-            stream.send([library_call(*self._tagged, name, *pack_writes(keys, tickets), *more)])
+            stream.send([library_call(*self._demand, name, *pack_writes(keys, tickets), *more)])
 
     def receive(self, stream: Stream) -> bool:
         self.codes = [stream.string()[: len(keys)] for _, keys, _ in self._calls]
@@ -213,7 +215,7 @@ class BatchJob(LinkJob):
         return PATIENCE_S
 
     def _request(self, *words: bytes) -> bytes:
-        return _on_link(self._serial, *_tagged_by(self._leniency.required_ids), *words)
+        return _on_link(self._serial, *self._leniency.demand, *words)
 
     def _asked(self) -> tuple[list[int], list[bytes]]:
         self._asked_s = time.monotonic()
@@ -470,10 +472,6 @@ def library_call(*arguments: bytes) -> bytes:
 
 def _on_link(serial: Serial, *arguments: bytes) -> bytes:
     return library_call(b"on_link", *_words(serial), *arguments)
-
-
-def _tagged_by(ids: bytes) -> tuple[bytes, ...]:
-    return (b"tagged_by", ids) if ids else ()
 
 
 def pack_writes(keys: list[bytes], numbers: Sequence[int]) -> tuple[bytes, bytes]:

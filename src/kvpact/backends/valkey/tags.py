@@ -33,7 +33,8 @@ class Leniency:
     forger could feign such use, so an executor that has seen no sign of it by its first request
     finishes that upgrade itself. That is an entry of the log, which no machine ever forgets."""
 
-    def __init__(self, log: Log, secret: bytes) -> None:
+    def __init__(self, log: Log, secret: bytes, key_ids: bytes) -> None:
+        self._key_ids = key_ids
         self._log, mode = log, tags_mode() if secret else "optional"
         self._is_ordered = mode == "optional"
         self._ids = b"".join(_keys_by_id(secret)) if secret else b""
@@ -51,9 +52,11 @@ class Leniency:
         return [] if self._has_earlier_blocks else [TAGS_REQUIRED]
 
     @property
-    def required_ids(self) -> bytes:
-        """Of the secrets that a write must have a tag of, end to end. Empty if any will do."""
-        return b"" if self.applies else self._ids
+    def demand(self) -> tuple[bytes, ...]:
+        """The words that make a request pass over writes which the executor cannot use."""
+        if self._key_ids:
+            return b"encrypted_by", self._key_ids
+        return (b"tagged_by", self._ids) if self._ids and not self.applies else ()
 
     @property
     def applies(self) -> bool:

@@ -29,7 +29,7 @@ from kvpact.timing import MAP_LAG_S
 
 NO_NODE = ""  # of a batch that only keeps its task open
 
-GoTo = Callable[[Batch, dict[str, list[int]], int, Trip], None]
+GoTo = Callable[[Batch, dict[str, list[int]], int, Trip | None], None]
 """Takes up a batch's work at other nodes: the positions on each, and their index in the routes."""
 
 

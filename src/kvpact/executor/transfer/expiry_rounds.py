@@ -34,6 +34,7 @@ class _Round:
     before: bytes  # the task's codes
     until_s: float  # nodes that have not answered by then count as away
     map_version: int  # under which no block was moving, or -1
+    owners: Sequence[str]  # when it began
     is_final: bool = False  # no block can have slipped between the nodes' answers
     all_counted: bool = True  # of those that have answered
     heard: dict[str, bool] = field(default_factory=dict)  # with whether each has confirmed all
@@ -96,7 +97,7 @@ class ExpiryRounds:
         )
         until_s, maps = inf if is_patient else self._soon_s(task), self._backend.maps
         version = maps.version if maps and not maps.is_moving else -1
-        self._rounds[task] = _Round(bytes(task.codes), until_s, version)
+        self._rounds[task] = _Round(bytes(task.codes), until_s, version, self._backend.owners)
         return _batches(task, self._backend.nodes, range(task.count))
 
     def overdue(self) -> list[Batch]:
@@ -140,7 +141,8 @@ class ExpiryRounds:
         own, maps = self._rounds[task], self._backend.maps
         if not (own.keepers or task.stopped):
             # A block leaves a node only once the next has it, so it cannot slip through twice.
-            if maps and maps.version != own.map_version and not own.is_final:
+            has_changed = maps.version != own.map_version if maps else self._has_resharded(own)
+            if has_changed and not own.is_final:
                 own.is_final, own.until_s = True, max(own.until_s, self._soon_s(task))
                 own.unconfirmed, own.away = set(), set()
                 if batches := _batches(task, self._backend.nodes, range(task.count)):
@@ -152,6 +154,9 @@ class ExpiryRounds:
         task.fail(sorted(own.unconfirmed | own.unkept), task.stopped or codes.NODE_UNHEALTHY)
         task.fail(sorted(own.refused), codes.STORE_FULL)
         return []
+
+    def _has_resharded(self, own: _Round) -> bool:
+        return self._backend.settles_by_id and self._backend.owners is not own.owners
 
     def _may_shorten(self, task: Task) -> bool:
         assert task.terms and task.terms.expire_s is not None

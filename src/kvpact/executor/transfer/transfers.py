@@ -7,6 +7,7 @@ had long enough.
 Whatever a node says, a read that wants one write gets a hit only with that write's stamp.
 """
 
+import dataclasses
 from array import array
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
@@ -15,7 +16,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from kvpact.backends.base import Notice
+from kvpact.backends.base import Backend, Context, Notice
 from kvpact.backends.positions import pick, put_at
 from kvpact.backends.progress import Progress
 from kvpact.backends.slices import Slots
@@ -40,6 +41,7 @@ from kvpact.executor.transfer.expiry_rounds import ExpiryRounds
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
+from kvpact.executor.transfer.redirects import Redirects
 from kvpact.executor.transfer.routes import first_nodes, route, routes_of
 from kvpact.executor.transfer.seconds import Seconds
 from kvpact.executor.transfer.shortcuts import Shortcuts
@@ -84,6 +86,7 @@ class Transfers:
         offloads: Table,
         scheduler: int = 0,
         log_copy: LogCopy | None = None,
+        key_ids: bytes = b"",
     ) -> None:
         """For so many `ranks` of a replica of `size`, with a pool for each shard of each."""
         self._loop, self._clock = network.loop, network.clock
@@ -94,7 +97,7 @@ class Transfers:
         self.shortcuts = Shortcuts()
         self._shed_share = 0.0  # of the recent offloads
         self._claims_won = 0  # in a row, for placed blocks
-        opener, width = partial(open_backend, store), pools[0].slice_bytes
+        opener, width = partial(_open_for, key_ids, store), pools[0].slice_bytes
         by_pool = sorted(ranks * (len(pools) // len(ranks)))
         self.nodes = Nodes(opener, by_pool, network, width, scheduler, log_copy, self, on_health)
         self.walks = Walks(self.nodes)
@@ -103,6 +106,7 @@ class Transfers:
             Seconds(self.nodes, lambda: self._loop.now),
         )
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
+        self._redirects = Redirects(self.backend, self._loop, self._go_to, self._end)
         self.nodes.fallbacks = self._fallbacks
         seed = repr((scheduler, ranks, network.clock())).encode()
         self.rounds = ExpiryRounds(self.nodes, lambda: self._loop.now, seed)
@@ -111,7 +115,9 @@ class Transfers:
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
-        routed = self.walks.idle and self._detours.idle and self.rounds.idle
+        routed = (
+            self.walks.idle and self._detours.idle and self._redirects.idle and self.rounds.idle
+        )
         return self.nodes.idle and self.verdicts.idle and self._holds.idle and routed
 
     @property
@@ -125,6 +131,7 @@ class Transfers:
         self.nodes.tick(alone=not verdicts_can_come, owes_unsent=not self.verdicts.idle)
         self.walks.tick()
         self._detours.tick()
+        self._redirects.tick()
         self.rounds.bills.tick()
         for batch in self.rounds.overdue():
             if batch in batch.task.batches and self.nodes.withdraw(batch, TICK_S):
@@ -307,8 +314,11 @@ class Transfers:
         ):
             self._conclude(batch)
 
+    def _follow(self, batch: Batch) -> None:
+        (self._detours if batch.trip else self._redirects).follow(batch)
+
     def _conclude(self, batch: Batch) -> None:
-        self._detours.follow(batch)
+        self._follow(batch)
         if batch.step is CLAIM or batch.step is OFFER:
             self._after_claim(batch)
         self._end(batch)
@@ -335,7 +345,7 @@ class Transfers:
             return self._end(batch)
         batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
         batch.task.progress.lost_blocks()
-        self._detours.follow(batch)
+        self._follow(batch)
         self._end(batch)
 
     def _end(self, batch: Batch) -> None:
@@ -383,7 +393,9 @@ class Transfers:
             for batch in batches:
                 self._submit(batch)
 
-    def _go_to(self, batch: Batch, groups: dict[str, list[int]], hop: int, trip: Trip) -> None:
+    def _go_to(
+        self, batch: Batch, groups: dict[str, list[int]], hop: int, trip: Trip | None
+    ) -> None:
         """Take up the batch's work at other nodes."""
         task = batch.task
         if not task.offload:
@@ -466,8 +478,12 @@ class Transfers:
                 return self._submit(batch)
             task.fail(batch.positions, codes.NODE_UNHEALTHY)
             task.progress.lost_blocks()
-            self._detours.follow(batch)
+            self._follow(batch)
             self.claims.ended(batch)
+
+
+def _open_for(key_ids: bytes, store: str, context: Context) -> Backend:
+    return open_backend(store, dataclasses.replace(context, key_ids=key_ids))
 
 
 def _note_hits(task: Task, positions: Sequence[int], found: bytes, stamps: "array[int]") -> None:
