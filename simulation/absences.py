@@ -30,6 +30,7 @@ class _Write:
     key: object  # the exact one
     may_go_s: float = inf
     gone_s: float = inf
+    may_be_withheld_s: float = 0  # until then
 
 
 @patch.multiple(expiries, ROUND_S=1, SKEW_S=0.02)
@@ -62,6 +63,9 @@ def absences(clock, ranks):
             if room < max(ROOMS) and (loses_bills or not aliased):  # K877
                 for write in [each for each in writes.values() if each.node is away]:
                     write.may_go_s = 0
+            if fault == "reboot with date back":  # which may have been set only just now
+                for write in [w for w in writes.values() if w.node is away and w.may_go_s < inf]:
+                    write.may_be_withheld_s = clock.now + 1
             _judge(world, writes)
         for node in world.nodes:
             _strike(world, node, "power")
@@ -114,5 +118,5 @@ def _judge(world, writes):
         if reload.began_s > write.gone_s:
             world.history.counts["reads of expired blocks"] += 1
             world.checks.require(not reload.ok, "expired", f"{reload} hits", reload)
-        if reload.ended_s < write.may_go_s:
+        if write.may_be_withheld_s < reload.began_s and reload.ended_s < write.may_go_s:
             world.checks.require(reload.ok, "saved means readable", f"{reload} misses", reload)

@@ -97,6 +97,18 @@ def test_new_blocks_need_no_entries_once_dates_that_were_far_ahead_are_right(clu
         pytest.fail("the log is full")
 
 
+@open_bug("K810")
+def test_a_dead_node_fails_no_repeat_of_an_expiry_on_another():
+    with store_of(3) as world:
+        chain, (own, dead, _) = world.fresh_keys(4), world.nodes
+        assert all(store_on(world, own, world.fresh_keys(1), expire_s=40).ok)
+        wait(world, 120)  # so no node can have a write with that life
+        Faults(world).restart_now(dead, 1000)
+        assert all(store_on(world, own, chain, expire_s=30).ok)
+        if not all(store_on(world, own, chain, expire_s=30).ok):
+            pytest.fail("an offload that shortens nothing has failed")
+
+
 @open_bug("K877")
 @full_log
 def test_a_node_whose_bill_is_lost_keeps_its_other_retained_blocks():

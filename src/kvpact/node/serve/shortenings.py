@@ -70,9 +70,8 @@ class Shortenings:
             put_off, self._put_off = self._put_off, {}
             self._add_all(put_off.items())
         self.arrears.turn()
-        self.withholding.turn()
-        sleep_s = self.census.turn()
-        return 0 if self._logs.save_lives() else sleep_s
+        is_busy, sleep_s = self.withholding.turn(), self.census.turn()
+        return 0 if self._logs.save_lives() or is_busy else sleep_s
 
     def pay_for(self, blocks: list[bytes]) -> None:
         """Before a request for these is answered, if any debt is `unpaid`."""

@@ -7,8 +7,9 @@ them, since they hold room for retained blocks.
 """
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import filterfalse
 from math import inf
 
 from kvpact.node.disk.arrears import DriveArrears
@@ -24,6 +25,7 @@ from kvpact.protocol.rounds import Itemize
 from kvpact.timing import OVERDUE_S
 
 BILL_WAIT_S, DATE_WAIT_S = 300.0, 3600.0
+TURN_SEGMENTS = 128  # are served again. A long turn would cost the node another blanket
 
 log = logging.getLogger(__name__)
 
@@ -63,6 +65,7 @@ class Withholding:
         self._published = node.index.published
         self._doubts: dict[bytes, _Doubt] = {}  # by their blankets' `node`
         self._review_s = -inf
+        self._returning: Iterator[bool] = iter(())
 
     @property
     def has_doubts(self) -> bool:
@@ -99,11 +102,13 @@ class Withholding:
         if request.is_last and doubt.drives is not None:
             doubt.is_over = lambda: not self._logs.of(store_id).lacks(doubt.payment)
 
-    def turn(self) -> None:
+    def turn(self) -> bool:
+        """True if the next should follow at once."""
         if self._doubts and self._node.clock() >= self._review_s:
             self._lift()
             self._give_up()
             self._review_s = self._node.clock() + OVERDUE_S
+        return next(self._returning, False)
 
     def _doubt(self, name: bytes, wait_s: float) -> _Doubt:
         doubt = self._doubts.setdefault(name, _Doubt())
@@ -135,11 +140,18 @@ class Withholding:
             doubt.blankets, doubt.covers_stamp = [], None
             for drive in self._drives() if self._arrears.has_all_items else doubt.drives or ():
                 drive.lift(name)
-        covers = _covering(self._doubts.values())
-        for segment in self._published.withheld.segments():
-            if not covers(segment):
-                self._published.serve_again(segment)
-            self._node.keep_talking()
+        self._returning = self._serve_again()
+
+    def _serve_again(self) -> Iterator[bool]:
+        """Between two steps a segment may be split, and a doubt may come."""
+        published, withheld = self._published, self._published.withheld
+        while due := [*filterfalse(_covering(self._doubts.values()), withheld.segments())]:
+            for at in range(0, len(due), TURN_SEGMENTS):
+                covers = _covering(self._doubts.values())
+                for segment in filterfalse(covers, due[at : at + TURN_SEGMENTS]):
+                    if segment.published and segment in withheld:
+                        published.serve_again(segment)
+                yield True
         if self._node.tier:
             self._node.tier.note_lift()
         if not self.has_doubts:
