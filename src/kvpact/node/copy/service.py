@@ -181,6 +181,13 @@ class Copying:
         yield from self.copier.give(taker, _writes(copy), Manner(place=copy.place))
         self._hot.discard((copy.place, copy.blocks))
 
+    def _for_executor(self, outcome: bytes, stamps: Sequence[int]) -> bytes:
+        """A write that has expired meanwhile needs no copy."""
+        pairs = list(zip(outcome.translate(_FOR_EXECUTORS), stamps, strict=True))
+        failed = {stamp for code, stamp in pairs if code != KEPT}
+        expired = failed and self.copier.shelf.expired_among(failed)
+        return bytes(KEPT if stamp in expired else code for code, stamp in pairs)
+
     def _copy_to_second(self, peer: Peer, store: bytes, copy: Copy) -> Chore[None]:
         told, writes = 0, _writes(copy)
 
@@ -191,7 +198,8 @@ class Copying:
                     numbers = [n for n in range(told, len(outcome)) if outcome[n] == UNRETAINED]
                     self.copier.shelf.forgo_retention([writes[n] for n in numbers])
                 stamps = copy.stamps[8 * told : 8 * len(outcome)]
-                peer.answer(Answer(copy.id, outcome[told:].translate(_FOR_EXECUTORS), stamps, told))
+                answers = self._for_executor(outcome[told:], array("Q", stamps))
+                peer.answer(Answer(copy.id, answers, stamps, told))
                 told = len(outcome)
 
         def watch() -> Chore[None]:

@@ -251,6 +251,10 @@ class Shelf:
         """As `Finder.forgo_retention`."""
         self._index.forgo_retention(*_apart(writes))
 
+    def expired_among(self, stamps: set[int]) -> set[int]:
+        self._index.clock_s = self._clock()
+        return self._index.expired_among(stamps)
+
     def describe(
         self, writes: Sequence[Write], wished_s: float = 0.0
     ) -> tuple[list[int], list[Known]]:

@@ -244,13 +244,20 @@ class Index(Finder):
         return outcome, staging.hit_stamps(positions)
 
     def found_lately(self, stamps: Collection[int]) -> list[Outlasting]:
-        """Those of these writes that an open offload with an expiry was given as a HIT. They may
-        have left this node since, but their copies must still get that offload's time."""
+        """Those of these writes that an open offload with an expiry or two copies was given as a
+        HIT. They may have left this node since, but their copies must still get its time."""
         tables = filter(None, [staging.found for staging in self._stagings.values()])
         return [found[stamp] for found in tables for stamp in found.keys() & stamps]
 
+    def expired_among(self, stamps: Collection[int]) -> set[int]:
+        """Of writes that an open offload of two copies has found or made."""
+        ends_s = {stamp: self.published.expiries.of(stamp) for stamp in stamps}
+        for found in self.found_lately(stamps):
+            ends_s[found.stamp] = min(ends_s[found.stamp], found.expires_s)
+        return {stamp for stamp, end_s in ends_s.items() if end_s <= self.clock_s}
+
     def _note_found(self, staging: Staging, blocks: list[bytes]) -> None:
-        if staging.origin.expires_s < inf:
+        if staging.origin.expires_s < inf or staging.offload.pair:
             staging.found = staging.found or {}
             staging.found |= {each.stamp: each for each in self.keeper.outlasting(blocks, -inf)}
 

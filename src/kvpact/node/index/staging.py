@@ -48,7 +48,7 @@ class Staging(Struct, eq=False, gc=False):
     # What every rank is told about a position, once one has been: STAGED, HIT, or why it failed.
     answers: dict[int, int] = field(default_factory=dict)
     stamps: dict[int, int] = field(default_factory=dict)  # of the blocks that were a HIT
-    found: dict[int, Outlasting] | None = None  # those writes by stamp, if it has an expiry
+    found: dict[int, Outlasting] | None = None  # those writes by stamp; see `Index.found_lately`
     originals: dict[int, int] = field(default_factory=dict)  # if it makes copies: their stamps
     earlier: bytes | None = None  # once a rank has named them: the places of its chain, if large
     place: bytes = b""  # the landmark under which its blocks are listed, if their keys are plain
