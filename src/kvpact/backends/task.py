@@ -67,6 +67,7 @@ class Task(Struct, frozen=True, eq=False, gc=False):
     nodes: dict[str, Sequence[int]] = field(default_factory=dict)  # an offload's positions on each
     progress: Progress = field(default_factory=Progress)
     causes: dict[int, int] = field(default_factory=dict)  # of some of a read's misses, by position
+    twins: set[tuple[int, int]] = field(default_factory=set)  # as in `Answer`
 
     @property
     def count(self) -> int:

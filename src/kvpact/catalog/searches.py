@@ -46,8 +46,9 @@ class _QuietWalks(Walks):
     def mark_fork(self, place: int, block: bytes) -> None:
         """That is left to the replicas."""
 
-    def note_head(self, place: int, heads: list[bytes]) -> None:
+    def note_head(self, place: int, heads: list[bytes]) -> bool:
         """Likewise."""
+        return True
 
     def prefetch(self, place: int, ids: bytes) -> None:
         if self._prefetches:

@@ -399,6 +399,7 @@ class NodeLink(ABC):
     def _finish(self, batch: Batch, receiver: Receiver, answer: Answer) -> None:
         batch.map_version = max(batch.map_version, answer.map_version)
         batch.is_refilling = answer.is_refilling
+        batch.task.twins.update(answer.twins)
         batch.heartbeats += not answer.codes
         if answer.cause and (rest := answer.codes.lstrip(codes.whole(codes.HIT))):
             at = batch.positions[answer.start + len(answer.codes) - len(rest)]

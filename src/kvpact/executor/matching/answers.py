@@ -74,8 +74,8 @@ class Store(Protocol):
 
     def mark_fork(self, place: int, block: bytes) -> None: ...
 
-    def note_head(self, place: int, heads: list[bytes]) -> None:
-        """As `Forks.heads`."""
+    def note_head(self, place: int, heads: list[bytes]) -> bool:
+        """As `Forks.heads`. False if the node cannot be told now."""
 
     def prefetch(self, place: int, ids: bytes) -> None: ...
 
@@ -282,13 +282,13 @@ class Answers:
             each for each in self.spare_of if each.place not in told and each not in found
         ]
 
-    def twins(self) -> list[list[int]]:
-        """The places of each lane that has blocks at several homes."""
-        by_lane: dict[tuple[int, int], dict[int, None]] = {}
-        for q in self.holders:
+    def twins(self, filling: set[int]) -> list[list[Question]]:
+        """Of each lane that has blocks at several homes, or will once those places are filled."""
+        by_lane: dict[tuple[int, int], dict[int, Question]] = {}
+        for q in [*self.holders, *[q for q in self.questions if q.place in filling]]:
             if not q.spare:
-                by_lane.setdefault((q.head, q.lane), {})[q.place] = None
-        return [list(places) for places in by_lane.values() if len(places) > 1]
+                by_lane.setdefault((q.head, q.lane), {})[q.place] = q
+        return [list(own.values()) for own in by_lane.values() if len(own) > 1]
 
     def holders_of(self, position: int) -> list[Question]:
         return [q for q in self.holders if q.holdings[position] == HELD[0]]

@@ -63,16 +63,21 @@ class Prompts:
         self._shared: OrderedDict[bytes, Prompt] = OrderedDict()
         self._walks = 0
         self.twins: OrderedDict[int, list[int]] = OrderedDict()  # by place, likewise
+        self._told: set[int] = set()  # those of them whose nodes know it too
         # For any fork point, likewise: its run's blocks up to it, and its lane.
         self._marks: OrderedDict[bytes, tuple[int, int]] = OrderedDict()
 
-    def note_twins(self, places: list[int]) -> None:
+    def has_told_of(self, places: list[int]) -> bool:
+        return self._told.issuperset(places) and self.twins[places[0]] == places[1:]
+
+    def note_twins(self, places: list[int], are_told: bool) -> None:
         """They have blocks of one lane, as both homes of a shared prefix do."""
         for place in places:
             self.twins[place] = [other for other in places if other != place]
             self.twins.move_to_end(place)
+        (self._told.update if are_told else self._told.difference_update)(places)
         while len(self.twins) > MAX_MARKS:
-            self.twins.popitem(last=False)
+            self._told.discard(self.twins.popitem(last=False)[0])
 
     def recall(self, names: list[bytes]) -> set[Marked]:
         marked = set()

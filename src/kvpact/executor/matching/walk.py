@@ -124,9 +124,10 @@ class Walk:
             self._prompts.remember(self._names, marked)
             for place, at in answers.unmarked(marked):
                 self._store.mark_fork(place, self._id(place, at))
-        for places in answers.twins():
-            self._prompts.note_twins(places)
         result = conclude(answers, code if code and self._awaited() else 0)
+        filling = {copy.target for copy in result.copies}
+        for twins in answers.twins(filling):
+            self._note_twins(twins, filling)
         if self._terms and self._terms.retain_s:
             result.originals = originals_of_hits(answers)
         if marked and not self.found_all:
@@ -200,6 +201,15 @@ class Walk:
             own = self._id(places[last], last)
             ids = [self._id(answers.homes(head)[0][lane], at - 1) for at, head, lane in forks]
             self._store.note_head(places[last], [own + fork for fork in ids[-MAX_FORKS_OF_HEAD:]])
+
+    def _note_twins(self, twins: list[Question], filling: set[int]) -> None:
+        """See `node/serve/twins.py`. A home that is being filled may have forgotten the other."""
+        places, first, are_told = sorted(q.place for q in twins), twins[0].spans[0][0], True
+        if not (filling.isdisjoint(places) and self._prompts.has_told_of(places)):
+            for at in places:
+                heads = [self._id(at, first) + self._id(to, first) for to in places if to != at]
+                are_told = self._store.note_head(at, heads) and are_told
+        self._prompts.note_twins(places, are_told)
 
     def _id(self, place: int, position: int) -> bytes:
         return place.to_bytes(4, "little") + self._names[position]

@@ -35,7 +35,7 @@ class Amending(Struct, gc=False):
         vote, found = self.vote, self.task.codes
         retained, own = bytearray(vote.details.ljust(self.count, b"\0")), bytearray(vote.codes)
         must_confirm = self.task.terms and self.task.terms.expire_s is not None
-        for position in self.positions:
+        for position in self.positions[: len(found) - self.copies]:
             retained[position] = details.RETAINED
         for at, (position, code) in enumerate(zip(self.positions, found, strict=True)):
             is_own = at < len(found) - self.copies
@@ -70,29 +70,40 @@ def of_round(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amendi
     return _Round(to_all, vote, positions, task.count)
 
 
-def of_keys(
-    task: Task, terms: Terms, vote: Vote, progress: Progress, twins: Mapping[int, Sequence[int]]
-) -> Amending | None:
-    """For an offload or a lookup. `twins` has the other places at which matches have found a
-    place's lane. They may have given keys for those, so the copies there are retained too."""
+def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amending | None:
+    """For an offload or a lookup."""
     positions = [at for at, code in enumerate(task.codes) if code in (codes.STORED, codes.HIT)]
     if not positions:
         return None
-    places = [*chain(*[repeat(place, stop - start) for place, start, stop in task.stretches])]
-    hits = (
-        [at for at in positions if task.codes[at] == codes.HIT] if terms.retain_s and places else []
-    )
-    copies = [(at, to) for at in hits for to in twins.get(places[at], ())][
-        : MAX_KEYS - len(positions)
-    ]
-    ids = task.ids_at(positions)
-    ids += b"".join([to.to_bytes(4, "little") + task.ids_at([at])[4:] for at, to in copies])
-    places = [*pick(places, positions), *[to for _, to in copies]] if places else []
-    stamps = array("Q", [*pick(task.stamps, positions), *[task.stamps[at] for at, _ in copies]])
-    blocks = ids, _stretches(places), stamps, b"", task.identity
+    places = pick(_places(task), positions) if task.placed else []
+    stamps = array("Q", pick(task.stamps, positions))
+    blocks = task.ids_at(positions), _stretches(places), stamps, b"", task.identity
     called_s = task.progress.taken_s
     lookup = Task(task.handle, LOOKUP, *blocks, terms=terms, called_s=called_s, progress=progress)
-    return Amending(lookup, vote, positions + [at for at, _ in copies], task.count, len(copies))
+    return Amending(lookup, vote, positions, task.count)
+
+
+def of_twins(
+    task: Task, own: Amending, progress: Progress, known: Mapping[int, Sequence[int]]
+) -> Amending | None:
+    """It follows that of `of_keys`. Matches may have given keys for the hits' other homes, so the
+    copies there are retained too. The nodes have named those, or they are `known` from walks."""
+    if own.copies or not ((terms := own.task.terms) and terms.retain_s and task.placed):
+        return None
+    places = _places(task)
+    twins = {place: set(known.get(place, ())) for place, _, _ in task.stretches}
+    for place, other in own.task.twins:
+        twins.setdefault(place, set()).add(other)
+    hits = [at for at in own.positions if task.codes[at] == codes.HIT]
+    copies = [(to, at) for at in hits for to in twins[places[at]]]
+    if not (copies := sorted(copies[:MAX_KEYS])):
+        return None
+    homes, positions = zip(*copies, strict=True)
+    ids = b"".join([to.to_bytes(4, "little") + task.ids_at([at])[4:] for to, at in copies])
+    stamps = array("Q", [task.stamps[at] for at in positions])
+    blocks, called_s = (ids, _stretches(homes), stamps, b"", task.identity), own.task.called_s
+    lookup = Task(task.handle, LOOKUP, *blocks, terms=terms, called_s=called_s, progress=progress)
+    return Amending(lookup, own.vote, positions, task.count, len(copies))
 
 
 def of_match(
@@ -120,6 +131,10 @@ def of_match(
     blocks = ids, _stretches(homes), array("Q", stamps), b"", identity
     lookup = Task(handle, LOOKUP, *blocks, terms=terms, progress=progress)
     return Amending(lookup, vote, positions, plan.hits, len(positions) - plan.hits)
+
+
+def _places(task: Task) -> list[int]:
+    return [*chain(*[repeat(place, stop - start) for place, start, stop in task.stretches])]
 
 
 def _stretches(places: Sequence[int]) -> list[Stretch]:

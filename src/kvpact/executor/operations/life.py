@@ -46,7 +46,7 @@ from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.waiting import Wait, Waits
 from kvpact.executor.matching.walk import Walk
-from kvpact.executor.operations.amendments import Amending, of_keys, of_match, of_round
+from kvpact.executor.operations.amendments import Amending, of_keys, of_match, of_round, of_twins
 from kvpact.executor.operations.backlog import BEGUN_A_TURN, BEGUN_IN_OVERLOAD, Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
@@ -416,7 +416,7 @@ class Operations:
             )
         if (terms := operation.call.terms) and terms.amendment:
             progress = self._progress_of(operation)
-            operation.amending = of_keys(task, terms, vote, progress, self._prompts.twins)
+            operation.amending = of_keys(task, terms, vote, progress)
             operation.amending = operation.amending or self._round(operation, vote)
             if task.progress.troubled and terms.expire_s is None:
                 operation.renews_until_s = self._loop.now + OVERDUE_S
@@ -458,8 +458,21 @@ class Operations:
 
     def _amended(self, operation: _Operation, amending: Amending) -> None:
         vote, task = amending.ended_vote(), amending.task
-        operation.amending = None if task.step is EXPIRE else self._round(operation, vote)
+        if task.step is EXPIRE:
+            operation.amending = None
+        else:
+            operation.amending = self._twins(operation, amending) or self._round(operation, vote)
         self._amend_and_cast(operation, vote, task.stopped)
+
+    def _twins(self, operation: _Operation, own: Amending) -> Amending | None:
+        if not ((task := operation.task) and (terms := operation.call.terms)):
+            return None
+        progress = self._progress_of(operation)
+        progress.troubled = own.task.progress.troubled
+        twins = of_twins(task, own, progress, self._prompts.twins)
+        if twins and progress.troubled and terms.expire_s is None:
+            operation.renews_until_s = min(operation.renews_until_s, self._loop.now + OVERDUE_S)
+        return twins
 
     def _round(self, operation: _Operation, vote: Vote) -> Amending | None:
         task, terms = operation.task, operation.call.terms

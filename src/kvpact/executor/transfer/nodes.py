@@ -313,11 +313,12 @@ class Nodes:
             node.client.mark_fork(block)
             self._watched[address] = node
 
-    def note_head(self, address: str, heads: list[bytes]) -> None:
+    def note_head(self, address: str, heads: list[bytes]) -> bool:
         """Likewise."""
         if client := self.relayer(address):
             client.note_head(heads)
             self._watched[address] = self.in_use[address]
+        return client is not None
 
     def relayer(self, address: str) -> Relayer | None:
         client = node.client if (node := self.in_use.get(address)) and node.linked else None

@@ -170,9 +170,8 @@ class Walks:
         if owners := self.owners:
             self._nodes.mark_fork(owner(owners, place), block)
 
-    def note_head(self, place: int, heads: list[bytes]) -> None:
-        if owners := self.owners:
-            self._nodes.note_head(owner(owners, place), heads)
+    def note_head(self, place: int, heads: list[bytes]) -> bool:
+        return bool(self.owners) and self._nodes.note_head(owner(self.owners, place), heads)
 
     def prefetch(self, place: int, ids: bytes) -> None:
         for node in route(self._backend, place) if self.owners else ():
