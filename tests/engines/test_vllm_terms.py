@@ -2,14 +2,20 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from unittest import mock
 
 import pytest
+import vllm
 from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
+from PIL import Image
 from vllm import SamplingParams
+from vllm.entrypoints.scale_out.render.serving import ServingRender
 from vllm.entrypoints.scale_out.token_in_token_out.serving import ServingTokens
+from vllm.multimodal.parse import MultiModalDataParser
+from vllm.renderers import online_renderer
 from vllm.renderers.base import BaseRenderer
 from vllm.v1.engine.async_llm import AsyncLLM
 
@@ -140,34 +146,80 @@ def test_a_request_that_has_not_passed_the_entrance_shares_nothing(start, store)
     assert "entrance" in engine.answers["r0"]["kvpact_error"]
 
 
-def test_a_media_uuid_names_the_same_only_for_the_same_tenant():
+def name_of_photo(arguments, colour="red", uuid="photo"):
+    """vLLM asks in a thread. With no colour, the request has no data."""
     renderer = mock.MagicMock()
+    renderer.config.ec_transfer_config = None
+    data = {"image": [colour and Image.new("RGB", (4, 4), colour), Image.new("RGB", (4, 4))]}
+    token = current_visit.set(Visit({"vllm_xargs": arguments}))
+    with ThreadPoolExecutor() as pool:
+        given = data, MultiModalDataParser().parse_mm_data(data), {"image": [uuid, None]}, ""
+        named = pool.submit(BaseRenderer._process_mm_uuids, renderer, *given)
+    current_visit.reset(token)
+    name, unnamed = named.result()["image"]
+    assert unnamed is None
+    return name
 
-    def name_for(arguments):
-        """vLLM asks in a thread."""
-        token = current_visit.set(Visit({"vllm_xargs": arguments}))
-        with ThreadPoolExecutor() as pool:
-            given = {}, None, {"image": ["photo", None]}, ""
-            named = pool.submit(BaseRenderer._process_mm_uuids, renderer, *given)
-        current_visit.reset(token)
-        name, unnamed = named.result()["image"]
-        assert unnamed is None
-        return name
 
-    names = ["photo", *map(name_for, (None, ACME, BOLT, {"kvpact_tennant": "acme"}))]
+def test_a_media_uuid_names_the_same_only_for_the_same_tenant():
+    names = ["photo", *map(name_of_photo, (None, ACME, BOLT, {"kvpact_tennant": "acme"}))]
     assert len(set(names)) == len(names)
-    assert name_for(ACME | {"kvpact_retain_s": 5}) == name_for(ACME)
+    assert name_of_photo(ACME | {"kvpact_retain_s": 5}) == name_of_photo(ACME)
+
+
+def test_a_media_uuid_that_is_used_again_does_not_name_the_earlier_media():
+    red, blue = name_of_photo(ACME, "red", "again"), name_of_photo(ACME, "blue", "again")
+    assert red != blue == name_of_photo(ACME, None, "again")
+    assert name_of_photo(BOLT, None, "again") not in (red, blue)
+    assert name_of_photo(ACME, "red", "again") == red
 
 
 def test_a_clients_own_hash_of_its_media_names_the_same_only_for_the_same_tenant():
-    def name_for(arguments):
+    def name_for(arguments, ec_transfer_params=None):
+        handler = mock.Mock()
+        handler.engine_client.vllm_config.ec_transfer_config = None
         request = mock.Mock(sampling_params=SamplingParams(extra_args=arguments))
-        request.features.mm_hashes, request.ec_transfer_params = {"image": ["photo"]}, None
-        ServingTokens.serve_tokens(mock.Mock(), request).close()
+        request.features.mm_hashes = {"image": ["photo"]}
+        request.ec_transfer_params = ec_transfer_params
+        ServingTokens.serve_tokens(handler, request).close()
         return request.features.mm_hashes["image"][0]
 
-    assert len(set(map(name_for, (None, ACME, BOLT)))) == 3
+    assert len({"photo", *map(name_for, (None, ACME, BOLT))}) == 4
+    assert name_for(ACME, {"from": "no encoder"}) == name_for(ACME)
     assert name_for(ACME | {"kvpact_retain_s": 5}) == name_for(ACME)
+
+
+def during_visit(fields, call):
+    token = current_visit.set(Visit(fields))
+    try:
+        return call()
+    finally:
+        current_visit.reset(token)
+
+
+def test_a_rendered_request_keeps_its_terms():
+    converted = mock.Mock(vllm_xargs=None)  # as `/v1/messages/render` passes it on
+    render = partial(ServingRender.render_chat_request, mock.Mock(), converted)
+    during_visit({"vllm_xargs": ACME}, render).close()
+    assert converted.vllm_xargs == ACME
+
+
+@pytest.mark.skipif(not vllm.__version__.startswith("0.31"), reason="later ones look by themselves")
+@pytest.mark.parametrize(
+    ("part", "reused"), [({"text": "an image"}, [1, 2]), ({"image_url": {"url": "x"}}, None)]
+)
+def test_a_prefills_token_ids_do_not_replace_a_prompt_that_has_media(part, reused):
+    request = mock.Mock(kv_transfer_params={"prompt_token_ids": [1, 2]})
+    reuse = partial(online_renderer._reused_prompt_token_ids, request)
+    assert during_visit({"messages": [{"role": "user", "content": [part]}]}, reuse) == reused
+
+
+def test_an_error_comes_before_the_end_since_a_stop_string_may_cut_the_answer(start):
+    engine = start()
+    request = engine.add(PROMPT, new_tokens=50, arguments={"kvpact_tennant": "acme"})
+    engine.run(until=lambda: request.request_id in engine.answers)
+    assert not request.is_finished()
+    assert "tennant" in engine.answers[request.request_id]["kvpact_error"]
 
 
 def test_a_piece_of_streamed_input_passes_the_entrance():

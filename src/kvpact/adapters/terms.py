@@ -14,13 +14,15 @@ from typing import Annotated, Any
 
 import msgspec
 
-from kvpact.client.results import Completion, Reason
+from kvpact.client.results import Completion, MissCause, Reason
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol.terms import MAX_COPIES, MAX_TERM_S
 
 PREFIX = "kvpact_"  # of these names in a request
 MARK = "kvpact"  # an argument that `entrance.py` adds: what is wrong with the terms, or ""
 SALT_PREFIX = "kvpact:"
+ANSWERS = {None, Reason.ABSENT, Reason.RETIRED}  # by which a lookup confirms its terms
+OUT_OF_REACH = (MissCause.LOST, MissCause.NOT_READ)  # such a match may have missed stored blocks
 WARNING_GAP_S = 60.0
 _UNMARKED = "it did not pass the plugin `kvpact` at the server's entrance, so its terms are unknown"
 

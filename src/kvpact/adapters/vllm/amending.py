@@ -7,10 +7,9 @@ takes an offload, so for that the hits are first reloaded into the pool.
 from collections.abc import Callable
 from itertools import compress
 
-from kvpact import Completion, Executor, Kind, Reason, Submission
+from kvpact import Completion, Executor, Kind, Submission
+from kvpact.adapters.terms import ANSWERS
 from kvpact.adapters.vllm.messages import Amend, Outcome
-
-_ANSWERS = (None, Reason.ABSENT, Reason.RETIRED)
 
 
 class WorkerAmends:
@@ -39,7 +38,7 @@ class WorkerAmends:
 
     def go_on(self, done: Completion) -> None:
         amend, positions, failed = self._open.pop(done.submission)
-        failed += compress(positions, (reason not in _ANSWERS for reason in done.reasons))
+        failed += compress(positions, (reason not in ANSWERS for reason in done.reasons))
         hits, executor, label = list(compress(positions, done.ok)), self._executor, str(amend.op_id)
         is_current = done.submission.generation == executor.generation
         if not (amend.slots and hits and is_current) or done.kind is Kind.OFFLOAD:

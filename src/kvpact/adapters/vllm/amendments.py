@@ -18,9 +18,8 @@ from itertools import islice
 
 from vllm.v1.request import Request
 
-from kvpact import MissCause
 from kvpact.adapters.fingerprint import keys_under
-from kvpact.adapters.terms import EngineTerms, RareWarning
+from kvpact.adapters.terms import OUT_OF_REACH, EngineTerms, RareWarning
 from kvpact.adapters.vllm.chains import Chains, spare_of
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import Generation, Outcome
@@ -38,7 +37,6 @@ BRIEF_RETRIES_S = 60.0  # for all but a request's own expiry
 
 UNCONFIRMED = "the store has not confirmed kvpact_expire_s for the blocks that it had already"
 
-_OUT_OF_REACH = (MissCause.LOST, MissCause.NOT_READ)
 _Calls = Generator[Callable[..., None], Outcome, bool]
 
 
@@ -131,6 +129,11 @@ class Amendments:
         in_doubt = last.has_failed or (first or last).has_failed or not self._failed.has_room(last)
         return UNCONFIRMED if in_doubt and "expire_s" in order.named else ""
 
+    def doubt_of(self, request_id: str) -> str:
+        """What to tell the client of a running request, should it end now."""
+        first = self._of_running.get(request_id)
+        return UNCONFIRMED if first and first.has_failed else ""
+
     def advance(self, *, may_step: bool) -> None:
         """With `may_step`, a first attempt keeps the engine from being idle."""
         if self._operations and not self._operations.need_steps():
@@ -182,7 +185,7 @@ class Amendments:
             placed = {(at, False): key for at, key in enumerate(found.keys, start)}
             # Behind a node that is away, keys name other places.
             goes_by_name = self._keeps_debts and terms.expire_s is not None and not amendment.copies
-            if found.miss_cause in _OUT_OF_REACH and not goes_by_name:
+            if found.miss_cause in OUT_OF_REACH and not goes_by_name:
                 placed, is_confirmed = dict(islice(placed.items(), found.blocks)), False
             spares = {
                 (at, True): spare_of(each) for at, each in enumerate(piece, start) if has_window(at)

@@ -1,18 +1,26 @@
-"""Keeps apart the `uuid`s and hashes that different tenants give their media.
+"""Lets no name that a client gives its media stand for other media, or for another tenant's.
 
-vLLM's caches of processed media and of embeddings go by a client's `uuid` alone, so one tenant's
-blocks would be computed from another's image. Each `uuid` is replaced by a digest of it and its
-tenant, which also cannot be made to equal the hash of some other image.
+vLLM's caches, and so its block hashes, go by a client's `uuid` alone. The store would carry one
+that was used twice to every server, for as long as the blocks last. So each is replaced by a digest
+of its tenant and of its media's content.
+
+Only the tenant can be added where the media may never reach this server: for features that another
+has rendered, and for embeddings that another has computed.
 """
 
 import contextvars
 import json
+import re
+import threading
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from vllm.entrypoints.scale_out.token_in_token_out.serving import ServingTokens
+from vllm.multimodal.hasher import MultiModalHasher
+from vllm.renderers import online_renderer
 from vllm.renderers.base import BaseRenderer
+from vllm.utils.cache import LRUCache
 
 from kvpact.adapters.entrance import current_visit
 from kvpact.adapters.terms import own_terms
@@ -22,12 +30,29 @@ from kvpact.keys.identity import digest
 Uuids = Mapping[str, Sequence[str | None] | None]  # by modality
 
 _OF_BLOCKS = ("retain_s", "expire_s", "copies")
+_MEDIUM = re.compile("image|audio|video")  # in the name of a field of a message
+MAX_UUIDS = 1 << 18  # more than vLLM's cache holds, at 16 KiB an item in its default 4 GiB
 
 
 def watch_media() -> None:
-    wrap(BaseRenderer, "_process_mm_uuids", _give_owners)
+    wrap(BaseRenderer, "_process_mm_uuids", _Contents().name)
     wrap(ServingTokens, "serve_tokens", _give_features_owners)
+    wrap(online_renderer, "_reused_prompt_token_ids", _render_again)
     wrap(ThreadPoolExecutor, "submit", _carry_visit)
+
+
+def _render_again(method: Callable[..., Any], request: Any, *args: Any, **options: Any) -> Any:
+    """Given a prefill's token ids, vLLM 0.31 drops the request's media. But its blocks are found by
+    those, and on a miss they are computed from them."""
+    token_ids = method(request, *args, **options)
+    given = visit.fields if token_ids and (visit := current_visit.get()) else {}
+    return None if _has_media([given.get("messages"), given.get("input")]) else token_ids
+
+
+def _has_media(value: object) -> bool:
+    if isinstance(value, dict):
+        return any(map(_MEDIUM.search, value)) or _has_media(list(value.values()))
+    return isinstance(value, list) and any(map(_has_media, value))
 
 
 def _carry_visit(method: Callable[..., Any], pool: Any, /, *call: Any, **options: Any) -> Any:
@@ -37,16 +62,46 @@ def _carry_visit(method: Callable[..., Any], pool: Any, /, *call: Any, **options
     return method(pool, *call, **options)
 
 
-def _give_owners(method: Callable[..., Uuids], *args: Any, **options: Any) -> Uuids:
-    return _owned(method(*args, **options), _owner({}))
+class _Contents:
+    """A `uuid` that comes without data stands for the last media that came with it."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._latest = LRUCache(MAX_UUIDS)
+
+    def name(
+        self, method: Callable[..., Uuids], renderer: Any, data: Any, items: Any, *args: Any
+    ) -> Uuids:
+        names = dict(_owned(method(renderer, data, items, *args), _owner({})))
+        if renderer.config.ec_transfer_config is None:
+            for modality, uuids in names.items():
+                if uuids and (media := items.get(modality)):
+                    each = zip(uuids, media, media.get_all_items_for_hash(), strict=True)
+                    names[modality] = [
+                        self._name(f"{uuid}-{modality}", None if item is None else content)
+                        if uuid
+                        else None
+                        for uuid, item, content in each
+                    ]
+        return names
+
+    def _name(self, uuid: str, content: object) -> str:
+        if content is None:
+            with self._lock:
+                return str(self._latest.get(uuid, uuid))  # vLLM refuses a name that it lacks
+        name: str = MultiModalHasher.hash_kwargs("sha256", uuid=uuid, content=content)
+        with self._lock:
+            self._latest[uuid] = name
+        return name
 
 
 def _give_features_owners(
     method: Callable[..., Any], handler: Any, request: Any, *args: Any, **options: Any
 ) -> Any:
-    """With `ec_transfer_params`, the hashes name an encoder server's outputs, so they must stay."""
-    owner = _owner(request.sampling_params.extra_args or {})
-    if owner and request.features and not request.ec_transfer_params:
+    """Hashes that name an encoder server's outputs must stay. Such media never use the store."""
+    has_encoder = handler.engine_client.vllm_config.ec_transfer_config is not None
+    if request.features and not (has_encoder and request.ec_transfer_params):
+        owner = _owner(request.sampling_params.extra_args or {})
         request.features.mm_hashes = _owned(request.features.mm_hashes, owner)
     return method(handler, request, *args, **options)
 

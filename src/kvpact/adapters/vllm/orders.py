@@ -75,6 +75,9 @@ class Orders:
     def of(self, request: Request) -> Order:
         return self._unusual.get(request.request_id, self._usual)
 
+    def unusual(self, request_id: str) -> Order | None:
+        return self._unusual.get(request_id)
+
     def forget(self, request_id: str) -> None:
         self._unusual.pop(request_id, None)
 

@@ -9,6 +9,7 @@
 import math
 import time
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 
 from vllm.config import VllmConfig
@@ -28,7 +29,7 @@ from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
-from kvpact.adapters.vllm.orders import Orders
+from kvpact.adapters.vllm.orders import Order, Orders
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.remote import RemotePrefills, goes_to_decoder
@@ -36,6 +37,7 @@ from kvpact.adapters.vllm.resting import Resting
 from kvpact.adapters.vllm.settings import Settings
 from kvpact.adapters.vllm.stages import Miscomputed
 from kvpact.adapters.vllm.weights import Weights
+from kvpact.adapters.wrapping import wrap
 from kvpact.store_option.locator import ValkeyStore, parse_store
 
 PAUSE_S = 2.0  # for this much of a pause, finished requests' blocks are still offloaded
@@ -62,6 +64,7 @@ class Planner:
             self.inputs.sound_tokens,
             Miscomputed(config, scheduler.requests),
         )
+        wrap(scheduler, "update_from_output", self._tell_errors)
         self._waiting = WaitingRequests(scheduler, self.take_back_reloads, self._holds)
         self._pace = Pace(settings.deadline_margin_s)
         self._prospects = Prospects(self._pace)
@@ -245,15 +248,24 @@ class Planner:
         self.inputs.forget(request_id)
         chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
         held = chain is not None and self._offloads.note_finished(chain, hold=sends)
-        error = (
-            self.amendments.finish(request, order, copies=order.copies_hits and self._writes)
-            or order.mistake
-        )
+        doubt = self.amendments.finish(request, order, copies=order.copies_hits and self._writes)
+        params = self._remote.params_for_decoder(chain) if sends else {}
+        return held, (params | self._error_params(order, doubt)) or None
+
+    def _tell_errors(self, method: Callable[..., Any], *args: Any, **options: Any) -> Any:
+        """With every output, since the API server may end a request by itself, at a stop string."""
+        by_client = method(*args, **options)
+        for output in (each for client in by_client.values() for each in client.outputs):
+            if order := self._orders.unusual(output.request_id):
+                error = self._error_params(order, self.amendments.doubt_of(output.request_id))
+                output.kv_transfer_params = output.kv_transfer_params or error or None
+        return by_client
+
+    def _error_params(self, order: Order, doubt: str) -> dict[str, Any]:
+        error = doubt or order.mistake
         if order.copies_hits and not self._writes:
             error = error or "a kv_consumer writes nothing, so it makes no second copy"
-        if sends:
-            return held, self._remote.params_for_decoder(chain)
-        return held, {"kvpact_error": error} if error and self._alone else None
+        return {"kvpact_error": error} if error and self._alone else {}
 
     def _note_pause(self, *, computing: bool) -> None:
         """A pause ends only once the connector has no work, and tails may be the whole cache. The
