@@ -61,6 +61,9 @@ class Rank(rig.Rank):
         with rig.patch.object(self.tree, "disable", True):
             self.tree._checkpoint_into_tree(req, up_to=len(key))
 
+    def lacks_its_store(self):
+        return self.controller.storage_backend.executor.stats().obstacle is not None
+
     def evict(self):
         self.tree.evict(EvictParams(num_tokens=self.device_pages.size))
         self._await_backups()
@@ -235,6 +238,42 @@ def test_a_servers_expiry_reaches_the_pages_that_it_finds_stored(server, store):
     eventually(lambda: not store.stats().blocks)
 
 
+def test_a_servers_expiry_reaches_pages_that_it_computes_and_does_not_back_up(server, store):
+    server().serve(1)
+    server(expire_s=0).end(1, None)
+    eventually(lambda: not store.stats().blocks)
+
+
+def test_a_servers_expiry_reaches_pages_behind_a_prefix_that_has_expired(server, store):
+    lasting, hasty = server(), server(expire_s=0)
+    lasting.serve(1)
+    hasty.serve(1, pages=3)
+    eventually(lambda: store.stats().blocks == PAGES - 3)
+    hasty.serve(1)  # whose backup has plain keys
+    eventually(lambda: not store.stats().blocks)
+
+
+@pytest.mark.parametrize("terms", [{"expire_s": 0}, {"retain_s": 600}], ids=["expiry", "retention"])
+def test_a_requests_times_outlast_a_pause_of_the_store(server, store, terms):
+    server().serve(1)
+    second = server(**terms)
+    store.pause()
+    eventually(lambda: found(second, 2) == COLD and all(second.lacks_its_store()))
+    second.end(1, None)
+    time.sleep(1)
+    store.resume()
+    eventually(lambda: store.stats().retained_bytes or not store.stats().blocks, 30)
+
+
+def test_any_number_of_retentions_wait_for_their_backups(server, store):
+    first, second = server(), server()
+    for prompt in range(200):
+        first.end(prompt, {"kvpact_retain_s": 600})
+    time.sleep(0.5)
+    second.serve(199)
+    eventually(lambda: store.stats().retained_bytes, 15)
+
+
 def test_no_request_waits_out_the_deadlines_of_those_before_it(server):
     assert max(server(deadline_margin_s=0.5).query_a_slow_store(20)) < 3
 
@@ -242,7 +281,7 @@ def test_no_request_waits_out_the_deadlines_of_those_before_it(server):
 def test_stored_pages_are_retained_at_once_although_later_ones_never_come(
     server, store, monkeypatch
 ):
-    monkeypatch.setattr("kvpact.adapters.sglang.retention.BACKUP_WAIT_S", 600)
+    monkeypatch.setattr("kvpact.adapters.sglang.amendments.BACKUP_GAPS_S", (600,))
     first = server()
     first.serve(1, pages=3)
     first.end(1, {"kvpact_retain_s": 600})

@@ -23,12 +23,11 @@ from sglang.srt.runtime_context import get_parallel
 
 from kvpact import Executor, GenerationError, HostPool, ReplicaError
 from kvpact.adapters.deadlines import ANSWER_S, Deadlines
-from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.recipes import Publisher, SglangRecipe
 from kvpact.adapters.sglang import config, hooks, identity, pool, sizes
+from kvpact.adapters.sglang.amendments import Amendments
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
-from kvpact.adapters.sglang.retention import BACKUP_WAIT_S, Retention
 from kvpact.adapters.sglang.terms import watch_requests
 from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.sglang.weights import Version
@@ -107,7 +106,8 @@ class KvpactStorage(HiCacheStorage):
             mem_pool_host.page_size,
             lambda: self._weights.current,
         )
-        self._retention = Retention(self._executor, waits, self._options)
+        switch_to = partial(self._switch_to, timeout_s=BACKUP_SWITCH_S)
+        self._amendments = Amendments(self._executor, self._options, switch_to)
         await_store(self._executor, log)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
@@ -147,21 +147,10 @@ class KvpactStorage(HiCacheStorage):
 
         return self._run(keys, extra_info, failed, write, BACKUP_SWITCH_S)
 
-    def retain(self, keys: Sequence[str], terms: EngineTerms, attempt: str) -> None:
+    def amend(self, keys: Sequence[str], terms: EngineTerms, attempt: str) -> None:
         """For the scheduler's thread, so it waits for nothing."""
-        if not ((version := self._weights.current) and self._executor):
-            return
-        hashes = keys_under(version.fingerprint, map(bytes.fromhex, keys))
-
-        def switch_and_retain() -> None:
-            with contextlib.suppress(RuntimeError):  # the backend has been detached
-                if self._switch_to(version, BACKUP_WAIT_S):
-                    self._retention.retain(hashes, terms, attempt)
-
-        if version.number == self._generation_number:
-            self._retention.retain(hashes, terms, attempt)
-        else:
-            threading.Thread(target=switch_and_retain, daemon=True).start()
+        if (version := self._weights.current) and self._executor:
+            self._amendments.add(version, keys, terms, attempt)
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
@@ -175,6 +164,7 @@ class KvpactStorage(HiCacheStorage):
 
     def close(self) -> None:
         if self._executor is not None:
+            self._amendments.close()
             self._executor.close()
         if self._pool is not None:
             self._pool.close()

@@ -4,8 +4,9 @@ SGLang backs up the nodes of its tree, and no requests. So what every backup of 
 which is the tenant, the expiry and the copies, is written into the request's `extra_key`. SGLang
 keeps that with each node, and shares a page only among requests that have the same.
 
-Retention must not part pages, and must reach those that SGLang has already. So it is a call of its
-own, made when the request ends, and it also goes with the next backup of each of its pages.
+A retention and an expiry must also reach the pages that SGLang does not back up again. So they are
+calls of their own, made when the request ends. A retention must not part pages, so it is no part of
+that key. It goes with the next backup of each of its pages.
 
 An erasure and an expiry count from a page's backup. So pages with a tenant or an expiry are backed
 up when a request brings them, under `write_back` too, and never when SGLang evicts them.
@@ -120,14 +121,15 @@ class RequestTerms:
         backend = cache.cache_controller and cache.cache_controller.storage_backend
         retain_s = req.kvpact_terms.retain_s or 0
         is_own = retain_s > (self.of_server.retain_s or 0)
-        if retain_s and (is_own or req.finished()) and hasattr(backend, "retain"):
+        has_times = retain_s or req.kvpact_terms.expire_s is not None
+        if (is_own or (has_times and req.finished())) and hasattr(backend, "amend"):
             tokens = req.full_untruncated_fill_ids[: options["up_to"]]
             key = RadixKey.from_req(req, tokens, is_bigram=cache.tree_core.is_eagle)
             if key := key.page_aligned(cache.page_size):
                 pages = get_storage_hash_str(key, None, page_size=cache.page_size)
                 self._wish(pages if is_own else [], retain_s)
                 if req.finished():
-                    backend.retain(pages, req.kvpact_terms, name_of(req))
+                    backend.amend(pages, req.kvpact_terms, name_of(req))
 
     def _wish(self, pages: list[str], retain_s: float) -> None:
         for page in pages:
