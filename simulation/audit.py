@@ -85,9 +85,21 @@ class Audit:
             if write := key and history.named.get(stamp_of(key)):
                 history.counts["retentions judged"] += 1
                 if not (
-                    is_retained or self._excuses.terms.may_have_ended(write, operation.ended_s)
+                    is_retained
+                    or self._excuses.terms.may_have_ended(write, operation.ended_s)
+                    or self._may_lack_its_second(write, operation)
                 ):
                     raise Violation("retained", f"{operation} does not retain {write}")
+
+    def _may_lack_its_second(self, write, operation):
+        """A pair is retained only if both its nodes agree, and any node may be its second."""
+        nodes = {node.name for node in operation.replica.world.nodes}
+        return (
+            write.operation.terms.get("copies") == 2
+            or self._excuses.terms.has_two_copies(write, operation)
+        ) and self._excuses.fault_among(
+            operation.replica, nodes, operation.began_s, operation.ended_s
+        )
 
     def _check_present(self, operation, key):
         """The hit's exact key names a stored write, or one that no rank lived to report."""

@@ -111,6 +111,7 @@ def _judge(world):
     """The calls were made one after another. A time counts from some moment during its call."""
     require, counts = world.checks.require, world.history.counts
     promised_s = {}  # by exact key
+    first_s = {}  # by stamp: one write has several exact keys
     gone_s, may_go_s = {}, {}  # by stamp, and by key
     for operation in world.history.operations:
         retain_s, expire_s = map(operation.terms.get, ("retain_s", "expire_s"))
@@ -130,15 +131,15 @@ def _judge(world):
                 is_late = operation.began_s > gone_s.get(stamp_of(exact), inf)
                 require(not is_late, "expired", f"{operation} hits an expired block", operation)
             counts["reads of expired blocks"] += operation.began_s > gone_s.get(stamp_of(key), inf)
-            stored_s, until_s = promised_s.get(key, (0, 0))
+            stored_s, until_s = first_s.get(stamp_of(key), 0), promised_s.get(key, 0)
             ends_s = [until_s, *[s for s in may_go_s.get(hash_of(key), ()) if s >= stored_s]]
             if operation.ended_s < min(ends_s):
                 counts["reads of retained blocks"] += 1
                 require(reason is not Reason.ABSENT, "retained", f"{operation} misses", operation)
             if exact:
-                stored_s, until_s = promised_s.get(exact, (operation.began_s, 0))
-                until_s = max(until_s, operation.began_s + retain_s) if is_retained else until_s
-                promised_s[exact] = stored_s, until_s
+                first_s.setdefault(stamp_of(exact), operation.began_s)
+            if exact and is_retained:
+                promised_s[exact] = max(promised_s.get(exact, 0), operation.began_s + retain_s)
             if exact and expire_s:
                 stamp = stamp_of(exact)
                 gone_s[stamp] = min(gone_s.get(stamp, inf), operation.ended_s + expire_s)
