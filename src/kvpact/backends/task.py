@@ -59,6 +59,7 @@ class Task(Struct, frozen=True, eq=False, gc=False):
     operation: tuple[int, int, int] = (0, 0, 0)  # its epoch, series and id
     terms: Terms | None = None
     called_s: float = inf  # of a call's later tasks: when the call was taken
+    amends_offload: bool = False  # of a lookup that gives an offload's blocks their terms
 
     # What becomes of it. `Transfers.start` gives each block a code and a stamp.
     codes: bytearray = field(default_factory=bytearray)

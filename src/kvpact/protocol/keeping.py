@@ -47,6 +47,7 @@ class Amendment(Struct, array_like=True, frozen=True, gc=False):
     # A node also gives the date of the expiry, so that a message that is held up adds no time.
     expires_s: _Seconds | None = None
     age_s: _Seconds = 0.0  # of a call that shortens a time, which counts from that call's start
+    is_readers: bool = False  # so no write in doubt is the call's own
 
     def for_clock(self, lead_s: float) -> "Amendment":
         """For a node whose date is so far ahead of the sender's."""

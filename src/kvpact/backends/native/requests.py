@@ -57,8 +57,9 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
         return Walk(request_id, blocks, task.chain, task.terms)
     if task.offload is None:
         wanted, amendment = _wanted(task, positions), task.terms.amendment if task.terms else None
-        if amendment and now > task.called_s:
-            amendment = replace(amendment, age_s=now - task.called_s)
+        if amendment:
+            age_s = max(now - task.called_s, 0.0)
+            amendment = replace(amendment, age_s=age_s, is_readers=not task.amends_offload)
         return Lookup(request_id, blocks, task.progress.patient, wanted, amendment)
     if batch.step is COPY:
         stamps = array("Q", pick(task.stamps, positions)).tobytes()

@@ -78,8 +78,15 @@ def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amendin
     places = pick(_places(task), positions) if task.placed else []
     stamps = array("Q", pick(task.stamps, positions))
     blocks = task.ids_at(positions), _stretches(places), stamps, b"", task.identity
-    called_s = task.progress.taken_s
-    lookup = Task(task.handle, LOOKUP, *blocks, terms=terms, called_s=called_s, progress=progress)
+    lookup = Task(
+        task.handle,
+        LOOKUP,
+        *blocks,
+        terms=terms,
+        called_s=task.progress.taken_s,
+        amends_offload=task.offload is not None,
+        progress=progress,
+    )
     return Amending(lookup, vote, positions, task.count)
 
 

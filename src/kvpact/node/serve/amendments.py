@@ -14,6 +14,7 @@ from kvpact.protocol import codes
 from kvpact.protocol.expiries import End, Outlasting
 from kvpact.protocol.keeping import RETAINED_HIT, Amendment, Keeping
 from kvpact.protocol.messages import Answer, Lookup
+from kvpact.timing import RECOVERY_S
 
 
 class Amending:
@@ -36,6 +37,9 @@ class Amending:
         self._wanted = amendment.on_arrival(clock_s)
         self._end = End.of_call(clock_s, amendment.age_s, amendment.expire_s)
         self._until_s = amendment.retain_s and retained_until(clock_s, amendment.retain_s)
+        # An offload's writes got their time after it began. Release 0.10 does not say who calls.
+        self._own_s = self._wanted.retained_s - amendment.age_s - RECOVERY_S
+        self._is_readers = amendment.is_readers
         self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
         self._departed: dict[int, Outlasting] = {}  # by stamp
         self._entries = [] if amendment.expire_s is None else self._shorten(shortenings)
@@ -47,7 +51,7 @@ class Amending:
 
     def __call__(self, may_wait: bool) -> bool:
         channel, logs, keeper = self._channel, self._logs, self._index.keeper
-        if may_wait and self._seconding.awaited:
+        if may_wait and (self._seconding.awaited or self._awaits_verdict()):
             return False
         granted = [*map(self._seconding.allows, self._writes)]
         if self._until_s and self._index.published.pins.is_offered:
@@ -79,6 +83,11 @@ class Amending:
         channel.answer(Answer(self._id, outcome, self._stamps.tobytes(), twins=twins))
         return True
 
+    def _awaits_verdict(self) -> bool:
+        """A write in doubt cannot be renewed."""
+        is_renewal, index = self._is_readers and self._until_s, self._index
+        return bool(is_renewal and index.awaited(self._blocks, index.order))
+
     def _wake(self) -> None:
         self._channel.node.settled = True
 
@@ -109,10 +118,11 @@ class Amending:
         return bool(self._outlasting([block])) or stamp in self._departed
 
     def _code(self, found: int, held: Keeping | None, is_new: bool) -> int:
-        """A new write got its room when it became complete, and its verdict renews its time."""
+        """An offload's own write got its room when it became complete. Its verdict renews it."""
         if found != codes.HIT:
             return codes.ABSENT
         wanted_s = self._wanted.retained_s
         is_retained = held and wanted_s and held.retained_s >= min(wanted_s, held.expires_s)
-        is_retained = is_retained or (held and wanted_s and is_new and held.retained_s)
+        if held and wanted_s and is_new and held.retained_s and not self._is_readers:
+            is_retained = is_retained or held.retained_s >= self._own_s
         return RETAINED_HIT if is_retained else codes.HIT
