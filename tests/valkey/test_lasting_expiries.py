@@ -1,11 +1,16 @@
 """K860: an earlier expiry is confirmed only once no crash or failover would undo it."""
 
+import time
+from pathlib import Path
+
 import pytest
 from cluster import eventually
 from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
+from kvpact.backends.valkey.lasting import make_expiries_lasting, make_lasting
 from tests.valkey.steps import AT_ONCE, replicated, restart
+from tests.valkey.test_saved_log import link_to
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -69,3 +74,25 @@ def test_only_a_change_on_a_server_that_has_a_snapshot_makes_it_write_one(cluste
     server.ask("SAVE")
     assert all(prompt.offload(expire_s=300).ok) and Prompt(prompt.replica, expire_s=60).hits()
     assert not server.calls("bgsave")
+
+
+@pytest.mark.parametrize("wait", [make_lasting, make_expiries_lasting])
+def test_the_sync_that_is_due_every_second_is_awaited_whatever_waitaof_says(start, wait):
+    """K917."""
+    (server,) = start(1, "--appendonly", "yes")
+
+    def syncs():
+        """The thread that does them falls asleep after each."""
+        states = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")]
+        (state,) = [each for each in states if "bio_aof" in each]
+        return int(state.partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+
+    with link_to(server) as link:
+        pid = link.info("server")["process_id"]
+        before = syncs()
+        link.write_something()
+        eventually(lambda: syncs() > before)
+        time.sleep(0.1)
+        before = syncs()
+        wait(link)
+        eventually(lambda: syncs() > before, 0.4)

@@ -1,6 +1,7 @@
 """Waits until what a server has been told would outlast its crash, or a failover."""
 
 import time
+from math import inf
 
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.server import Server
@@ -10,6 +11,7 @@ POLL_S, LONGEST_POLL_S = 0.05, 0.5  # Valkey's shortest `timeout` is 1 s
 REST_TIMES = 9  # as long as a snapshot took, before an expiry causes the next
 PATIENCE_S = 10  # for the append-only file, and for replicas
 SNAPSHOT_PATIENCE_S = 1800
+SYNC_GAP_S = 1.0  # with `appendfsync everysec`
 
 
 def make_lasting(server: Server) -> None:
@@ -48,9 +50,23 @@ def _await_syncs(server: Server, own: int, replicas: int) -> None:
     for _ in range(PATIENCE_S):
         synced, synced_replicas = server.ask("WAITAOF", own, replicas, 1000)
         if synced >= own and synced_replicas >= replicas:
-            return
+            return _outwait_sync(server) if own else None
     whose = "its" if synced < own else "a replica's"
     raise ServerError(f"{whose} append-only file is not synced, so a crash could undo this")
+
+
+def _outwait_sync(server: Server) -> None:
+    """With `everysec`, WAITAOF answers as soon as no sync is under way, though none has begun since
+    the write. One is due within a second, and begins before the server's next answer is sent."""
+    due_s, until_s = inf, time.monotonic() + PATIENCE_S
+    while (asked_s := time.monotonic()) < until_s:
+        states = [server.info("persistence") for _ in range(2)]
+        if all(state.get("aof_pending_bio_fsync") == "0" for state in states):
+            if asked_s > due_s:
+                return
+            due_s = min(due_s, time.monotonic() + SYNC_GAP_S)
+        time.sleep(POLL_S)
+    raise ServerError("its append-only file is not synced, so a crash could undo this")
 
 
 def _may_have_snapshot(server: Server) -> bool:
@@ -100,6 +116,7 @@ def _follow_up_replicas(server: Server) -> int:
             with server.dial(address) as replica:
                 _await_offset(replica, wanted)
                 if _appends(replica):
+                    _outwait_sync(replica)
                     appending += 1
                 else:
                     _renew_snapshot(replica)
