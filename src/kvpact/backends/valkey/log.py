@@ -17,7 +17,7 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.keys.identity import digest
 from kvpact.migrations import valkey as earlier
-from kvpact.protocol.revocations import PAGE_ENTRIES, Log, split_entries, upgrade_to
+from kvpact.protocol.revocations import PAGE_ENTRIES, split_entries, upgrade_to
 from kvpact.protocol.version import NAMES_LEVEL
 
 UPGRADED = upgrade_to(NAMES_LEVEL)  # `kvpact upgrade` has said that no replica of 0.10 is left
@@ -28,7 +28,7 @@ _HAS_LOG = b"function requests.revoke("  # as every library since release 0.8 ha
 
 def with_sums(entries: Sequence[bytes]) -> bytes:
     """As the library takes them. It has no BLAKE2b of its own."""
-    return hexlify(b"".join([entry + Log([entry]).sum for entry in entries]))
+    return hexlify(b"".join([entry + digest(entry) for entry in entries]))
 
 
 def bring(server: Server, entries: Sequence[bytes], *manner: str) -> None:
