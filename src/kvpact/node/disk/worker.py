@@ -7,6 +7,8 @@ from functools import partial
 from queue import SimpleQueue
 from typing import Any
 
+from kvpact.node.memory._native import clear_stack
+
 log = logging.getLogger(__name__)
 
 
@@ -49,4 +51,5 @@ def _make(
         outcome = error
         if not isinstance(error, OSError | ValueError):
             log.exception("a call on %s has a bug", name)
+    clear_stack()  # where registers with slices' bytes were saved, which no wipe would reach
     post(partial(done, outcome))

@@ -11,6 +11,9 @@ def untrack(*objects: object) -> None:
 def mend_on_fault(view: memoryview, fd: int, /) -> None:
     """Of the mappings that `detach_on_fault` got, this one's unreadable pages become zeros."""
 
+def is_detached() -> bool:
+    """From the instant of the fault, on whichever thread."""
+
 def punch_page(at: int, /) -> bool:
     """Makes a hole of it, in the file that `mend_on_fault` got. False if that fails."""
 
@@ -103,3 +106,6 @@ def read_cells(ledger: memoryview, first_cell: int, /) -> tuple[bytes, bytes]:
 
 def write_cells(ledger: memoryview, cells: array[int], record: bytes, /) -> None:
     """`cells` are u64."""
+
+def clear_stack() -> None:
+    """Zeroes what the caller's earlier calls have left on this thread's stack."""

@@ -1,5 +1,9 @@
 #include "store.h"
 
+#include <string.h>
+
+#define CLEARED_STACK_BYTES (64 << 10)
+
 PyTypeObject *space_type;
 static PyTypeObject *table_type;
 
@@ -11,7 +15,15 @@ static PyObject *untrack(PyObject *module, PyObject *objects) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef functions[] = {{"untrack", untrack, METH_VARARGS, NULL}, {NULL}};
+static PyObject *clear_stack(PyObject *module, PyObject *unused) {
+    char below[CLEARED_STACK_BYTES];
+    memset(below, 0, sizeof below);
+    __asm__ volatile("" : : "r"(below) : "memory"); /* or the compiler leaves that out */
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {
+    {"untrack", untrack, METH_VARARGS, NULL}, {"clear_stack", clear_stack, METH_NOARGS, NULL}, {NULL}};
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "kvpact.node.memory._native", NULL, -1, functions,
 };
