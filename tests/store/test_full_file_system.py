@@ -5,20 +5,41 @@ import subprocess
 import pytest
 from raw import RawClient, block_id
 
+from kvpact.protocol import codes
+from kvpact.protocol.copies import Check, Known
+from kvpact.protocol.keeping import Amendment
+from kvpact.protocol.messages import Lookup, Settle
+
+FULL = codes.whole(codes.STORE_FULL)
+
 
 @pytest.mark.parametrize("size", [100, 1 << 20], ids=["copied", "received in place"])
-@pytest.mark.parametrize("hole", ["-l 1M kvpact.ledger", "-l 4M kvpact.blocks"])
+@pytest.mark.parametrize("hole", ["-l 1M kvpact.ledger", "-o 4K -l 4M kvpact.blocks"])
 def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
     cluster, tmp_path, own_network, hole, size
 ):
-    """A hole stands for pages that a snapshot shares."""
+    """K899: it confirms nothing more. A hole stands for pages that a snapshot shares."""
     node = cluster.add_node("4MiB", "--data-dir", tmp_path)
     mounted = f'mount -t tmpfs -o size=12m tmpfs {tmp_path} && exec "$@"'
     node.command[:0] = ["unshare", "-rm", "sh", "-c", mounted, "sh"]
     node.start()
+    with RawClient(node.address) as client:
+        # A hole in the ledger damages what it has.
+        old = client.store(block_id("old"), b"o" * 2048) if "blocks" in hole else 0
+        unsettled = client.put(block_id("unsettled"), b"u" * 2048) if old else b""
     fill = f"fallocate -p {hole} && cat /dev/zero >filler"
     subprocess.run(fill, shell=True, cwd=f"/proc/{node.process.pid}/root{tmp_path}")
-    for name in "ab":
-        with RawClient(node.address) as client:
-            client.store(block_id(name), name.encode() * size)
-            assert client.get(block_id(name), size) == name.encode() * size
+    with RawClient(node.address, greeting=bytes(16)) as client:
+        for name in "ab":
+            tag = client.put(block_id(name), name.encode() * size)
+            assert client.last.codes == FULL
+            client.settle(tag, codes.STORE_FULL)
+            assert client.get(block_id(name), size) is None
+        if old:
+            write = block_id("old"), old.to_bytes(8, "little")
+            assert client.get(block_id("old"), 2048) == b"o" * 2048
+            retain = Lookup(1, write[0], False, write[1], Amendment(retain_s=60))
+            assert client.ask(retain).codes == FULL
+            assert client.ask(Check(1, b"", [Known(*write)])).codes[0] == codes.NODE_UNHEALTHY
+            for _ in range(2):
+                assert client.ask(Settle(unsettled, codes.whole(codes.STORED), 1)).codes == FULL

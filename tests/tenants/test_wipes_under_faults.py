@@ -36,7 +36,7 @@ def test_a_data_directory_that_was_once_full_is_wiped(cluster, tmp_path, own_net
     data, replica = Path(f"/proc/{node.process.pid}/root{tmp_path}"), cluster.replica(1)
     write(replica, "acme", names(8))
     subprocess.run(f"fallocate -d {BLOCKS} && cat /dev/zero >filler", shell=True, cwd=data)
-    write(replica, "other", names(64))
+    assert not all(replica.run("offload", names(64), [1] * 64).ok)
     (data / "filler").unlink()
     assert files_with_secret(data)
     assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
@@ -115,17 +115,9 @@ def test_no_buffer_of_a_node_keeps_erased_bytes(cluster, monkeypatch, slice_byte
     erase_and_search_memory(cluster, node)
 
 
-@pytest.mark.parametrize(
-    "has_drive",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="K653", strict=False, raises=AssertionError)
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_drive", [False, True])
 def test_no_copy_of_a_held_up_answer_or_of_a_drive_keeps_erased_bytes(cluster, tmp_path, has_drive):
-    """K653. A drive's threads may keep a few bytes on their stacks."""
+    """K653."""
     node = cluster.node("4MiB", *(disk_flags(tmp_path) if has_drive else ()))
     data, ids = SECRET * 2048, [block_id(n) for n in range(128)]
     with RawClient(node.address) as client:

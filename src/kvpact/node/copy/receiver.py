@@ -24,6 +24,7 @@ from kvpact.node.copy.outcomes import PUT_OFF
 from kvpact.node.copy.pieces import MAX_FRAME_UNITS, UNIT_BYTES, Cargo, count_writes, stored_sizes
 from kvpact.node.copy.shelf import Berth
 from kvpact.node.link.turns import Rank, Transfer, Turn, Turns
+from kvpact.node.memory._native import is_detached
 from kvpact.node.memory.arena import Numbers
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Check, Load, Parcel
@@ -90,7 +91,7 @@ class Receiver:
             for known in check.writes
         ]
         self.is_checking = False
-        return b"".join(outcomes)
+        return _if_saved(b"".join(outcomes))
 
     def announce(self, peer: Peer, parcel: Parcel) -> None:
         if (giver := self._givers.get(peer)) is None:
@@ -177,7 +178,7 @@ class Receiver:
         if not self._belongs_here(parcel):
             self._finish(arriving)
             return True
-        if parcel.is_move and self._shelf.lacks_a_drive(parcel.pieces):
+        if is_detached() or (parcel.is_move and self._shelf.lacks_a_drive(parcel.pieces)):
             self._end(arriving)
             arriving.peer.send(Answer(parcel.id, _for_all(parcel, codes.NODE_UNHEALTHY)))
             return True
@@ -231,7 +232,7 @@ class Receiver:
             berths, arriving.berths = arriving.berths, []
             self.is_moving_in = parcel.is_move
             how = now, parcel.is_urgent, parcel.is_move
-            outcome = b"".join([self._shelf.adopt(each, *how) for each in berths])
+            outcome = _if_saved(b"".join([self._shelf.adopt(each, *how) for each in berths]))
             self.is_moving_in = False
         self._end(arriving)
         arriving.peer.send(Answer(parcel.id, outcome))
@@ -245,6 +246,11 @@ class Receiver:
             arriving.transfer = None
         while arriving.berths:
             self._shelf.abandon(arriving.berths.pop())
+
+
+def _if_saved(outcome: bytes) -> bytes:
+    """See `volume/detaching.py`."""
+    return codes.whole(codes.NODE_UNHEALTHY) * len(outcome) if is_detached() else outcome
 
 
 def _for_all(parcel: Parcel, code: int) -> bytes:

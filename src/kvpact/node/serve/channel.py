@@ -10,8 +10,10 @@ from msgspec import Struct, msgpack
 from kvpact.net.links import Link
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.node.link.turns import Transfer, Turns
+from kvpact.node.memory._native import is_detached
 from kvpact.node.serve.clients import Client
 from kvpact.node.serve.context import Attempt, Context, Waiter
+from kvpact.protocol import codes
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, Answer, Echo, Job, Shed
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.timing import LONGEST_WAIT_S, VERDICT_WAIT_S
@@ -21,6 +23,8 @@ MAX_WAITERS = 16_384
 MAX_UNCOUNTED_BYTES = 256 << 10  # copies count as backlog only once they are flushed
 
 _encode = msgpack.Encoder().encode
+# RETAINED_HIT has the code of STORED.
+_UNSAVED = bytes.maketrans(bytes([codes.STAGED, codes.STORED]), bytes([codes.STORE_FULL]) * 2)
 
 
 class Channel(Client):
@@ -81,6 +85,8 @@ class Channel(Client):
         return self.node.loop.now - self._echoes[0][0] if self._echoes else 0.0
 
     def answer(self, answer: Answer, payload: Payload | None = None) -> None:
+        if is_detached():  # which this very request may have caused
+            answer.codes = answer.codes.translate(_UNSAVED)
         answer.unasked_bytes = self.node.inbound.unasked_bytes
         answer.map_version = self.node.map_version
         answer.is_refilling = self.node.copying.is_refilling

@@ -71,6 +71,7 @@ class Context:
         self.slow_puts: dict[Receiver, float] = {}  # those of them that move, and since when
         self.settled = False  # a verdict or a read came, so a waiter may be free to go
         self.abstained = False  # a rank has, in this turn
+        self.unsaved_verdicts: set[bytes] = set()  # their tags; see `volume/detaching.py`
         self.stopping = False  # so it takes no more writes
         self._round_s = self._spoke_s = -1.0  # see `keep_talking`
         self.is_behind = False  # with its requests, and so it turns walks away

@@ -11,6 +11,7 @@ from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import Payload
 from kvpact.node.index.staging import Arrival, Staging
 from kvpact.node.link.turns import Rank, Transfer, Turn
+from kvpact.node.memory._native import is_detached
 from kvpact.node.memory.arena import GRAIN_BYTES, Numbers
 from kvpact.node.memory.extents import lies_within, rank_bits
 from kvpact.node.memory.segment import NO_IDENTITY
@@ -150,6 +151,8 @@ class Offloads:
         offload, use, identity = request.offload, self._channel.use, NO_IDENTITY
         if self._node.stopping:
             return codes.NODE_UNHEALTHY
+        if is_detached():
+            return codes.STORE_FULL
         if use and use.key[0] == offload.generation:
             identity = use.key[1]
         staging = self._index.begin(offload, self._node.loop.now, identity)

@@ -3,6 +3,7 @@
 ZFS, and btrfs after a snapshot, need new space to overwrite a page. A write through a mapping can
 then fail only by SIGBUS. So at that signal the node maps all its files again, privately. It keeps
 every byte, and goes on in memory. The files stay as a kill at that instant would have left them.
+So from then on it serves what it has, but confirms no write, verdict or retention.
 
 A page that cannot be read raises that signal too. Among the blocks the node waits for it, and stays
 attached. After 10 s it becomes zeros, so that only those miss whose checksums then fail.
@@ -44,7 +45,7 @@ class Detacher:
         for region in self._regions:
             region.is_shared = region.sendable = False
         log.error(
-            "the data directory is full or unreadable, so it keeps no new block until a restart"
+            "the data directory is full or unreadable, so it takes no new block until a restart"
         )
 
 

@@ -102,6 +102,8 @@ static PyObject *detach_on_fault(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *is_detached(PyObject *module, PyObject *unused) { return PyBool_FromLong(state != SHARED); }
+
 static PyObject *punch_page(PyObject *module, PyObject *arguments) {
     long long at;
     if (!PyArg_ParseTuple(arguments, "L", &at)) return NULL;
@@ -135,6 +137,7 @@ static PyObject *dirty_unless_equal(PyObject *module, PyObject *arguments) {
 
 PyMethodDef detach_functions[] = {
     {"detach_on_fault", detach_on_fault, METH_VARARGS, NULL},
+    {"is_detached", is_detached, METH_NOARGS, NULL},
     {"punch_page", punch_page, METH_VARARGS, NULL},
     {"mend_on_fault", mend_on_fault, METH_VARARGS, NULL},
     {"dirty_unless_equal", dirty_unless_equal, METH_VARARGS, NULL}, {NULL}};
