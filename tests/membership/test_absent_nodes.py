@@ -78,6 +78,7 @@ def test_a_store_that_is_founded_anew_remembers_its_dead_and_drained_nodes(world
 def test_a_node_below_the_level_in_force_stays_out_until_it_is_upgraded(world):
     """K712."""
     old = form(world, 3, durable=True)[0]
+    world.edit(lambda draft: setattr(draft, "upgraded_to", LEVEL))
 
     def view():
         own = Member.view(old.member)

@@ -6,6 +6,9 @@ from cluster import eventually
 from disk.nodes import disk_flags
 from membership.blocks import COUNT, offload, real, stop, store_all
 
+from kvpact.cluster.map import shares
+from kvpact.cluster.map.storemap import Volume
+
 
 @real
 @pytest.mark.parametrize("other", ["returns", "is given up on"])
@@ -47,3 +50,17 @@ def test_a_plain_restart_of_a_member_with_only_a_drive_needs_no_other_node(store
     stop(node)
     node.start()
     eventually(lambda: blocks.hits(replica) == own)
+
+
+@real
+def test_nodes_beyond_those_that_the_map_remembers_hold_up_a_ban(store, monkeypatch, capsys):
+    """K867."""
+    store.nodes(1)
+    monkeypatch.setattr(shares, "MAX_REMEMBERED", 1)
+    dead = {digit * 32: Volume(digit * 32, store.cluster.address()) for digit in "12"}
+    store.admin._edit(lambda draft: draft.absent.update(dead))
+    assert store.run("drain", "--gone", "2" * 32) == 0
+    assert store.run("retire", "g1", "--force") == 1 and "0" * 32 in capsys.readouterr().err
+    store.run("status")
+    assert f"--gone {'0' * 32}" in " ".join(capsys.readouterr().out.split())
+    assert store.run("drain", "--gone", "0" * 32) == store.run("retire", "g1", "--force") == 0

@@ -46,6 +46,8 @@ def run(arguments: argparse.Namespace) -> int:
                     f"{record.volume.address} still runs an earlier release; upgrade or stop it"
                 )
     unconfirmed = add_entry(store, upgrade_to(LEVEL)).unconfirmed
+    if isinstance(store, EtcdStore):
+        admin.note_upgrade(LEVEL)
     return _report(unconfirmed, len(nodes))
 
 

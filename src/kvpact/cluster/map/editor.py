@@ -38,7 +38,7 @@ class MapEditor:
         self, snapshot: Snapshot, findings: Mapping[str, Finding], now: float, level: int = 0
     ) -> Change | None:
         """For a snapshot with every record. `findings` are by the name of the member asked.
-        `level` is the one in force."""
+        Nodes below that `level` are kept out."""
         current = snapshot.map
         self._founders = set() if current else self._founders | snapshot.records.keys()
         start = current.id if current else self._founders
@@ -67,7 +67,7 @@ class MapEditor:
         overdue = [n for n in overdue if n not in snapshot.restarting]
         if snapshot.is_large and not (may_step and all(name in findings for name in silent)):
             return None  # each map costs every node and rank, so it waits to hear more
-        if (state := (current.id, records, overdue, may_step, level)) == self._at_rest:
+        if (state := (current.id, records, overdue, may_step)) == self._at_rest:
             return None
         new = next_map(current, records, overdue, may_step, self._rng, level)
         if snapshot.is_large:
@@ -117,11 +117,11 @@ def next_map(
     overdue: Collection[str],
     may_step: bool,
     rng: Random,
-    level: int = 0,
+    least_level: int = 0,
 ) -> StoreMap | None:
     """None if nothing is to be done."""
     draft = Draft(current)
-    newcomers = _admit(draft, records, level)
+    newcomers = _admit(draft, records, least_level)
     _evict(draft, records, overdue, newcomers)
     for name in records.keys() & draft.members.keys():
         report = records[name].report
@@ -134,14 +134,14 @@ def next_map(
     return draft.finish(rng)
 
 
-def _admit(draft: Draft, records: Records, level: int) -> dict[str, str]:
+def _admit(draft: Draft, records: Records, least_level: int) -> dict[str, str]:
     """Returns the names of those that are new to the store, by address."""
     newcomers = {}
     for name, record in records.items():
         earlier = record.formerly or record.volume.address
         if not draft.knows(name) and earlier not in records:
             draft.rename(earlier, name)  # it succeeds a node that was named by that address
-        _keep_out(draft, record, level)
+        _keep_out(draft, record, least_level)
         if not draft.knows(name):
             newcomers[record.volume.address] = name
         if name in draft.members or name in draft.absent or name not in draft.drained:
@@ -150,13 +150,13 @@ def _admit(draft: Draft, records: Records, level: int) -> dict[str, str]:
     return newcomers
 
 
-def _keep_out(draft: Draft, record: Record, level: int) -> None:
+def _keep_out(draft: Draft, record: Record, least_level: int) -> None:
     """As a drained node, since editors of earlier releases would let any other in. A new one at a
     barred address is on the drained node's machine, whose reboot has emptied its directory."""
     volume, name = record.volume, record.volume.name
     if not draft.knows(name) and volume.address in draft.barred:
         draft.drained[name] = volume
-    elif record.level < level and name not in draft.drained:
+    elif record.level < least_level and name not in draft.drained:
         draft.drained[name] = volume
         draft.outdated.add(name)
     elif record.level >= LEVEL and name in draft.outdated:

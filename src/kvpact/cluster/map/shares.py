@@ -21,6 +21,8 @@ RANGES_A_NODE = 24  # at least; so one range more or less changes a share by und
 RAMP_STEPS = 3  # a node takes or gives up its share in up to this many maps
 SMALL_STEP = 1 / 256  # of all ranges: so much may always move at once
 MAX_REMEMBERED = 4096  # absent nodes, and as many drained ones
+# Absent in place of all earlier ones. No ban is confirmed until the operator gives up on it.
+FORGOTTEN = Volume("0" * 32, "0.0.0.0:0")
 
 Capacities = Mapping[str, int]  # of the nodes that should own ranges, by name
 
@@ -96,7 +98,7 @@ class Draft:
         self.absent = {volume.name: volume for volume in old.absent}
         self.drained = {volume.name: volume for volume in old.drained}
         self.barred = {volume.address for volume in old.drained}.intersection(old.barred)
-        self.outdated = self.drained.keys() & old.outdated
+        self.outdated, self.upgraded_to = self.drained.keys() & old.outdated, old.upgraded_to
         self._old, self._version = old, old.version + 1
         self._racks, self._racks_since = dict(old.racks), old.racks_since
         self._since = list(old.since)
@@ -153,6 +155,7 @@ class Draft:
     def remember(self, earlier: StoreMap) -> None:
         """The store was founded anew, but the nodes of that map may still have blocks."""
         known = {*self.members, *self.absent, *self.drained}
+        self.upgraded_to = max(self.upgraded_to, earlier.upgraded_to)
         for volume in (*earlier.absent, *earlier.members):
             if volume.has_directory and volume.name not in known:
                 self.absent[volume.name] = volume
@@ -255,8 +258,9 @@ class Draft:
 
     def finish(self, rng: Random) -> StoreMap | None:
         """None if nothing has changed."""
-        for name in list(self.absent)[:-MAX_REMEMBERED]:
+        for name in [name for name in self.absent if name != FORGOTTEN.name][:-MAX_REMEMBERED]:
             self.forget(name)
+            self.absent[FORGOTTEN.name] = FORGOTTEN
         members = tuple(sorted(self.members.values(), key=lambda volume: volume.address))
         owners = [0] * len(self._since)
         for number, member in enumerate(members):
@@ -281,6 +285,7 @@ class Draft:
             racks_since=self._racks_since,
             barred=tuple(sorted(self.barred & {each.address for each in self.drained.values()})),
             outdated=tuple(sorted(self.outdated & self.drained.keys())),
+            upgraded_to=self.upgraded_to,
         )
         return None if new == self._old else renumbered(new, 0, rng)
 

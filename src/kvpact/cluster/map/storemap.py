@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 from msgspec import DecodeError, Struct, convert, msgpack, structs
 
-from kvpact.protocol.version import OLDEST_LEVEL
+from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import MIN_RANGES
 
 MAX_RANGES = 1 << 17  # the map must fit in one request to etcd
@@ -80,6 +80,9 @@ class StoreMap(Struct, frozen=True):
     racks_since: int = 0  # no member has changed its rack after this version; 0 if none had one
     barred: tuple[str, ...] = ()  # drained nodes' addresses, at which a new node is drained too
     outdated: tuple[str, ...] = ()  # names of nodes that are drained until they are upgraded
+    # Of which `kvpact upgrade` has found all nodes to be. The log cannot say that: its entry comes
+    # back from any cache folder, also to a store that was restored to before the upgrade.
+    upgraded_to: int = 0
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -101,6 +104,12 @@ class StoreMap(Struct, frozen=True):
     @property
     def version(self) -> int:
         return self.id.version
+
+    @property
+    def least_level(self) -> int:
+        """That a node must speak. A store that seems new may be one of the last release that has
+        lost etcd, and whose other nodes are yet to come."""
+        return max(self.upgraded_to, min(self.first_level, TERMS_LEVEL))
 
     @property
     def nodes(self) -> tuple[str, ...]:
@@ -135,6 +144,8 @@ def names(volumes: Iterable[Volume]) -> set[str]:
 
 def encode_map(store_map: StoreMap) -> bytes:
     fields = structs.asdict(store_map)
+    if not store_map.upgraded_to:
+        del fields["upgraded_to"]
     return zlib.compress(msgpack.encode(fields.pop("unknown") | fields))
 
 

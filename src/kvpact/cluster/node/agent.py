@@ -31,7 +31,6 @@ from kvpact.node.serve.node import Node
 from kvpact.node.volume.notes import MEMBERS, Notes
 from kvpact.notes import cache_path, write_note
 from kvpact.protocol.revocations import store_id
-from kvpact.protocol.version import TERMS_LEVEL
 
 MAX_STORES = 4  # whose maps a directory remembers, so that a mistyped name costs it none
 
@@ -95,11 +94,7 @@ class Agent:
             sorted({*read_seeds(location), *(() if last.packed_map else peers)}),
         )
         store = store_id(location.scope)
-        # The name may be mistyped, and its own store may yet go back to an earlier release.
-        may_stray = node.level.in_force >= TERMS_LEVEL and bool(self._maps.keys() - {location.name})
-        self.member = Member(
-            network, store, self._record, node.logs, node.copying, *known, may_stray
-        )
+        self.member = Member(network, store, self._record, node.logs, node.copying, *known)
         node.join(self.member)
         self._client = GuardedClient(location, secret_of(network))
         etcd = Etcd(self._client, location.name)

@@ -65,7 +65,6 @@ class View(NamedTuple):
     log_count: int
     is_polled: bool = False  # lately, by an editor with the same map and log
     is_caught_up: bool = True
-    level: int = 0  # in force in the store
 
 
 class Member:
@@ -78,11 +77,9 @@ class Member:
         copying: Copying,
         packed_map: bytes = b"",
         seeds: Sequence[str] = (),
-        keeps_level: bool = False,
     ) -> None:
         """`packed_map` is the last one of an earlier process. Without one, and without etcd, it
-        asks the `seeds`. One that `keeps_level` takes a new store's only at `kvpact upgrade`."""
-        self._keeps_level = keeps_level
+        asks the `seeds`."""
         self.etcd_trouble = "etcd has not answered yet"
         self._loop, self._rng = network.loop, network.rng
         record = structs.replace(record, started_s=network.date())
@@ -205,10 +202,9 @@ class Member:
         self._packed_record = json.encode(record)
         log, current = self.log, self._ranges.map
         is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S
-        level = max(self._logs.level_of(self._store_id), current.first_level if current else 0)
         return View(
             *(record, current, self._packed_map, self._latest, log.sum, len(log.entries)),
-            *(is_polled, self._is_caught_up, level),
+            *(is_polled, self._is_caught_up),
         )
 
     def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:
@@ -259,7 +255,7 @@ class Member:
         self._recent.add(current)
         self._addresses = frozenset(current.nodes)
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
-            self._logs.level.rise(0 if self._keeps_level else current.first_level)
+            self._logs.level.presume(current.first_level)
         name = self._record.volume.name
         self._was_in |= name in names((*current.members, *current.absent))
         self._is_out = name in names(current.drained) - names((*current.members, *current.absent))

@@ -170,9 +170,7 @@ class Rounds:
             change = change or self._register(snapshot, view.record, ttl_s)
         else:
             self.trouble = ""
-            change = (
-                change or self._rewrite(snapshot, own, view) or self._edit(volume.name, view.level)
-            )
+            change = change or self._rewrite(snapshot, own, view) or self._edit(volume.name)
         if change and self._etcd.commit(change):
             if change.cause:
                 log.info("%s", change.cause)
@@ -325,7 +323,7 @@ class Rounds:
         put = {LIVE + name: json.encode(view.record)}
         return Change(snapshot.unchanged(*put), put, lease=self._lease)
 
-    def _edit(self, name: str, level: int) -> Change | None:
+    def _edit(self, name: str) -> Change | None:
         if not self._edits:
             self._probe([])
             return None
@@ -336,6 +334,7 @@ class Rounds:
         found = self._probe(list(asked.values()), is_polling)
         findings = {other: found[at] for other, at in asked.items() if at in found}
         was_outnumbered = editor.out_of_reach
+        level = snapshot.map.least_level if snapshot.map else 0
         change = editor.propose(snapshot, findings, self._host.now(), level)
         if editor.out_of_reach and not was_outnumbered:
             log.warning(

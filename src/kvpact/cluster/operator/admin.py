@@ -194,6 +194,14 @@ class Admin:
 
         self._edit(undo)
 
+    def note_upgrade(self, level: int) -> None:
+        """From now on, a node that is below it is drained."""
+
+        def note(draft: Draft) -> None:
+            draft.upgraded_to = max(draft.upgraded_to, level)
+
+        self._edit(note)
+
     def _map(self) -> StoreMap:
         self._wait(lambda now: now.map is not None or not now.records, ELECTION_S, "it has no map")
         if (current := self.existing().map) is None:

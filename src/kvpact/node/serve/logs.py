@@ -76,8 +76,7 @@ class Logs:
         }
         saved = [entry for store in self.stores for entry in self.of(store).entries]
         index.revoke(saved)
-        self._levels = {store: level_after(each.entries) for store, each in self._by_store.items()}
-        level.rise(max(self._levels.values(), default=0))
+        level.rise(level_after(saved))
         self._of_address: SavedLogs | None = None
         self._left_here: dict[bytes, list[bytes]] = {}  # by earlier nodes at the address, by store
 
@@ -185,10 +184,6 @@ class Logs:
         self._count_as_saved(store_id, new)
         return True
 
-    def level_of(self, store_id: bytes) -> int:
-        """To which that store has been upgraded, or 0. The node's own may be from another."""
-        return self._levels.get(store_id, 0)
-
     def has_unsaved_bans(self, store_id: bytes) -> bool:
         """Whether a retirement or an erasure is in force that `of` lacks."""
         return bool(self._unsaved_bans.get(store_id))
@@ -199,7 +194,6 @@ class Logs:
     def _count_as_saved(self, store_id: bytes, new: list[bytes]) -> None:
         (own := self.of(store_id)).merge(new)
         self._by_store[store_id] = own
-        self._levels[store_id] = max(self.level_of(store_id), level_after(new))
         self._unsaved_bans.get(store_id, set()).difference_update(new)
         for at in range(0, len(new), PAGE_ENTRIES):
             page = b"".join(new[at : at + PAGE_ENTRIES])
