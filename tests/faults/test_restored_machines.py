@@ -7,7 +7,7 @@ import time
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
-from disk.nodes import disk_flags
+from disk.nodes import disk_flags, quiet_folder
 from durable import restart
 from membership.blocks import stop
 from raw import revoke
@@ -141,3 +141,77 @@ def test_a_drive_in_a_new_container_serves_while_another_node_is_dead(cluster, t
     node.env["XDG_CACHE_HOME"] = str(tmp_path / "new")
     node.start()
     assert sum(cluster.replica(1, 64).run("reload", keys, range(64)).ok) == own > 0
+
+
+@pytest.mark.parametrize("copied", ["all files", "those that differ"])
+def test_a_drive_that_is_restored_into_a_new_container_serves_nothing_erased(
+    cluster, tmp_path, copied
+):
+    """K900. Nor does it vouch for another node, or forget its doubt in the next container."""
+    drive = quiet_folder(cluster)
+    node, second = cluster.node("4MiB", *disk_flags(drive)), machine(cluster, tmp_path / "b")
+    away = cluster.node()
+    _, keys = store_some(cluster, tenant="acme")
+    eventually(lambda: node.stats().disk_blocks == node.stats().blocks)
+    stop(node)
+    backup, restore = {path: path.read_bytes() for path in drive.iterdir()}, back_up(second)
+    node.start()
+    from_afar(tmp_path, cluster.store, *BANS["erase"])
+    away.kill(), stop(node), restore(), second.start()
+    for path, data in backup.items():
+        if copied == "all files" or path.read_bytes() != data:
+            path.write_bytes(data)
+    for container in "cd":
+        node.env["XDG_CACHE_HOME"] = str(tmp_path / container)
+        node.start()
+        eventually(lambda: node.stats().disk_blocks)
+        reader = replica_of(cluster)
+        assert not hits(reader, keys)
+        reader.close(), stop(node)
+
+
+@pytest.mark.parametrize("blocks_are", ["in memory", "on a drive"])
+def test_a_restart_hides_nothing_that_was_stored_while_it_withheld(cluster, tmp_path, blocks_are):
+    folder = quiet_folder(cluster) / "a"
+    is_on_drive = blocks_are == "on a drive"
+    flags = disk_flags(folder / "drive") if is_on_drive else ("--data-dir", folder / "data")
+    node = cluster.node("4MiB", *flags, env={"XDG_CACHE_HOME": str(folder / "cache")})
+    other = cluster.node()
+    _, old = store_some(cluster)
+    stop(node), node.start()
+    back_up(node)()
+    other.kill(), node.start()
+    stored = sum(replica_of(cluster).run("offload", keys := new_keys(64), SLOTS).ok)
+    for _ in range(2):
+        stop(node) if is_on_drive else node.kill()
+        node.start()
+        eventually(lambda: node.stats().drives_well == is_on_drive)
+    assert hits(reader := replica_of(cluster), keys) == stored > 0 and not hits(reader, old)
+
+
+@pytest.mark.parametrize("is_banned", [True, False])
+def test_copies_of_withheld_blocks_are_withheld_too(cluster, tmp_path, is_banned):
+    restored, emptied, away = (machine(cluster, tmp_path / name) for name in "abc")
+    others = [cluster.node() for _ in range(2)]  # so that replicas are ready
+    _, keys = store_some(cluster, copies=2)
+    restore, held = back_up(restored), restored.stats().blocks
+    if is_banned:
+        from_afar(tmp_path, cluster.store, *BANS["retire"])
+    restore(), emptied.kill(), away.kill()
+    shutil.rmtree(tmp_path / "b")
+    for number, node in enumerate(others):
+        node.kill()
+        node.env["XDG_CACHE_HOME"] = str(tmp_path / str(number))
+    for node in (emptied, *others):
+        node.start()
+    writer = replica_of(cluster, generation="g2")
+    stored = sum(writer.run("offload", own := new_keys(64), SLOTS).ok)
+    restored.start()
+    eventually(lambda: sum(each.stats().blocks for each in (emptied, *others)) > stored, 30)
+    for _ in range(2):
+        assert not hits(replica_of(cluster), keys)
+        assert hits(replica_of(cluster, generation="g2"), own) == stored > 0
+        restart(emptied)
+    away.start()
+    reader = replica_of(cluster)
+    eventually(lambda: not restored.stats().blocks if is_banned else hits(reader, keys) >= held)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import time
 from itertools import count
@@ -11,7 +12,8 @@ from cluster import Cluster, eventually
 
 from benchmarks.upgrade.rig import LAST, NEW, OLD, Fleet
 from kvpact import Reason, Verdict
-from kvpact.protocol.version import RELEASE
+from kvpact.protocol.revocations import upgrade_to
+from kvpact.protocol.version import LEVEL, RELEASE
 
 pytestmark = [
     pytest.mark.slow,
@@ -246,3 +248,54 @@ def test_a_slip_in_one_nodes_start_finishes_no_upgrade(fleet, slip):
     assert not admin.snapshot().map.drained
     if not is_new:
         fleet.restart(node, LAST)
+
+
+@pytest.mark.parametrize("kept", ["directory and drive", "drive"])
+def test_a_listed_node_that_starts_empty_can_go_back_with_its_blocks(fleet, kept):
+    """K732."""
+    fleet.found(2, in_etcd=False, disks=True, python=LAST)
+    (node := fleet.nodes[0]).kill()
+    shutil.rmtree(fleet.root / "node-0"), shutil.rmtree(fleet.root / "disk-0")
+    node.command[0] = NEW
+    node.start()
+    replica, stored = fleet.replica(1, 16), []
+    for number, terms in enumerate([{}, *BINDING_TERMS]):
+        keys = [b"%d %d" % (number, n) for n in range(16)]
+        stored.append(replica.run("offload", keys, range(16), **terms).exact_keys)
+    replica.close()
+    fleet.restart(node, NEW)
+    assert node.stats().level_in_force == node.stats().level
+    if kept == "drive":
+        node.kill()
+        shutil.rmtree(fleet.root / "node-0")
+        node.start()
+    fleet.restart(node, LAST)
+    eventually(lambda: node.stats().disk_blocks, 30)
+    replica = fleet.replica(1, 16)
+    assert all(all(replica.run("reload", keys, range(16)).ok) for keys in stored)
+
+
+@pytest.mark.etcd
+@pytest.mark.parametrize("mishap", ["founded anew", "an upgrade's entry comes back"])
+def test_only_the_command_has_nodes_of_the_last_release_drained(fleet, mishap):
+    """K851 and K712."""
+    fleet.found(1, in_etcd=True, python=NEW if mishap == "founded anew" else LAST)
+    first, admin = fleet.nodes[0], fleet.etcd.admin()
+    fleet.restart(first, NEW)
+    (old := fleet.add_node("256MiB")).command[0] = LAST
+    old.start()
+    admin.wait_even(2, 10)
+    if mishap == "founded anew":
+        fleet.restart(first, LAST), fleet.restart(first, NEW)
+    else:
+        admin.revoke(upgrade_to(LEVEL))
+    time.sleep(2)  # in which it edits the map
+    assert not admin.snapshot().map.drained
+
+    fleet.restart(old, NEW)
+    eventually(lambda: fleet.command("upgrade").returncode == 0, 30)
+    old.kill()
+    old.command[0] = LAST
+    old.start()
+    old.end_expected = True
+    eventually(lambda: admin.snapshot().map.outdated, 30)

@@ -160,7 +160,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.memory.arena import GRAIN_BYTES
     from kvpact.node.memory.unmapping import keep_few_pages_mapped
     from kvpact.node.serve.node import Node
-    from kvpact.node.serve.resuming import resume_quarantine
+    from kvpact.node.serve.resuming import resume
     from kvpact.node.volume.cached_volume import CachedVolume
     from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
@@ -228,8 +228,8 @@ def run(arguments: argparse.Namespace) -> None:
     upgrade(data_dir, name, old_store)
     # A member learns its store's level before it serves. Old drives have any upgrade in their logs.
     labelled = [level for level, version in VERSIONS.items() if version in mounts.versions]
-    unlabelled = TERMS_LEVEL if is_guess else LEVEL  # an unread drive may be of the last release
-    level = OLDEST_LEVEL if location else max(labelled, default=unlabelled)
+    seems_new = not (location or has_header or labelled or is_guess)
+    level = OLDEST_LEVEL if location else max(labelled, default=TERMS_LEVEL)
     if site:
         with _room_for_threads(2 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(
@@ -287,10 +287,12 @@ def run(arguments: argparse.Namespace) -> None:
     node.rack = rack
     saved_logs = volume.saved_logs if isinstance(volume, DataDirectory | CachedVolume) else None
     had_files = LEVEL in labelled or (has_header and level == LEVEL)
-    resume_quarantine(node.context.quarantine, notes, saved_logs, had_files, node.clock())
+    resume(node, notes, saved_logs, mounts, had_files, LEVEL * seems_new)
     node.uses.keep(notes.read_note(MODELS), partial(notes.try_to_write, MODELS))
     node.fork_points.keep(notes.read_note(FORKS), partial(notes.write_soon, FORKS))
-    node.entrusted.keep(notes.read_note(VERDICTS), partial(notes.write_soon, VERDICTS))
+    node.entrusted.keep(
+        notes.read_note(VERDICTS), partial(notes.write_soon, VERDICTS), notes.is_writing
+    )
     node.erasures.buffers.append(loop.inbox)
     if directory:
         node.level.mark_with(directory.mark_level)

@@ -6,6 +6,7 @@ long ago as that one. One that has been given the logs of all is whole since ALW
 anyone can know.
 
 A node's old blocks are safe once it is whole since it first had files, since no backup is older.
+A node that is given such blocks before then counts as being as old as their giver.
 """
 
 from typing import Annotated, Final
@@ -23,3 +24,11 @@ class Vouch(Tagged, tag=120):
 
     id: int
     since_s: Annotated[float, Meta(ge=0, le=1e12)]
+
+
+class Doubt(Tagged, tag=125):
+    """From a node, before it sends blocks that it withholds: they are safe only by a log that is
+    whole since that Unix time. Not answered."""
+
+    id: int
+    born_s: Annotated[float, Meta(ge=0, le=1e12)]

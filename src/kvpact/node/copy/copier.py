@@ -4,9 +4,11 @@ A copy that a replica waits for is *urgent*, and takes its turns among the repli
 only the time that they leave.
 """
 
+from array import array
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 from kvpact.node.copy.chores import Chore, Chores, Pending, Permits
@@ -20,6 +22,8 @@ from kvpact.node.copy.shelf import Lot, Write
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Check, Known, Parcel
 from kvpact.protocol.messages import Answer
+from kvpact.protocol.version import TERMS_LEVEL
+from kvpact.protocol.vouching import Doubt
 from kvpact.timing import DRIVE_S, HEARTBEAT_S, LONGEST_WAIT_S, TICK_S
 
 PARCEL_BYTES, PARCEL_SHARE = 16 << 20, 1 / 128  # at most, and of the giver's capacity
@@ -43,6 +47,7 @@ class Copier:
         self.ends, self.shelf, self.loop = ends, ends.shelf, ends.network.loop
         self.chores, self.moves = Chores(), Moves()
         self.receiver = Receiver(ends, self.moves)
+        self.doubt_about: Callable[[Iterable[int]], float] = lambda _: inf  # as in `Quarantine`
         self._senders: dict[tuple[bytes, str, bool], Sender] = {}
         self._permits = Permits(SPARE_PARCELS), Permits(URGENT_PARCELS)
         self._tick_s = 0.0
@@ -174,6 +179,9 @@ class Copier:
                 piece.keeping = piece.keeping.for_clock(to.lead_s)
             if manner.place is not None:
                 move_to(manner.place, piece)
+        born_s = self.doubt_about(n for piece in lot.pieces for n in array("Q", piece.stamps))
+        if born_s < inf and to.opened.result.level > TERMS_LEVEL:
+            to.tell(Doubt(0, born_s))
         parcel = Parcel(0, manner.view, lot.pieces, to.is_urgent, manner.map_version)
         parcel.is_refresh = manner.is_refresh
         reply = to.send(parcel, Cargo(lot.extents))

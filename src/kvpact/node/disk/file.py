@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from math import inf
 from pathlib import Path
+from threading import Lock
 
 from kvpact.linux import write_in_place
 from kvpact.node.disk.log import DriveLog
@@ -31,6 +32,8 @@ class DriveFile(ExitStack):
         super().__init__()
         self.name = str(folder / NAME)
         self._log: DriveLog
+        self._has_read_log = False
+        self._to_seal, self._sealing = b"", Lock()
         self._is_cached = False  # some call has gone through the page cache
         self.files = Files(folder, "--disk")
         self.callback(self.files.close)
@@ -96,7 +99,7 @@ class DriveFile(ExitStack):
         return os.lseek(self._cached, at, os.SEEK_DATA)  # a label ends the file, so there is some
 
     def read_log(self) -> tuple[list[Record], bool]:
-        self._log = DriveLog(self._log_path)
+        self._log, self._has_read_log = DriveLog(self._log_path), True
         return list(self._log.records), self._log.is_whole
 
     def mend_log(self) -> None:
@@ -104,7 +107,20 @@ class DriveFile(ExitStack):
 
     def add_to_log(self, records: list[Record]) -> None:
         self._log.add(records)
+        self.seal()
         self.files.check_reachable(NAME, self._cached)
+
+    @property
+    def sealed(self) -> bytes | None:
+        """When the log was read. Empty if its seal was broken, and None if it had none."""
+        return self._log.sealed
+
+    def seal(self, content: bytes = b"") -> None:
+        """By default with the last content. Any thread may call it."""
+        with self._sealing:
+            self._to_seal = content or self._to_seal
+            if self._to_seal and self._has_read_log:
+                self._log.seal(self._to_seal)
 
     def read_notes(self) -> dict[str, bytes]:
         notes = {}

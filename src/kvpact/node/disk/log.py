@@ -5,6 +5,8 @@ record is synced in a *copy* first. A torn write or a bad sector spoils only one
 
 Release 0.10 writes only the log. So the copy stands in for it only if it has all that the log still
 shows. A copy that cannot be kept current is removed.
+
+The log has a seal, as in `saved_logs.py`, since a node in a new container has no other file.
 """
 
 from pathlib import Path
@@ -12,6 +14,8 @@ from pathlib import Path
 from kvpact.node.disk.seam import Record
 from kvpact.node.volume.saved_logs import LogFile, sync_folder
 from kvpact.protocol.horizons import add_records
+
+SEAL_SUFFIX = ".disk-note-seal"
 
 
 class DriveLog:
@@ -27,6 +31,11 @@ class DriveLog:
         if not self.is_whole and (error := failure or copys_failure):
             raise error  # which says nothing of the bytes
         self._is_renewed = False
+        self.sealed = self._main.sealed if self._main.has_seal else None
+
+    def seal(self, content: bytes) -> None:
+        if self._main.is_whole:
+            self._main.seal(content)
 
     def mend(self) -> None:
         """As `Device.mend_log`."""
@@ -66,6 +75,6 @@ class DriveLog:
 
 def _read(path: Path) -> tuple[LogFile, OSError | None]:
     try:
-        return LogFile(path), None
+        return LogFile(path, seal_suffix=SEAL_SUFFIX), None
     except OSError as error:
-        return LogFile(path, is_lost=True), error
+        return LogFile(path, is_lost=True, seal_suffix=SEAL_SUFFIX), error

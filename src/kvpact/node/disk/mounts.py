@@ -48,13 +48,16 @@ class _Mount:
         self._lock = Lock()
         self._file: DriveFile | None = None
         self.notes: dict[str, bytes] = {}  # as the drive has them
+        self.sealed: bytes | None = None  # as in `DriveFile`, at the start
+        self.to_seal = b""
 
     def survey(self, finding: Future[_Finding]) -> None:
         try:
             with self._lock:
                 file, label = self._read_label()
                 self.notes = file.read_notes()
-                finding.set_result((label, file.read_log()[0]))
+                records, self.sealed = file.read_log()[0], file.sealed
+                finding.set_result((label, records))
         except (OSError, ValueError) as error:
             finding.set_exception(error)
 
@@ -77,6 +80,7 @@ class _Mount:
         assert self._file
         with self._lock, suppress(OSError):
             self.is_behind = False
+            self._file.seal(self.to_seal)
             for name, data in self._latest_notes.copy().items() - self.notes.items():
                 self._file.write_note(name, data)
                 self.notes[name] = data
@@ -112,6 +116,7 @@ class Mounts:
         self.ids: dict[str, bytes] = {}  # by folder, for those that have one
         self.versions: set[int] = set()  # of their labels
         self.records: list[Record] = []
+        self.seals: set[bytes | None] = set()  # as in `DriveFile.sealed`, of those with a label
         # A wrong guess leaves a dead node in the map, so a blind one is worth a longer wait.
         has_a_clue = knows_its_id or any(mount.site.node_id for mount in self._mounts)
         labels = self._survey(SURVEY_S if has_a_clue else RECOVERY_S)
@@ -139,6 +144,15 @@ class Mounts:
     def write_note(self, name: str, data: bytes) -> None:
         """It waits for no drive."""
         self._notes[name] = data
+        self._catch_up()
+
+    def seal(self, content: bytes) -> None:
+        """It waits for no drive."""
+        for mount in self._mounts:
+            mount.to_seal = content
+        self._catch_up()
+
+    def _catch_up(self) -> None:
         for port, mount in zip(self.ports, self._mounts, strict=True):
             if not mount.is_behind:
                 mount.is_behind = True
@@ -163,6 +177,7 @@ class Mounts:
             labels[mount] = label
             if label:
                 self.versions.add(label.version)
+                self.seals.add(mount.sealed)
             if node_id := _id_in(label):
                 self.ids[port.name] = node_id
         return labels

@@ -128,11 +128,12 @@ class Node:
         index.start(self.loop.now)
         if disks:
             tier = Tier(disks, index, region.view, network.rng, self.logs.learn, self._wake)
-            self.context.tier = tier
+            self.context.tier = self.context.quarantine.tier = tier
             tier.pay_with(self.shortenings.pay_on)
             self.logs.keep_on(tier)
             self.logs.learn(disks.records)
         self.copying = self.context.copying = self._begin_copying(network)
+        self.copying.copier.doubt_about = self.context.quarantine.doubt_about
         network.accept(listener, PURPOSE, self._admit, self._opened, addresses)
 
     @property
@@ -169,6 +170,7 @@ class Node:
             self.uses.save()
             self.fork_points.save()
             self.entrusted.save()
+            self.context.quarantine.save_new(is_last=True)
             self.context.stopping, self._stop_by_s = True, self.loop.now + VERDICT_S
 
     def turn(self) -> float:
@@ -333,6 +335,7 @@ class Node:
         self.trials.sweep()
         self.logs.report_refusals()
         self.context.quarantine.report(now)
+        self.context.quarantine.save_new()
         self.uses.save()
         self._volume.date_files()
         self.fork_points.sweep(now)

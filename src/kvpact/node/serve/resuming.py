@@ -1,35 +1,51 @@
-"""What a starting node knows of how whole its log is, from its files."""
+"""What a starting node knows of its past and of how whole its log is, from its files."""
 
+import time
 from contextlib import suppress
+from functools import partial
 
-from msgspec import DecodeError, json
+from msgspec import DecodeError, Struct, json
 
-from kvpact.node.serve.quarantine import Quarantine, Wholeness
-from kvpact.node.volume.dates import BOOT_ID
-from kvpact.node.volume.notes import BORN, Notes
+from kvpact.node.disk.mounts import Mounts
+from kvpact.node.serve.node import Node
+from kvpact.node.serve.quarantine import Wholeness
+from kvpact.node.volume.dates import LEAST_STEP_S, NOTES_APART_S
+from kvpact.node.volume.notes import BORN, NEW, Notes
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.protocol.vouching import ALWAYS
 
 
-def resume_quarantine(
-    quarantine: Quarantine, notes: Notes, logs: SavedLogs | None, had_files: bool, clock_s: float
+class _Birth(Struct):
+    born_s: float
+    level: int = 0  # of a listed node that began empty
+
+
+def resume(
+    node: Node, notes: Notes, logs: SavedLogs | None, mounts: Mounts, had_files: bool, level: int
 ) -> None:
     """`had_files` is for those of this release's format. Earlier ones cannot say since when they
-    are whole, and a store must not lose its hits by an upgrade."""
-    born_s, boot, whole = ALWAYS if had_files else clock_s, BOOT_ID.read_text(), Wholeness(clock_s)
+    are whole, and a store must not lose its hits by an upgrade. `level` is as in `_Birth`."""
+    had_files = had_files or bool(logs and logs.has_seal) or bool(mounts.seals - {None})
+    quarantine, whole = node.context.quarantine, Wholeness(clock_s := node.clock())
+    birth = _Birth(ALWAYS if had_files else clock_s, level)
 
     def save(whole: Wholeness) -> None:
-        notes.try_to_write(BORN, json.encode((born_s, boot, whole)))
+        notes.try_to_write(BORN, json.encode(_Birth(quarantine.born_s, birth.level)))
+        mounts.seal(json.encode(whole))
         if logs:
             logs.seal(json.encode(whole))
 
     with suppress(DecodeError, ValueError):
-        note = json.decode(notes.read_note(BORN), type=tuple[float, str, Wholeness])
-        born_s, last_boot, noted = note
-        whole.own_s = max(clock_s, born_s + 1e-3)  # the date may have been set back
-        if logs and logs.is_new and last_boot == boot:
-            whole = noted  # a new container has only the drives, and those have no seal
-    with suppress(DecodeError, ValueError):
-        whole = json.decode(logs.sealed if logs else b"", type=Wholeness)
+        note = json.decode(notes.read_note(BORN), type=_Birth | tuple[float, str, Wholeness])
+        birth = note if isinstance(note, _Birth) else _Birth(note[0])
+        whole.own_s = max(clock_s, birth.born_s + 1e-3)  # the date may have been set back
+        whole.overlap_s = NOTES_APART_S * (clock_s > time.time() + LEAST_STEP_S)
+    # A new container has only the drives.
+    seals = {logs.sealed} if logs and not logs.is_new else mounts.seals
+    if len(seals) == 1:
+        with suppress(DecodeError, ValueError):
+            whole = json.decode(next(iter(seals)) or b"", type=Wholeness)
+    quarantine.resume(birth.born_s, whole, save)
+    quarantine.keep_new(notes.read_note(NEW), partial(notes.write_soon, NEW), clock_s)
     save(whole)
-    quarantine.resume(born_s, whole, save)
+    node.level.presume(birth.level)

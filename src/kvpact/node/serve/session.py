@@ -10,6 +10,7 @@ from msgspec import Struct
 from kvpact import crashpoints
 from kvpact.net.links import Link, ProtocolError
 from kvpact.net.transfer import Payload
+from kvpact.node.memory._native import is_detached
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.serve.amendments import Amending
 from kvpact.node.serve.batches import unpack_ids
@@ -62,7 +63,7 @@ from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.rounds import Expire, Itemize
 from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import TERMS_LEVEL
-from kvpact.protocol.vouching import Vouch
+from kvpact.protocol.vouching import Doubt, Vouch
 from kvpact.timing import RECOVERY_S, SWEEP_S
 
 
@@ -135,11 +136,15 @@ class Session(Channel):
                 if node.tier:
                     node.tier.reader.prefetch(unpack_ids(request.blocks), None)
             case Settle():
+                if is_detached() and index.knows(request.tag, []):
+                    node.unsaved_verdicts.add(request.tag)
                 index.settle(request.tag, request.codes)
                 node.copying.pass_on(request)
                 node.settled = True
                 crashpoints.reach("published")
-                if request.id:
+                if request.id and request.tag in node.unsaved_verdicts:
+                    self.answer(Answer(request.id, codes.whole(codes.STORE_FULL)))
+                elif request.id:
                     is_moved = node.member and node.member.has_passed_on(request.tag)
                     self.answer(Answer(request.id, codes.whole(codes.MOVED) if is_moved else b""))
             case Abstain():
@@ -299,6 +304,8 @@ class Session(Channel):
                 self.use = desk.uses.named(request)
                 if self.store_id:
                     desk.logs.add(self.store_id, self.use.retirements(index.published.revoked))
+            case Doubt():
+                node.quarantine.doubt(self.store_id, request.born_s)
             case AskWiped():
                 self.send(self._report_wipe(request))
             case Forks():
@@ -307,7 +314,7 @@ class Session(Channel):
                     self.send(Answer(request.id))
             case Entrust():
                 is_kept = desk.entrusted.add(self.store_id, request)
-                self.answer(Answer(request.id, b"" if is_kept else codes.whole(codes.UNSUPPORTED)))
+                self.attempt(partial(desk.entrusted.confirm, self, request, is_kept))
             case AskTenants():
                 self.send(report_tenants(request, node))
             case Trial():

@@ -10,8 +10,8 @@ from msgspec import Raw
 
 from kvpact.notes import cache_path, write_note
 
-NAMES = "members", "lists", "clock", "models", "guess", "drives", "born", "forks", "verdicts"
-MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS = NAMES
+NAMES = "members", "lists", "clock", "models", "guess", "drives", "born", "forks", "verdicts", "new"
+MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, NEW = NAMES
 
 
 class Place(Protocol):

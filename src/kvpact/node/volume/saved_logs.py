@@ -29,13 +29,13 @@ log = logging.getLogger(__name__)
 
 
 class LogFile:
-    def __init__(self, path: Path, is_lost: bool = False) -> None:
+    def __init__(self, path: Path, is_lost: bool = False, seal_suffix: str = ".note-seal") -> None:
         """Raises OSError. One that `is_lost` is not read."""
         self.path = path
         self.records: dict[tuple[bytes, bytes], None] = {}  # stores and entries, in order
         self._is_named = True  # a power cut cannot bring back the file that it has replaced
         data = self.sealed = b""  # what `seal` was last given, if that is unbroken
-        self._seal_path = path.with_suffix(".note-seal")
+        self._seal_path = path.with_suffix(seal_suffix)
         self.has_seal = os.path.exists(self._seal_path)
         with suppress(OSError):
             mark, _, content = self._seal_path.read_bytes().rstrip().partition(b" ")
@@ -112,6 +112,7 @@ class SavedLogs:
         # As in `LogFile`. The node may have run on another machine since the spare was written.
         witness = main if main and not main.is_new else self._spare
         self.is_new = not witness or (witness.is_new and not witness.has_seal)
+        self.has_seal = bool(main and main.has_seal)
         self.sealed, self._has_failed = witness.sealed if witness else b"", False
         if main:
             main.add(self._records)
