@@ -10,4 +10,9 @@ State: Open
 
 Argument: a key of 0.10 ends in an hour. In one run it was written just now with that life. In the other it was written before the debt, with a longer one. Release 0.10 saves only the end, so the keys are the same, and the second must miss.
 
+Two designs were weighed, and neither was built:
+
+- Passing over such a write without deleting it. Replicas of 0.10 would keep their hits, but in the second run they would serve an expired block for the rest of its life.
+- Dating it by a scan that began after the debt and did not see it. A scan can miss a key that 0.10 renames meanwhile, which would then outlive its time.
+
 **Test.** [test_every_write.py](../../tests/valkey/test_every_write.py). [test_valkey.py](../../tests/known_bugs/test_valkey.py) shows what stays, and is expected to fail.
