@@ -12,4 +12,4 @@ as soon as it is listed, and saves them only then. This ends X3 for drives.
 **Test.** `tests/simulated/test_absences.py`, and `tests/retention/test_unseen_writes.py` for a drive that is left out.
 
 **Cost.** Such a node syncs its log for each of those calls, until a [blanket](K541-a-second-write-is-not-shortened.md) stands for them. The drive then loses that tenant's longer-lived blocks.
-The census waits for the drive. A node knows only how many drives it has had, so one that was replaced and is then put back counts as a backup.
+The census waits for the drive. For one that was replaced, see [K919](K919-drive-returns-after-a-stand-in.md).

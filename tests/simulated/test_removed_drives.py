@@ -65,3 +65,20 @@ def test_restarts_with_a_late_drive_do_not_grow_the_log_for_ever():
             reboot_with_a_late_drive(world, node)
             use_up_the_room(world, node)
         assert 0 < debts_of(node) <= 2 * debts.MOST_DEBTS
+
+
+@little_room
+def test_an_own_log_at_its_limit_is_folded_and_spares_the_drives_that_are_there():
+    with once_had(2), store_of(1, drives=1) as world:
+        (node,) = world.nodes
+        kept = store_on(world, node, world.fresh_keys(4))
+        wait(world, 2)
+        for _ in range(4):
+            reboot_with_a_late_drive(world, node)
+            use_up_the_room(world, node)
+            most = debts_of(node)
+            wait(world, 4 * RECOVERY_S)
+        assert most == 2 * debts.MOST_DEBTS
+        reboot_with_cache(world, node, 1)
+        wait(world, RECOVERY_S)
+        assert not debts_of(node) and hits(world, kept) == 4

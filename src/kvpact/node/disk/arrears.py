@@ -25,7 +25,7 @@ OWN_LOG, MARKS = digest("a node's own log"), digest("a drive's marks")
 Position = tuple[int, int]
 """As `Drive.position`."""
 
-_KIND, _LIFTED = 22, 29  # which no other entry has
+_KIND, _ENROLLED, _LIFTED = 22, 28, 29  # which no other entry has
 _MARK = struct.Struct("<B5s6sQId")  # the account, the label's salt, the position, and the time
 
 
@@ -90,6 +90,11 @@ class DriveArrears:
     @property
     def is_withholding(self) -> bool:
         return bool(self._liftable)
+
+    @property
+    def enrolment(self) -> bytes:
+        """Once it is open: the entry by which the node's own log knows of this drive."""
+        return _MARK.pack(_ENROLLED, b"", self._salt, 0, 0, 0)
 
     def may_lift(self, name: bytes) -> None:
         self._liftable.setdefault(name, [])

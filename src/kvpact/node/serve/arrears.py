@@ -2,6 +2,7 @@
 
 They lie in a log that no other node gets, so a dead drive holds up nothing else in the store.
 `disk/arrears.py` says how the drive pays them. Once all have, a horizon empties that log.
+Its only lasting entries name the drives that the node has had, since any of them may return.
 
 Those that it has no room for get a blanket. They are also kept in memory, so a drive that this
 process comes to list pays just them.
@@ -11,9 +12,10 @@ from collections.abc import Callable, Sequence
 from math import inf
 
 from kvpact.node.disk.arrears import OWN_LOG, DriveArrears
+from kvpact.node.disk.tier import Tier
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
-from kvpact.protocol.debts import ALL_TENANTS, Blanket, Debt, is_blanket, name_of_node
+from kvpact.protocol.debts import ALL_TENANTS, MOST_ALIASED, Blanket, Debt, is_blanket, name_of_node
 from kvpact.protocol.horizons import horizon
 from kvpact.protocol.revocations import Log
 from kvpact.protocol.rounds import Item, items_of
@@ -29,6 +31,9 @@ class Arrears:
         self._for_late_drives = Log()  # only what this process has entered for them
         self._emptied_s, self._has_parted = -inf, False
         self._most_drives = 0  # that the node has ever had
+        self._enrol_s = inf  # when to look for drives that the log does not name
+        self._enrolled = 0
+        self._folded: list[bytes] = []  # the entries that are to replace all passing ones
         # A drive may have paid an earlier process's blankets, so those stand for no further call.
         self._name = name_of_node(repr(node.clock()))
         self.items: list[Item] = []  # that no log has, for the drives that are late
@@ -38,14 +43,17 @@ class Arrears:
         """One that has been left out of the node's flags may be given to it again."""
         before, tier = int(saved) if saved.isdigit() else 0, self._node.tier
         self._most_drives = max(before, tier.drives if tier else 0)
+        self._enrol_s = -inf
         if self._most_drives > before:
             save(b"%d" % self._most_drives)
 
     @property
     def lacks_a_drive(self) -> bool:
-        if tier := self._node.tier:
-            return tier.listed_drives < max(tier.drives, self._most_drives)
-        return self._most_drives > 0
+        tier, own = self._node.tier, self._logs.of(OWN_LOG)
+        if not tier:
+            return self._most_drives + own.lasting > 0
+        is_short = tier.listed_drives < max(tier.drives, self._most_drives, own.lasting)
+        return is_short or (self._enrol_s < inf and bool(own.lacks(self._enrolments())))
 
     def owe(self, tenant: bytes, debts: Sequence[Debt]) -> Callable[[], bool]:
         """The function tells whether they have been saved."""
@@ -85,10 +93,34 @@ class Arrears:
             self.forfeit([Blanket(ALL_TENANTS, b"", self._node.clock(), 0)])
         if self.items and not self._late_drives():
             self.items = []
-        is_due = logs.has_arrears and now >= self._emptied_s + SWEEP_S and not self.lacks_a_drive
+        if (
+            self._enrol_s < inf
+            and tier
+            and (now >= self._enrol_s or tier.listed_drives > self._enrolled)
+        ):
+            self._enrol_s, self._enrolled = now + SWEEP_S, tier.listed_drives
+            logs.add(OWN_LOG, self._enrolments())
+        is_due = logs.has_arrears and now >= self._emptied_s + SWEEP_S and not self._late_drives()
         if is_due and tier and tier.has_saved(True) and not logs.awaits_drives:
-            logs.add(OWN_LOG, [horizon(max(logs.of(OWN_LOG).passing) + 1)])
-            self._log, self._emptied_s = Log(), now
+            self._empty(tier)
+            self._emptied_s = now
+
+    def _empty(self, tier: Tier) -> None:
+        """Too much for a drive that has left the flags is folded into one blanket. The others save
+        that first, or they would pay it."""
+        own = self._logs.of(OWN_LOG)
+        until_s, is_full = max(own.passing) + 1, len(own.entries) - own.debts.count > MOST_ALIASED
+        if self._folded or not self.lacks_a_drive:
+            self._logs.add(OWN_LOG, self._folded or [horizon(until_s)])
+            self._log, self._folded = Log(), []
+        elif is_full or own.debts.are_at_limit:
+            blanket = Blanket(ALL_TENANTS, b"", self._node.clock(), 0).entry(until_s)
+            self._folded = [blanket, horizon(until_s)]
+            tier.save([(OWN_LOG, blanket)])
+
+    def _enrolments(self) -> list[bytes]:
+        tier = self._node.tier
+        return [drive.enrolment for drive in tier.arrears if drive.is_listed] if tier else []
 
     def _late_drives(self) -> list[DriveArrears]:
         tier = self._node.tier
