@@ -38,7 +38,8 @@ That missed writes at places which no match had failed to hear (K627, K634, K635
 | Lives | The log has each tenant's longest `expire_s`. A call that gives as much shortens nothing, and asks no other node. Stores without any `expire_s` keep none, so the first one begins a census of what the nodes hold |
 | The round | Any other call asks every node for the blocks by name. A hit is confirmed only if all answer |
 | Debts | For other blocks, one node enters the names in the log. A node pays them before it saves them or serves those blocks. They leave once all nodes have saved them |
-| Blankets | Once the debts are full, wish 2 gives way: the absent node drops the tenant's writes that outlast the earliest time. It drops only its own copies, since entries for them all would fill the log |
+| Blankets | Once the debts are full, the absent node withholds the tenant's writes that outlast the earliest time. That concerns only its own copies, since entries for them all would fill the log |
+| Bills | Each executor keeps the names that its blanket stands for, and brings them. Wish 2 gives way only if one is lost |
 
 An entry that all nodes must confirm before a tenant may skip the round would need no census. But a tenant that first came while a node was away could then never get one.
 Refusing blocks once the debts are full was tried, and let one dead node stop a tenant within seconds (K806).
@@ -47,6 +48,6 @@ Refusing blocks once the debts are full was tried, and let one dead node stop a 
 
 I meant to shorten all writes that the node has of those blocks. But a node that one replica cannot reach may serve the others, and they store a shared prompt anew.
 A late request would have ended that write. So it names the offload's time, both as an age and as a date of the node's, and the earlier counts.
-`models/unseen_writes.pml` shows that the age alone is not enough. A drive's index lacks the time of a write. Reading it took too long (K636), so a write that an earlier process left there counts as earlier (K871).
+`models/unseen_writes.pml` shows that the age alone is not enough. A drive's index lacks the time of a write. Reading it for every block took too long (K636), so that is done only if the drive was written after the call (K871).
 
 [K541](bugs/K541-a-second-write-is-not-shortened.md) lists what is left.

@@ -22,9 +22,12 @@ each drive's log, from its drives. The census no longer ends without a node.
 Argument: In one run the cut-off node has no write of the block, and in the other it has one that another replica reads. The offload's executor sees the same in both, and must store new blocks in the first.
 The node sees the same whether or not that offload was made. This excuses only the third case.
 
-**Left to try.** A node that sees that its directory or drive was put back could drop the blocks of all tenants with several lives.
+Argument: In one run a store's only node is stopped, and started a day later. In the other it runs meanwhile, confirms the call for a replica that then ends, and gets back the files of that stop.
+It starts from the same files in both, and must serve the block in the first. This excuses the first case only if no other copy of the log is left.
+
+**Left to try.** A node whose log turns out to be older than what it had confirmed could drop the blocks of all tenants with several lives. No entry records a call that all nodes answered, so nothing could spare the others.
 
 **Tests.** `tests/simulated/test_absences.py`, and the simulation's scenario `absences`. The backup is in `tests/known_bugs/test_expiries.py`, expected to fail.
 
-**Cost.** A node that misses that many calls of a tenant with several lives loses that tenant's longer-lived blocks, also retained ones that no call named ([K877](K877-blanket-drops-retained-blocks.md)). At 1,000 such blocks a second, that takes about a minute.
+**Cost.** A node that misses that many calls withholds the tenant's longer-lived blocks, and may lose them ([K877](K877-blanket-drops-retained-blocks.md)).
 New blocks of such tenants fail once the log has 32,768 blankets. A node of a list whose addresses take over 50 KiB is not told its own, and can save no blanket.

@@ -13,12 +13,14 @@ For a new write's second copy the giver now converts it, by the date in the take
 **A node that was away** took an earlier time by the date of the node that kept the debt. If that was behind, it took none. An executor now measures how the clocks differ, and the debt is entered for each absent node's clock.
 At first it took only the least that they may differ by, and so missed a write made just before the call. It now takes both bounds. Clocks within 0.25 s count as one, so a write that close to the call can still be missed.
 
-**What is left.** A stored block that is copied or handed to a node whose date is ahead ends early there, or is refused. An earlier time is one date for all copies of a write. So the slowest clock among their nodes ends
-them all, and a shortened block that then moves to a node that is behind lasts longer there. A debt for a node that its executor has never heard goes by the other nodes' clocks. This is X6.
+**A shortened block** that moved to a node that is behind lasted longer there, since the log has its time only as a date. A copy now takes that time as its own expiry.
+
+**What is left.** A stored block that is copied or handed to a node whose date is ahead ends early there, or is refused. An earlier time is one date for all copies of a write, so the slowest clock among their nodes ends them all.
+A write that moves before its verdict has only that date. A debt goes by the clock that its executor last saw on the absent node, or by the other nodes' if it never heard it. This is X6.
 
 Argument: In one run the taker's date is an hour ahead. In the other the giver has rebooted with its date an hour behind ([K638](K638-restart-after-a-clock-step.md)), and the block has expired. The two nodes see the same, so the copy misses.
-This excuses the early end of a copy, and not the late end of a shortened block.
+This excuses the early end of a copy alone.
 
-**Left to try.** A copy could carry its earlier time as its own expiry.
+**Left to try.** An entry could name the node whose clock it goes by, but it has no room for that.
 
 **Tests.** `tests/retention/test_wrong_dates.py`, `tests/simulated/test_absences.py`, and for K583 `tests/store/test_copier.py`. The early end is in `tests/known_bugs/test_expiries.py`, expected to fail.

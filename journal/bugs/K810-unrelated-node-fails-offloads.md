@@ -10,7 +10,7 @@ with a short deadline.
 **Fix.** The round takes at most half the time that is left, so new blocks are stored. Repeats still fail: confirming them was tried, and gave a
 [wrong answer](K834-hit-without-a-cut-off-node.md). An executor cannot tell whether the absent node has a longer write of the block.
 
-**Test.** `tests/simulated/test_unheard_nodes.py`. For the repeats: its script runs in [test_scripts.py](../../tests/known_bugs/test_scripts.py), and is expected to fail.
+**Test.** `tests/simulated/test_unheard_nodes.py`. For the repeats: `tests/known_bugs/test_expiries.py`, expected to fail.
 
 **Cost.** While a node is away, no hit is confirmed whose `expire_s` is below its tenant's longest.
 

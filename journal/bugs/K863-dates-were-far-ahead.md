@@ -9,6 +9,8 @@ and fails as `store_full` once its tenant has no room.
 
 **Cause.** A [horizon](../horizons.md) of that date revokes every write that expires before it, and nothing takes an entry back.
 
-**Left to try.** No fix was tried. A horizon could spare writes that were made under it, which a drive's entries have no field for.
+**Rejected.** Moving a node's clock up to the horizon. It would end every retention on that node, and leave the nodes' clocks apart for good (K545).
+
+**Left to try.** No fix was built. A horizon could spare writes that were made under it, which a drive's entries have no field for.
 
 **Test.** `tests/known_bugs/test_expiries.py`, expected to fail.

@@ -2,16 +2,27 @@
 
 State: Open
 
-It is the price of the fix of [K541](K541-a-second-write-is-not-shortened.md), and was known when that was made. No wrong answer comes of it.
+It was the price of the fix of [K541](K541-a-second-write-is-not-shortened.md), and was known when that was made. No wrong answer comes of it.
 
-**How it shows.** A tenant has used several values of `expire_s`. While a node or a drive is away, it stores over 65,536 blocks with less than its longest, or fewer if other tenants do the same.
-That node then drops the tenant's blocks that would outlast the earliest of those times, also retained ones. Second copies on other nodes stay.
+**How it showed.** A tenant had used several values of `expire_s`. While a node or a drive was away, even for a restart, it stored over 65,536 blocks with less than its longest.
+That node then dropped the tenant's longer-lived blocks, also retained ones.
 
-**Cause.** The log has no room for more names, and the node cannot know which of its blocks were meant.
+**Cause.** The log has no room for more names, so the node could not know which of its blocks were meant.
 
-Argument: In one run the calls that have no debt named a block of the absent node, and in the other they named other blocks. With bounded state the store holds the same in both. The block must miss in the first, and
-refusing those calls would let one absent node stop the tenant (K806). So it misses. This does not excuse that it misses before the earliest of those times.
+**What is fixed.** The node now withholds those blocks. Each executor keeps the names that had no room, as a *bill* under a blanket of its own, and brings it. Once all bills have come, the node serves the rest again.
+A node keeps such names for a late drive. With 115,200 blocks stored during a restart, all 600 other retained blocks hit 6.8 s after the node's start, and no shortened one did (one run, three listed nodes).
 
-**Left to try.** The node could keep such blocks until that time. It would have to keep them from being copied or handed over meanwhile, or give each an entry in the log.
+**What was rejected.** Keeping the blocks just until the earliest time saves only minutes, and a call could meanwhile be told `retained` for one of them.
 
-**Test.** `tests/known_bugs/test_expiries.py`, expected to fail.
+**What is left.** The blocks are still dropped if a bill is lost: its executor ends, overflows or stays cut off for 5 minutes, or the node restarts before it has all bills and drives. So they are on a drive that was left out of the flags,
+and once the log has 8,192 blankets. A write that awaits its verdict when the node returns gets the earliest time.
+
+Argument: In one run the lost bill named a block of the absent node, and in the other it named other blocks. The store holds the same in both. The block must miss in the first, and
+refusing those calls would let one absent node stop the tenant (K806). So it misses. This excuses only a bill that has overflowed, and only from the earliest of its times on.
+
+**Left to try.** Bills and withheld blocks could be saved, and an executor that closes could leave its bills with a node.
+
+**Tests.** `tests/simulated/test_bills.py`, `tests/membership/test_owed_expiries.py`, and the scenario `absences`. What is left is in `tests/known_bugs/test_expiries.py`, expected to fail.
+
+**Cost.** Up to 64 MiB in each executor while a node is away, and 32 MiB in a node while a drive is. The withheld blocks miss for some seconds. Each bill adds two records for each tenant to the logs of that node's drives.
+If the absent node has missed the census, every expiring offload asks all nodes until a bill overflows.

@@ -13,6 +13,9 @@ Found by an independent test of the fix of [K811](K811-expiry-misses-unopened-dr
 
 **Fixed so far.** The first case. While a drive in its flags is late, such a node counts only the debts that this process has entered (`tests/simulated/test_removed_drives.py`).
 Its own log may thus grow to twice the earlier limit. The extra room ends once that log has 262,144 debts, which takes one tenant over 131,072 blocks in all while drives are late.
+Even then a late drive loses nothing, unless its node restarts before it has opened: the node keeps the names in memory ([K877](K877-blanket-drops-retained-blocks.md)).
+
+**Rejected.** Sparing a drive whose regions were all written after the drain. Release 0.10 carries retained blocks into new regions, so that would serve the missing drive's old blocks.
 
 **Left to try.** A blanket could name the drives of its time, but a node knows only how many it has had. Paid debts could be folded into blankets, if the present drives save those before the node does.
 An operator has no way to give a drive up.

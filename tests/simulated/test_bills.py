@@ -128,8 +128,8 @@ def test_the_rest_of_a_bill_that_has_overflowed_lifts_nothing():
         assert hits_of(world, writes) == [0, 0]
 
 
-@pytest.mark.parametrize("drives", [0, 1])
-def test_blocks_that_expire_wait_for_the_date_to_be_set_after_a_reboot(drives):
+@pytest.mark.parametrize(("drives", "restarts"), [(0, 0), (1, 0), (1, 1), (1, 2)])
+def test_blocks_that_expire_wait_for_the_date_to_be_set_after_a_reboot(drives, restarts):
     with store_of(1, drives=drives) as world:
         (node,), writes = world.nodes, []
         node.keep_clock()
@@ -145,6 +145,11 @@ def test_blocks_that_expire_wait_for_the_date_to_be_set_after_a_reboot(drives):
         world.network.ahead_s[node.host] = -3600
         wait(world, 60)
         assert hits_of(world, writes) == [0, 0, 4, 0, 0]
+        if restarts:
+            Faults(world).restart_now(node, 1)
+            assert hits_of(world, writes) == [0, 0, 4, 0, 0]
+        if restarts == 2:
+            Faults(world).restart_now(node, 1)
         world.network.ahead_s.clear()
         for _ in range(2):
             assert hits_of(world, writes) == [0, 4, 4, 0, 4]

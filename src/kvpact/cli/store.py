@@ -279,7 +279,7 @@ def run(arguments: argparse.Namespace) -> None:
         date=dates.clock,
     )
     if dates.has_lost_time:
-        node.shortenings.withholding.await_date(lambda: not dates.has_lost_time)
+        node.shortenings.withholding.await_date(dates)
     dates.follow()
     dates.save()
     save_drives = partial(notes.try_to_write, DRIVES)

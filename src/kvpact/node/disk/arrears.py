@@ -4,14 +4,14 @@ The node keeps them in a log of its own (`serve/arrears.py`). A drive saves such
 it has paid it, so its next start knows which are left.
 
 An entry does not say when its write began. So a drive pays a blanket with a *mark*, which only its
-own log has: the blocks that the blanket covers are void if they lie before that position. The
-process that has made a mark may *lift* it, as `serve/withholding.py` says.
+own log has: the blocks that the blanket covers are void if they lie before that position. A
+mark may be *lifted*, as `serve/withholding.py` says.
 """
 
 import struct
 from bisect import bisect_right
 from collections.abc import Callable, Collection, Iterable
-from itertools import chain
+from itertools import chain, filterfalse
 from math import inf, nextafter
 
 from kvpact.keys.identity import digest
@@ -70,6 +70,7 @@ class DriveArrears:
         self.stamps: dict[bytes, Callable[[int], bool]] = {}
         self._liftable: dict[bytes, list[bytes]] = {}
         self.spared: set[bytes] = set()  # that it need not pay once it is listed
+        self.resumed: Blanket | None = None  # an earlier process's, that this one may lift
         self._lifts: list[bytes] = []  # that it has yet to save
 
     def voids(self, region: Region, entry: Entry) -> bool:
@@ -128,7 +129,21 @@ class DriveArrears:
         own = {e for store, e in records if store == MARKS and _MARK.unpack(e)[2] == self._salt}
         self._entries = {bytes([_KIND]) + entry[1:] for entry in own}
         self._final = [entry for entry in own if bytes([_LIFTED]) + entry[1:] not in own]
-        self._marks, self._final_marks = Marks(self._final), Marks(self._final)
+        self._marks = Marks(self._final)
+        if self.resumed:
+            self._resume(self.resumed)
+        self._final_marks = Marks(self._final)
+
+    def _resume(self, blanket: Blanket) -> None:
+        def is_its(entry: bytes) -> bool:
+            _, account, *_, time_s = _MARK.unpack(entry)
+            return bool(account == blanket.account and abs(time_s - blanket.expires_s) < 0.002)
+
+        if (name := blanket.node) in self._liftable or name in self.spared:
+            self._liftable[name] = [*filter(is_its, self._final)]
+            self._final = [*filterfalse(is_its, self._final)]
+        if name in self.spared:
+            self.lift(name)
 
     def turn(self, position: Position | None, is_listed: bool) -> list[Record]:
         """Before a search sees what has been listed. There is no `position` during a write.

@@ -17,6 +17,7 @@ from kvpact.node.memory.segment import Segment
 from kvpact.node.serve.arrears import Arrears
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
+from kvpact.node.volume.dates import Dates
 from kvpact.protocol import details
 from kvpact.protocol.debts import ALL_EXPIRING, Blanket, accounts_of, name_of_node
 from kvpact.protocol.expiries import Expiries
@@ -79,18 +80,28 @@ class Withholding:
         self._withhold(blankets, covers)
         self._give_up()
 
-    def await_date(self, is_set: Callable[[], bool]) -> None:
-        """For a node that cannot tell how long it was down."""
+    def await_date(self, dates: Dates) -> None:
+        """For a node that cannot tell how long it was down. The blanket's time is long past, and
+        lets later processes of this boot know its marks."""
+        name, is_old = name_of_node(f"lost at {dates.lost_s}"), dates.is_loss_old
+        doubt = self._doubt(name, DATE_WAIT_S)
+        doubt.is_over, doubt.drives = lambda: not dates.has_lost_time, self._drives()
+        doubt.blankets = [Blanket(ALL_EXPIRING, name, self._node.clock(), dates.lost_s / 1000)]
         expiries = Expiries(shortened := Log())
-        expiries.add(self._published.revoked.entries)
-        expiries.lapse(inf)
-        doubt = self._doubt(name := name_of_node(f"at {self._node.clock()!r}"), DATE_WAIT_S)
-        doubt.is_over, doubt.drives = is_set, self._drives()
+        if not is_old or self._node.clock() < dates.lost_s + DATE_WAIT_S:
+            expiries.add(self._published.revoked.entries)
+            expiries.lapse(inf)
         doubt.covers_stamp = shortened.is_withdrawn
-        for drive in doubt.drives if shortened.has_withdrawals else ():
-            drive.stamps[name] = doubt.covers_stamp
-        doubt.blankets = [Blanket(ALL_EXPIRING, name, self._node.clock(), 0)]
-        self._withhold(doubt.blankets, _covering([doubt]))
+        for drive in doubt.drives:
+            drive.may_lift(name)
+            drive.resumed = doubt.blankets[0] if is_old else None
+            if shortened.has_withdrawals:
+                drive.stamps[name] = doubt.covers_stamp
+        if is_old:  # and so the expiring writes in memory are of this boot
+            doubt.blankets = [doubt.blankets[0]._replace(expires_s=inf)]
+            self._withhold([], _covering([doubt]))
+        else:
+            self._withhold(doubt.blankets, _covering([doubt]))
 
     def note_items(self, store_id: bytes, request: Itemize, payment: list[bytes]) -> None:
         """A bill may come before its blanket."""

@@ -21,7 +21,7 @@ from kvpact.node.volume.notes import CLOCK, Notes
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 LEAST_STEP_S = 0.25
 REBOOT_S = 900.0  # at most, with the time between two notes
-NOTES_APART_S, NOTE_BYTES = 60.0, 160
+NOTES_APART_S, NOTE_BYTES = 60.0, 192
 MOST_AHEAD_S = 86_400.0  # that is added after a reboot, if the date has passed the clock
 MOST_KEPT_S = 60.0  # likewise if it has not, and is set later
 
@@ -34,6 +34,7 @@ class _Note(Struct, array_like=True):
     clock_s: float
     uptime_s: float | None = None
     least_ahead_s: float | None = None  # once the clock has come through a reboot
+    lost_s: int | None = None  # when that was, until a date that was earlier has been set
 
 
 class Dates:
@@ -41,7 +42,8 @@ class Dates:
         self, date: Callable[[], float], uptime: Callable[[], float], notes: Notes, boot: str = ""
     ) -> None:
         self.has_lost_time = False  # nothing tells how long the node was down
-        self._set_ahead_s = -inf  # the date tells, once the clock is no further ahead of it
+        self.lost_s = 0  # the clock went on from there
+        self.is_loss_old = False  # an earlier process of this boot has found it
         self._date, self._uptime, self._notes = date, uptime, notes
         self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0)
         self._lead_s = date() - uptime()
@@ -61,8 +63,11 @@ class Dates:
             self._lead_s += note.ahead_s - ahead_s
             log.warning("its clock is %+.1f s from the date; see docs/retention.md", note.ahead_s)
             self.save()
-        if after_s - before_s < LEAST_STEP_S and clock_s - before_s <= self._set_ahead_s:
-            self.has_lost_time = False
+        is_set = after_s - before_s < LEAST_STEP_S and clock_s - before_s <= (
+            note.least_ahead_s or 0
+        )
+        if is_set and note.lost_s is not None:
+            self.has_lost_time, note.lost_s = False, None
         if clock_s >= self._due_s:
             self._due_s = self.clock() + NOTES_APART_S
             self.save_later()
@@ -87,14 +92,20 @@ class Dates:
                 ahead_s = 0  # the date is ahead at every boot
             has_caught_up = ahead_s > MOST_AHEAD_S and date_s >= last.clock_s
             if has_caught_up or date_s + ahead_s + LEAST_STEP_S < last.clock_s:
-                self.has_lost_time = True
-                self._set_ahead_s = ahead_s if ahead_s <= MOST_KEPT_S else -inf
-                ahead_s = max(self._set_ahead_s, 0)
+                self.has_lost_time, self.lost_s = True, int(last.clock_s)
+                if ahead_s <= MOST_KEPT_S:
+                    self._note.lost_s = self.lost_s
+                else:
+                    ahead_s = 0
             self._note.least_ahead_s = ahead_s
             self._lead_s += max(ahead_s, last.clock_s - date_s)
         elif last.uptime_s is None:
             self._lead_s += last.ahead_s
         else:
             # The uptime of a virtual machine stands still while that is frozen.
-            self._lead_s = max(last.clock_s - last.uptime_s, self._lead_s + min(last.ahead_s, 0))
+            ahead_s = min(last.ahead_s, 0) if last.lost_s is None else last.least_ahead_s or 0
+            self._lead_s = max(last.clock_s - last.uptime_s, self._lead_s + ahead_s)
             self._note.least_ahead_s = last.least_ahead_s
+            if last.lost_s is not None:
+                self._note.lost_s = self.lost_s = last.lost_s
+                self.has_lost_time = self.is_loss_old = True
