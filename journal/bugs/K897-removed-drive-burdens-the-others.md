@@ -4,7 +4,7 @@ State: Open
 
 Found by an independent test of the fix of [K811](K811-expiry-misses-unopened-drive.md), which caused it. No wrong answer comes of it.
 
-**How it showed.** On a node with fewer drives than it once had:
+**How it showed.** On a node that lacks a drive which it once had:
 
 1. A tenant with several lives stored 135,000 blocks over nine restarts. At the next the remaining drive answered late, and 512 more blocks cost it 20 of 20 retained chats.
 2. The node was drained, got a new drive, and rejoined as 0.10. Its next upgrade voided all that the drive had got since.
@@ -13,11 +13,11 @@ Found by an independent test of the fix of [K811](K811-expiry-misses-unopened-dr
 
 **Fixed so far.** The first case. While a drive in its flags is late, such a node counts only the debts that this process has entered (`tests/simulated/test_removed_drives.py`).
 Its own log may thus grow to twice the earlier limit. The extra room ends once that log has 262,144 debts, which takes one tenant over 131,072 blocks in all while drives are late.
-Even then a late drive loses nothing, unless its node restarts before it has opened: the node keeps the names in memory ([K877](K877-blanket-drops-retained-blocks.md)).
+Those debts are then folded into one blanket, which the present drives save first. So the room comes back, and the removed drive is empty if it ever returns.
 
 **Rejected.** Sparing a drive whose regions were all written after the drain. Release 0.10 carries retained blocks into new regions, so that would serve the missing drive's old blocks.
 
-**Left to try.** A blanket could name the drives of its time, but a node knows only how many it has had. Paid debts could be folded into blankets, if the present drives save those before the node does.
+**Left to try.** A drain's blanket could name the drives that the own log knew at the time. That is sound only if every drive has been opened by this release.
 An operator has no way to give a drive up.
 
 **Test.** `tests/known_bugs/test_old_drains.py`, expected to fail, for the second case.
