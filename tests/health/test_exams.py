@@ -49,10 +49,7 @@ def test_yardsticks_are_found_without_going_through_all_nodes(monkeypatch):
     assert len(looked_at) < 100
 
 
-FULL_LINK = pytest.param(0.02, marks=pytest.mark.xfail(reason="K604", raises=AssertionError))
-
-
-@pytest.mark.parametrize("round_trip_s", [0.002, FULL_LINK])
+@pytest.mark.parametrize("round_trip_s", [0.002, 0.02])  # the latter on a full link
 def test_a_healthy_node_passes_a_comparison(round_trip_s):
     now, echoes, answers = 0.0, [], []
     link = SimpleNamespace(closed=False, send=len)

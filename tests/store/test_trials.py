@@ -1,6 +1,7 @@
 """What a node says of its own speed."""
 
 from math import inf
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -69,6 +70,32 @@ def test_a_trial_tells_a_links_speed(bytes_per_s, how, finding):
 def test_a_packet_that_is_lost_in_every_step_fails_only_a_quick_trial():
     assert Caller(Node(), losses_s=[0.2, 0] * 12).ask() is FAST
     assert Caller(Node(), losses_s=[0.2]).ask(quick=True) is SLOW
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_s", "waits_s", "finding"),
+    [
+        (25e6, [0.02], FAST),
+        (100e6, [0.03, 0.02, 0.025], FAST),
+        (15e6, [0.02], SLOW),
+        (inf, [0.005, 0.04], SLOW),  # such a queue could fail a healthy node's trial
+        (inf, [0.06], SLOW),
+    ],
+)
+def test_a_quick_trial_leaves_out_only_a_short_and_steady_queue(bytes_per_s, waits_s, finding):
+    assert Caller(Node(), bytes_per_s, waits_s * 6).ask(quick=True) is finding
+
+
+def test_a_link_that_passes_a_quick_trial_passes_the_other_too():
+    """So a replica's own link is never the reason for which a node is found unfit."""
+    rng, passed = Random(0), 0
+    for _ in range(2000):
+        rate, least_s, more_s = rng.uniform(1e7, 1e8), rng.uniform(0, 0.05), rng.uniform(0, 0.04)
+        waits_s = [least_s + rng.uniform(0, more_s) for _ in range(6)]
+        if Caller(Node(), rate, waits_s).ask(quick=True) is FAST:
+            passed += 1
+            assert Caller(Node(), rate, rng.sample(waits_s, 6) * 99).keep_asking() is FAST
+    assert passed > 500
 
 
 @pytest.mark.parametrize(("round_trip_s", "finding"), [(0.25, FAST), (0.35, SLOW)])

@@ -2,6 +2,8 @@
 
 A *trial* sends the executor filler, in steps that double, and times the echo of each. It needs no
 turn, so a queue of work does not delay it. A late step is repeated, since packets get lost.
+Round trips are left out: on a full link each takes as long as that link's queue. A quick trial has
+no empty steps to measure them, and leaves out the time of its shortest step.
 
 The node runs one trial at a time, and gives what it has learned to all who ask. So a fleet costs
 its link no more than one replica does. It says SLOW only if its load cannot be the cause: a link
@@ -48,11 +50,19 @@ _FILLER = msgpack.encode(Filler(bytes(FILLER_BYTES)))
 class _Run:
     channel: Channel
     trial: Trial
-    until_s: float  # it has failed by then
+    began_s: float  # of a quick trial, or else of this step
     step: int  # the empty ones are negative
     sent_s: float = 0.0
     tries: int = 0  # of this step
-    round_trip_s: float = inf  # the shortest, of an empty step
+    round_trip_s: float = inf  # the shortest step
+
+    @property
+    def until_s(self) -> float:
+        """It has failed by then."""
+        if not self.trial.quick:
+            return self.began_s + NODE_SILENCE_S
+        round_trips_s = (self.step + 1) * self.round_trip_s if self.step else 0.0
+        return self.began_s + QUICK_TRIAL_S + round_trips_s
 
     @property
     def step_bytes(self) -> int:
@@ -61,6 +71,8 @@ class _Run:
     @property
     def limit_s(self) -> float:
         """Of this step. A node that is merely far away is still of use."""
+        if self.trial.quick:
+            return inf
         if not self.step_bytes:
             return OVERDUE_S
         return self.round_trip_s + TICK_S + TRIAL_S * self.step_bytes / self.trial.size_bytes
@@ -87,8 +99,7 @@ class Trials:
         now = self._clock()
         finding = None if trial.quick else self._known(channel, trial, now)
         if finding is None and not self._run:
-            until_s = now + (QUICK_TRIAL_S if trial.quick else NODE_SILENCE_S)
-            self._run = _Run(channel, trial, until_s, step=0 if trial.quick else -EMPTY_STEPS)
+            self._run = _Run(channel, trial, now, step=0 if trial.quick else -EMPTY_STEPS)
             self._stats.trials += 1
             self._step(self._run)
         else:
@@ -148,13 +159,13 @@ class Trials:
         if now > run.until_s or (is_late and run.tries == TRIES_A_STEP):
             return self._end(run, passed=False)
         if not is_late:
-            if not run.step_bytes:
+            if trial.quick or not run.step_bytes:
                 run.round_trip_s = min(run.round_trip_s, now - run.sent_s)
             run.step, run.tries = run.step + 1, 0
             if run.step == STEPS:
                 return self._end(run, passed=True)
             if not trial.quick:
-                run.until_s = now + NODE_SILENCE_S
+                run.began_s = now
         self._step(run)
 
     def _end(self, run: _Run, passed: bool) -> None:
