@@ -88,15 +88,11 @@ def test_a_flood_gets_no_other_tenants_offload_shed_and_adds_little_to_their_tai
     assert max(each.took_s for each in flood if not each.is_shed) < 2 * LONGEST_WAIT_S
 
 
-@pytest.mark.parametrize(
-    "after_s",
-    [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="K525: it is known too late"))],
-)
-def test_nor_does_a_flood_that_begins_on_a_busy_link(after_s):
+def test_nor_does_a_flood_that_begins_on_a_busy_link():
     for seed in range(6):
         others = offloads(seed, OTHERS, LOAD)
         carry(others + offloads(seed, [FLOODER], 3 * LOAD, from_s=15))
-        assert sum(each.is_shed for each in others if each.came_s > 15 + after_s) == 0
+        assert sum(each.is_shed for each in others) == 0
 
 
 def test_others_that_overload_the_link_by_themselves_are_still_shed_by_ticket():

@@ -15,6 +15,7 @@ Calls without a tenant count as one more tenant, which never floods. journal/ten
 the trials.
 """
 
+from collections.abc import Mapping
 from heapq import nlargest
 from operator import itemgetter
 
@@ -51,6 +52,11 @@ class Floods:
             least = self._total * FORGOTTEN_SHARE
             self._amounts = {t: a * DECAY for t, a in self._amounts.items() if a >= least}
             self._total, self._steps_left = self._total * DECAY, self._period
+
+    def begin_anew(self, amounts: Mapping[bytes, float]) -> None:
+        """Forget all traffic but this, and review the tenants."""
+        self._amounts, self._total = dict(amounts), sum(amounts.values())
+        self._review()
 
     @property
     def has_others(self) -> bool:

@@ -4,7 +4,7 @@ Nothing here is a setting. Sizes follow the speed that the link has shown, so th
 same on 200 Gb/s as on a thousandth of that.
 """
 
-from collections import deque
+from collections import Counter, deque
 from math import inf
 from statistics import median_low
 from typing import NamedTuple
@@ -275,6 +275,15 @@ class Demand:
         """Whether `full_rate` can show an overload. The window gets its slack only after the first
         period, so that period's rate may be the window's and not the link's."""
         return len(self._periods) > 1
+
+    @property
+    def by_tenant(self) -> Counter[bytes]:
+        """The bytes that each has offered in the periods in which the link was full."""
+        offered = Counter[bytes]()
+        for period in self._periods:
+            offered.update(period.by_tenant)
+            offered[b""] += period.offered_bytes - sum(period.by_tenant.values())
+        return +offered
 
     def offered(self, size_bytes: int, tenant: bytes = b"") -> None:
         if tenant:

@@ -299,10 +299,13 @@ class Turns:
         if self.wait_s > LONGEST_WAIT_S / 2:  # one long job makes no overload
             sizes = [job.queued_bytes for job in self._queue if not self._is_apart(job)]
             queued_bytes -= max(sizes, default=0)
+        was_overloaded = self.overloaded
         is_news = self._demand.look(chosen is not None, queued_bytes, path.busy_s, now)
         if others := self.yielding.others:
             is_full = chosen is not None and self._queued_bytes > self._yielding_bytes
             is_news |= others.look(is_full, queued_bytes - self._yielding_bytes, path.busy_s, now)
+        if self.overloaded and not was_overloaded:
+            self.yielding.overload_began()
         if is_news and self._demand.full_rate:
             self._thin_out()
             return 0

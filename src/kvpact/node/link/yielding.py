@@ -42,10 +42,20 @@ class Yielding:
             self.others = self.others or Demand()
             known = self._offered.flooding
             self._offered.count(job.tenant, job.size_bytes)
-            for tenant in self._offered.flooding - known:
-                self.has_new_flood = True
-                self.others.leave_out(tenant)
+            self._note_floods(known, self.others)
             if job.tenant not in self._offered.flooding:
                 self.others.offered(job.size_bytes, job.tenant)
             if is_ahead:
                 self._let_ahead.count(job.tenant, job.size_bytes)
+
+    def overload_began(self) -> None:
+        """Before any job is shed for it, see who has caused it. A slow link has so few jobs that
+        those from before would hide a new flood for seconds."""
+        if self.others and not self._offered.flooding and (offered := self.others.by_tenant):
+            self._offered.begin_anew(offered)
+            self._note_floods(set(), self.others)
+
+    def _note_floods(self, known: set[bytes], others: Demand) -> None:
+        for tenant in self._offered.flooding - known:
+            self.has_new_flood = True
+            others.leave_out(tenant)
