@@ -52,10 +52,7 @@ def test_a_node_that_stops_is_found_out_however_short_the_cores_are(share):
         assert all(rank.api.stats().nodes[node.address] == 0 for rank in world.ranks)
 
 
-GIVES_UP = pytest.mark.xfail(reason="K270", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("gap_s", [0.3, 0.5, pytest.param(0.7, marks=GIVES_UP)])
+@pytest.mark.parametrize("gap_s", [0.3, 0.5, 0.7])
 @pytest.mark.parametrize("slice_bytes", [64, 128 << 10])
 def test_a_node_that_seldom_gets_a_core_is_not_taken_for_sick_while_links_open(gap_s, slice_bytes):
     """Links close between the calls, and each step of opening one takes a whole gap."""
@@ -71,3 +68,6 @@ def test_a_node_that_seldom_gets_a_core_is_not_taken_for_sick_while_links_open(g
             clock.run(began_s + (20 * (tenth + 1) + tenth / 10 + 0.01) * gap_s)
             assert world.store_plain(replica, world.fresh_keys(2)).ok
             assert world.healthy()
+            clock.run(began_s + (20 * (tenth + 1.6) + tenth / 10 + 0.01) * gap_s)
+            match = world.finish(world.start(replica, Kind.MATCH, world.fresh_keys(1)))
+            assert match.first.completion.reasons == (Reason.ABSENT,)

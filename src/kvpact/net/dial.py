@@ -65,6 +65,10 @@ class Dial:
     def heard_s(self) -> float:
         return max(self.started_s, self._heard_s)
 
+    @property
+    def is_challenged(self) -> bool:
+        return self._challenge is not None
+
     def abandon(self) -> None:
         self._over = True
         self._network.names.withdraw(self._host, self._on_answer)

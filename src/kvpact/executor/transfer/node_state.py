@@ -74,6 +74,7 @@ class NodeState:
     sick_s: float = inf  # since when it has been, in the replica's view
     keep_until_s: float = 0.0  # its link may be closed after this
     heard_s: float = -inf  # the last sign of life
+    opened_s: float = inf  # when it first answered its present client
     peer_heard_s: float = -inf  # when a peer last said that it had heard from the node
     awaited_s: float = 0.0  # since when it has owed an answer
     silent_s: float = 0.0  # for how long this rank has listened to it in vain
@@ -105,6 +106,12 @@ class NodeState:
         peer's word counts for no longer than promise 3 allows."""
         until_s = max(self.heard_s, self.awaited_s) + PEERS_WORD_S
         return max(self.heard_s, min(self.peer_heard_s, until_s))
+
+    def opening_s(self, batch: Batch) -> float:
+        """Its last word in opening the link, by which all that waited for that got further. A
+        second try has only the time that the first has left."""
+        heard_s = min(self.heard_s, self.opened_s)
+        return heard_s if heard_s > batch.queued_s and not batch.repeated else -inf
 
     def owes(self, line: Line) -> bool:
         """A withdrawn batch counts until the node has spoken, or short deadlines would keep its

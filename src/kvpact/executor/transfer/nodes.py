@@ -234,13 +234,14 @@ class Nodes:
         return True
 
     def moved_s(self, batch: Batch) -> float:
-        """When a batch of slices, or those ahead of it, last got further. A node that grants turns
+        """When a batch, or the slices ahead of it, last got further. A node that grants turns
         answers in order, so any word from it says that the batch is in its queue. But its link may
         have slowed down since it admitted the wait, so the word counts only for LONGEST_WAIT_S, and
         not while a turn drags on."""
-        node = self.in_use.get(batch.node)
-        if node is None or not node.linked or (line := node.line_for[batch.step]) is node.questions:
+        if (node := self.in_use.get(batch.node)) is None:
             return -inf
+        if not node.linked or (line := node.line_for[batch.step]) is node.questions:
+            return node.opening_s(batch)
         if not self.backend.grants_turns:
             return line.moved_s
         is_first = batch is next(iter(line.flying), None)
@@ -469,7 +470,7 @@ class Nodes:
 
     def answered(self, address: str) -> None:
         node, now = self.in_use[address], self._loop.now
-        node.heard_s = now
+        node.heard_s, node.opened_s = now, min(node.opened_s, now)
         if not self.revocations.is_informed(address):  # the probe lasts until it is
             return self.revocations.compare(address, node.client, partial(self.answered, address))
         if not node.linked and self.owed_expiries.catch_up(address, node.client, self.answered):
@@ -795,6 +796,7 @@ class Nodes:
         if self.in_use.get(node.address) is node:
             node.client = self.backend.client(node.address)
         node.linked = node.probing = False
+        node.opened_s = inf
         node.reloads.pace = node.offloads.pace = None
         node.unwanted.clear()
         batches = [batch for line in node.lines for batch in line.flying]

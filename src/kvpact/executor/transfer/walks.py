@@ -163,8 +163,9 @@ class Walks:
             self._drop_batches(question)
 
     def moved_s(self, answered: Answered) -> float:
-        question = self._questions.get(answered)
-        return question.moved_s if question else -inf
+        if (question := self._questions.get(answered)) is None:
+            return -inf
+        return max([question.moved_s, *map(self._nodes.moved_s, question.batches)])
 
     def mark_fork(self, place: int, block: bytes) -> None:
         if owners := self.owners:
