@@ -3,7 +3,6 @@
 import pytest
 from cluster import eventually, pause_executor, resume_executor
 from raw import RawClient, block_id
-from simulated.test_mixed import PLAIN
 
 from kvpact import Kind
 from simulation.checks import Violation
@@ -60,11 +59,3 @@ def test_an_offload_that_no_fault_touches_succeeds_behind_its_rivals():
             clock.run(clock.now + 0.7)
         clock.run(clock.now + 5)
         world.judge_work()
-
-
-@pytest.mark.xfail(reason="K531", strict=False, raises=Violation)
-@pytest.mark.parametrize("seed", [367, 567])
-def test_an_offload_of_two_copies_ends_in_2_s_under_cuts_and_pauses(seed):
-    given = {"pairing": 1, "nodes": 4, "replicas": 3, "racks": 0, "delay_s": 0.02}
-    given |= {"faults": ["cut_between_nodes", "pause_node", "cut_from_node", "pause"]}
-    simulate(seed, **PLAIN | given | {"fault_clusters": 5, "long_faults": True})

@@ -12,7 +12,7 @@ from simulation.membership import World
 from simulation.membership.stories import _write_with_an_ambush, form, heal
 
 
-@pytest.mark.parametrize("away_s", [3, COURIER_S + 20])
+@pytest.mark.parametrize("away_s", [0, 3, COURIER_S + 20])
 @pytest.mark.parametrize("trustee_restarts", [False, True])
 def test_on_a_fixed_list(trustee_restarts, away_s):
     with about_to_write(ranks=1, nodes=2, durable=True, poll_lags_s=(0,)) as (world, writer):
@@ -98,3 +98,19 @@ def test_a_trustee_that_is_drained_leaves_its_verdicts_with_another(away_s):
         world.start(absent)
         world.wait(10)
         assert not any(node.index.awaits_verdicts or node.index._by_tag for node in world.living())
+
+
+def test_an_offload_that_another_fault_has_hurried_leaves_its_verdict_with_a_trustee():
+    with about_to_write(ranks=1, nodes=3, durable=True, poll_lags_s=(0,)) as (world, writer):
+        (silent, dead, _), [rank] = world.nodes, writer.ranks
+        keys, lost = world.keys_on(silent, 2), world.keys_on(dead, 1)
+        dead.crash()
+        at_first_verdict(world, lambda: world.network.cut(rank.name, silent.name, 2 * COURIER_S))
+        offload = world.run(writer, Kind.OFFLOAD, keys + lost)
+        assert offload.first.ok[:2] == (True, True) and offload.ended_s - offload.began_s < 0.5
+        world.clock.run(world.clock.now + 0.01)
+        for node in world.nodes:
+            world.network.cut(rank.name, node.name, 2 * COURIER_S)
+        rank.crash(2 * COURIER_S), dead.start()
+        world.clock.run(world.clock.now + 9)
+        assert served(world, keys) is offload

@@ -63,9 +63,8 @@ def refilling(monkeypatch):
     monkeypatch.setattr(Copying, "may_lack", lambda *_: True)
 
 
-@pytest.mark.xfail(reason="K571", strict=True, raises=Violation)
 def test_a_refilling_nodes_miss_is_not_failed_by_lossy_seconds(refilling, monkeypatch):
-    """Such a node's link seems full while slices still move on its other connections."""
+    """K571: such a node's link seems full while slices still move on its other connections."""
     monkeypatch.setattr(Nodes, "is_crowded_out", lambda *_: True)
     for seed in range(100):
         with running(Clock(seed), Setup(ranks=1, nodes=3)) as world:

@@ -13,7 +13,9 @@ from kvpact.executor.matching.walk import Walk
 from kvpact.executor.operations.life import Operations
 from kvpact.executor.transfer.walks import Walks
 from simulation.bugs import _edit
+from simulation.checks import Violation
 from simulation.clock import Clock
+from simulation.faults import Faults
 from simulation.retention import _call as call
 from simulation.scenarios import simulate
 from simulation.waits import PROMPT_S, start_waiting, waits
@@ -155,3 +157,15 @@ def test_waits_that_end_together_begin_few_walks_in_one_turn(deadline_s):
         ):
             list(map(world.finish, matches))
         assert sum(begun) >= 400 and max(begun) <= QUESTIONS_AT_ONCE
+
+
+@pytest.mark.parametrize(
+    "paused_after_s",
+    [0.05, pytest.param(0, marks=pytest.mark.xfail(reason="K795", strict=True, raises=Violation))],
+)
+def test_a_short_wait_ends_in_time_though_its_node_is_paused(paused_after_s):
+    with running(clock := Clock(0), Setup(ranks=1)) as world:
+        world.wait_healthy()
+        clock.after(paused_after_s, Faults(world).lose_nodes, world.nodes, "pause", 5)
+        match = world.finish(start_waiting(world, world.replicas[0], world.fresh_keys(8), 0.2))
+        world.checks.require(match.ended_s - match.began_s < 0.2 + 0.3, "waits", match)

@@ -21,6 +21,7 @@ class Progress(Struct, gc=False):
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
     _unwatched_s: float = 0.0
+    _stalled_s: float = 0.0  # in all, before answers that were overdue
     _was_long: bool = False  # a transfer of its own, or of a rival that it has waited out
 
     @property
@@ -38,7 +39,8 @@ class Progress(Struct, gc=False):
         """How long it may yet wait for silent seconds. Time that a rival or a fault has cost it
         counts against that, but a second always gets a moment to answer."""
         is_held_up = self.met_rival or self.troubled
-        left_s = self.patient_until_s + OVERDUE_S - now if is_held_up else STILL_S
+        unspent_s = STILL_S + OVERDUE_S - self._stalled_s
+        left_s = self.patient_until_s + OVERDUE_S - now if is_held_up else unspent_s
         least_s = min(max(left_s, 0.0) + HEARTBEAT_S, OVERDUE_S)
         return min(max(left_s, least_s), STILL_S)
 
@@ -68,6 +70,7 @@ class Progress(Struct, gc=False):
         is_following = self.met_rival and now < self.long_transfer_s + QUIET_S + OVERDUE_S
         since_s = max(self.moved_s, self.answered_s) if is_following else self.moved_s
         self.troubled |= now - since_s > QUIET_S
+        self._stalled_s += now - since_s if now - since_s > OVERDUE_S else 0.0
         self.moved_s, self.answered_s = max(self.moved_s, now - rival_still_s), now
 
     def follow_long_transfer(self, rivals_s: float) -> None:

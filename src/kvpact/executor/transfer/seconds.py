@@ -127,6 +127,11 @@ class Seconds:
         if (rounds := self._rounds.get(batch.task)) and rounds.left is None:
             rounds.nodes.update(dict.fromkeys(positions, batch.node))
 
+    def seeks_only_misses(self, task: Task) -> bool:
+        """Whether it waits only for seconds, about blocks that their owners have said they lack."""
+        left = rounds.left if (rounds := self._rounds.get(task)) else None
+        return bool(left and all(code == codes.ABSENT for code in left.values()))
+
     def next_round(self, task: Task) -> list[Batch]:
         """None once the task's codes are final."""
         if (rounds := self._rounds.get(task)) is None:

@@ -226,6 +226,8 @@ class Transfers:
     def why_still(self, task: Task | None) -> int:
         """The code for a task that gets no further, or with None for a walk."""
         nodes, batches = self.nodes, task.batches if task else self.walks.batches
+        if task and self._seconds.seeks_only_misses(task):  # so the owners' answers stand
+            return codes.NODE_UNHEALTHY
         if any(nodes.is_crowded_out(b) or nodes.is_busy(b.node) for b in batches):
             return codes.OVERLOADED
         return codes.NODE_UNHEALTHY
