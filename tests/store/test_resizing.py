@@ -15,6 +15,8 @@ from kvpact.node.index.index import Index
 from kvpact.node.volume.directory import DataDirectory
 from kvpact.node.volume.folder import Files
 from kvpact.protocol import codes
+from kvpact.protocol.keeping import RETAINED_HIT, Amendment
+from kvpact.protocol.messages import Lookup
 from kvpact.protocol.terms import Terms
 
 
@@ -117,3 +119,26 @@ def test_a_kill_during_the_change_loses_nothing(tmp_path, monkeypatch, renames, 
         with pytest.raises(SystemExit):
             held(tmp_path, 2 << 20, blocks)
     assert held(tmp_path, next_bytes, blocks) == 8
+
+
+def test_a_retained_block_across_the_new_end_is_kept(cluster):
+    """K905."""
+    node, rng = cluster.node("4MiB", "--data-dir", quiet_folder(cluster)), Random(0)
+    with RawClient(node.address) as client:
+        stamps = [client.store(block_id(n), rng.randbytes(64 << 10)) for n in range(12)]
+        stamps.append(client.store(block_id(12), data := rng.randbytes(512 << 10)))
+        wanted = stamps[-1].to_bytes(8, "little")
+        answer = client.ask(Lookup(1, block_id(12), False, wanted, Amendment(retain_s=600)))
+        assert answer.codes[0] == RETAINED_HIT
+    for _ in range(2):
+        restart(node, "1MiB")
+        with RawClient(node.address) as client:
+            assert client.get(block_id(12), len(data)) == data
+
+
+def test_a_smaller_file_keeps_no_bytes_that_a_wipe_would_miss(tmp_path):
+    """K906."""
+    with DataDirectory(tmp_path, 4 << 20) as directory:
+        directory.region.view[:] = b"x" * (4 << 20)
+    with DataDirectory(tmp_path, (1 << 20) + 100) as directory:
+        assert bytes(directory.region.view[1 << 20 :]) == bytes(100)

@@ -37,6 +37,7 @@ from kvpact.keys.identity import ID_BYTES
 from kvpact.linux import is_in_memory, write_in_place
 from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.node.index.staging import Abstentions
+from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.memory.segment import Saved
 from kvpact.node.volume.folder import Folder
 from kvpact.node.volume.ledger import (
@@ -316,6 +317,9 @@ class DataDirectory(ExitStack):
         if folder.status(digest) and folder.status(BLOCKS):
             with folder.open(BLOCKS) as file:
                 file.truncate(capacity_bytes)
+                rest = capacity_bytes % GRAIN_BYTES  # is no part of the arena, so no wipe covers it
+                os.pwrite(file.fileno(), bytes(rest), capacity_bytes - rest)
+                os.fdatasync(file.fileno())
             if folder.status(ledger):
                 folder.rename(ledger, LEDGER)
             folder.rename(digest, DIGEST)

@@ -1,16 +1,18 @@
 """Fits a data directory's blocks to another capacity. Pure: no I/O and no clock.
 
-A smaller one keeps the retained blocks first, and then the newest. Those that lie beyond its end
-are copied into room that the old ledger shows as free, so that stays true until it is replaced.
+A smaller one keeps the retained blocks first, and then the newest. What lies beyond its end
+is copied into room that the old ledger shows as free, so that stays true until it is replaced.
 """
 
 from array import array
 from collections.abc import Iterator
+from itertools import chain
 from mmap import mmap
 
 from kvpact.net._pump import gather, scatter
 from kvpact.node.index.pins import MOST_SHARE
-from kvpact.node.memory.arena import Arena, footprint
+from kvpact.node.memory._native import cut
+from kvpact.node.memory.arena import GRAIN_BYTES, Arena, footprint
 from kvpact.node.memory.segment import Doubt, Segment
 from kvpact.node.volume.ledger import Ledger
 from kvpact.sizes import format_size
@@ -36,8 +38,8 @@ def resize(
             "give that, or remove kvpact.ledger to drop all blocks"
         )
     for doubt, segment in list(_fitting(sorted(held, key=worth, reverse=True), old, arena, end)):
-        if not all(_move_below(end, blocks, arena, segment, at) for at in range(segment.count)):
-            continue
+        for at in range(segment.count):
+            _move_below(end, blocks, arena, segment, at)
         if entries := new.add(segment, doubt or Doubt(b"", 0, 0), arena):
             if not doubt:
                 new.publish(entries)
@@ -67,19 +69,19 @@ def _fitting(held: list[_Held], ledger: Ledger, arena: Arena, room_bytes: int) -
         yield doubt, segment
 
 
-def _move_below(end: int, blocks: memoryview, arena: Arena, segment: Segment, at: int) -> bool:
-    """False if there is no room, since blocks that lie across the end still have theirs."""
-    (size,) = segment.stored_sizes(at, at + 1)
-    source = arena.slices([segment.starts[at]], 0, size)
-    if max(map(sum, source)) <= end:
-        return True
-    if arena.free_bytes < footprint(size):
-        return False
-    extents = array("Q", arena.space.take_extents(footprint(size), 1, 0))
-    if len(extents) > 2:
-        arena.scattered[extents[0]] = extents
-    target = arena.slices(extents[:1], 0, size)
-    if has_room := max(map(sum, target)) <= end:
-        scatter(blocks, target, memoryview(gather(blocks, source, size)))
-        segment.starts[at] = extents[0]
-    return has_room
+def _move_below(end: int, blocks: memoryview, arena: Arena, segment: Segment, at: int) -> None:
+    """Only its grains beyond the end move, so there is room for all blocks that fit."""
+    (size,), start = segment.stored_sizes(at, at + 1), segment.starts[at]
+    old, new = arena.scattered.get(start, (start, footprint(size))), list[tuple[int, int]]()
+    for offset, length in zip(old[::2], old[1::2], strict=True):
+        staying = min(max(end - offset, 0), length)
+        new += [(offset, staying)] * (staying > 0)
+        if moving := length - staying:
+            lead = (offset + staying) % GRAIN_BYTES
+            room = array("Q", arena.space.take_extents(footprint(lead + moving), 1, 0))
+            new += (target := cut(room, lead, moving))
+            data = gather(blocks, [(offset + staying, moving)], moving)
+            scatter(blocks, target, memoryview(data))
+    if arena.scattered.pop(start, None) or len(new) > 1:
+        arena.scattered[new[0][0]] = array("Q", chain(*new))
+    segment.starts[at] = new[0][0]
