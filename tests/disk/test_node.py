@@ -257,3 +257,13 @@ def test_status_and_metrics_show_hits_by_tier_and_wear(cluster, capsys):
     assert main(["status", "--store", cluster.store, "--interval", "0.1"]) == 0
     shown = capsys.readouterr().out
     assert "1/1" in shown and "WEAR" in shown and "twice the disk would add 0.0 points" in shown
+
+
+def test_the_savings_of_a_share_outlast_a_restart(cluster):
+    """K916."""
+    node = cluster.node("1MiB", *disk_flags(quiet_folder(cluster), writes="300%"))
+    Stored(cluster.replica(2, 256), 256)
+    await_commit()
+    spare_bytes = node.stats().disk_spare_bytes
+    node.process.terminate(), node.process.wait(), node.start()
+    eventually(lambda: node.stats().disk_spare_bytes > spare_bytes / 2 > 0, 5)

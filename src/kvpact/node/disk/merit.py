@@ -8,6 +8,8 @@ A handover must lose no block, so its blocks are always written. They use up sav
 debt, or a join would keep new blocks off the drive for hours. Retained blocks are treated alike.
 """
 
+from math import inf
+
 from kvpact.node.disk.budget import Allowance, Budget
 from kvpact.node.disk.drive import Drive
 from kvpact.node.disk.layout import Wear
@@ -33,7 +35,9 @@ class Spending:
     def __init__(self, drive: Drive, allowance: Allowance, index: Index) -> None:
         self._drive, self._index, self._is_share = drive, index, bool(allowance.share)
         if allowance.share:
-            budget = Budget(allowance.share / index.stats.drives, drive.label.capacity_bytes, 0)
+            rate, saved_bytes = allowance.share / index.stats.drives, drive.wear.spare_bytes
+            saved_bytes = saved_bytes if saved_bytes < inf else 0  # it is new, or had no limit
+            budget = Budget(rate, drive.label.capacity_bytes, 0, saved_bytes)
         else:
             saved_s = min(drive.wear.saved_s, index.clock_s)
             budget = Budget.daily(allowance.bytes_a_day, saved_s, drive.wear.spare_bytes)
