@@ -38,7 +38,7 @@ Only time in which the watcher itself runs counts, so a machine that was paused 
 We first spared the executor of a lone rank, since to its peers it is just a paused rank, and some 45 tests staged a pause that way.
 A review pointed out that a replica of one rank then gets no completion. Now the rule is the same for all, and those tests pause the keeper too.
 
-Not replaced: an executor that spins for ever, one that is frozen with all its keepers, and one that the kernel cannot kill.
+Not replaced: an executor that spins for ever, one that debuggers hold with all its keepers, and one that the kernel cannot kill.
 
 ## Numbers
 
@@ -79,4 +79,4 @@ A scheduler that only waits on `fileno()` makes no call, so it hung. The manual 
 | The rank sets a timer while calls are open | It adds work to submits and polls, and wakes healthy ranks for nothing |
 | **A timerfd that each heartbeat puts off by 1 s** | Chosen. It never fires while the executor is well, and it also wakes an idle rank, which its peers need. It costs a descriptor, and a system call for each rank and heartbeat |
 
-K412 stays open. With most keepers frozen, each of their ranks starts an interpreter 1.15 s after the fault. Its imports alone took 0.47 s on a busy core.
+With most keepers stopped, each of their ranks started an interpreter 1.15 s after the fault, which was too slow on busy cores (K412). A rank now wakes such a keeper.

@@ -52,7 +52,8 @@ It lasts on Valkey, whose servers call nobody, and between listed nodes that can
 
 ## What is left, and why
 
-Argument: it holds only until the run's node has spoken.
+Argument: the two stores below need different answers, and look the same to every node that a walk asks. On nodes that holds only until the run's node has spoken, and the answer is a miss.
+It does not show that the pace of the renewals, 0.5 s for each owner, is needed.
 
 Both homes lose the fork point at once, a part of a chat is stored again, and no replica that remembers the prompt has walked past it since. The chat's rest is then
 computed and stored again, as it would be had it lain on the lost nodes. Its old blocks still hit by their keys.

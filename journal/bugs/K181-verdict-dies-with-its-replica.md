@@ -66,7 +66,7 @@ A node notes the words of its latest 16,384 such offloads. A write that Valkey h
 
 A reading of the code found that a successor or a courier dropped its debt to any node outside its first view of the store. That view
 can be an older map, from a node that lags while etcd is away. On Valkey it lacks a server that has given its slots away. The debt now
-waits for the map that the predecessor had, and on Valkey it goes to the blocks' new owners. The test is `tests/client/test_inherited_verdicts.py`,
+waits for the map that the predecessor had, and on Valkey it goes to the blocks' new owners. The test is `tests/transfer/test_owed_verdicts.py`,
 on a stand-in for the nodes. Neither was shown on real processes.
 
 ## Two more ways to lose a verdict
@@ -86,5 +86,16 @@ that key, and no write hides an earlier one. The argument above still holds for 
 An executor that finds a node out of reach leaves `stored` with another, and waits up to 0.1 s for that before it reports. This *trustee* saves its latest 1,024 verdicts, and passes
 them on with no time limit, also to a node that returns at a new address. The test is `tests/simulated/test_entrusted_verdicts.py`. It costs one request and a side file.
 
-Left to try: an offload that another fault or a deadline has hurried reports before a node's silence is known, and so before it has a trustee. Valkey has none.
-An independent test showed two more gaps, if the replica is dead by then: a trustee saves up to 1 s after it has confirmed, so its crash can lose the verdict, and one that is drained hands none over.
+Three gaps were closed later, each with a test in that file:
+
+| Gap | Fix |
+|---|---|
+| A trustee saved up to 1 s after it had confirmed | It saves within a tick, and confirms once the write has ended |
+| One that was drained handed nothing over | It entrusts its verdicts to an owner, and again with each new map, since that one may be drained too |
+| An offload that another fault had hurried reported before a node's silence was known | Any verdict that is still unacknowledged at the report goes to a trustee |
+
+They cost a sync for each batch of such verdicts.
+
+Argument: what is left on nodes needs the replica's machine to die after it has reported, and before any node that survives has saved the verdict. The argument above covers the runs in which
+the call's time is up by then. It does not excuse these, which are left to try: the executor waits only 0.1 s for a trustee, and not at all if it is hurried, even where promise 3 would allow more;
+an offload that ends at its deadline entrusts nothing until the node is known to be away; and a drain does not wait for an heir to confirm. Valkey has no trustee.

@@ -2,7 +2,7 @@
 
 **Open for replicas of several machines or containers.** Found by a review of the manual, and shown on real ranks by an independent test.
 
-**Why no verdict can be given.** A rank votes yes and is cut off. In one run its peers store the block, report it and
+Argument: a rank votes yes and is cut off. In one run its peers store the block, report it and
 die. In the other they fail it, and die. The rank sees the same in both, so either verdict is wrong in one of them.
 
 The argument was checked against these designs.

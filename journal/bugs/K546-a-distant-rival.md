@@ -6,4 +6,7 @@
 
 **Cause.** Slices that have been on their way for 0.5 s count as a long transfer, for which rivals wait without the usual bound. A slow round trip looks the same as a full link.
 
+**Tried.** A longer time before a transfer counts as long. With 1 s the case still fails. With 1.5 s it passes, but offloads behind healthy rivals on full links fail, as in K526 and K758.
+Left to try: take the link's measured round trip off that time.
+
 **Test.** `tests/known_bugs/test_slow_rivals.py`, expected to fail.

@@ -12,4 +12,4 @@ the answer comes a moment later, as after a first dial. The executor sees the sa
 
 Likewise the last walk takes up to 0.15 s after `wait_s` (caveat X15), and longer if thousands need the CPU at once. Beginning those earlier is left to try.
 
-**Test.** Its script in `tests/known_bugs/scripts`, expected to fail.
+**Test.** `tests/simulated/test_waits.py`, expected to fail.

@@ -1,16 +1,17 @@
 # K873: An offload's retention misses a shared prompt's other home
 
-State: Open
+State: Fixed
 
 Found by an independent test of retention. An offload ended as `hit` and retained, and exact keys that an earlier match had given for that write later missed as `evicted`.
 
 **Cause.** An offload or a lookup retained only the place that its keys name.
 
-**Fix, in part.** An executor remembers the last 4,096 places at which its walks found one lane twice, and retains the copies there too. A key does not name
-its run's head, so a replica that has never matched the prompt retains only the copy that its keys name. That case is expected to fail.
+**Fix.** A key does not name its run's head, so the other home cannot be worked out from it. A walk that finds a lane at two homes, or has it copied, now tells each
+home's node of the other. A node names those places in its answer to a retention, and the executor retains the copies there before it votes.
 
-**Left to try.** A node that has given or taken such a copy could name the other place in its answer.
+The node keeps them among the heads of [K584](K584-join-forgets-fork-points.md), so they are saved, follow their places, and renew each other. An executor also remembers its own last 4,096.
+A node that has lost the record, or runs 0.10, names nothing until the other home or a walk has told it.
 
 **Test.** `tests/simulated/test_retention_at_both_homes.py`.
 
-**Cost.** One more request, and retention's room at both homes.
+**Cost.** One more round trip for such a call, retention's room at both homes, and one appended field in `Answer`. While the other home's node is away, the blocks are reported as not retained.

@@ -1,12 +1,14 @@
 # K887: Calls wait while the executor and all its keepers are paused
 
-State: Open
+State: Fixed
 
 Found by a review of the manual (caveat X18). Promise 3 wants them to end within 2 s.
 
-**Cause.** A rank leaves both alone, since after a pause of the whole machine it may merely be the first to run again.
+**Cause.** A rank left both alone, since after a pause of the whole machine it may merely be the first to run again.
 
-**Left to try.** Not tried. The rank could replace them once it has itself run for 1 s while they stood still.
-`test_a_machine_that_was_frozen_whole_keeps_its_executor` pauses no rank, and would have to.
+**Fix.** Once the heartbeat is 1.15 s old, a rank sends its stopped keeper `SIGCONT`. That is harmless after a pause of the whole machine. Otherwise the keeper finds the
+executor frozen, and replaces it. This ends X18, except where debuggers or a cgroup hold all those processes and not their ranks.
 
-**Test.** `tests/faults/test_shared_executor.py`, expected to fail.
+**Test.** `tests/faults/test_shared_executor.py`. Other tests stage a paused machine by stopping only the executor and its keeper. Their helper now also keeps that rank from waking the keeper.
+
+**Cost.** None.
