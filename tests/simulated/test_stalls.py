@@ -221,3 +221,23 @@ def test_echoes_from_a_node_that_cannot_hear_a_rank_do_not_hide_its_silence():
             clock.after(after_s, world.start, reader, Kind.RELOAD, [b"key"])
         clock.run(clock.now + 1)
         assert writer.ranks[0].api.stats().nodes[node.address] == 0
+
+
+def test_a_late_ranks_call_meets_its_deadline_behind_one_that_its_peer_has_not_made():
+    """K751."""
+    setup = Setup(ranks=2, delay_s=0.0002, poll_lags_s=(0,))
+    with running(clock := Clock(0, given={"shape": "together"}), setup) as world:
+        world.wait_healthy()
+        [replica], (early, late) = world.replicas, world.ranks
+        for _ in range(5):
+            alone, shared = (
+                world.history.new(replica, Kind.OFFLOAD, None, world.fresh_keys(1)) for _ in "ab"
+            )
+            shared.deadline_s = 0.002
+            early.submit(shared)
+            while not shared.first:
+                clock.step()
+            late.submit(alone)
+            call = late.submit(shared)
+            world.finish(shared)
+            assert call.ended_s - call.submitted_s < 0.01

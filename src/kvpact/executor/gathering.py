@@ -50,6 +50,7 @@ class Gathering:
         self.waiting: dict[Key, Call] = {}  # the oldest first
         self.failures: list[Failure] = []  # for the caller to act on and clear
         self.due_s = inf  # when `meet_deadlines` may have something to do
+        self.lags_until_s = -inf  # some rank may yet come to a call whose deadline has passed
         self._size, self._all = size, (1 << size) - 1
         self._peer_timeout_s = peer_timeout_s
         self.failed_names: OrderedDict[Key, Call] = OrderedDict()
@@ -150,6 +151,7 @@ class Gathering:
         for call in [call for call in self.waiting.values() if call.key[0] != MATCH]:
             if call.deadline_s <= now:
                 self.fail(call, codes.DEADLINE)
+                self.lags_until_s = now + self._peer_timeout_s
             else:
                 self.due_s = min(self.due_s, call.deadline_s)
 

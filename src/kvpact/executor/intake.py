@@ -70,6 +70,7 @@ class Intake:
         """Act on some of the requests that wait. `ticks` says that `tick` follows."""
         running, gathering = self._member.phase is RUNNING, self.gathering
         leave_none, self._is_behind = ticks or self._is_behind, False
+        leave_none |= now < gathering.lags_until_s  # that call must not wait behind another
         for _ in range(MAX_REQUESTS_A_TURN):
             heads = self._unread = self._schedulers.heads()
             if not (found := list(filter(None, heads))):
