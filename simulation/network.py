@@ -241,6 +241,8 @@ class _Visitor:
 class _Dial:
     """The handshake takes its round trips, but proves no secret."""
 
+    is_challenged = False  # only its last step needs the other process to run
+
     def __init__(self, endpoint, host, purpose, greeting, opened, failed):
         self.started_s = self.heard_s = endpoint.loop.now
         self.purpose = purpose

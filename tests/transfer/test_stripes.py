@@ -37,7 +37,7 @@ def new_batch(step, slice_bytes, blocks=1):
 
 
 class Link:
-    sizes, written = array("I"), 0
+    sizes, written, is_challenged = array("I"), 0, False
 
     def __init__(self, opened, failed):
         self.opened, self.failed = opened, failed

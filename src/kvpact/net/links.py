@@ -91,6 +91,10 @@ class Attempt(Protocol):
     def heard_s(self) -> float:
         """When the other side last answered a step of the handshake, or else `started_s`."""
 
+    @property
+    def is_challenged(self) -> bool:
+        """Whether the other process has spoken. Its kernel connects even while it is paused."""
+
     def abandon(self) -> None:
         """Give up, or close the link if it has opened. `failed` is not called after this."""
 

@@ -93,7 +93,7 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
 
     def progress(self, writes: bool) -> int:
         self._progress += sum([link.take_progress() for link in (self, *self._stripes.links)])
-        return self._progress
+        return self._progress + bool(self._link or any(a.is_challenged for a in self._attempts))
 
     def probe(self) -> None:
         if self._link is None:
