@@ -61,6 +61,21 @@ def test_but_one_that_is_cut_ends_in_time(slow_reload):
     assert agreed(reload, VERDICT_S).reasons == (Reason.NODE_UNHEALTHY,)
 
 
+def test_a_node_that_answers_on_other_connections_is_not_blamed_for_a_silent_one(cluster):
+    proxy = cluster.enter_context(Proxy(cluster.node().address))
+    replica = cluster.replica(ranks=2, slice_bytes=2 << 20, store=proxy.address)
+    assert replica.run("offload", [b"key"], [0]).ok[0]
+    stripes = [each for each, sent in proxy.sent_up.items() if sent >= 2 << 20]
+    proxy.piece_bytes, proxy.bytes_per_s = 2000, 400_000
+    proxy.stall(stripes[0])
+    reload, shares = replica.submit("reload", [b"key"], [0]), set()
+    for _ in range(round(VERDICT_S / 0.005)):
+        shares.update(*[rank.stats().nodes.values() for rank in replica.ranks])
+        time.sleep(0.005)
+    assert not agreed(reload).ok[0]
+    assert shares == {1}
+
+
 @together_and_apart
 def test_nor_if_no_rank_hears_the_node(slow_reload):
     proxy, reload = slow_reload(20)

@@ -13,11 +13,12 @@ from typing import Annotated
 from msgspec import Meta
 
 from kvpact.health.tracker import HealthMessage
-from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, STILL_S
+from kvpact.timing import HEARTBEAT_S, NODE_SILENCE_S, PEERS_WORD_S, STILL_S
 
 LEAST_BYTES = 128 << 10  # in STILL_S, unless the frame ends sooner
 FAST_RATE = 32 * LEAST_BYTES / STILL_S  # connections that share a link are never so far apart
 TRICKLE = f"slices move at under {LEAST_BYTES / STILL_S / 1000:.0f} kB/s"
+ONE_SILENT = f"no answer on one connection for {NODE_SILENCE_S + PEERS_WORD_S:g} s"
 
 
 class Crawled(HealthMessage, tag=23):

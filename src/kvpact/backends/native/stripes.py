@@ -17,7 +17,7 @@ from kvpact.backends.native.division import Division
 from kvpact.backends.native.link import NodeLink
 from kvpact.backends.native.requests import size_bytes
 from kvpact.backends.task import OFFER, Batch
-from kvpact.health.pace import TRICKLE, Pace
+from kvpact.health.pace import ONE_SILENT, TRICKLE, Pace
 from kvpact.net.links import Refusal
 from kvpact.protocol.messages import NodeGreeting
 from kvpact.timing import IDLE_STRIPE_S, NODE_SILENCE_S, OVERDUE_S, PEERS_WORD_S, RAMP_S
@@ -149,13 +149,13 @@ class Stripes:
             elif stripe.load_bytes:
                 stripe.used_s, is_busy = now, True
                 if stripe.silent_s() > SILENCE_S:
-                    return f"no answer on one connection for {SILENCE_S:g} s"
+                    return ONE_SILENT
                 if stripe.trickles(False) or stripe.trickles(True):
                     return TRICKLE
             elif stripe.is_spent(now):
                 self._lost(stripe)
         if is_busy and self._first.silent_s() > SILENCE_S:
-            return f"no answer on its first connection for {SILENCE_S:g} s"
+            return ONE_SILENT
         return ""
 
     def close(self) -> None:

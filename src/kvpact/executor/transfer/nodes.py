@@ -29,7 +29,7 @@ from kvpact.executor.transfer.owed_expiries import OwedExpiries
 from kvpact.executor.transfer.vouching import Vouching
 from kvpact.health.contact import Contact
 from kvpact.health.exams import SLOW, Exams
-from kvpact.health.pace import TRICKLE, Crawled, Pace, SlowFrames
+from kvpact.health.pace import ONE_SILENT, TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.net.links import OWN_SHORTAGE, Network
 from kvpact.protocol import codes
@@ -496,6 +496,11 @@ class Nodes:
             if len(self.members) > SMALL_STORE_NODES and self._is_unneeded(node) and not final:
                 # A restart closes a whole fleet's links. Each is dialled by its next work.
                 return self._forget(node)
+            if cause == ONE_SILENT and now - min(node.heard_s, node.peer_heard_s) < NODE_SILENCE_S:
+                # A full link drops one connection's packets, while the node answers on the others.
+                batches = self._unqueue(node) + self._close(node)
+                self._dial_again(node)
+                return self._lose(batches)
             was_silent = node.waiting and now - node.awaited_s > NODE_SILENCE_S
             if now - node.heard_s > NODE_SILENCE_S and not (was_silent or final):
                 # A machine that loses power closes no link, so an idle one may be found dead long
