@@ -12,7 +12,6 @@ from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
 from PIL import Image
 from vllm import SamplingParams
-from vllm.entrypoints.scale_out.render.serving import ServingRender
 from vllm.entrypoints.scale_out.token_in_token_out.serving import ServingTokens
 from vllm.multimodal.parse import MultiModalDataParser
 from vllm.renderers import online_renderer
@@ -195,13 +194,6 @@ def during_visit(fields, call):
         return call()
     finally:
         current_visit.reset(token)
-
-
-def test_a_rendered_request_keeps_its_terms():
-    converted = mock.Mock(vllm_xargs=None)  # as `/v1/messages/render` passes it on
-    render = partial(ServingRender.render_chat_request, mock.Mock(), converted)
-    during_visit({"vllm_xargs": ACME}, render).close()
-    assert converted.vllm_xargs == ACME
 
 
 @pytest.mark.skipif(not vllm.__version__.startswith("0.31"), reason="later ones look by themselves")

@@ -8,14 +8,12 @@ from collections.abc import Callable
 from typing import Any
 
 from vllm.entrypoints.pooling.base import serving as pooling
-from vllm.entrypoints.scale_out.render.serving import ServingRender
 from vllm.entrypoints.serve.engine import serving
 from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.input_processor import InputProcessor
 from vllm.v1.engine.output_processor import RequestOutputCollector
 
 from kvpact.adapters.entrance import Message, Send, Visit, current_visit, marked, watch_http
-from kvpact.adapters.terms import PREFIX
 from kvpact.adapters.wrapping import wrap
 
 _FIELD = "vllm_xargs"
@@ -31,7 +29,6 @@ def watch_entrance() -> None:
     wrap(AsyncLLM, "_add_request", _add_request)
     wrap(RequestOutputCollector, "__init__", _create_collector)
     wrap(RequestOutputCollector, "put", _note_error)
-    wrap(ServingRender, "render_chat_request", _render_with_terms)
     for handler in {*_handlers_in(serving), *_handlers_in(pooling)}:
         wrap(handler, "_check_model", _visit_without_http)
 
@@ -47,17 +44,6 @@ def _visit_without_http(method: Callable[..., Any], handler: Any, request: Any) 
         fields = {name: getattr(request, name, None) for name in (_FIELD, "cache_salt")}
         current_visit.set(Visit(fields))
     return method(handler, request)
-
-
-def _render_with_terms(
-    method: Callable[..., Any], handler: Any, request: Any, *args: Any, **options: Any
-) -> Any:
-    """What is rendered comes back as a new request. `/v1/messages/render` drops the terms."""
-    if (visit := current_visit.get()) and (given := visit.fields.get(_FIELD)):
-        request.vllm_xargs = request.vllm_xargs or (
-            given if isinstance(given, dict) else {PREFIX + _FIELD: "is not an object"}
-        )
-    return method(handler, request, *args, **options)
 
 
 def _give_id(method: Callable[[Any], None], request: Any) -> None:
