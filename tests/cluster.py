@@ -6,6 +6,7 @@ its own, unless the test has one of the marks below or gives `machines=`.
 
 import contextlib
 import itertools
+import mmap
 import os
 import random
 import resource
@@ -17,6 +18,8 @@ import pytest
 from kvpact import Executor, HostPool, Namespace, Reason, Verdict
 from kvpact.client.process import _Keeper
 from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port, reserve_rank_ports
+from kvpact.ipc.outcomes import Outcomes
+from kvpact.ipc.shared import Shared
 from kvpact.keys.forms import is_placed
 
 NAMESPACE = Namespace(model="test-model", dtype="bfloat16")
@@ -66,6 +69,14 @@ def pause_executor(pid):
     """With its keeper, as when their machine is paused. A keeper that ran on would replace it."""
     pause_keeper(keeper := os.getpgid(pid))
     os.killpg(keeper, signal.SIGSTOP)
+
+
+def pause_after_its_vote(rank):
+    """A node has a slice a moment before the executor hears so, and votes."""
+    with open(rank._calls._process._fds.locker.get(), "r+b", buffering=0) as file:
+        shared = Shared(memoryview(mmap.mmap(file.fileno(), 0)))
+    eventually(lambda: any(not each.codes for each in Outcomes(shared).inherited.values()))
+    pause_executor(rank.stats().executor_pid)
 
 
 def resume_executor(pid):

@@ -7,7 +7,7 @@ import sys
 import time
 
 import pytest
-from cluster import NAMESPACE, agreed, eventually, pause_executor, together_and_apart
+from cluster import NAMESPACE, agreed, eventually, pause_after_its_vote, together_and_apart
 from proxy import DOWN, UP, Proxy
 from writes import keys_sent_unasked
 
@@ -163,7 +163,7 @@ def test_ranks_that_all_close_undecided_leave_no_write_in_doubt(cluster, proxy, 
     keys = writer.run("match", KEYS).keys
     calls = [leader.offload(1, keys, [0])]
     eventually(lambda: node.stats().slices_in == 3)
-    pause_executor(leader.stats().executor_pid)  # `close` ends it
+    pause_after_its_vote(leader)  # `close` ends it
     calls.append(follower.offload(1, keys, [0]))
     eventually(lambda: node.stats().slices_in == 4)
     writer.close()
@@ -179,7 +179,7 @@ def test_a_node_that_restarts_remembers_which_ranks_have_ended_undecided(cluster
     for slices, executor in enumerate(writer.ranks, 3):
         call = executor.offload(1, keys, [0])
         eventually(lambda slices=slices: node.stats().slices_in == slices)
-        pause_executor(executor.stats().executor_pid)  # `close` ends it
+        pause_after_its_vote(executor)  # `close` ends it
     leader.close()
     eventually(lambda: any(tmp_path.glob("*abstentions*")))
     node.kill()

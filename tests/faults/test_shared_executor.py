@@ -299,6 +299,26 @@ def test_calls_end_in_time_when_the_executor_and_all_keepers_freeze(cluster, ran
     assert_recovers_in_time(replica, pid)
 
 
+DEBUGGER = """import ctypes, sys
+ptrace, seize, interrupt = ctypes.CDLL(None).ptrace, 0x4206, 0x4207
+for pid in map(int, sys.argv[1:]):
+    assert not (ptrace(seize, pid, None, None) or ptrace(interrupt, pid, None, None))
+print("holding", flush=True)
+sys.stdin.read()"""
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K887")
+def test_calls_end_in_time_when_a_debugger_holds_the_executor_and_its_keeper(cluster):
+    replica = cluster.replica(1)
+    pid = executor_of(*replica.ranks)
+    [call] = replica.submit("match", new_keys(1), wait_s=60)
+    command = [sys.executable, "-c", DEBUGGER, str(os.getpgid(pid)), str(pid)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as debugger:
+        if not debugger.stdout.readline():
+            pytest.skip("this machine allows no ptrace")
+        call.result(3)
+
+
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_no_keeper_is_needed_while_the_executor_is_well(cluster, number):
     replica = cluster.replica(3)

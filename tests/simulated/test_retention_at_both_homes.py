@@ -3,6 +3,7 @@
 import pytest
 
 from kvpact import Kind
+from kvpact.executor.transfer.nodes import Nodes
 from simulation.clock import Clock
 from simulation.retention import _call as call
 from simulation.world import Setup, running
@@ -36,3 +37,9 @@ def test_a_call_with_the_keys_of_one_home_retains_the_other(kind, caller, blocks
         retaining = call(world, kind, keys[:blocks], replica, retain_s=600)
         assert all(retaining.first.completion.retained)
         assert retentions() == [True] * 2 * blocks
+
+
+@pytest.mark.xfail(reason="K873", strict=True, raises=AssertionError)
+def test_it_does_so_if_only_release_0_10_has_seen_the_prompt_matched(monkeypatch):
+    monkeypatch.setattr(Nodes, "note_head", lambda *_: False)
+    test_a_call_with_the_keys_of_one_home_retains_the_other(Kind.LOOKUP, "unmatched", 4)

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from cluster import eventually, pause_executor
+from cluster import eventually, pause_after_its_vote
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
@@ -25,7 +25,7 @@ def test_ranks_that_all_close_undecided_leave_no_write_in_doubt(cluster, start):
 
     leader, follower = writer.ranks
     call = send_slice(leader)
-    pause_executor(leader.stats().executor_pid)  # `close` ends it
+    pause_after_its_vote(leader)  # `close` ends it
     send_slice(follower)
     writer.close()
     if not call.result().undecided:
