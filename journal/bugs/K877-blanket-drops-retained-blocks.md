@@ -20,6 +20,8 @@ and once the log has 8,192 blankets. A write that awaits its verdict when the no
 Argument: In one run the lost bill named a block of the absent node, and in the other it named other blocks. The store holds the same in both. The block must miss in the first, and
 refusing those calls would let one absent node stop the tenant (K806). So it misses. This excuses only a bill that has overflowed, and only from the earliest of its times on.
 
+On Valkey there are no bills, and debts never leave the log. So there a blanket always [gives its time to the tenant's blocks](K862-valkey-debts-run-out.md) in the absent server's hash slots. The argument does not excuse that.
+
 **Left to try.** Bills and withheld blocks could be saved, and an executor that closes could leave its bills with a node.
 
 **Tests.** `tests/simulated/test_bills.py`, `tests/membership/test_owed_expiries.py`, and the scenario `absences`. What is left is in `tests/known_bugs/test_expiries.py`, expected to fail.
