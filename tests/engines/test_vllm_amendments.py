@@ -190,6 +190,25 @@ def test_on_valkey_an_expiry_is_repeated_for_blocks_that_were_out_of_reach(start
     eventually(lambda: engine.step() or not store.stats().blocks)
 
 
+def test_a_servers_own_expiry_reaches_blocks_that_its_match_could_not(start, store):
+    engine, writer = start(expire_s=0, role="kv_consumer"), start()
+    writer.generate(PROMPT)
+    lost = mock.patch.object(Completion, "miss_cause", MissCause.LOST)
+    with lost, failing(Kind.MATCH, codes.NODE_UNHEALTHY, after=10):
+        assert engine.generate(PROMPT) == 10 * BLOCK
+    eventually(lambda: engine.step() or not store.stats().blocks)
+
+
+def test_on_valkey_an_answer_says_that_there_is_no_second_copy(start):
+    with mock.patch("kvpact.adapters.vllm.planner.ValkeyStore", object):
+        engine = start()
+    with mock.patch.object(engine.planner._operations, "amend") as read_back:
+        engine.run(until=engine.add(PROMPT, arguments={"kvpact_copies": 2}).is_finished)
+        assert "second copy" in engine.answers["r0"]["kvpact_error"]
+        engine.run()
+    assert not read_back.called
+
+
 def test_a_repeat_leaves_newer_writes_of_confirmed_keys_alone(start):
     engine, writer = start(role="kv_consumer"), start()
     with failing(Kind.LOOKUP, codes.NODE_UNHEALTHY, after=10):

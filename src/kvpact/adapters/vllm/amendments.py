@@ -114,6 +114,7 @@ class Amendments:
                 self._of_running[request_id] = self._owe(request, order, blocks)
             elif chain := self._chains.get(request_id):  # its offloads see to the other blocks
                 are_hits_known = chain.end is not None and not (chain.matching or chain.given_up)
+                are_hits_known &= chain.miss_cause not in OUT_OF_REACH
                 self._owe(request, order, chain.hits if are_hits_known else blocks)
 
     def finish(self, request: Request, order: Order, *, copies: bool) -> str:

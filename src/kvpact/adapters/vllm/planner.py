@@ -75,6 +75,11 @@ class Planner:
         )
         self._remote = RemotePrefills(layout, self._chains, settings.prefill_retain_s, self.counts)
         on_valkey = isinstance(parse_store(settings.store), ValkeyStore)
+        self._why_no_copies = ""
+        if not self._writes:
+            self._why_no_copies = "a kv_consumer writes nothing, so it makes no second copy"
+        elif on_valkey:
+            self._why_no_copies = "Valkey makes no second copy, so nothing is stored"
         self.amendments = Amendments(
             layout, self._chains, weights, self._operations, keeps_debts=not on_valkey
         )
@@ -248,7 +253,8 @@ class Planner:
         self.inputs.forget(request_id)
         chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
         held = chain is not None and self._offloads.note_finished(chain, hold=sends)
-        doubt = self.amendments.finish(request, order, copies=order.copies_hits and self._writes)
+        copies = order.copies_hits and not self._why_no_copies
+        doubt = self.amendments.finish(request, order, copies=copies)
         params = self._remote.params_for_decoder(chain) if sends else {}
         return held, (params | self._error_params(order, doubt)) or None
 
@@ -262,9 +268,7 @@ class Planner:
         return by_client
 
     def _error_params(self, order: Order, doubt: str) -> dict[str, Any]:
-        error = doubt or order.mistake
-        if order.copies_hits and not self._writes:
-            error = error or "a kv_consumer writes nothing, so it makes no second copy"
+        error = doubt or order.mistake or (self._why_no_copies if order.copies_hits else "")
         return {"kvpact_error": error} if error and self._alone else {}
 
     def _note_pause(self, *, computing: bool) -> None:
