@@ -88,10 +88,19 @@ spares a plain restart that wait. Refusing all work instead would let one dead n
 Argument: (1) A ban succeeds, and then every node and the rank's machine are put back; or there is no ban, and the same ones are put back. All that exists is equal, and the second run must hit.
 (2) The nodes in reach have lost the ban, and the others are away; or the store is new, and those others have yet to start. The second must store new blocks and serve them, so in the first a straggler stores and hits *new* blocks of its retired generation until one of them is back.
 (3) A node stops, a copy of it or a stand-in confirms a ban on another machine, and the node starts again while all others are away; or it merely restarts then. Its machine is equal, and the second run must hit.
+(4) A ban succeeds, and a snapshot that keeps inodes and their times puts back all the node's files, with no reboot, while all others are away; or there is no ban, and the node merely restarts. Its files are equal, and the second run must hit.
 
 These are not argued, and no fix has been built:
 
 - Valkey's servers have no such state, so there a silent server is still passed over.
 - Replicas of 0.10 cannot vouch, and are served all. A backup from before `kvpact upgrade` is trusted, or an upgrade would cost hits.
-- A node that withholds still hands blocks over and repairs copies, and a node that has started empty serves those (`tests/known_bugs/test_bans.py`). Pausing that would stall a drain while no replica runs.
-- A file system that is rolled back without a reboot keeps its seal. Drives that are restored into a new container without one are trusted too.
+
+## Copies of withheld blocks
+
+A node that withheld still repaired copies and handed blocks over, and a node that had started empty served those. Pausing that would stall a drain while no replica runs.
+
+**Fix.** The giver first sends a `Doubt`. The taker then counts as being as old as the giver, and withholds what was written before its own start until it is vouched for.
+
+**Test.** `tests/faults/test_restored_machines.py`.
+
+**Cost.** One new message between nodes. The taker also withholds old blocks that others gave it. A taker of 0.10 withholds nothing.

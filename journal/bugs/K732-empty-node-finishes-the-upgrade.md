@@ -1,10 +1,12 @@
 # K732: a listed node that starts empty during an upgrade finishes it alone
-State: Open
+State: Fixed
 
 Found by an independent test of the operator's tools. The earlier release then refuses that node's directory.
 
 **Cause.** A listed node with new folders takes the newest level, since it cannot tell a new store from an old one.
 
-**Left to try.** One whose drive is only unread now starts at 0.10's level. An empty one could start at the last release's level and say that it is new. A replica that has heard that from every node would add the upgrade's entry.
+**Fix.** It still takes that level, and notes so. But its directory and drives keep 0.10's numbers until the upgrade's entry comes. The formats differ in nothing else. Members of a store in etcd do the same.
 
-**Test.** Its script, among tests/known_bugs.
+**Test.** tests/upgrade/test_rolling_upgrade.py. It replaces a script that went back to 0.9, which is no neighbour of 0.11.
+
+**Cost.** 0.10 opens a new store's files too, until `kvpact upgrade`. After going back, it does not count the blocks that the node stored meanwhile towards a quota.

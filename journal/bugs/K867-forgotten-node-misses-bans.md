@@ -10,7 +10,6 @@ Found by a review of the manual, as caveat X32. A rank that is cut off together 
 Argument: A node and a rank are cut off, and nothing else happens; or the same, and beyond the cut the node is forgotten and a ban succeeds. The two see the same, and the first run must hit, since no operation may depend on etcd.
 So only the command can refuse, and it does until the operator says `--gone`. A dead node and one that is cut off look the same to it, and so do a restart and a second process at one address. If it refused then too, no ban could ever succeed again.
 
-**Left to try.** The argument does not cover the limit of 4,096, which keeps the map within one request to etcd. The map could note that it has forgotten some, and commands could then fail until the operator gives up on those.
-It matters only if the operator has by then given up on each of the 4,096 later ones.
+**Fix of the limit of 4,096.** The argument does not cover it. So one absent node, whose id is all zeros, now stands for those that the map has no room for. Bans fail until the operator gives up on that one too. tests/membership/test_restored_with_etcd.py shows it.
 
 **Test.** tests/known_bugs/test_bans.py, expected to fail.

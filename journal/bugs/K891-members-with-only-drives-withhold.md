@@ -6,7 +6,7 @@ Found by an independent test of the fix of K6. With one node dead and the others
 
 **Cause.** Such a node had no log file that could have a seal.
 
-**Fix.** It keeps one in the cache folder, under its id. A node in a new container has lost that too, and believes a note on its drives unless the machine has rebooted.
+**Fix.** It keeps one in the cache folder, under its id. A node in a new container has lost that too, and goes by [the seals on its drives](K900-restored-drive-in-new-container.md).
 
 **Test.** tests/membership/test_restored_with_etcd.py and tests/faults/test_restored_machines.py.
 
