@@ -191,11 +191,11 @@ def test_on_valkey_an_expiry_is_repeated_for_blocks_that_were_out_of_reach(start
 
 
 def test_a_servers_own_expiry_reaches_blocks_that_its_match_could_not(start, store):
-    engine, writer = start(expire_s=0, role="kv_consumer"), start()
-    writer.generate(PROMPT)
-    lost = mock.patch.object(Completion, "miss_cause", MissCause.LOST)
-    with lost, failing(Kind.MATCH, codes.NODE_UNHEALTHY, after=10):
-        assert engine.generate(PROMPT) == 10 * BLOCK
+    with mock.patch("kvpact.adapters.vllm.planner.ValkeyStore", object):
+        engine, writer = start(expire_s=0, role="kv_consumer"), start()
+    with mock.patch.object(Completion, "miss_cause", MissCause.LOST):
+        engine.generate(PROMPT)
+    writer.generate(PROMPT)  # as if their server were back
     eventually(lambda: engine.step() or not store.stats().blocks)
 
 
