@@ -48,4 +48,4 @@ K602 and K603 were timed only together. Among 1,000 nodes, an executor went from
 
 A comparison is six round trips in 50 ms. On the model's full links one takes 20 ms, so an executor takes its own link for the slow one, and finds no node unfit.
 A rack that dropped half its packets therefore went in and out of use for all of its 20 s. That left 73% of blocks hit on time, where a lost rack had left 95%.
-Leaving the round trip out of that limit would excuse a replica's own full link too, and so blame healthy nodes. We did not find a rule that tells the two apart.
+A comparison now leaves a steady round trip out. The index of [bugs](bugs/README.md) has what remains.

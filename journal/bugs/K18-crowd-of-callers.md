@@ -34,3 +34,5 @@ A restart no longer makes a crowd, since idle links are not dialled again ([figu
 
 **In release 0.11,** `tests/known_bugs/test_under_load.py` has 2,000 callers, a node with 1/25 of a core, and a ping that dials anew each time. It failed 2 runs of 2:
 the longest waits were 8.4 and 7.3 s, against a limit of 0.8 s. One run without the callers passed.
+
+Since [K270](K270-starved-node-taken-for-sick.md), an executor allows 0.8 s for each step of a handshake, and not for all together. That was not measured with a crowd.

@@ -1,14 +1,19 @@
-# K270: A starved node is taken for sick in one simulated seed
+# K270: A starved node is taken for sick while a link to it opens
 
-**Open.** That seed was not traced, and no fix has been tried.
+State: Fixed
 
-**Found by** the simulation: `python -m simulation --seed 801114`, a run of `starved`. It was the only failure among 1,500 seeds. Release 0.5 fails it too.
+**Found by** the simulation: seed 801114 of `starved`, the only failure among 1,500 seeds.
 
-**How it shows.** The node waits for a core, and reads its input about every 0.3 to 0.5 s. One rank is opening a new link to it, and takes it for sick,
-although it answers.
+**How it showed.** The node waited for a core, and read its input about every 0.3 to 0.5 s. A rank that was opening a link to it took it for sick, although it answered.
 
-**Test.** The seed tells another story since the simulation's workloads changed. So `tests/simulated/test_starved.py` stages a node that reads
-its input at fixed gaps, while ranks open links to it. Gaps of 0.3 s and 0.5 s pass. At 0.7 s the offload fails as `node_unhealthy`, which is
-expected to fail: the greeting and the first answer take a gap each, and only the answer counts as progress. That may not be the seed's cause.
+**Cause.** Such a node takes that long for each step of a handshake, and the steps were timed together.
 
-Seed 404639 at a01c66e and seed 99306 at 560dc57 fail the same check in `starved`. They were not traced.
+- Its challenge was no sign of life, so two steps of over 0.4 s were 0.8 s of silence.
+- Its greeting was no progress for the calls that waited, so two steps of 0.7 s outlasted their 1.3 s.
+
+**Fix.** Each step that the node's process answers counts for both. The kernel's accepting the connection does not, since it does that for a paused node too.
+
+**Test.** tests/faults/test_slow_handshakes.py has the first cause on real processes, and tests/simulated/test_starved.py the second.
+Seed 801114 tells another story since the simulation's workloads changed. Neither it, nor seeds 404639 at a01c66e and 99306 at 560dc57, which failed the same check, were run again.
+
+**Cost.** A call that opens a link to such a node waits up to 1.6 s longer, where it failed.

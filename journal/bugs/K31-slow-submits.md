@@ -32,3 +32,5 @@ copied to a new object. They are now copied into one string, and made objects on
 
 `tests/client/test_properties.py` shows that a call makes no object for each key, where it made 4,096. A machine that is twice as slow still misses 1 ms
 now and then, so the test of five tries stays expected to fail, and the least of 200 stands beside it.
+
+**In release 0.11,** the test of five tries passed, and so showed nothing. In its place each form of keys is submitted on a shared core, and every call must take under 1 ms. All six are expected to fail, and do.

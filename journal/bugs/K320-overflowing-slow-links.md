@@ -15,3 +15,5 @@
 Still open. With an executor for each rank, one of two runs lost 8 of 17 blocks (0.9: 12). With one executor for all, neither release lost any.
 
 **In release 0.11,** the test has 8 executors and 8 nodes, and offers a link of 4 Mbit/s eight times what it carries. It failed 2 runs of 2, with 61 and 41 violations of `taken_for_sick`.
+
+A node is [no longer blamed for one silent connection](K36-lossy-links.md#one-silent-connection). That left 8 violations in one run: the calls still fail.

@@ -46,3 +46,17 @@ Older kernels are as before, and so is a connection that is silent for 2 s.
 - The test with 2% loss passed. In its place, 8 executors and 8 nodes share one link of 40 Mbit/s. That failed 2 runs of 2, with 126 and 123 violations. One run at 2,000 Mbit/s had none.
 - The test with 10% loss now refuses `TCP_RTO_MIN_US`, as older kernels do, and has 6 executors, 6 nodes and packets of 1,500 bytes. It failed 2 runs of 2, with 43 and 30 violations.
   With packets of 9,000 bytes it failed 2 of 3.
+
+## One silent connection
+
+In a traced run at 40 Mbit/s, every node that fell sick did so for one silent stripe, while it answered the same executor on its first connection.
+Now a node that this executor and a peer both hear is not blamed: its batches fail, and its links are opened anew. The test is in `tests/faults/test_lost_packets.py`.
+
+| Violations of `taken_for_sick`, in single runs | 40 Mbit/s | 4 Mbit/s |
+|---|---|---|
+| Before | 90, 126 | 35, 22 |
+| With a prototype of that rule | 13, 13 | 8 |
+| Tried: the batches go again on a new connection | 2 | 0 |
+
+No run stored a block, and the last ended hardly any call. It was not kept, since a call over a cut would then outlast promise 3's 2 s.
+Left to try: fewer connections that send at once on such a link, so that its queue does not overflow.

@@ -39,3 +39,9 @@ With an executor for each rank, only seeds 0 to 4 were run again. Seed 1 still f
 ## In release 0.10
 
 [A restart with 14,904 links](../many-links.md) brings three times the usual messages, since each rank's first request needs a handshake.
+
+## Echoes in a backlog
+
+In the busiest second of seed 0 with the lesser capacity, the node got 1,644 messages against a usual 1,420: 1,431 transfers, 144 echoes, 55 dials and 14 holds. So no transfer is repeated.
+**Tried:** a node that has unread input sends its echoes 0.3 s later, since the verdict is likely in that input. The peak fell from 1.16 to 1.12, with 80 echoes and 53 holds.
+It was not kept: that is still over the limit, and a read could then wait for 1.25 s of its 1.3.

@@ -21,3 +21,13 @@ The same runs were not made without the change.
 **What remains.** The takers' use is an estimate. And drives are brought back to a quota only once a second, which probably explains the 35% that was seen on a fixed list, where parts never change. One of the four looks had 24% on drives, on overloaded cores.
 
 **Test.** `tests/tenants/test_quotas_in_handovers.py`.
+
+## Seed 82 of `mixed`
+
+One node has two copies that belong on another, which refuses them: retained blocks fill its part of the quota. A node with anything left to give counts as moving, and so keeps its former, larger part.
+The tenant then has 104 KiB of a quota of 96 when the run ends.
+
+Not fixed. Ending the move once every taker has refused would be unsafe: one refused batch marks a taker so, and a draining node's part would then fall to nothing and evict blocks that could still move.
+Left to try: lowering the part to the new one plus the bytes that are still to go.
+
+With a mix of one and two copies, a node sees only its own mix. The parts can add up exactly only if nodes tell each other theirs. That has not been built.

@@ -16,4 +16,6 @@ The logs were not kept. The worst VM lost 29% of its busy time to other tenants.
 **Cause.** So stolen time of a second or more would explain two of the four symptoms, and both reactions are by design. A sleeping executor whose own virtual core is stolen looks frozen
 to a keeper on another. That this happened in the fleet is not shown. The shed reloads and the unconfirmed `retire` did not appear.
 
-**Test.** None, since no broken promise has been reproduced.
+One more way to take such a node for sick was [K270](K270-starved-node-taken-for-sick.md), which is fixed.
+
+**Test.** tests/known_bugs/test_stolen_time.py stages those two symptoms, and both are expected to fail. It withholds the executor's core by a signal, so a fix that asks the kernel about stolen time would need another test.

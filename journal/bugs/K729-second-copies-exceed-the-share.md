@@ -14,3 +14,7 @@ An independent test still pinned a whole node with many offloads at once, which 
 **Test.** tests/simulated/test_retained_pairs.py, where `paired_later` is expected to fail.
 
 **Cost.** With unequal racks, the smaller one limits how many pairs are retained.
+
+**Failing the offload was designed, and not built.** The second node answers a wish for room for each segment apart, and reserves nothing, so one long chain or many offloads at once would all pass.
+It also counts only memory for blocks that it lacks, so it would refuse what its drives have room for. And promise 7 lets only a quota fail an offload.
+Left to try: a parcel that says that its retention is new to the taker, which is then judged when its bytes have come.

@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import contextmanager
 from itertools import islice
 
 import numpy as np
@@ -35,18 +36,15 @@ FORMS = {
 }
 
 
-# Five tries are the measure, and a slow machine misses it. The least of many still shows whether
-# a form is packed in C.
-TRIES = [pytest.param(5, marks=pytest.mark.xfail(reason="K31", raises=AssertionError)), 200]
+TRIES = 200  # the least of so many shows whether a form is packed in C, on a busy machine too
 
 
-@pytest.mark.parametrize("tries", TRIES)
 @pytest.mark.parametrize("form", FORMS)
-def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form, tries):
+def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form):
     replica = cluster.replica(ranks=1, slots=COUNT, slice_bytes=64)
     keys, slots = FORMS[form](cluster, replica)
     took_s = []
-    for op_id in islice(replica.ids, tries):
+    for op_id in islice(replica.ids, TRIES):
         began_s = time.thread_time()
         submission = replica.ranks[0].offload(op_id, keys, slots, if_absent=True)
         took_s.append(time.thread_time() - began_s)
@@ -56,18 +54,37 @@ def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form, tries)
     assert min(took_s) < 0.001
 
 
+@pytest.mark.xfail(reason="K31: the kernel may take the core away", raises=AssertionError)
+@pytest.mark.parametrize("form", FORMS)
+def test_every_such_submit_takes_under_1_ms_on_a_shared_core(cluster, form):
+    replica = cluster.replica(ranks=1, slots=COUNT, slice_bytes=64)
+    keys, slots = FORMS[form](cluster, replica)
+    with shared_core():
+        for op_id in islice(replica.ids, 1000):
+            began_s = time.perf_counter()
+            replica.ranks[0].offload(op_id, keys, slots, if_absent=True)
+            assert time.perf_counter() - began_s < 0.001
+
+
 @pytest.mark.xfail(reason="the kernel may take the core away in any call", raises=AssertionError)
 def test_a_submit_takes_under_1_ms_on_a_shared_core(cluster):
-    [executor], cores, took_s = cluster.replica(ranks=1).ranks, os.sched_getaffinity(0), []
+    [executor], took_s = cluster.replica(ranks=1).ranks, []
+    with shared_core():
+        for op_id in range(1000):
+            began_s = time.perf_counter()
+            executor.lookup(op_id, HASHES)
+            took_s.append(time.perf_counter() - began_s)
+    assert max(took_s) < 0.001
+
+
+@contextmanager
+def shared_core():
+    cores = os.sched_getaffinity(0)
     with subprocess.Popen([sys.executable, "-c", "while True: pass"]) as rival:
         try:
             for pid in (0, rival.pid):
                 os.sched_setaffinity(pid, {min(cores)})
-            for op_id in range(1000):
-                began_s = time.perf_counter()
-                executor.lookup(op_id, HASHES)
-                took_s.append(time.perf_counter() - began_s)
+            yield
         finally:
             rival.kill()
             os.sched_setaffinity(0, cores)
-    assert max(took_s) < 0.001

@@ -1,5 +1,6 @@
 """What exams cost in a large store."""
 
+from itertools import cycle
 from random import Random
 from types import SimpleNamespace
 
@@ -49,13 +50,18 @@ def test_yardsticks_are_found_without_going_through_all_nodes(monkeypatch):
     assert len(looked_at) < 100
 
 
-@pytest.mark.parametrize("round_trip_s", [0.002, 0.02])  # the latter on a full link
-def test_a_healthy_node_passes_a_comparison(round_trip_s):
-    now, echoes, answers = 0.0, [], []
+UNEVEN_QUEUE = pytest.param(
+    [0.005, 0.04], marks=pytest.mark.xfail(reason="K604", strict=True, raises=AssertionError)
+)
+
+
+@pytest.mark.parametrize("round_trips_s", [[0.002], [0.02], UNEVEN_QUEUE])
+def test_a_healthy_node_passes_a_comparison(round_trips_s):
+    now, echoes, answers, waits_s = 0.0, [], [], cycle(round_trips_s)
     link = SimpleNamespace(closed=False, send=len)
     channel = SimpleNamespace(link=link, echo=echoes.append, send=answers.append)
     Trials(lambda: now, None, SimpleNamespace(trials=0)).ask(channel, Trial(1, False, True, False))
     while echoes:
-        now += round_trip_s
+        now += next(waits_s)
         echoes.pop()()
     assert [answer.finding for answer in answers] == [Finding.FAST]

@@ -95,6 +95,15 @@ def test_nor_does_a_flood_that_begins_on_a_busy_link():
         assert sum(each.is_shed for each in others) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K525: it is owed a sixth")
+def test_nor_does_a_small_flood_beside_a_few_tenants():
+    for seed in range(6):
+        alone, others = offloads(seed, OTHERS[:5], LOAD), offloads(seed, OTHERS[:5], LOAD)
+        carry(alone)
+        carry(others + offloads(seed, [FLOODER], LOAD))
+        assert sum(each.is_shed for each in others) <= sum(each.is_shed for each in alone)
+
+
 def test_others_that_overload_the_link_by_themselves_are_still_shed_by_ticket():
     def usual_s(traffic):
         return median(each.took_s for each in traffic if not each.is_shed)
