@@ -11,16 +11,19 @@ Each is fixed, is a known issue, or breaks no promise. [The bugs](bugs/README.md
 | X8, part of a fixed list passes for all of it | K626, K864 |
 | X11, a move goes on without a sick drive | K702, K857 |
 | X12, `retained` speaks only of the first copy | K876 |
+| X16, 128 waiting retentions in SGLang | K915 |
 | X24, secrets delete each other's blocks | K747 |
+| X30, a media `uuid` is trusted. The `mm_hashes` of rendered features still are, within their tenant | K790, K904, K908 |
 | X33 and X34, a restored node hears of bans late | K6, which names what is left |
 | X35, a model's ban waits for its replica. Not for identities that only 0.10 has served | K780 |
 | X38, a server's terms miss its hits | K842, K869 |
+| X46, a full ZFS or btrfs | K899 |
 | X49, a scale-in deletes the claims of a node that was not drained | K684, K865 |
 
 ## Known issues
 
 [The README](../README.md#known-issues) has X1 (K638), X3 (K541), X5 (K863), X6 (K545), X7 (K513), X9 (K6, on Valkey), X10 (K550), X15 (K795), X18 (K887), X21 (K405), X22 (K525, K470), X23 (K492), X25 (K358),
-X26 (K181), X28 (K31, K25), X32 (K867), X42 (K861), X46 (K899) and X48 (K882).
+X26 (K181), X28 (K31, K25), X32 (K867), X42 (K861) and X48 (K882).
 
 ## Those that break no promise
 
@@ -47,6 +50,4 @@ These were judged by reading. An independent review was given those with (*), an
 
 | Caveat | What is left |
 |---|---|
-| X16, 128 waiting retentions in SGLang | It has not been judged |
 | X27, an exact key after a new map | A test shows that it holds on nodes, but the bench's checker still excuses such a miss |
-| X30, a media `uuid` is trusted | It is narrowed to one tenant (K790, K843). Left: clients of one tenant, or of none |

@@ -17,9 +17,9 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Valkey logs every earlier expiry (K637) | Each takes an entry for good |
 | Engines store only what they can vouch for (K624, K791, K793) | Servers with LoRA start empty, long `longrope` contexts share nothing, and three set-ups are refused |
 | A restored node serves nothing banned (K6) | **If all nodes reboot and one stays away, all earlier blocks miss** until it is back or given up on. New ones are stored and served |
-| An earlier expiry reaches absent nodes without limit (K541) | **A loss in place of a wrong answer:** K877 |
-| A date that is behind revives nothing (K638) | **The same:** K898. Also one synced note a minute |
-| The same on Valkey (K835) | While a server is away or reads its keys, hits fail for a tenant that has used a longer `expire_s`. An index in Lua lies beyond `maxmemory`. K862 and K883 are new |
+| An earlier expiry reaches absent nodes without limit (K541) | **A loss in place of a wrong answer,** in the cases that are left of K877. Otherwise seconds of misses, and up to 64 MiB in an executor or 32 MiB in a node |
+| A date that is behind revives nothing (K638) | **The same:** K898, unless the date is set within an hour. Withheld blocks keep their room, and hold up a drain. Also one synced note a minute |
+| The same on Valkey (K835) | While a server is away or reads its keys, hits fail for a tenant that has used a longer `expire_s`. An index in Lua lies beyond `maxmemory`. K883 is new |
 | Plain links to etcd and Valkey are refused (K389) | A store with a secret needs TLS or a setting |
 | Moves wait for sick drives (K857) | A drain with a dead drive never ends, until its node restarts without that drive |
 | Moves count the drives' room (K839, K663) | Drives rewrite blocks beyond their budget |
@@ -27,6 +27,18 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Nodes keep fork points and verdicts (K584, K181) | Up to two dials a second from each node, and two side files. `stored` comes up to 0.1 s later after a node's fault |
 | Large pools are unmapped as calls end (K720) | Page faults, with over 6 GiB in small pages |
 | A repeated key is bounded (K850) | Repeats beyond 64 fail |
+| Debts on Valkey have no limit (K862) | **A loss in place of a wrong answer:** K877 now concerns Valkey too |
+| An earlier expiry outlasts Valkey's crash (K860) | A call that shortens takes 1 to 2.5 s with an append-only file, and otherwise forks the server for a snapshot. It fails while a replica is away |
+| Bans wait for Valkey's real sync (K917) | 1 s for each server with an append-only file |
+| Debts are kept for each drive (K919) | A node whose drive was replaced keeps them for good, so K897 concerns it |
+| A renewal waits for its write's verdict (K907) | Up to 0.25 s |
+| A restored node's doubt lasts (K900, K920) | Two side files. After a kill during that doubt, blocks of the last 1 to 32 s that are only on a drive stay withheld |
+| Only `kvpact upgrade` ends 0.10 (K851, K732) | A new store keeps the old formats, and admits nodes of 0.10, until that command |
+| A full data directory confirms nothing (K899) | `store_full` until a restart |
+| A shared prompt is retained at both homes (K873) | One more round trip, and no retention while either is away |
+| A rank wakes its stopped keeper (K887, K412) | After a whole replica's pause, the executor is replaced if the rank wakes 0.6 s before it |
+| SGLang repeats a request's times (K909, K915) | A thread, and at least three calls for each request with an expiry |
+| Media count by content (K904, K908) | Those with a `uuid` are hashed. Rendered features share no blocks with other endpoints |
 
 Directories have format 9, and new drives version 3, once `kvpact upgrade` has run.
 
