@@ -5,6 +5,7 @@ import time
 
 import pytest
 from cluster import eventually
+from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
 from kvpact.backends.valkey import log
@@ -14,7 +15,8 @@ from kvpact.protocol.debts import Debt
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.steps import call, publish, step
+from tests.valkey.steps import call, publish, restart, step
+from tests.valkey.test_every_write import count_hits
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
@@ -105,6 +107,23 @@ def test_a_forger_gains_nothing_by_feigning_release_0_9_to_a_new_machine(
     server.ask("HDEL", key, "a00")
     replica = cluster.replica(1, 4, protection.SIZE, store=store.url, secret="secret")
     assert protection.reason(replica) is Reason.CHECKSUM
+
+
+@open_bug("K860")
+def test_a_debt_outlasts_a_crash_of_all_servers(cluster, start, monkeypatch, tmp_path):
+    replica = replica_of(cluster, store=(store := start(3)).url)
+    prompts = [Prompt(replica, 1, number) for number in range(12)]
+    for server in store:
+        server.ask("SAVE")
+    store[1].kill()
+    away = [prompt for prompt in prompts if not all(replica.run("lookup", prompt.keys).ok)]
+    ended = [each for each in away if all(each.offload(each.match().keys, expire_s=0).ok)]
+    replica.close()
+    for server in store:
+        restart(server)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    keys = [prompt.stored.exact_keys[0] for prompt in ended]
+    assert not count_hits(replica_of(cluster, store=store.url), keys)
 
 
 @open_bug("K883")
