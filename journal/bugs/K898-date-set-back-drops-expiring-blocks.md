@@ -7,7 +7,7 @@ An independent test of K638's fix found it. With the date 30 s behind, 8 of 8 re
 **Cause.** A date that is earlier than the last one saved tells nothing of how long the machine was off.
 
 **What is fixed.** The node withholds those blocks, as for [K877](K877-blanket-drops-retained-blocks.md), and keeps their retention. It serves them again once the date has been stepped past its clock.
-Those on its drives also outlast a restart meanwhile.
+Those on its drives also outlast a restart meanwhile. At first the node saved only a minute later that the date was set, so a kill made it withhold them again. An independent test of the fix found that.
 
 **What is left.** They miss while the date is behind. They are lost if it stays so for an hour or until the next reboot, is only slewed, or was over a minute behind the node's clock before. A restart meanwhile loses those that no drive has.
 

@@ -124,3 +124,17 @@ def test_a_clock_that_is_far_ahead_costs_no_blocks_at_a_reboot_until_the_date_ha
     machine.date_s = 2e9
     dates = machine.start("last")
     assert dates.has_lost_time and dates.clock() == 2e9
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_kill_just_after_the_date_was_set_loses_no_time_again(is_running):
+    (machine := Machine()).start("first")
+    machine.date_s -= 3600
+    dates = machine.start("second")
+    machine.date_s += 3660
+    if not is_running:
+        dates = Dates(lambda: machine.date_s, lambda: machine.uptime_s, Notes([machine]), "second")
+    assert dates.has_lost_time
+    dates.follow()
+    machine.date_s -= 1
+    assert not (dates.has_lost_time or machine.start("second").has_lost_time)

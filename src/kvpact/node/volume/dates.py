@@ -63,11 +63,10 @@ class Dates:
             self._lead_s += note.ahead_s - ahead_s
             log.warning("its clock is %+.1f s from the date; see docs/retention.md", note.ahead_s)
             self.save()
-        is_set = after_s - before_s < LEAST_STEP_S and clock_s - before_s <= (
-            note.least_ahead_s or 0
-        )
-        if is_set and note.lost_s is not None:
+        is_set = clock_s - before_s <= (note.least_ahead_s or 0) + LEAST_STEP_S / 2
+        if is_set and after_s - before_s < LEAST_STEP_S and note.lost_s is not None:
             self.has_lost_time, note.lost_s = False, None
+            self.save()
         if clock_s >= self._due_s:
             self._due_s = self.clock() + NOTES_APART_S
             self.save_later()
