@@ -6,7 +6,7 @@ An independent test of the connectors found it. It took a proxy that forwards th
 
 **Cause.** vLLM then renders nothing, and counts on the connector for all blocks. Without the media their hashes differ, so they missed, and placeholders were computed as text.
 
-**Fix.** A request with media is rendered again, as vLLM 0.36 does.
+**Fix.** A request with media is rendered again, as vLLM 0.36 does. The first form overlooked the images of `/v1/messages`, as an independent test of it showed.
 
 **Test.** `tests/engines/test_vllm_terms.py::test_a_prefills_token_ids_do_not_replace_a_prompt_that_has_media`
 

@@ -198,7 +198,12 @@ def during_visit(fields, call):
 
 @pytest.mark.skipif(not vllm.__version__.startswith("0.31"), reason="later ones look by themselves")
 @pytest.mark.parametrize(
-    ("part", "reused"), [({"text": "an image"}, [1, 2]), ({"image_url": {"url": "x"}}, None)]
+    ("part", "reused"),
+    [
+        ({"text": "an image"}, [1, 2]),
+        ({"image_url": {"url": "x"}}, None),
+        ({"type": "image", "source": {"data": "x"}}, None),
+    ],
 )
 def test_a_prefills_token_ids_do_not_replace_a_prompt_that_has_media(part, reused):
     request = mock.Mock(kv_transfer_params={"prompt_token_ids": [1, 2]})
@@ -212,6 +217,12 @@ def test_an_error_comes_before_the_end_since_a_stop_string_may_cut_the_answer(st
     engine.run(until=lambda: request.request_id in engine.answers)
     assert not request.is_finished()
     assert "tennant" in engine.answers[request.request_id]["kvpact_error"]
+
+
+def test_a_prefills_error_does_not_bar_its_decoder_from_the_store(start):
+    start().generate(PROMPT)
+    passed_on = {"do_remote_prefill": True, "kvpact_error": "an expiry is unconfirmed"}
+    assert start().generate(PROMPT, arguments={"kv_transfer_params": passed_on}) == PREFIX
 
 
 def test_a_piece_of_streamed_input_passes_the_entrance():

@@ -30,7 +30,7 @@ from kvpact.keys.identity import digest
 Uuids = Mapping[str, Sequence[str | None] | None]  # by modality
 
 _OF_BLOCKS = ("retain_s", "expire_s", "copies")
-_MEDIUM = re.compile("image|audio|video")  # in the name of a field of a message
+_MEDIUM = re.compile("image|audio|video")  # in the type of a part of a message, or a field of it
 MAX_UUIDS = 1 << 18  # more than vLLM's cache holds, at 16 KiB an item in its default 4 GiB
 
 
@@ -51,7 +51,8 @@ def _render_again(method: Callable[..., Any], request: Any, *args: Any, **option
 
 def _has_media(value: object) -> bool:
     if isinstance(value, dict):
-        return any(map(_MEDIUM.search, value)) or _has_media(list(value.values()))
+        names = *value, str(value.get("type"))
+        return any(map(_MEDIUM.search, names)) or _has_media(list(value.values()))
     return isinstance(value, list) and any(map(_has_media, value))
 
 

@@ -121,7 +121,8 @@ class Orders:
     def _read_transfer(self, params: Any) -> TransferParams | None:
         if not isinstance(params, dict):
             return None
-        for name in map(str, params.keys() - TransferParams.__struct_fields__):
+        # A proxy passes on the error of a prefill with the rest.
+        for name in map(str, params.keys() - TransferParams.__struct_fields__ - {"kvpact_error"}):
             if name.startswith(PREFIX):
                 raise ValueError(f"kv_transfer_params has {name!r:.100}. Terms go in vllm_xargs")
         if not self._alone:
