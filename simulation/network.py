@@ -189,7 +189,7 @@ class Endpoint:
 
     def __init__(self, network, process):
         self.network = network
-        self.loop, self.moved = process, {}
+        self.loop = process
         self.rng = Random(network.clock.rng.getrandbits(64))
 
     def clock(self):
@@ -202,7 +202,7 @@ class Endpoint:
         return self.network.clock.now - self.network.frozen_s[self.loop.host]
 
     def dial(self, address, purpose, greeting, opened, failed):
-        host = host_of(self.moved.get(address, address))
+        host = host_of(address)
         return _Dial(self, self.network.leads_to.get(host, host), purpose, greeting, opened, failed)
 
     def accept(self, listener, purpose, admit, opened, addresses=()):

@@ -6,13 +6,11 @@ Found by a review of the manual, as caveat X48. Its blocks miss until etcd is ba
 
 **Cause.** Ranks know a node's address only from the map, and only etcd orders maps.
 
-**Fix.** A node that has been without etcd for some seconds asks its old address. If no node answers, it tells its peers where it is, and they tell each other and the ranks.
-The map stays as it is: calls to the old address go to the new one, until etcd is back. A twin at the map's address takes them back. tests/membership/test_relocations.py shows it.
+**Tried.** Nodes passed the new address on beside the map, and calls to the old one went there. That found the node, but an independent test then lost blocks in two ways, so it was undone.
+A copy of a directory drew callers from an original that was paused for 6 s, and both went on serving. And rerouted links outlived the outage, so they brought the node the work of another that had taken its old address.
 
-**Cost.** One new request, `Relocate`, which is sent only while etcd is away. Parts of 0.10 do not follow.
+**Left to try.** The same, with rerouted links closed whenever their entry changes, and a twin that stops serving once it hears of the other.
 
-**Remains.** Another node of the store has the old address, as after a swap. Ranks store that share's new blocks there, and rerouting would hide those. Left to try: handing those over without a map.
-
-Argument: If all nodes move while etcd is down, no process has any other's address, and each sees what it would if the others were dead. It misses.
+ If all nodes move while etcd is down, no process has any other's address, and each sees what it would if the others were dead. It misses.
 
 **Test.** tests/known_bugs/test_moved_nodes.py, expected to fail.

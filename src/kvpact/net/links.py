@@ -115,8 +115,6 @@ Admit = Callable[[bytes], bytes | Refusal]
 
 
 class Network(Protocol):
-    moved: dict[str, str]  # `dial` calls the value in place of the key
-
     @property
     def loop(self) -> EventLoop: ...
 

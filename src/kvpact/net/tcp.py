@@ -23,7 +23,6 @@ class TcpNetwork(Endpoint):
         self.rng = Random()
         self.clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
         self.date = time.time
-        self.moved: dict[str, str] = {}
 
     def dial(
         self,
@@ -33,7 +32,7 @@ class TcpNetwork(Endpoint):
         opened: Opened,
         failed: Callable[[Refusal], None],
     ) -> Attempt:
-        return Dial(self, self.moved.get(address, address), purpose, greeting, opened, failed)
+        return Dial(self, address, purpose, greeting, opened, failed)
 
     def accept(
         self,

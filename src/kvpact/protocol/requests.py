@@ -34,13 +34,12 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped
 from kvpact.protocol.relays import Entrust, Forks
-from kvpact.protocol.relocations import Relocate
 from kvpact.protocol.rounds import Expire, Itemize
 from kvpact.protocol.vouching import Doubt, Vouch
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
-NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand | Relocate
+NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog | Vouch | Doubt | Shorten | Expire | Itemize
 TenantRequest = AskWiped | AskTenants
 CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed | Forks | Entrust

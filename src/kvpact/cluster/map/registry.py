@@ -7,10 +7,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
-from msgspec import UNSET, DecodeError, Struct, UnsetType, json
+from msgspec import DecodeError, Struct, json
 
 from kvpact.cluster.map.storemap import StoreMap, Volume, decode_map, encode_map, names
-from kvpact.protocol.relocations import Relocation
 from kvpact.protocol.version import OLDEST_LEVEL
 
 MAP = "volumes"
@@ -49,7 +48,6 @@ class Record(Struct, frozen=True):
     rack: str = ""
     level: int = OLDEST_LEVEL  # the highest that it speaks
     started_s: float = 0.0  # the date
-    relocations: tuple[Relocation, ...] | UnsetType = UNSET  # that it knows; never in etcd
 
 
 @dataclass(frozen=True)

@@ -24,7 +24,6 @@ from kvpact.cluster.node.followers import Followers
 from kvpact.cluster.node.handover import Giver, Ranges, Taker
 from kvpact.cluster.node.layout import Mapped
 from kvpact.cluster.node.probes import Probes
-from kvpact.cluster.relocations import Relocations
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
     CALL_TIMEOUT_S,
@@ -41,13 +40,11 @@ from kvpact.protocol.copies import Hand
 from kvpact.protocol.messages import (
     OF_ANOTHER_STORE,
     WITHOUT_ETCD,
-    Answer,
     AskLog,
     AskMap,
     LogPage,
     MapNews,
 )
-from kvpact.protocol.relocations import Relocate, Relocation
 from kvpact.protocol.revocations import Log, split_entries
 from kvpact.protocol.version import LEVEL, TERMS_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
@@ -99,7 +96,6 @@ class Member:
         self._asking: set[str] = set()
         self._probes = Probes(network, self._errands, self._question, self._read_answer)
         self._recent = RecentMaps()
-        self._relocations, self._has_sought_twin = Relocations(network, record.volume.name), False
         self._polled_s = -inf
         self._agreed_s: dict[Asker, float] = {}  # when each editor last knew what the node knows
         self._addresses: Collection[str] = ()  # of the members
@@ -177,9 +173,6 @@ class Member:
                 asker.send(self._news(request))
             else:
                 self._followers.ask(asker, request)
-        elif isinstance(request, Relocate):
-            self._relocations.hear(() if self._is_in_touch else request.relocations)
-            asker.send(Answer(request.id))
         elif isinstance(request, Hand):
             asker.send(self._taker.answer(asker, request))
         else:
@@ -191,8 +184,6 @@ class Member:
         self._taker.forget(asker)
 
     def turn(self, now: float) -> float:
-        if self._relocations.latest and self._is_in_touch:
-            self._relocations.forget()
         self._errands.turn()
         self._followers.turn(self._map_id, now)
         self._is_idle = self._giver.is_idle
@@ -244,10 +235,9 @@ class Member:
         if self._map_id.follows(known := MapId.unpack(question.known_map_id)):
             difference = self._recent.difference_from(known) if question.takes_difference else b""
             packed = b"" if difference else self._packed_map
-        record = self._packed_record
-        if moved := tuple(self._relocations.latest.values()):
-            record = json.encode(structs.replace(read_record(record), relocations=moved))
-        return MapNews(self._is_in_touch, self._map_id.pack(), packed, record, difference)
+        return MapNews(
+            self._is_in_touch, self._map_id.pack(), packed, self._packed_record, difference
+        )
 
     def _hear_map(self, packed_map: bytes) -> None:
         with suppress(ValueError):
@@ -263,7 +253,6 @@ class Member:
         layout = Mapped(current, own.name, own.address, self._ranges.owned)
         self._copying.follow(self._store_id, layout, not self._ranges.owned <= owned)
         self._recent.add(current)
-        self._relocations.follow(current)
         self._addresses = frozenset(current.nodes)
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.presume(current.first_level)
@@ -301,8 +290,6 @@ class Member:
             if self._is_caught_up and now < due_s:
                 yield due_s - now
                 continue
-            if not self._is_in_touch and now > self._started_s + PATIENCE_S:
-                self._claim_address()
             peers = {*(current.nodes if current else ()), *self._seeds} - self._asking
             peers.discard(self._record.volume.address)
             count = 1 if is_large(current) else PEERS_ASKED
@@ -325,36 +312,8 @@ class Member:
             wants_log &= self.admits(MapId.unpack(news.map_id).origin)
             if wants_log and (yield from self._merge_log_of(address)) and self._counts(news):
                 self._merged_from.add(address)
-            yield from self._share_relocations(address, news)
         self._asking.discard(address)
         self._check_caught_up()
-
-    def _claim_address(self) -> None:
-        """Of two twins, the one at the map's address wins."""
-        known, own = self._relocations.where(self.name), self._record.volume.address
-        if known and known.address != own:
-            date_s = max(known.date_s + 1, self._record.started_s)
-            new = known._replace(date_s=date_s, address=own)
-            if own == known.listed:
-                self._relocations.hear([new])
-            elif not self._has_sought_twin:
-                self._has_sought_twin = True
-                self._errands.start(self._relocate(new, {known.listed, known.address}))
-
-    def _relocate(self, new: Relocation, earlier: set[str]) -> Errand[None]:
-        """Not if a node answers where this one was, since ranks now store its share there."""
-        for address in sorted(earlier):
-            if isinstance((yield Question(address, AskMap(self._map_id.pack()))), MapNews):
-                self._has_sought_twin = False
-                return
-        self._relocations.hear([new])
-
-    def _share_relocations(self, address: str, news: MapNews) -> Errand[None]:
-        if (peer := finding_of(news).record) and not (news.in_touch or self._is_in_touch):
-            self._relocations.hear(told := peer.relocations or ())
-            lacked = sorted({*self._relocations.latest.values()}.difference(told))
-            if lacked and peer.level > TERMS_LEVEL:
-                yield Question(address, Relocate(1, lacked))
 
     def _counts(self, news: MapNews) -> bool:
         """A peer that has started empty may have forgotten the log. That matters only to a node

@@ -11,7 +11,6 @@ etcd has, the rank's question tells the nodes so, and they skip ahead.
 import logging
 from array import array
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from math import inf
 from typing import Protocol
 
@@ -19,11 +18,9 @@ from msgspec import msgpack
 
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.map.differences import apply_difference
-from kvpact.cluster.map.registry import read_record
 from kvpact.cluster.map.storemap import MAX_NEWS_BYTES, MapId, StoreMap, unpack_map
 from kvpact.cluster.map.succession import succession_of
 from kvpact.cluster.rank.finder import Finder
-from kvpact.cluster.relocations import Relocations
 from kvpact.cluster.timing import ALIVE_TTL_S, CALL_TIMEOUT_S, ROUND_S
 from kvpact.keys.seconds import Succession
 from kvpact.net.links import EventLoop, Link, Network, ProtocolError, Refusal
@@ -74,7 +71,7 @@ class Follower:
         self.scope, self._store_id = location.scope, store_id(location.scope)
         self.maps = self
         self._network, self._changed = network, changed
-        self._id, self._relocations = MapId(), Relocations(network)
+        self._id = MapId()
         self._holders: dict[int, list[str]] = {}
         self._wanted: dict[int, float] = {}  # later versions that nodes have named, and until when
         self._sources: list[str] = []  # the next one first
@@ -163,10 +160,6 @@ class Follower:
         is_confirmed = news.in_touch and MapId.unpack(news.map_id).origin == self._id.origin
         if is_confirmed:
             self._look_s = self._network.loop.now + UNCONFIRMED_S
-            self._relocations.forget()
-        else:
-            with suppress(ValueError):
-                self._relocations.hear(read_record(news.record).relocations or ())
         if self._is_wanting:
             self._move_on(0)
         elif is_confirmed and self._source:
@@ -227,7 +220,6 @@ class Follower:
             # So each newcomer gets its part of the ranks, and the first nodes do not keep them all.
             self._prefer([drawn])
             self._move_on(0)
-        self._relocations.follow(store_map)
         self._id, self.obstacle = store_map.id, ""
         self.origin, self.version, _ = store_map.id
         self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
