@@ -8,6 +8,7 @@ An independent test of K891's fix found it. While the node that had the ban was 
 
 **Fix.** A drive's log has a seal too, of its inode, its time of change and the boot's id. A node in a new container goes by that, if all its drives agree.
 Sealing the note itself would not do, since a restore of only the files that differ can leave that one as it is.
+A second test found that a drive which answered late was still trusted. A node with such a drive and no note now counts as being of any age.
 
 **Test.** tests/faults/test_restored_machines.py, which also has K891's case.
 

@@ -3,6 +3,7 @@ its ban."""
 
 import shutil
 import time
+from unittest.mock import Mock
 
 import pytest
 from backups import back_up, from_afar, machine
@@ -15,6 +16,10 @@ from writes import new_keys
 
 from kvpact import Reason, Verdict
 from kvpact.keys.identity import tenant_id
+from kvpact.node.index.index import Index
+from kvpact.node.serve.quarantine import Quarantine
+from kvpact.node.serve.resuming import resume
+from kvpact.node.volume.notes import Notes
 from kvpact.protocol.revocations import erasure
 
 SLOTS = range(64)
@@ -215,3 +220,11 @@ def test_copies_of_withheld_blocks_are_withheld_too(cluster, tmp_path, is_banned
     away.start()
     reader = replica_of(cluster)
     eventually(lambda: not restored.stats().blocks if is_banned else hits(reader, keys) >= held)
+
+
+def test_a_node_whose_drive_has_not_answered_may_be_of_any_age():
+    """K900: that drive may have been restored, and it has the only note."""
+    node, mounts = Mock(clock=time.time), Mock(seals=set(), are_all_read=False)
+    node.context.quarantine = quarantine = Quarantine(Index(1 << 20))
+    resume(node, Notes([]), None, mounts, had_files=False, level=0)
+    assert quarantine.holds_for(b"any store")

@@ -26,6 +26,7 @@ def resume(
     """`had_files` is for those of this release's format. Earlier ones cannot say since when they
     are whole, and a store must not lose its hits by an upgrade. `level` is as in `_Birth`."""
     had_files = had_files or bool(logs and logs.has_seal) or bool(mounts.seals - {None})
+    had_files |= not mounts.are_all_read
     quarantine, whole = node.context.quarantine, Wholeness(clock_s := node.clock())
     birth = _Birth(ALWAYS if had_files else clock_s, level)
 
