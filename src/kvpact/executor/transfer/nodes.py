@@ -496,7 +496,7 @@ class Nodes:
             if len(self.members) > SMALL_STORE_NODES and self._is_unneeded(node) and not final:
                 # A restart closes a whole fleet's links. Each is dialled by its next work.
                 return self._forget(node)
-            if cause == ONE_SILENT and now - min(node.heard_s, node.peer_heard_s) < NODE_SILENCE_S:
+            if cause == ONE_SILENT and now - min(node.heard_s, node.peer_heard_s) < STILL_S:
                 # A full link drops one connection's packets, while the node answers on the others.
                 batches = self._unqueue(node) + self._close(node)
                 self._dial_again(node)
