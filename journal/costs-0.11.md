@@ -33,7 +33,8 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Debts are kept for each drive (K919) | A node whose drive was replaced keeps them for good, so K897 concerns it |
 | A renewal waits for its write's verdict (K907) | Up to 0.25 s |
 | A restored node's doubt lasts (K900, K920) | Two side files. After a kill during that doubt, blocks of the last 1 to 32 s that are only on a drive stay withheld |
-| Only `kvpact upgrade` ends 0.10 (K851, K732) | A new store keeps the old formats, and admits nodes of 0.10, until that command |
+| Only `kvpact upgrade` ends 0.10 (K851, K732) | A new store keeps the old formats, and admits nodes of 0.10, until that command. If it goes back, 0.10 holds its earlier blocks to no quota |
+| A starved node is not sick (K270) | A call that opens a link to it waits up to 1.6 s longer, where it failed |
 | A full data directory confirms nothing (K899) | `store_full` until a restart |
 | A shared prompt is retained at both homes (K873) | One more round trip, and no retention while either is away |
 | A rank wakes its stopped keeper (K887, K412) | After a whole replica's pause, the executor is replaced if the rank wakes 0.6 s before it |

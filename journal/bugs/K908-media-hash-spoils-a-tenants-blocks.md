@@ -10,4 +10,4 @@ An independent test of the connectors found it. A red image was sent under a blu
 
 **Test.** `tests/engines/test_vllm_terms.py::test_a_clients_own_hash_of_its_media_names_the_same_only_for_the_same_tenant`
 
-**Cost.** Rendered features share no blocks with the same media sent to another endpoint.
+**Cost.** Rendered features share no blocks with the same media sent to another endpoint. So a hash without data fails unless features have brought that data, now with no tenant too.

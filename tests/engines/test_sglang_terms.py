@@ -13,9 +13,10 @@ from sglang.srt.managers.req_types import FINISH_LENGTH
 from sglang.srt.mem_cache.base_prefix_cache import EvictParams
 from sglang.srt.mem_cache.pool_host import mha
 
+from kvpact.adapters.sglang.amendments import MAX_OWED_PAGES, Amendments
 from kvpact.adapters.sglang.entrance import as_entered
 from kvpact.adapters.sglang.ranks import gather
-from kvpact.adapters.terms import salt_for
+from kvpact.adapters.terms import EngineTerms, salt_for
 from kvpact.cli import main
 
 PAGES = 20
@@ -262,7 +263,23 @@ def test_a_requests_times_outlast_a_pause_of_the_store(server, store, terms):
     second.end(1, None)
     time.sleep(1)
     store.resume()
-    eventually(lambda: store.stats().retained_bytes or not store.stats().blocks, 30)
+    if "retain_s" in terms:
+        eventually(lambda: store.stats().retained_bytes, 30)
+    else:
+        eventually(lambda: not store.stats().blocks, 30)
+
+
+@pytest.mark.xfail(strict=True, reason="K924: each request's pages count anew against the limit")
+def test_hits_of_one_prompt_leave_room_for_another_requests_expiry(caplog):
+    terms, tried = EngineTerms(expire_s=3), set()
+    amendments = Amendments(None, terms, tried.add)  # so every attempt fails, as in a fault
+    prompt = [f"{page:04x}" for page in range(4096)]
+    for turn in range(MAX_OWED_PAGES // len(prompt)):
+        amendments.add("of the hits", prompt, terms, str(turn))
+    amendments.add("of the other", ["ffff"], terms, "other")
+    eventually(lambda: "of the other" in tried or "too many" in caplog.text)
+    amendments.close()
+    assert "of the other" in tried
 
 
 def test_any_number_of_retentions_wait_for_their_backups(server, store):
