@@ -2,12 +2,14 @@
 
 from unittest.mock import patch
 
+import pytest
 from simulated.test_absences import reboot
 from simulated.test_unheard_nodes import AWAY_S, debts_of, hits, store_of, store_on, wait
 
 from kvpact.node.serve.arrears import Arrears
 from kvpact.protocol import debts
 from kvpact.timing import RECOVERY_S
+from simulation.drive import Drive
 
 little_room = patch.multiple(debts, MOST_DEBTS=32, ASSURED_DEBTS=0)
 
@@ -21,6 +23,18 @@ def once_had(drives):
         arrears._most_drives = drives
 
     return patch.object(Arrears, "__init__", begin_with_note)
+
+
+def naming_drives():
+    """Simulated nodes do not enter theirs in the own log."""
+    turn = Arrears.turn
+
+    def count_and_turn(arrears):
+        if not arrears._most_drives:
+            arrears.count_drives(b"", lambda _: None)
+        turn(arrears)
+
+    return patch.object(Arrears, "turn", count_and_turn)
 
 
 def reboot_with_cache(world, node, seconds):
@@ -53,6 +67,30 @@ def test_debts_for_a_removed_drive_leave_room_for_a_late_one():
         assert all(store_on(world, node, chain, expire_s=1).ok)
         wait(world, 4 * RECOVERY_S)
         assert [hits(world, each) for each in writes] == [4, 0]
+
+
+@pytest.mark.parametrize("drives", [1, 2])
+@little_room
+def test_debts_for_a_replaced_drive_leave_room_for_one_that_is_dead_at_a_start(drives):
+    """K925."""
+    with naming_drives(), store_of(1, drives=drives) as world:
+        chain, (node,) = world.fresh_keys(4), world.nodes
+        wait(world, 2)
+        reboot_with_cache(world, node, 1)
+        node.drives[0] = Drive(world.clock, "new")
+        wait(world, RECOVERY_S)
+        kept = [store_on(world, node, world.fresh_keys(4)) for _ in range(8)]
+        shortened = store_on(world, node, chain)
+        for _ in range(4):
+            use_up_the_room(world, node)
+            wait(world, 2)
+            reboot_with_cache(world, node, 1)
+            wait(world, RECOVERY_S)
+        reboot_with_a_late_drive(world, node)
+        assert all(store_on(world, node, chain, expire_s=1).ok)
+        reboot_with_cache(world, node, 1)
+        wait(world, 4 * RECOVERY_S)
+        assert [hits(world, each) for each in (*kept, shortened)] == [4] * 8 + [0]
 
 
 @little_room

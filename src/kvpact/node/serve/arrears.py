@@ -30,7 +30,7 @@ class Arrears:
         self._log = Log()  # with what this process has yet to save
         self._for_late_drives = Log()  # only what this process has entered for them
         self._emptied_s, self._has_parted = -inf, False
-        self._most_drives = 0  # that the node has ever had
+        self._most_drives = 0  # that the node has ever had at once
         self._enrol_s = inf  # when to look for drives that the log does not name
         self._enrolled = 0
         self._folded: list[bytes] = []  # the entries that are to replace all passing ones
@@ -48,11 +48,16 @@ class Arrears:
             save(b"%d" % self._most_drives)
 
     @property
+    def _known_drives(self) -> int:
+        """With those that others have replaced."""
+        return max(self._most_drives, self._logs.of(OWN_LOG).lasting)
+
+    @property
     def lacks_a_drive(self) -> bool:
         tier, own = self._node.tier, self._logs.of(OWN_LOG)
         if not tier:
-            return self._most_drives + own.lasting > 0
-        is_short = tier.listed_drives < max(tier.drives, self._most_drives, own.lasting)
+            return self._known_drives > 0
+        is_short = tier.listed_drives < max(tier.drives, self._known_drives)
         return is_short or (self._enrol_s < inf and bool(own.lacks(self._enrolments())))
 
     def owe(self, tenant: bytes, debts: Sequence[Debt]) -> Callable[[], bool]:
@@ -130,7 +135,7 @@ class Arrears:
         """The debts that take up room. Those for a drive that has left the flags may stay for good,
         and must not cost a blanket to one that is only late."""
         tier, saved = self._node.tier, self._logs.of(OWN_LOG)
-        is_late = tier and tier.listed_drives < tier.drives < self._most_drives
+        is_late = tier and tier.listed_drives < tier.drives < self._known_drives
         if is_late and not saved.debts.are_at_limit:
             return self._for_late_drives
         if not self._log.entries:
