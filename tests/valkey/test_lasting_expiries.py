@@ -9,6 +9,7 @@ from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
 from kvpact.backends.valkey.lasting import make_expiries_lasting, make_lasting
+from kvpact.executor.transfer.nodes import MAX_FLYING
 from tests.valkey.steps import AT_ONCE, replicated, restart
 from tests.valkey.test_saved_log import link_to
 
@@ -96,3 +97,17 @@ def test_the_sync_that_is_due_every_second_is_awaited_whatever_waitaof_says(star
         before = syncs()
         wait(link)
         eventually(lambda: syncs() > before, 0.4)
+
+
+def test_calls_that_await_a_sync_hold_up_no_others_and_share_one_poll(cluster, start):
+    """K923."""
+    store = (server,) = start(1, "--appendonly", "yes")
+    prompt = Prompt(replica := replica_of(cluster, store=store.url))
+    keys = [b"chat %d" % n for n in range(3 * MAX_FLYING)]
+    for at in range(0, len(keys), 16):
+        assert all(replica.run("offload", keys[at : at + 16], range(16)).ok)
+    before = server.calls("fcall")
+    calls = [replica.submit("offload", [key], [0], expire_s=300) for key in keys]
+    assert prompt.match().leading_hits == 4
+    assert {why for call in calls for rank in call for why in rank.result(20).reasons} == {None}
+    assert server.calls("fcall") - before < 30 * len(keys)

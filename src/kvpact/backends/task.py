@@ -147,6 +147,7 @@ class Batch(Struct, eq=False, gc=False):
     rival_long_s: float = 0.0  # since it had a long transfer under way, likewise
     second: str = ""  # of a COPY: the address to copy to
     silence_s: float = NODE_SILENCE_S  # likewise, as in `Copy`
+    is_parked: bool = False  # a backend sets it once the batch waits without taking room on a link
     heartbeats: int = 0  # answers with no code
     asked_s: float = 0.0  # of an EXPIRE, on the network's clock
     is_owed: bool = False  # its node is to enter debts

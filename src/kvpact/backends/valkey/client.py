@@ -97,6 +97,7 @@ class ValkeyClient:
         self._cluster = cluster
         self._slices = lru_cache(64)(partial(fields_of, cluster.leniency))
         self._jobs: dict[Batch, BatchJob] = {}  # sent and not finished
+        self._unsynced: dict[Shortening, None] = {}  # of those. One `Confirm` serves them all
         self._last_round: ExpireJob | None = None
         self._setups: list[Setup] = []
 
@@ -225,6 +226,7 @@ class ValkeyClient:
     def close(self) -> None:
         for link in self._links:
             link.close()
+        self._unsynced.clear()
         self._cluster.closed(self)
 
     def _finish(self, job: BatchJob) -> None:
@@ -265,10 +267,31 @@ class ValkeyClient:
         job.batch.is_counted = len(job.lives_s) < PAGE_ENTRIES and not is_mixed
 
     def _await_sync(self, job: Shortening) -> None:
-        """As a node would, it says meanwhile that the batch is in its queue."""
-        job.batch.task.progress.moved(self._context.network.loop.now)
-        self._links[0].add(Confirm(job, self._syncer), partial(self._finish, job))
-        self._listener.finished(job.batch, b"", ())
+        self._unsynced[job], job.batch.is_parked = None, True
+        if len(self._unsynced) == 1:
+            self._confirm()
+        self._keep_waiting(job.batch)
+
+    def _confirm(self) -> None:
+        confirm = Confirm(list(self._unsynced), self._syncer)
+        self._links[0].add(confirm, partial(self._confirmed, confirm))
+
+    def _confirmed(self, confirm: Confirm) -> None:
+        for job in confirm.jobs:
+            if job not in self._unsynced:  # the listener has closed this client
+                return
+            if confirm.ends(job):
+                del self._unsynced[job]
+                self._finish(job)
+            else:
+                self._keep_waiting(job.batch)
+        if self._unsynced:
+            self._confirm()
+
+    def _keep_waiting(self, batch: Batch) -> None:
+        """As a node would, it says that the batch is in its queue."""
+        batch.task.progress.moved(self._context.network.loop.now)
+        self._listener.finished(batch, b"", ())
 
     def _log_expiries(self, job: Shortening) -> None:
         done = codes.HIT if isinstance(job, OweJob) else UNSYNCED

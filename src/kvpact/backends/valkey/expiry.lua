@@ -11,10 +11,6 @@ function requests.lasting(arguments)
   return {given, lasting}
 end
 
-local function confirmation(name)
-  return (latest_given.get(name) or 0) > lasting and UNSYNCED or HIT
-end
-
 -- When the write under a key ends by itself. A backup of it may have no earlier time.
 local function own_end_ms(key)
   local expires = call('HGET', key, 'expires')
@@ -49,12 +45,9 @@ local function shorten(name, writes, arguments, doubted)
     shortened.set(stamp, true)
     call('PEXPIRE', key, arguments[5], 'LT')
   end
-  if #stamps == 0 then return confirmation(name) end
+  if #stamps == 0 then return (latest_given.get(name) or 0) > lasting and UNSYNCED or HIT end
   return SHORTEN, string.format('%016x', now_ms + arguments[5]), table.concat(stamps)
 end
-
--- It takes a name in place of a key.
-steps.confirm, requests.confirm = confirmation, for_each_block
 
 function steps.shorten(block, wanted, arguments)
   local key = find_exact(block, wanted)

@@ -65,6 +65,7 @@ class Shortening(ReadJob):
     `Confirm` has followed. Each UNSYNCED needs only the latter."""
 
     _outlasting: Mapping[int, bytes] = {}  # stamps, by index
+    given = inf  # the library's count of earlier times, once it had given this job's
 
     def entries_for(self, log: Log) -> list[bytes]:
         at_s = min([self.stamps[i] for i in self._outlasting]) / 1000
@@ -86,7 +87,7 @@ class Shortening(ReadJob):
         return max(time.monotonic() - self.called_s, 0.0)
 
     def confirmation(self) -> bytes:
-        return self._request(b"confirm", b" ".join(map(hexlify, self._names())), b"")
+        return self._request(b"lasting", b"0")
 
     def _names(self) -> list[bytes]:
         return names_of(split_ids(self._task.ids_at(self.batch.positions)))
@@ -98,22 +99,38 @@ class Shortening(ReadJob):
 
 
 class Confirm(LinkJob):
-    """Waits a moment for a job's UNSYNCED codes to turn into hits. They fail if they will not."""
+    """Waits a moment for the UNSYNCED codes of any of the jobs to turn into hits, or to fail."""
 
-    def __init__(self, job: Shortening, syncer: Syncer) -> None:
-        self._job, self._syncer, self._until_s = job, syncer, time.monotonic() + PATIENCE_S
-        self._command = job.confirmation()
+    def __init__(self, jobs: Sequence[Shortening], syncer: Syncer) -> None:
+        """The first has waited longest."""
+        self.jobs, self._syncer, self._until_s = jobs, syncer, time.monotonic() + PATIENCE_S
+        self._called_s = min(job.called_s for job in jobs)
+        self._command = jobs[0].confirmation()
+        self._given, self._lasting = inf, 0
 
     def send(self, stream: Stream) -> None:
         stream.send([self._command])
 
     def receive(self, stream: Stream) -> bool:
-        job = self._job
-        pairs = zip(job.codes, stream.string(), strict=False)
-        job.codes = bytearray(new if old == UNSYNCED else old for old, new in pairs)
-        if UNSYNCED in job.codes and not self._syncer.is_worth_awaiting(job.called_s):
-            job.codes = job.codes.replace(codes.whole(UNSYNCED), codes.whole(codes.NODE_UNHEALTHY))
-        return UNSYNCED not in job.codes or time.monotonic() > self._until_s
+        stream.number(b"*")
+        self._given, self._lasting = min(self._given, stream.number(b":")), stream.number(b":")
+        return (
+            self._lasts(self.jobs[0])
+            or not self._syncer.is_worth_awaiting(self._called_s)
+            or time.monotonic() > self._until_s
+        )
+
+    def ends(self, job: Shortening) -> bool:
+        """Afterwards, on the loop's thread. If so, the job has its final codes."""
+        job.given = min(job.given, self._given)
+        if not (lasts := self._lasts(job)) and self._syncer.is_worth_awaiting(job.called_s):
+            return False
+        code = codes.HIT if lasts else codes.NODE_UNHEALTHY
+        job.codes = job.codes.replace(codes.whole(UNSYNCED), codes.whole(code))
+        return True
+
+    def _lasts(self, job: Shortening) -> bool:
+        return min(job.given, self._given) <= self._lasting
 
 
 class ShortenJob(Shortening):

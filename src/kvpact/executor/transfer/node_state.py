@@ -18,6 +18,7 @@ class Line:
     queued: OrderedDict[Task, deque[Batch]] = field(default_factory=OrderedDict)
     flying: dict[Batch, None] = field(default_factory=dict)
     flying_blocks: int = 0
+    parked: set[Batch] = field(default_factory=set)  # of the flying; see `Batch.is_parked`
     moved_s: float = 0.0  # when one of them last got further
     progress: int | None = None  # the client's count, once they have been quiet for a tick
     pace: Pace | None = None  # of the frame of slices that is on its way
@@ -50,6 +51,9 @@ class Line:
 
     def land(self, batch: Batch) -> None:
         del self.flying[batch]
+        if batch.is_parked:
+            batch.is_parked = False
+            self.parked.discard(batch)
         self.flying_blocks -= len(batch.positions)
 
 

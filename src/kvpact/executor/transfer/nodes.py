@@ -560,6 +560,8 @@ class Nodes:
         if ended:
             line.land(batch)
             node.unwanted.pop(batch, None)
+        elif batch.is_parked:
+            line.parked.add(batch)
         return node
 
     def _note_late(self, batch: Batch, block_codes: bytes, has_slices: bool) -> None:
@@ -640,7 +642,7 @@ class Nodes:
     def _has_room(self, node: NodeState, line: Line) -> bool:
         unbounded = self.backend.grants_turns or line is node.questions
         fits = unbounded or line.flying_blocks < self.window_blocks
-        few = len(line.flying) < MAX_FLYING and node.withdrawn < MAX_FLYING
+        few = len(line.flying) - len(line.parked) < MAX_FLYING and node.withdrawn < MAX_FLYING
         return fits and few and not node.unwanted
 
     def _send_verdict(self, node: NodeState, notice: Notice) -> None:
