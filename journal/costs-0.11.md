@@ -30,14 +30,13 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Debts on Valkey have no limit (K862) | **A loss in place of a wrong answer:** K877 now concerns Valkey too |
 | An earlier expiry outlasts Valkey's crash (K860) | A call that shortens takes 1 to 2.5 s with an append-only file, and otherwise forks the server for a snapshot. It fails while a replica is away |
 | Bans wait for Valkey's real sync (K917) | 1 s for each server with an append-only file |
-| Debts are kept for each drive (K919) | A node whose drive was replaced keeps them for good, so K897 concerns it |
+| Debts are kept for each drive (K919, K925) | A node whose drive was replaced keeps them for good, so K897 concerns it, and its own log may grow to twice the earlier limit |
 | A renewal waits for its write's verdict (K907) | Up to 0.25 s |
 | A restored node's doubt lasts (K900, K920) | Two side files. After a kill during that doubt, blocks of the last 1 to 32 s that are only on a drive stay withheld |
 | Only `kvpact upgrade` ends 0.10 (K851, K732) | A new store keeps the old formats, and admits nodes of 0.10, until that command. If it goes back, 0.10 holds its earlier blocks to no quota |
 | A starved node is not sick (K270) | A call that opens a link to it waits up to 1.6 s longer, where it failed |
 | A full data directory confirms nothing (K899) | `store_full` until a restart |
 | A shared prompt is retained at both homes (K873) | One more round trip, and no retention while either is away |
-| A rank wakes its stopped keeper (K887, K412) | After a whole replica's pause, the executor is replaced if the rank wakes 0.6 s before it |
 | SGLang repeats a request's times (K909, K915) | A thread, and at least three calls for each request with an expiry |
 | Media count by content (K904, K908) | Those with a `uuid` are hashed. Rendered features share no blocks with other endpoints |
 

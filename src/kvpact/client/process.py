@@ -181,8 +181,6 @@ class ExecutorProcess:
         if time.monotonic() < self._revive_s:
             return
         self._revive_s = time.monotonic() + TICK_S
-        if self._is_overdue():
-            self._keeper.wake()
         if self._keeper.gone(0) or self._is_stranded():
             self._revive_s = time.monotonic() + SUSPECT_S
             with suppress(RuntimeError):  # no thread can be had now, so a later call tries again
@@ -228,15 +226,14 @@ class ExecutorProcess:
             else:  # an executor that another rank has just killed runs while it exits
                 self._revive_s = time.monotonic() + TICK_S
 
-    def _is_overdue(self) -> bool:
-        """Whether the keepers have had their chance to replace a silent executor."""
-        return time.monotonic() >= self.channel.words[HEARTBEAT_NS] / 1e9 + SUSPECT_S + HEARTBEAT_S
-
     def _is_stranded(self) -> bool:
-        """Whether the executor or this rank's keeper is dead, and the other stands still."""
-        if not self._is_overdue():
+        """Whether the other ranks' keepers have had their chance, and of the executor and this
+        rank's keeper one is dead and the other stands still. If both stand still, they were paused
+        together, and will go on together."""
+        words = self.channel.words
+        if time.monotonic() < words[HEARTBEAT_NS] / 1e9 + SUSPECT_S + HEARTBEAT_S:
             return False
-        executor = _state_of(self.channel.words[EXECUTOR_PID])
+        executor = _state_of(words[EXECUTOR_PID])
         if self._keeper.has_exited():
             return executor != "R"
         return executor in "ZX" and _state_of(self._keeper.pid) in "Tt"
@@ -293,15 +290,6 @@ class _Keeper:
 
     def gone(self, timeout_s: float | None) -> bool:
         return self._closed or wait_readable([self.lifeline], timeout_s)
-
-    def wake(self) -> None:
-        """If a signal has stopped it. It then replaces an executor that stays still.
-
-        Unlike a kill, this costs nothing if the whole machine was paused, and the rank is merely
-        the first to run again."""
-        if not self.has_exited() and _state_of(self.pid) == "T":
-            with suppress(ProcessLookupError):
-                os.kill(self.pid, signal.SIGCONT)
 
     def end_holders(self) -> None:
         """Kills every process that has the rank's memory, and waits until they are gone."""
