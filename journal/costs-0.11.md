@@ -107,6 +107,18 @@ These changed in the second hand-in. Those with (*) were not reviewed.
 | `tests/valkey/test_every_write.py`, after a migration | It waits until both ranks know the new owners. It had made sure of only one, and failed 6 of 160 runs | An offload fails if one executor is turned away by the old owner. That is K902 |
 | Rigs beyond loopback | They set `KVPACT_TRUSTED_NETWORK` | K389 |
 
+And these in the third.
+
+| Check | Change | Why |
+|---|---|---|
+| `simulation/audit.py` | **Looser:** a pair need not be retained while a fault touches any node. Its review called that right, but broad | Seed 1975. Since K876 its second must agree |
+| `simulation/retention.py` | A write's age goes by its stamp, and not by each exact key | Seeds 39966 and 44932, which pass on 451f76b with that change |
+| The scenario `absences` (*) | Stricter: it excuses K877 only if the names were lost, and K898 only for 1 s after the date is set. Its seeds give other runs | Their fixes |
+| `tests/store/test_full_file_system.py`, `tests/tenants/test_wipes_under_faults.py` | A write to a full disk is refused | They demanded K899 |
+| `tests/valkey/test_every_write.py` (*) | Libraries may be listed, but no code is fetched | K903 |
+| Three tests of last verdicts (*) | They wait for the vote before they pause its executor | One failed by that race |
+| `tests/client/test_submit_time.py` | Six cases run on a shared core, and now show K31 | They passed |
+
 ## What was run afterwards
 
 - At 3e4bc446, the 500 new seeds from 50,000 on all passed.
@@ -136,3 +148,15 @@ Not checked in the second hand-in:
 - Of about 1,200 simulated runs, five failed. Seeds 184 and 561 are listed under K566. The others are untraced: seed 1975 retains nothing while another node is frozen, which looks like K876's cost.
   Seeds 12 and 82 of `--scenario mixed` look like K810 and K492. With the settings of K531's test, seeds 32 and 469 fail too.
 - The arguments of K164, K358, K752 and K883 have had no review.
+
+In the third hand-in, an independent checker judged 20 loads under faults on 7a8e2899, so before that hand-in's fixes: 74,624 operations, with Valkey, wiping, shares and budgets too.
+It saw no wrong byte, no disagreement, and nothing served after a ban or an expiry. It left many rows of the promises out. After the executor's fixes it passed one load of 3,107 operations, and flagged late and failed calls in another, on shared cores.
+
+Not checked in the third hand-in:
+
+- That checker twice saw a tenant well over its quota, a slow node in use for 7.4 s, and drives that wrote 4.2 times their budget under restarts. None of that is traced.
+- The tests of K851, K862 and K898 were not run without their fixes. Earlier forms of them had failed as expected.
+- No independent test saw the fixes of K923 and K925. Those of K571, K653, K751, K862, K871, K902, K907, K915 and K920 were only read by one.
+- The arguments of K6, K550, K853 and part of K867 do not close those bugs, since the default there still hits.
+- Seeds 184, 561 and 700143 fail as K566 does, and `--scenario mixed` 82 is K492. The flaws behind seeds 28421, 33159 and 39608 remain, though those seeds passed at 7a8e2899.
+- etcd 3.5 was not to be had, and vLLM 0.36 cannot generate on a CPU.

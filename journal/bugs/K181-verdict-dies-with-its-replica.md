@@ -92,7 +92,7 @@ Three gaps were closed later, each with a test in that file:
 |---|---|
 | A trustee saved up to 1 s after it had confirmed | It saves within a tick, and confirms once the write has ended |
 | One that was drained handed nothing over | It entrusts its verdicts to an owner, and again with each new map, since that one may be drained too |
-| An offload that another fault had hurried reported before a node's silence was known | Any verdict that is still unacknowledged at the report goes to a trustee |
+| An offload that another fault had hurried reported before a node's silence was known | **Still open.** Sending each verdict that was unacknowledged at the report to a trustee was undone: a flapping node got 1.12 times its usual load, and offloads failed in the story `last_map` |
 
 They cost a sync for each batch of such verdicts.
 

@@ -1,14 +1,14 @@
 # Bugs
 
-**Hand-in 2 of 4 in the round for correctness: 65 fixed (260 in the round), 76 open, 63 new (of which 42 are among the fixed). The next free id is K903.**
+**Hand-in 3 of 4 in the round for correctness: 36 fixed (296 in the round), 64 open, 24 new (of which 21 are among the fixed). The next free id is K927.**
 
 Open, worst first:
 
-- Wrong answers and leaks: K541, K638, K545, K6, K853, K900, K867, K862, K860, K550, K1, K653.
-- Stored blocks that miss: K877, K851, K897, K898, K871, K883, K698, K899, K181, K748, K15, K16, K873, K882, K396, K861, K358.
-- Hangs, and work that fails: K810, K22, K887, K709, K604, K606, K164, K513, K863, K566, K732, K320, K37, K36, K270, K18, K377, K526, K888, K901, K902, K99.
+- Wrong answers and leaks: K541, K638, K545, K6, K853, K867, K860, K924, K550, K1.
+- Stored blocks that miss: K877, K918, K897, K898, K883, K698, K181, K748, K15, K16, K873, K882, K396, K861, K358.
+- Hangs, and work that fails: K810, K926, K22, K887, K709, K604, K606, K164, K513, K863, K566, K320, K37, K36, K18, K377, K99.
 - Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
-- Delays and waste: K605, K723, K881, K29, K208, K546, K412, K393, K531, K571, K795, K30, K751, K31, K183, K527.
+- Delays and waste: K605, K723, K881, K29, K208, K546, K412, K393, K795, K30, K31, K183, K527.
 
 [What the fixes cost](../costs-0.11.md) has the timings, the lost availability and the checks that changed. [The caveats](../caveats.md) have a table of their own.
 
@@ -264,7 +264,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K241](K241-full-ledger-of-0.1.md) | Fixed | A full ledger of 0.1 opened with a fifth of its blocks gone |
 | [K260](K260-late-first-term-on-valkey.md) | Fixed | Plain keys on a lone Valkey server behind a name or a proxy begin after 12 s |
 | [K261](K261-swap-of-0-5.md) | Fixed | A swap of 0.5's library would have lost blocks and retirements |
-| [K270](K270-starved-node-taken-for-sick.md) | Open | A starved node is taken for sick in one simulated seed |
+| [K270](K270-starved-node-taken-for-sick.md) | Fixed | A starved node is taken for sick while a link to it opens |
 | [K280](K280-repeat-then-close.md) | Fixed | Blocks were withdrawn although every rank repeated, if the ranks then closed |
 | [K281](K281-word-without-a-barrier.md) | Fixed | `same_weights=True` on every rank leaves work refused if one rank lags |
 | [K282](K282-repeat-counts-die.md) | Fixed | After an executor's restart, a repeat on every rank withdraws a sound block |
@@ -343,9 +343,9 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K492](K492-quota-in-a-handover.md) | Fixed | After lost racks returned, a tenant was far over its quota |
 | [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
 | [K525](K525-flood-on-full-links.md) | Open | A flood on full links turns other tenants' work away |
-| [K526](K526-rivals-with-two-copies.md) | Open | An offload of two copies fails behind a rival with no fault |
+| [K526](K526-rivals-with-two-copies.md) | Fixed | An offload of two copies fails behind a rival with no fault |
 | [K527](K527-an-eviction-moves-too-much.md) | Open | With racks, a node's eviction moves over twice its share |
-| [K531](K531-waits-for-a-second-add-up.md) | Open | A call with two copies takes just over 2 s |
+| [K531](K531-waits-for-a-second-add-up.md) | Fixed | A call with two copies takes just over 2 s |
 | [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not always reach another write of the block on a node that is away |
 | [K545](K545-copies-on-nodes-with-different-dates.md) | Open | Copies on nodes whose dates differ go by one node's date |
 | [K546](K546-a-distant-rival.md) | Open | An offload waits over 2 s behind a rival whose round trips are slow |
@@ -354,7 +354,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |
 | [K566](K566-sick-drive-fails-a-shortening.md) | Open | On a fixed list, a sick drive fails an offload that shortens an expiry |
 | [K567](K567-second-copy-never-settled.md) | Fixed | A stand-in's second copy may never hear its verdict |
-| [K571](K571-slow-miss-after-a-start.md) | Open | A miss is slow on lossy links after a node's start |
+| [K571](K571-slow-miss-after-a-start.md) | Fixed | A miss is slow on lossy links after a node's start |
 | [K572](K572-no-room-to-read.md) | Fixed | Blocks on drives miss while retention and unfinished offloads fill memory |
 | [K576](K576-a-second-copy-in-doubt.md) | Fixed | A second copy in doubt is not given back |
 | [K577](K577-copies-sent-in-vain.md) | Fixed | Second copies are sent in vain to a node whose quota is full |
@@ -399,7 +399,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K650](K650-erase-misses-late-drive.md) | Fixed | `erase` succeeds although a drive that was mounted late keeps the bytes |
 | [K651](K651-erasure-overlooks-an-undone-drain.md) | Fixed | `erase` passes over a node between `drain --undo` and its start |
 | [K652](K652-erasure-in-a-reshard.md) | Fixed | An erasure during a reshard left the blocks in Valkey |
-| [K653](K653-erased-bytes-in-buffers.md) | Open | erased bytes stay in a node's buffers |
+| [K653](K653-erased-bytes-in-buffers.md) | Fixed | erased bytes stay in a node's buffers |
 | [K654](K654-late-bytes-after-erase.md) | Fixed | a failed offload's bytes arrive after the erasure, and stay |
 | [K655](K655-end-of-a-shrunk-drive.md) | Fixed | erased bytes stay at the end of a drive that was shrunk |
 | [K656](K656-drive-file-of-another-user.md) | Fixed | a node writes blocks into another user's kvpact.disk |
@@ -478,7 +478,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K729](K729-second-copies-exceed-the-share.md) | Open | With unequal racks, one tenant's second copies pin 80% of a node |
 | [K730](K730-quota-after-longer-list.md) | Fixed | after a list grows, the new nodes keep no quota |
 | [K731](K731-short-of-copies-for-good.md) | Fixed | after a list changes, blocks count as short of a copy for good |
-| [K732](K732-empty-node-finishes-the-upgrade.md) | Open | a listed node that starts empty during an upgrade finishes it alone |
+| [K732](K732-empty-node-finishes-the-upgrade.md) | Fixed | a listed node that starts empty during an upgrade finishes it alone |
 | [K733](K733-old-store-half-upgraded.md) | Fixed | a store of 0.8 gets the newest format without `kvpact upgrade` |
 | [K734](K734-new-store-forgets-nodes.md) | Fixed | a store that is founded anew forgets its dead and drained nodes |
 | [K735](K735-reboot-needs-etcd.md) | Fixed | a node that reboots while etcd is down serves nothing |
@@ -497,7 +497,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K748](K748-audit-missed-stored-blocks.md) | Open | Two runs of the audit missed stored blocks |
 | [K749](K749-quota-with-part-of-a-list.md) | Fixed | `quota` and `upgrade` succeed with part of a fixed list |
 | [K750](K750-written-again-for-a-quota.md) | Fixed | A tenant was over its quota on a drive for 1 s in every 10 |
-| [K751](K751-two-copies-end-late.md) | Open | An offload of two copies ends after its deadline |
+| [K751](K751-two-copies-end-late.md) | Fixed | An offload of two copies ends after its deadline |
 | [K752](K752-long-reload-hits-after-retire.md) | Fixed | A queued reload hits after `retire` has succeeded |
 | [K753](K753-long-offload-shortens-late.md) | Fixed | An earlier expiry runs from a long offload's end |
 | [K754](K754-open-offloads-overrun-a-quota.md) | Fixed | the open offloads of a tenant with a quota evict other tenants' blocks |
@@ -597,7 +597,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K848](K848-retained-long-prompt-stalls-executor.md) | Fixed | Matches of a long retained prompt stall the executor |
 | [K849](K849-shortened-prompt-stalls-valkey.md) | Fixed | On Valkey, reading a long prompt that has an earlier expiry stalls the server |
 | [K850](K850-repeated-key-with-expiry-stalls-node.md) | Fixed | an offload that repeats one key 4,096 times stops a node, if it has an expiry or the node a drive |
-| [K851](K851-one-node-drains-the-earlier-release.md) | Open | one node drains all nodes of 0.10, with no `kvpact upgrade` |
+| [K851](K851-one-node-drains-the-earlier-release.md) | Fixed | one node drains all nodes of 0.10, with no `kvpact upgrade` |
 | [K852](K852-undo-is-refused-after-a-reboot.md) | Fixed | `drain --undo HOST:PORT` is refused if the machine has ever rebooted |
 | [K853](K853-node-back-in-its-list-serves-erased.md) | Open | a node that was out of a list during an erasure serves the blocks once it is back |
 | [K854](K854-list-grown-with-the-upgrade.md) | Fixed | a list that grows together with the upgrade keeps no quota and no eras |
@@ -608,7 +608,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K859](K859-name-with-a-space-cannot-be-erased.md) | Fixed | a tenant whose name ends in a space cannot be erased once the nodes have forgotten it |
 | [K860](K860-valkey-crash-undoes-earlier-expiry.md) | Open | A crash or failover of Valkey can undo an earlier expiry |
 | [K861](K861-removed-key-blocks-stay.md) | Open | A block whose encryption key was removed is not stored again |
-| [K862](K862-valkey-debts-run-out.md) | Open | On Valkey, the room for expiries that absent servers are owed runs out |
+| [K862](K862-valkey-debts-run-out.md) | Fixed | On Valkey, the room for expiries that absent servers are owed runs out |
 | [K863](K863-dates-were-far-ahead.md) | Open | Expiring offloads fail after all dates were far ahead |
 | [K864](K864-erase-passes-for-an-uncalled-part.md) | Fixed | `erase` succeeds for a part of a fixed list that no replica has called |
 | [K865](K865-scale-in-deletes-undrained-claims.md) | Fixed | a scale-in deletes the volumes of a node that was not drained |
@@ -617,7 +617,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K868](K868-valkey-expiry-misses-other-place.md) | Fixed | On Valkey, an earlier expiry misses a write of the block at another place |
 | [K869](K869-servers-expiry-misses-unawaited-hits.md) | Fixed | a vLLM server's `expire_s` misses the hits that a request did not wait for |
 | [K870](K870-waiting-match-holds-up-answers.md) | Fixed | one request's wait for a prefill holds up the offloads of all answers |
-| [K871](K871-late-expiry-ends-later-write.md) | Open | An earlier expiry that comes late ends a later write |
+| [K871](K871-late-expiry-ends-later-write.md) | Fixed | An earlier expiry that comes late ends a later write |
 | [K872](K872-expiry-misses-write-to-hung-drive.md) | Fixed | An earlier expiry misses a write that is on its way to a drive |
 | [K873](K873-offloads-retention-misses-other-home.md) | Open | An offload's retention misses a shared prompt's other home |
 | [K874](K874-moves-make-a-flood.md) | Fixed | A move makes a quiet tenant a flood |
@@ -634,7 +634,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K885](K885-router-blind-after-change-of-secret.md) | Fixed | On Valkey, a router with the old secret finds no new block |
 | [K886](K886-restart-ends-grace-for-plain-links.md) | Fixed | An empty restart of Valkey makes new machines refuse plain links too early |
 | [K887](K887-all-keepers-paused.md) | Open | Calls wait while the executor and all its keepers are paused |
-| [K888](K888-waiter-behind-several-long-rivals.md) | Open | An offload behind several long rivals can still fail as `rival_write` |
+| [K888](K888-waiter-behind-several-long-rivals.md) | Fixed | An offload behind several long rivals can still fail as `rival_write` |
 | [K889](K889-unrelated-quota-spreads.md) | Fixed | an unrelated list's quota spreads through a node with no folders |
 | [K890](K890-ban-spreads-through-a-lent-node.md) | Fixed | a ban spreads to an unrelated list through a lent node |
 | [K891](K891-members-with-only-drives-withhold.md) | Fixed | members with drives and no data directory withhold their blocks after a plain restart |
@@ -645,7 +645,31 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K896](K896-second-reboot-forgets-debts.md) | Fixed | A second reboot revives expired blocks on a drive that was out |
 | [K897](K897-removed-drive-burdens-the-others.md) | Open | The debts for a drive that is gone for good cost the node's other drives blocks |
 | [K898](K898-date-set-back-drops-expiring-blocks.md) | Open | a reboot with an earlier date drops all blocks that have an expiry |
-| [K899](K899-full-copying-file-system.md) | Open | on a full ZFS or btrfs, a restart loses blocks that were confirmed |
-| [K900](K900-restored-drive-in-new-container.md) | Open | a drive that is restored into a new container serves erased blocks |
-| [K901](K901-expiry-in-a-call-fails-second-copy.md) | Open | an offload of two copies fails if its stored block expires during the call |
-| [K902](K902-offload-fails-after-a-migration.md) | Open | an offload fails just after a Valkey migration that succeeded |
+| [K899](K899-full-copying-file-system.md) | Fixed | on a full ZFS or btrfs, a restart loses blocks that were confirmed |
+| [K900](K900-restored-drive-in-new-container.md) | Fixed | a drive that is restored into a new container serves erased blocks |
+| [K901](K901-expiry-in-a-call-fails-second-copy.md) | Fixed | an offload of two copies fails if its stored block expires during the call |
+| [K902](K902-offload-fails-after-a-migration.md) | Fixed | An offload fails just after a Valkey migration that succeeded |
+| [K903](K903-thousands-of-libraries.md) | Fixed | Saved entries leave thousands of function libraries on Valkey |
+| [K904](K904-media-uuid-used-twice.md) | Fixed | a media `uuid` that is used twice names the earlier media on every server |
+| [K905](K905-shrink-drops-retained-blocks.md) | Fixed | a smaller `--capacity` drops retained blocks |
+| [K906](K906-shrink-leaves-erased-bytes.md) | Fixed | after a smaller `--capacity`, an erasure leaves bytes in kvpact.blocks |
+| [K907](K907-renewal-of-a-write-in-doubt.md) | Fixed | A renewal of a write in doubt says `retained`, and renews nothing |
+| [K908](K908-media-hash-spoils-a-tenants-blocks.md) | Fixed | a wrong `mm_hashes` with no tenant spoils a tenant's blocks |
+| [K909](K909-sglang-expiry-lost-in-a-fault.md) | Fixed | an SGLang server's expiry is lost in a short fault |
+| [K910](K910-decoder-drops-the-image.md) | Fixed | a vLLM 0.31 decode server answers without the request's image |
+| [K911](K911-stop-string-hides-the-error.md) | Fixed | an answer that ends at a stop string has no `kvpact_error` |
+| [K912](K912-sglang-expiry-misses-other-keys.md) | Fixed | an SGLang server's expiry misses pages under the other kind of key |
+| [K913](K913-servers-expiry-misses-recomputed-blocks.md) | Fixed | a vLLM server's expiry misses blocks that it computes again during a fault |
+| [K914](K914-sglang-retention-lost-in-a-fault.md) | Fixed | SGLang's retention is lost in a short fault |
+| [K915](K915-sglang-128-retentions.md) | Fixed | only 128 of SGLang's retentions wait for their pages |
+| [K916](K916-restart-forgets-a-share-of-writes.md) | Fixed | a restart drops the savings of `--disk-writes 10%` |
+| [K917](K917-waitaof-answers-early.md) | Fixed | On Valkey, an erasure is confirmed before the append-only file is synced |
+| [K918](K918-more-memory-overflows-the-drives.md) | Open | a node with more memory is given more than its drives hold |
+| [K919](K919-drive-returns-after-a-stand-in.md) | Fixed | A drive that is given back after a stand-in serves expired blocks |
+| [K920](K920-restart-hides-new-blocks.md) | Fixed | a node that withholds its old blocks also hides its new ones after a restart |
+| [K921](K921-copies-on-valkey-are-read-back.md) | Fixed | two copies on Valkey are tried for a minute, with no error |
+| [K922](K922-prefills-error-bars-the-decoder.md) | Fixed | a prefill's `kvpact_error` bars its decoder from the store |
+| [K923](K923-shortenings-fill-the-line.md) | Fixed | On Valkey with an append-only file, many shortenings at once fail, and matches miss |
+| [K924](K924-sglang-drops-owed-times.md) | Open | a busy SGLang server drops the times that it owes during a fault |
+| [K925](K925-replaced-drive-burdens-the-new-one.md) | Fixed | A drive that was once replaced costs the new one its retained blocks |
+| [K926](K926-once-full-directory-stores-nothing.md) | Open | a data directory that was once full takes no block until a restart |

@@ -1,6 +1,8 @@
 """A data directory on a file system that needs new space for each write, and has none."""
 
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 from raw import RawClient, block_id
@@ -13,22 +15,27 @@ from kvpact.protocol.messages import Lookup, Settle
 FULL = codes.whole(codes.STORE_FULL)
 
 
+def node_on_a_small_disk(cluster, tmp_path):
+    node = cluster.add_node("4MiB", "--data-dir", tmp_path)
+    mounted = f'mount -t tmpfs -o size=12m tmpfs {tmp_path} && exec "$@"'
+    node.command[:0] = ["unshare", "-rm", "sh", "-c", mounted, "sh"]
+    node.start()
+    return node, Path(f"/proc/{node.process.pid}/root{tmp_path}")
+
+
 @pytest.mark.parametrize("size", [100, 1 << 20], ids=["copied", "received in place"])
 @pytest.mark.parametrize("hole", ["-l 1M kvpact.ledger", "-o 4K -l 4M kvpact.blocks"])
 def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
     cluster, tmp_path, own_network, hole, size
 ):
     """K899: it confirms nothing more. A hole stands for pages that a snapshot shares."""
-    node = cluster.add_node("4MiB", "--data-dir", tmp_path)
-    mounted = f'mount -t tmpfs -o size=12m tmpfs {tmp_path} && exec "$@"'
-    node.command[:0] = ["unshare", "-rm", "sh", "-c", mounted, "sh"]
-    node.start()
+    node, folder = node_on_a_small_disk(cluster, tmp_path)
     with RawClient(node.address) as client:
         # A hole in the ledger damages what it has.
         old = client.store(block_id("old"), b"o" * 2048) if "blocks" in hole else 0
         unsettled = client.put(block_id("unsettled"), b"u" * 2048) if old else b""
     fill = f"fallocate -p {hole} && cat /dev/zero >filler"
-    subprocess.run(fill, shell=True, cwd=f"/proc/{node.process.pid}/root{tmp_path}")
+    subprocess.run(fill, shell=True, cwd=folder)
     with RawClient(node.address, greeting=bytes(16)) as client:
         for name in "ab":
             tag = client.put(block_id(name), name.encode() * size)
@@ -43,3 +50,17 @@ def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
             assert client.ask(Check(1, b"", [Known(*write)])).codes[0] == codes.NODE_UNHEALTHY
             for _ in range(2):
                 assert client.ask(Settle(unsettled, codes.whole(codes.STORED), 1)).codes == FULL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K926: only a restart ends it")
+def test_a_node_takes_blocks_again_once_its_disk_has_room(cluster, tmp_path, own_network):
+    node, folder = node_on_a_small_disk(cluster, tmp_path)
+    fill = "fallocate -p -o 4K -l 4M kvpact.blocks && cat /dev/zero >filler"
+    subprocess.run(fill, shell=True, cwd=folder)
+    with RawClient(node.address) as client:
+        client.settle(client.put(block_id("a"), b"a" * (1 << 20)), codes.STORE_FULL)
+    (folder / "filler").unlink()
+    time.sleep(2)
+    with RawClient(node.address) as client:
+        client.put(block_id("b"), b"b" * 100)
+        assert client.last.codes != FULL

@@ -30,7 +30,6 @@ class Trustees:
         self.untaken[notice.offload.tag] = _Untaken(notice, addresses, self._now())
         if len(self.untaken) > MAX_UNTAKEN:
             self.forget(next(iter(self.untaken)))
-        self._ask(notice.offload.tag)
 
     def forget(self, tag: bytes) -> None:
         self.untaken.pop(tag, None)
@@ -38,23 +37,19 @@ class Trustees:
     def awaits(self, tag: bytes) -> bool:
         """The fault has left little of the promised time."""
         own = self.untaken.get(tag)
-        return bool(own and self._now() - own.since_s < BRIEF_WAIT_S and self._choose(own))
+        return bool(own and self._now() - own.since_s < BRIEF_WAIT_S and self._choose())
 
     def tick(self) -> None:
         now = self._now()
         for tag, own in list(self.untaken.items()):
             if now - own.asked_s > NODE_SILENCE_S:
-                self._ask(tag)
+                own.asked_s = now
+                if client := self._nodes.relayer(trustee := self._choose()):
+                    client.entrust(own.notice, own.addresses, partial(self.forget, tag))
+                    self._nodes.written_to(trustee)
 
-    def _ask(self, tag: bytes) -> None:
-        own = self.untaken[tag]
-        own.asked_s = self._now()
-        if client := self._nodes.relayer(trustee := self._choose(own)):
-            client.entrust(own.notice, own.addresses, partial(self.forget, tag))
-            self._nodes.written_to(trustee)
-
-    def _choose(self, own: _Untaken) -> str:
-        """The one that has spoken last. One that lacks the verdict may have fallen silent since."""
+    def _choose(self) -> str:
+        """The one that has spoken last."""
         in_use, is_up = self._nodes.in_use, self._nodes.is_up
         able = filter(is_up, filter(self._nodes.relayer, in_use))
-        return max(able, key=lambda at: (at not in own.addresses, in_use[at].heard_s), default="")
+        return max(able, key=lambda address: in_use[address].heard_s, default="")

@@ -219,9 +219,6 @@ class Verdicts:
         assert task.offload
         if entry := self._entries.get(tag := task.offload.tag):
             entry.handle = 0
-            # Deadlines come under overload too, when a further request for each would do harm.
-            if (debt := self._debts.get(tag)) and self._loop.now < task.progress.deadline_s:
-                self._entrust_if_unreached(debt, is_overdue=True)
             if tag not in self._debts and tag not in self._undecided:
                 self._remove(tag)
 
@@ -401,10 +398,10 @@ class Verdicts:
             if entry.handle <= 0:
                 self._remove(tag)
 
-    def _entrust_if_unreached(self, debt: _Debt, is_overdue: bool = False) -> None:
+    def _entrust_if_unreached(self, debt: _Debt) -> None:
         if debt.is_entrusted or not debt.notice or codes.STORED not in debt.notice.verdict:
             return
-        if not all(map(self._nodes.is_up, nodes := debt.nodes - {_SOME_NODE})) or is_overdue:
+        if not all(map(self._nodes.is_up, nodes := debt.nodes - {_SOME_NODE})):
             debt.is_entrusted = True
             self._trustees.entrust(debt.notice, sorted(nodes))
 
