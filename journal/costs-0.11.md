@@ -71,6 +71,14 @@ On a third, with the fixes of the second hand-in:
 | 64 KiB | 28,086, 28,890, 29,590 | 27,356 (over the budget), 27,716, 29,116 | 0.96 |
 | 4 KiB | 75,430 (over the budget), 81,835, 86,364 | 73,718 (over the budget), 66,975 (over the budget), 81,634 | 0.90 |
 
+On a fourth, with those of the third:
+
+| Slices | 451f76b (0.10) | 77735bb9 | Ratio of medians |
+|---|---|---|---|
+| 2 MiB | 1,062, 1,125, 1,243 (over the budget) | 944, 1,114, 1,195 | 0.99 |
+| 64 KiB | 25,440, 25,634, 27,846 | 30,217 (over the budget), 26,710, 28,478 (over the budget) | 1.11 |
+| 4 KiB | 71,716, 82,133 (over the budget), 73,829 | 69,606 (over the budget), 76,304, 78,935 (over the budget) | 1.03 |
+
 A match of a new chat behind a viral prompt now takes 4.1 messages, and took 3.1 (K584).
 
 ## Checks that changed
