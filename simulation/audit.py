@@ -8,6 +8,7 @@ from kvpact.keys.forms import hash_of, stamp_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
 from simulation.history import Write, block_of, scope_of
+from simulation.places import both_nodes_of
 
 ROOMY_BLOCKS = 4000  # no run retains a third as many
 IN_STEP_S = 0.5  # ranks this close together cannot be late for each other
@@ -92,13 +93,11 @@ class Audit:
                     raise Violation("retained", f"{operation} does not retain {write}")
 
     def _may_lack_its_second(self, write, operation):
-        """A pair is retained only if both its nodes agree, and any node may be its second."""
-        nodes = {node.name for node in operation.replica.world.nodes}
-        return (
-            write.operation.terms.get("copies") == 2
-            or self._excuses.terms.has_two_copies(write, operation)
-        ) and self._excuses.fault_among(
-            operation.replica, nodes, operation.began_s, operation.ended_s
+        """A pair is retained only if its second agrees, so that is one of the operation's nodes."""
+        excuses = self._excuses
+        is_pair = write.operation.terms.get("copies") == 2
+        return (is_pair or excuses.terms.has_two_copies(write, operation)) and excuses.fault_on(
+            both_nodes_of(write.key, write.operation), operation.began_s, operation.ended_s
         )
 
     def _check_present(self, operation, key):

@@ -31,8 +31,10 @@ class Excuses:
         )
 
     def fault_among(self, replica, nodes, from_s, to_s):
+        return self.fault_on(nodes | {rank.name for rank in replica.ranks}, from_s, to_s)
+
+    def fault_on(self, hosts, from_s, to_s):
         """Whether in this time a fault among these hosts alone was under way, or lately over."""
-        hosts = nodes | {rank.name for rank in replica.ranks}
         return from_s < self._history.calm_from_s and any(
             fault.from_s <= to_s and from_s < fault.to_s + AFTERMATH_S and fault.hosts <= hosts
             for fault in self._history.faults

@@ -1,6 +1,8 @@
 """Which nodes an operation needs, from its keys alone. All else in the checks is blind to
 placement, so a new way to place blocks changes only this file."""
 
+from itertools import islice
+
 from kvpact import Kind
 from kvpact.backends._blocks import block_ids
 from kvpact.executor.operations.layout import ShardLayout
@@ -9,6 +11,7 @@ from kvpact.keys.chains import WIDTH, Groups, owner
 from kvpact.keys.forms import hash_of, inexact, is_placed
 from kvpact.keys.identity import generation_id, tenant_id, tenant_scope
 from kvpact.keys.keyring import parse_keyring
+from kvpact.keys.seconds import listed, one_a_rack
 from kvpact.sizes import MAX_KEY_BYTES
 from simulation.rank import ENCRYPTION_KEY, NAMESPACE
 
@@ -31,6 +34,18 @@ def nodes_of(operation):
 
 def node_of(key, operation):
     """The name of the node that one of an operation's keys belongs on."""
+    return owner(_nodes(operation), _place_of(key, operation)).name
+
+
+def both_nodes_of(key, operation):
+    """The names of that node and of its second."""
+    names = {node.address: node.name for node in _nodes(operation)}
+    racks = {node.address: node.rack for node in _nodes(operation)}
+    succession = listed(list(names), _place_of(key, operation))
+    return {names[address] for address in islice(one_a_rack(succession, racks), 2)}
+
+
+def _place_of(key, operation):
     nodes, setup = _nodes(operation), operation.replica.world.setup
     if is_placed(key):
         place = key[MAX_KEY_BYTES - 4 : MAX_KEY_BYTES]
@@ -44,7 +59,7 @@ def node_of(key, operation):
         )
         scope = tenant_scope(scope, tenant_id(operation.tenant))
         place = block_ids(scope, bytes([len(key)]), key, b"")[:8]
-    return owner(nodes, int.from_bytes(place, "little")).name
+    return int.from_bytes(place, "little")
 
 
 def moved_to(node, keys, operation):
