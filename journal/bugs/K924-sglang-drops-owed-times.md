@@ -4,8 +4,12 @@ State: Open
 
 An independent test of K909's fix found it. With pages of one token, 70 hits of one prompt during a pause of 30 s filled the queue. The next request's expiry was dropped, and its pages were served after their time.
 
-**Cause.** At most 262,144 pages are owed, and each request counts all its own, although others have the same.
+**Cause.** At most 262,144 pages were owed, each as a string, and a request that found no room was not tried at all.
 
-**Left to try.** Owe each page once, in a tree. No attempt was made. Before K909's fix every such time was lost.
+**Fix, in part.** Hashes are packed, so four million pages wait for a repeat. As much room again is kept for first attempts, which reach the nodes that are there. Repeats are paced, since their thread takes time from the scheduler's.
 
-**Test.** `tests/engines/test_sglang_terms.py::test_hits_of_one_prompt_leave_room_for_another_requests_expiry`, expected to fail.
+**Attempt at the rest.** A form in which requests shared their common pieces was built, and passed its tests. It was dropped: all ranks must make the same calls, so the calls cannot be merged, and by its own pace a long fault would leave hours of repeats. Those could end writes that are newer than their requests. SGLang has no way to tell a client that a time was lost.
+
+**Test.** `tests/engines/test_sglang_terms.py`: `test_hits_of_one_prompt_leave_room_for_another_requests_expiry` and `test_an_expiry_is_tried_however_many_have_failed` fail without the fix. `test_no_expiry_is_given_up_for_lack_of_room` is expected to fail.
+
+**Cost.** Up to 256 MiB in each rank during a fault. With a full queue, a repeat comes 32 s after the last, and not 5 s.

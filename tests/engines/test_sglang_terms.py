@@ -2,6 +2,7 @@
 
 import time
 from array import array
+from collections import Counter
 from functools import partial
 
 import pytest
@@ -269,17 +270,47 @@ def test_a_requests_times_outlast_a_pause_of_the_store(server, store, terms):
         eventually(lambda: not store.stats().blocks, 30)
 
 
-@pytest.mark.xfail(strict=True, reason="K924: each request's pages count anew against the limit")
-def test_hits_of_one_prompt_leave_room_for_another_requests_expiry(caplog):
-    terms, tried = EngineTerms(expire_s=3), set()
-    amendments = Amendments(None, terms, tried.add)  # so every attempt fails, as in a fault
-    prompt = [f"{page:04x}" for page in range(4096)]
-    for turn in range(MAX_OWED_PAGES // len(prompt)):
-        amendments.add("of the hits", prompt, terms, str(turn))
+LONG_PROMPT = [f"{page:064x}" for page in range(1024)]
+
+
+def attempts_after(hits, caplog):
+    """At a request's expiry, until it is repeated or given up, after so many others have failed."""
+    terms, tried = EngineTerms(expire_s=3), Counter()
+    # Every attempt fails, as in a fault.
+    amendments = Amendments(None, terms, lambda version: tried.update([version]))
+    for turn in range(hits):
+        amendments.add("of the hits", LONG_PROMPT, terms, str(turn))
+        if turn % 1000 == 0:
+            eventually(lambda turn=turn: tried["of the hits"] > turn)
     amendments.add("of the other", ["ffff"], terms, "other")
-    eventually(lambda: "of the other" in tried or "too many" in caplog.text)
+    eventually(lambda: tried["of the other"] or "too many" in caplog.text)
+    eventually(lambda: tried["of the other"] > 1 or "have not got" in caplog.text, 30)
     amendments.close()
-    assert "of the other" in tried
+    return tried["of the other"]
+
+
+def test_hits_of_one_prompt_leave_room_for_another_requests_expiry(caplog):
+    assert attempts_after(300, caplog) > 1
+
+
+def test_an_expiry_is_tried_however_many_have_failed(caplog):
+    assert attempts_after(MAX_OWED_PAGES // len(LONG_PROMPT), caplog)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K924: the room has an end")
+def test_no_expiry_is_given_up_for_lack_of_room(caplog):
+    attempts_after(MAX_OWED_PAGES // len(LONG_PROMPT), caplog)
+    assert "given up" not in caplog.text
+
+
+def test_repeats_leave_the_scheduler_its_time():
+    terms, tried = EngineTerms(expire_s=3), []
+    amendments, began = Amendments(None, terms, tried.append), time.monotonic()
+    for turn in range(2000):
+        amendments.add("version", LONG_PROMPT, terms, str(turn))
+    eventually(lambda: len(tried) > 2000 + 128)
+    amendments.close()
+    assert len(tried) - 2000 <= 128 * (time.monotonic() - began)
 
 
 def test_any_number_of_retentions_wait_for_their_backups(server, store):

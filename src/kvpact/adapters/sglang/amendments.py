@@ -13,7 +13,7 @@ from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from heapq import heappop, heappush
 from queue import SimpleQueue
-from typing import Any
+from typing import Any, NamedTuple
 
 from kvpact import Completion, Executor, GenerationError, Submission
 from kvpact.adapters.fingerprint import keys_under
@@ -27,22 +27,40 @@ BACKUP_GAPS_S = (0.25, 0.75, 2.0, 3.0, 4.0)
 FAULT_GAPS_S = (*BACKUP_GAPS_S, *[5.0] * 10)
 PIECE_PAGES = MAX_KEYS // 4
 MAX_OPEN = 16  # attempts, so that queries always find room in the executor's queue
-MAX_OWED_PAGES = 1 << 18
+MAX_OWED_PAGES = 1 << 23  # 256 MiB of hashes. Half of that room is kept for first attempts
+AMENDMENT_PAGES = 16  # the room that one takes beside its hashes
+BUSY_PAGES = 1 << 17  # with so many owed, none waits for a backup, which may never come
+REPEATED_PAGES_PER_S = 1 << 17  # at most, since this thread takes time from the scheduler's
 LOOK_S = 0.005  # between looks at the open calls
 
 _Attempt = Generator[Submission, Completion, Sequence[float]]  # which returns the gaps that apply
 
 
+class _Piece(NamedTuple):
+    """The hashes of one call's pages."""
+
+    packed: bytes
+    pages: int
+
+    def hashes(self) -> list[bytes]:
+        size = len(self.packed) // self.pages
+        return [self.packed[at : at + size] for at in range(0, len(self.packed), size)]
+
+
 @dataclass(eq=False, slots=True)
 class _Amendment:
     version: Version
-    pages: Sequence[str]
+    pieces: list[_Piece]
     name: str
     tenant: str | None
     retain_s: float | None
     expire_s: float | None  # None once it is confirmed, since a repeat could end a newer write
     awaits_backups: bool
     attempts: int = 0
+
+    @property
+    def pages(self) -> int:
+        return AMENDMENT_PAGES + sum(piece.pages for piece in self.pieces)
 
 
 class Amendments:
@@ -57,6 +75,7 @@ class Amendments:
         self._later: list[tuple[float, int, _Amendment]] = []  # a heap
         self._open: dict[Submission, tuple[_Amendment, _Attempt]] = {}
         self._owed_pages = 0
+        self._next_repeat_at = 0.0
         self._warn = RareWarning(
             logging.getLogger(__name__),
             "kvpact: stored pages have not got a request's expiry or retention: %s",
@@ -67,7 +86,9 @@ class Amendments:
     def add(self, version: Version, pages: Sequence[str], terms: EngineTerms, name: str) -> None:
         times = terms.retain_s, terms.expire_s
         awaits_backups = (terms.retain_s or 0) > self._by_backups_s
-        self._new.put(_Amendment(version, pages, name, terms.tenant, *times, awaits_backups))
+        parts = (pages[start : start + PIECE_PAGES] for start in range(0, len(pages), PIECE_PAGES))
+        pieces = [_Piece(bytes.fromhex("".join(part)), len(part)) for part in parts]
+        self._new.put(_Amendment(version, pieces, name, terms.tenant, *times, awaits_backups))
 
     def close(self) -> None:
         self._new.put(None)
@@ -79,18 +100,24 @@ class Amendments:
                 if (new := self._new.get()) is None:
                     return
                 if self._owed_pages < MAX_OWED_PAGES:
-                    self._owed_pages += len(new.pages)
+                    self._owed_pages += new.pages
                     self._due.append(new)
                 else:
                     self._warn("too many are waiting")
-            while self._later and self._later[0][0] <= time.monotonic():
-                self._due.append(heappop(self._later)[-1])
+            self._repeat_those_due()
             while self._due and len(self._open) < MAX_OPEN:
                 self._go_on(owed := self._due.popleft(), self._attempt(owed), None)
             if not (ended := [call for call in self._open if call.done()]):
                 time.sleep(LOOK_S)
             for call in ended:
                 self._go_on(*self._open.pop(call), call)
+
+    def _repeat_those_due(self) -> None:
+        while self._later:
+            if (due_at := max(self._later[0][0], self._next_repeat_at)) > time.monotonic():
+                return
+            self._due.append(owed := heappop(self._later)[-1])
+            self._next_repeat_at = due_at + owed.pages / REPEATED_PAGES_PER_S
 
     def _go_on(self, owed: _Amendment, attempt: _Attempt, ended: Submission | None) -> None:
         gaps_s: Sequence[float] = ()
@@ -102,13 +129,12 @@ class Amendments:
             gaps_s = end.value
         except (GenerationError, NameUsedError):  # a client may give two requests one id
             pass
-        # Half of the room is kept from waits for backups, which may never come.
-        has_room = gaps_s is FAULT_GAPS_S or self._owed_pages < MAX_OWED_PAGES // 2
-        if owed.attempts < len(gaps_s) and has_room:
+        room = MAX_OWED_PAGES // 2 if gaps_s is FAULT_GAPS_S else BUSY_PAGES
+        if owed.attempts < len(gaps_s) and self._owed_pages < room:
             heappush(self._later, (time.monotonic() + gaps_s[owed.attempts], id(owed), owed))
             owed.attempts += 1
         else:
-            self._owed_pages -= len(owed.pages)
+            self._owed_pages -= owed.pages
             if gaps_s is FAULT_GAPS_S:
                 self._warn("it is given up")
 
@@ -118,10 +144,9 @@ class Amendments:
             return FAULT_GAPS_S
         executor, label = self._executor, f"amend {owed.name} {owed.attempts}"
         options: dict[str, Any] = {"tenant": owed.tenant, "retain_s": owed.retain_s, "label": label}
-        hashes = keys_under(owed.version.fingerprint, map(bytes.fromhex, owed.pages))
         end, is_answered, are_all_stored = None, True, True
-        for start in range(0, len(hashes), PIECE_PAGES):
-            piece = hashes[start : start + PIECE_PAGES]
+        for packed in owed.pieces:
+            piece = keys_under(owed.version.fingerprint, packed.hashes())
             match = yield executor.match(None, piece, after=end, **options)
             # Pages that were written behind a lost prefix have plain keys, which no match reaches.
             plain = yield executor.lookup(None, piece, expire_s=owed.expire_s, **options)
