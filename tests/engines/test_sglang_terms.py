@@ -84,11 +84,27 @@ class Rank(rig.Rank):
             return match(*arguments, deadline_s=0, **options)
 
         executor.match = slow_match
+        self._query(count)
+        return sum(waits_s)
+
+    def query_a_store_that_takes(self, match_s, count):
+        """How long the last of so many requests waits."""
+        executor, began = self.controller.storage_backend.executor, time.monotonic()
+        match = executor.match
+
+        def delayed_match(*arguments, deadline_s, **options):
+            time.sleep(delay_s := min(match_s, deadline_s))
+            return match(*arguments, deadline_s=deadline_s - delay_s, **options)
+
+        executor.match = delayed_match
+        self._query(count)
+        return time.monotonic() - began
+
+    def _query(self, count):
         for req, key in [self._request(prompt, None, {}) for prompt in range(count)]:
             self.controller.prefetch(req.cache_request_handle, key, None, [])
         for _ in range(count):
             self.controller.prefetch_hit_queue.get(timeout=rig.REPLY_TIMEOUT_S)
-        return sum(waits_s)
 
     def _await_backups(self):
         while self.tree.transfers_in_flight():
@@ -324,6 +340,11 @@ def test_any_number_of_retentions_wait_for_their_backups(server, store):
 
 def test_no_request_waits_out_the_deadlines_of_those_before_it(server):
     assert max(server(deadline_margin_s=0.5).query_a_slow_store(20)) < 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K723")
+def test_nor_does_it_wait_for_many_matches_that_are_each_in_time(server):
+    assert max(server(deadline_margin_s=2).query_a_store_that_takes(0.25, 30)) < 6
 
 
 def test_stored_pages_are_retained_at_once_although_later_ones_never_come(
