@@ -73,8 +73,9 @@ def test_a_node_whose_date_is_behind_ends_no_other_copy_early(cluster, tmp_path)
 
 @pytest.mark.slow
 @open_bug("K638")
-def test_a_reboot_with_the_date_a_little_behind_adds_no_time(cluster, tmp_path):
-    *_, (prompt,) = restart_behind(cluster, tmp_path, WRONG.format(-15) + REBOOTED, 25)
+def test_a_reboot_that_no_executor_has_timed_adds_no_time(cluster, tmp_path):
+    code = WRONG.format(-15) + REBOOTED
+    *_, (prompt,) = restart_behind(cluster, tmp_path, code, 25, is_timed=False)
     if prompt.hits():
         pytest.fail("expired blocks are served")
 

@@ -36,7 +36,7 @@ def test_its_blocks_keep_just_their_time(cluster, tmp_path, ahead_s, again):
     assert (kept.hits(), brief.hits()) == (4, 0)
 
 
-def restart_behind(cluster, tmp_path, code, *lives_s):
+def restart_behind(cluster, tmp_path, code, *lives_s, is_timed=True):
     """The first life ends while the node is down. Returns the node, its patch and the prompts."""
     patch = tmp_path / "sitecustomize.py"
     flags = "--disk", quiet_folder(cluster), "--disk-capacity", "16MiB"
@@ -46,8 +46,19 @@ def restart_behind(cluster, tmp_path, code, *lives_s):
     stop(node)
     prompts[0].wait_out(lives_s[0])
     patch.write_text(code)
+    if not is_timed:
+        replica.close()
     node.start()
+    for prompt in () if is_timed else prompts:
+        prompt.replica = replica_of(cluster, machines=1)
     return node, patch, prompts
+
+
+@pytest.mark.slow
+def test_a_reboot_with_the_date_a_little_behind_adds_no_time(cluster, tmp_path):
+    """K638."""
+    *_, prompts = restart_behind(cluster, tmp_path, WRONG.format(-15) + REBOOTED, 25, 3000)
+    assert [prompt.hits() for prompt in prompts] == [0, 4]
 
 
 @pytest.mark.slow
@@ -106,6 +117,18 @@ def test_a_clock_that_came_through_a_reboot_follows_the_date_forward_but_not_bac
         machine.date_s += step_s
         dates.follow()
         assert dates.clock() == 1e9 + 3600 and not dates.has_lost_time
+
+
+@pytest.mark.parametrize(
+    ("boot", "after_s", "step_s"), [("second", 0, 500), ("second", 1000, 0), ("first", 0, 0)]
+)
+def test_an_executor_moves_the_clock_only_forward_and_just_after_a_reboot(boot, after_s, step_s):
+    (machine := Machine()).start("first")
+    dates = machine.start(boot)
+    machine.date_s, machine.uptime_s = machine.date_s + after_s, machine.uptime_s + after_s
+    for lead_s in (500, 100):
+        dates.catch_up(machine.date_s + lead_s)
+    assert dates.clock() == machine.start(boot).clock() == machine.date_s + step_s
 
 
 def test_a_note_without_the_uptime_is_read():

@@ -154,3 +154,40 @@ def test_blocks_that_expire_wait_for_the_date_to_be_set_after_a_reboot(drives, r
         for _ in range(2):
             assert hits_of(world, writes) == [0, 4, 4, 0, 4]
             Faults(world).restart_now(node, 1)
+
+
+def reboot_behind(world, behind_s, *lives_s):
+    """For a minute. Returns a write with each of these lives."""
+    (node,) = world.nodes
+    node.keep_clock()
+    writes = [store_on(world, node, world.fresh_keys(4), expire_s=each) for each in lives_s]
+    wait(world, 2)
+    Faults(world).restart_now(node, 60)
+    if node.drives:
+        node.lose_power()
+    else:
+        node._boots += 1
+    world.network.ahead_s[node.host] = -behind_s
+    wait(world, 60)
+    return writes
+
+
+@pytest.mark.parametrize("drives", [0, 1])
+@patch.object(withholding, "DATE_WAIT_S", 5)
+def test_they_wait_for_as_long_as_that_takes(drives):
+    with store_of(1, drives=drives) as world:
+        writes = reboot_behind(world, 3600, 50, 9000)
+        assert hits_of(world, writes) == [0, 0]
+        world.network.ahead_s.clear()
+        assert hits_of(world, writes) == [0, 4]
+
+
+@pytest.mark.parametrize("drives", [0, 1])
+def test_a_reboot_that_an_executor_has_timed_counts_once_and_in_full(drives):
+    """K638."""
+    with store_of(1, drives=drives) as world:
+        writes = reboot_behind(world, 55, 50, 110)
+        assert hits_of(world, writes) == [0, 4]
+        world.network.ahead_s.clear()
+        assert hits_of(world, writes) == [0, 4]
+        assert hits_of(world, writes) == [0, 0]

@@ -123,7 +123,7 @@ def open_client():
     network = SimpleNamespace(loop=SimpleNamespace(now=0.0), dial=Mock(), clock=float)
     listener, pages = Mock(), []
     context = Context(network, 1, 1, listener, None, None)
-    client = NativeClient("n", b"", context, Occupants({}), {}, checks_address=False)
+    client = NativeClient("n", bytes, context, Occupants({}), {}, checks_address=False)
     client.probe()
     network.dial.call_args.args[3](Mock(), msgpack.encode(NodeGreeting(ID, ID)))
     for step in (LOOKUP, CLAIM, WALK):

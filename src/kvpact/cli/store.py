@@ -278,6 +278,7 @@ def run(arguments: argparse.Namespace) -> None:
         level,
         date=dates.clock,
     )
+    node.catch_up = dates.catch_up
     if dates.has_lost_time:
         node.shortenings.withholding.await_date(dates)
     dates.follow()

@@ -25,6 +25,9 @@ class Occupants:
         if rack:
             self._racks[address] = rack
 
+    def last_at(self, address: str) -> bytes | None:
+        return self._volumes.get(address)
+
     def is_surprise(self, address: str, volume: bytes) -> bool:
         """Notes who has answered. True if another node had that address, or this one another."""
         expected = self._addresses.get(volume, address), self._volumes.get(address, volume)

@@ -54,8 +54,14 @@ class NativeBackend:
     def client(self, node: str) -> NativeClient:
         origin = self.maps.origin if self.maps else 0
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin, LEVEL)
+
+        def introduce() -> bytes:
+            greeting.volume = self._occupants.last_at(node)
+            greeting.passed_s = self._context.dates.of(node, self._context.network.clock())
+            return greeting.encode()
+
         shared = self._context, self._occupants, self._ticking
-        client = NativeClient(node, greeting.encode(), *shared, checks_address=not self.maps)
+        client = NativeClient(node, introduce, *shared, checks_address=not self.maps)
         client.untold_list = () if self.maps else self.nodes
         return client
 

@@ -52,7 +52,7 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
     def __init__(
         self,
         node: str,
-        introduction: bytes,
+        introduction: Callable[[], bytes],
         context: Context,
         occupants: Occupants,
         ticking: "dict[NativeClient, float]",

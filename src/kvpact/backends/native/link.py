@@ -72,8 +72,8 @@ _decode_greeting = msgpack.Decoder(NodeGreeting).decode
 
 
 class NodeLink(ABC):
-    def __init__(self, node: str, introduction: bytes, context: Context) -> None:
-        """`introduction` is what it greets the node with."""
+    def __init__(self, node: str, introduction: Callable[[], bytes], context: Context) -> None:
+        """`introduction` gives what it greets the node with."""
         self.node = node
         self.level = self.level_in_force = OLDEST_LEVEL  # the node's, as in `NodeGreeting`
         self.said_busy_s = -inf
@@ -129,7 +129,7 @@ class NodeLink(ABC):
         if not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
             opened = partial(self._opened, len(attempts))
             attempts.append(
-                self._network.dial(self.node, PURPOSE, self._introduction, opened, self._failed)
+                self._network.dial(self.node, PURPOSE, self._introduction(), opened, self._failed)
             )
 
     def close(self) -> None:

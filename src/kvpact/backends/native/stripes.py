@@ -40,7 +40,7 @@ class _Stripe(NodeLink):
     def __init__(
         self,
         node: str,
-        introduction: bytes,
+        introduction: Callable[[], bytes],
         context: Context,
         process: bytes,
         lost: "Callable[[_Stripe], None]",
@@ -94,7 +94,7 @@ class _Stripe(NodeLink):
 
 class Stripes:
     def __init__(
-        self, first: NodeLink, introduction: bytes, context: Context, process: bytes
+        self, first: NodeLink, introduction: Callable[[], bytes], context: Context, process: bytes
     ) -> None:
         """`process` is the one at the other end of the `first` link."""
         self.links: list[_Stripe] = []

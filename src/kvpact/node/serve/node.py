@@ -96,6 +96,7 @@ class Node:
         self._volume = volume or NoVolume(self._process)
         self._store_id = store_id
         self.rack = ""  # set it before the first link opens
+        self.catch_up: Callable[[float], None] = lambda _: None  # likewise, as in `Dates`
         self.level = Level(level)
         self.level.mark_with(index.published.pins.follow_level)
         index.clock_s = self.clock()
@@ -276,6 +277,8 @@ class Node:
             return Refusal(OF_ANOTHER_STORE, final=False)
         if not self.context.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
+        if executor and executor.volume == self._volume.id:
+            self.catch_up(executor.passed_s)
         log_sum = self.logs.for_new_caller(store_id).sum
         unasked_bytes = self.context.inbound.unasked_bytes
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)

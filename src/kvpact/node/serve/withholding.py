@@ -2,8 +2,8 @@
 
 Each *doubt* has some blankets. They are saved as if their blocks were dropped, so a restart revives
 none. The doubt is *lifted* once the node knows those blocks' times: its date has been set, or it
-has had an executor's whole bill (`executor/transfer/bills.py`). If that takes too long it drops
-them, since they hold room for retained blocks.
+has had an executor's whole bill (`executor/transfer/bills.py`). A bill that takes too long is lost,
+and the node drops them. A date may be set at any time, so only a handover limits that wait.
 """
 
 import logging
@@ -39,6 +39,7 @@ class _Doubt:
     blankets: list[Blanket] = field(default_factory=list)  # none once it is lifted
     covers_stamp: Callable[[int], bool] | None = None  # beside those
     is_over: Callable[[], bool] = bool
+    awaits_date: bool = False
     drives: list[DriveArrears] | None = None  # that are sure to know those times then
     payment: list[bytes] = field(default_factory=list)  # of the bill so far
 
@@ -86,6 +87,7 @@ class Withholding:
         name, is_old = name_of_node(f"lost at {dates.lost_s}"), dates.is_loss_old
         doubt = self._doubt(name, DATE_WAIT_S)
         doubt.is_over, doubt.drives = lambda: not dates.has_lost_time, self._drives()
+        doubt.awaits_date = dates.awaits_date
         doubt.blankets = [Blanket(ALL_EXPIRING, name, self._node.clock(), dates.lost_s / 1000)]
         expiries = Expiries(shortened := Log())
         if not is_old or self._node.clock() < dates.lost_s + DATE_WAIT_S:
@@ -169,6 +171,9 @@ class Withholding:
             log.info("it knows the times of the withheld blocks, and serves them again")
 
     def _give_up(self) -> None:
+        if not (self._node.member and self._node.member.is_handing_over):
+            for name in [n for n, d in self._doubts.items() if d.awaits_date and d.blankets]:
+                self._doubt(name, DATE_WAIT_S)
         late = [name for name, d in self._doubts.items() if d.until_s <= self._node.loop.now]
         for drive in self._drives() if late else ():
             drive.confirm(late)

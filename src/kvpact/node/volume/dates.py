@@ -1,9 +1,11 @@
 """A node's clock, which goes on through restarts and never back, whatever the machine's date does.
 
 Expiries and retentions are saved as times on that clock. Within one boot it goes by the uptime.
-After a reboot only the date can tell how long the node was down. If that date is stepped forward
+After a reboot it goes by the date for how long the node was down. If that date is stepped forward
 later, the node was down for longer, and its clock takes the same step. A date that is earlier than
 before the reboot tells nothing until it has been set.
+
+An executor that heard this clock before the reboot has timed the absence, whatever its own date is.
 """
 
 import logging
@@ -47,9 +49,15 @@ class Dates:
         self._date, self._uptime, self._notes = date, uptime, notes
         self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0)
         self._lead_s = date() - uptime()
+        self._may_lag_until_s = -inf  # on the uptime
         with suppress(DecodeError, ValueError):
             self._go_on_from(json.decode(notes.read_note(CLOCK), type=_Note))
         self._due_s, self._saving = self.clock() + NOTES_APART_S, Lock()
+
+    @property
+    def awaits_date(self) -> bool:
+        """Whether a step of the date would tell how long the node was down."""
+        return self._note.lost_s is not None
 
     def clock(self) -> float:
         return self._uptime() + self._lead_s
@@ -70,6 +78,14 @@ class Dates:
         if clock_s >= self._due_s:
             self._due_s = self.clock() + NOTES_APART_S
             self.save_later()
+
+    def catch_up(self, passed_s: float) -> None:
+        """An executor knows that the clock has passed that time. This counts only just after a
+        reboot, so that no other machine sets its pace."""
+        behind_s = passed_s - self.clock()
+        if behind_s > LEAST_STEP_S and self._uptime() < self._may_lag_until_s:
+            self._lead_s += behind_s
+            self.follow()
 
     def save_later(self) -> None:
         """A sync may take long."""
@@ -96,6 +112,8 @@ class Dates:
                     self._note.lost_s = self.lost_s
                 else:
                     ahead_s = 0
+            else:
+                self._may_lag_until_s = self._uptime() + REBOOT_S
             self._note.least_ahead_s = ahead_s
             self._lead_s += max(ahead_s, last.clock_s - date_s)
         elif last.uptime_s is None:
