@@ -7,6 +7,7 @@ from cluster import eventually
 from disk.nodes import quiet_folder
 from membership.blocks import real, stop
 from retention.prompts import Prompt, flood, replica_of, run
+from retention.test_stepped_dates import REBOOTED, WRONG
 
 from kvpact import Reason
 
@@ -71,4 +72,21 @@ def test_a_drained_node_that_is_let_in_again_revives_nothing(store):
     leaver.start()
     store.admin.wait_even(2, 30)
     eventually(lambda: leaver.stats().drives_well)
+    assert not exact_hits(prompt)
+
+
+@real
+def test_a_date_that_is_never_set_holds_up_no_drain_for_good(store, tmp_path):
+    """K898."""
+    flags = "--join", store.url, "--disk", quiet_folder(store.cluster), "--disk-capacity", "16MiB"
+    leaver = store.cluster.node("8MiB", *flags, env={"PYTHONPATH": str(tmp_path)})
+    store.admin.wait_even(1, 30)
+    prompt = Prompt(replica_of(store.cluster, machines=1, store=store.url), expire_s=9000)
+    stop(leaver)
+    hasty = "\nfrom kvpact.node.serve import withholding\nwithholding.DATE_WAIT_S = 2"
+    (tmp_path / "sitecustomize.py").write_text(WRONG.format(-3600) + REBOOTED + hasty)
+    leaver.start()
+    store.node()
+    store.admin.wait_even(2, 30)
+    assert store.run("drain", leaver.address) == 0 and leaver.process.wait(30) == 0
     assert not exact_hits(prompt)
