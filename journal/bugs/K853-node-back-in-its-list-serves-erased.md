@@ -4,15 +4,20 @@ State: Open
 
 Found by an independent test of the operator's tools. A spare had stood in under another list, and the first list then returned.
 
-**Cause, fix and cost.** As for [K844](K844-ban-enters-only-the-commands-list.md).
+**Cause.** A ban was confirmed without the nodes of the lists that the command's had replaced.
 
-**Test.** tests/tenants/test_changed_lists.py.
+**First fix.** As for [K844](K844-ban-enters-only-the-commands-list.md), the ban enters the logs of lists of which the command names most nodes. That left a list of two, and one that only replicas of 0.10 had used.
+Entering it in every list's log wiped an unrelated store's retained blocks ([K890](K890-ban-spreads-through-a-lent-node.md)).
 
-**Remains.** The first list has at most half of its nodes in the command's, as one of two does, or only replicas of 0.10 have used it. Shown in tests/known_bugs/test_bans.py.
+**Second fix.** Only the operator knows whether an earlier list's other nodes may return. So the named nodes obey the ban, but `retire` and `erase` exit with 1 until those others are named too, or given up with `--gone`.
+A node saves that with the list, until replicas use the list again.
 
-Argument: Replicas use `a,b`. Then others use `a,c`, a tenant is erased there, and `a,b` is used again. In one run `c` was a spare, so `b` must miss. In the other `a` was lent to another store, so `b` must hit.
-Every command, message and file is the same, and only the operator's intent differs. A list that only 0.10 has used is known just by a hash, so it may be either as well.
+**Test.** tests/tenants/test_changed_lists.py. Its five new cases on real processes fail without the second fix.
 
-Here the default is not the one that misses. That was tried, and wiped an unrelated store's retained blocks ([K890](K890-ban-spreads-through-a-lent-node.md)).
+**Cost.** After a node has left a list, or its address is spelled anew, one ban needs `--gone`. So does any change of a list that only 0.10 has used. One appended field each in `AskWiped`, `Wiped` and the note of lists.
 
-**Left to try.** The command could fail until the operator has named `b` or given up on it. A fixed list has no way to say the latter, short of an empty node at that address for every later ban.
+**Remains.** No named node remembers the earlier list: each has been emptied since, has restarted with neither a directory nor a drive, ran 0.10 then, or has had 16 later lists that were not given up. Shown in tests/known_bugs/test_bans.py.
+A node that returns although it was given up is [K867](K867-forgotten-node-misses-bans.md).
+
+Argument: Replicas use `a,b`. Then `a` loses its files, others use `a,c`, and a tenant is erased there. Or `a,c` is a new store. The command and all that it reaches are the same in both runs, and to refuse both is to refuse every ban of every list.
+Later replicas use `a,b`. In one run `c` was a spare, and in another `a` was lent to another store, whose bans must not reach `b`. To obey them in both was K890.

@@ -12,4 +12,8 @@ So only the command can refuse, and it does until the operator says `--gone`. A 
 
 **Fix of the limit of 4,096.** The argument does not cover it. So one absent node, whose id is all zeros, now stands for those that the map has no room for. Bans fail until the operator gives up on that one too. tests/membership/test_restored_with_etcd.py shows it.
 
-**Test.** tests/known_bugs/test_bans.py, expected to fail.
+**Fix for a node that the operator can reach.** Nor does the argument cover that. `drain --gone` took the map's word that an evicted node was dead, though it may have lost only etcd and the other nodes.
+The command now asks the node's address who is there, before it changes anything and again before it forgets the node, and refuses if that node answers.
+The test in tests/membership/test_retirements.py fails without it. It costs two calls' timeouts if the address is silent.
+
+**Test of what is left.** tests/known_bugs/test_bans.py, expected to fail.

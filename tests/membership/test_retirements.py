@@ -76,6 +76,23 @@ def test_retire_fails_while_a_drained_node_that_is_out_of_reach_may_serve(store)
 
 
 @real
+def test_an_evicted_node_that_answers_the_operator_is_not_given_up_on(store, cluster, capsys):
+    """K867. It reaches neither etcd nor another node, so it would hear of no later ban."""
+    proxy = cluster.enter_context(Proxy(store.members[0].address))
+    node, other = store.node(url=f"etcd://{proxy.address}/{store.name}"), store.node()
+    store.admin.wait_even(2, 30)
+    store_all(replica := store.replica())
+    replica.close(), proxy.hold(UP, DOWN), node.pause()
+    eventually(lambda: store.map.absent, 30)
+    other.pause(), node.resume()
+    assert node.stats().blocks and store.run("drain", "--gone", node.address) == 2
+    assert "is running" in capsys.readouterr().err and not store.map.drained
+    with pytest.raises(ValueError, match="is running"):  # as if it had woken during the command
+        store.admin.give_up_on(node.address)
+    assert [volume.address for volume in store.map.absent] == [node.address]
+
+
+@real
 def test_a_node_that_has_lost_etcd_confirms_a_retirement(store, cluster):
     proxy = cluster.enter_context(Proxy(store.members[0].address))
     node = store.node(url=f"etcd://{proxy.address}/{store.name}")

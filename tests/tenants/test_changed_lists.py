@@ -64,9 +64,9 @@ def test_a_replaced_node_counts_only_while_replicas_name_it(cluster):
     kept, old, new = cluster.node(), cluster.node(), cluster.node()
     earlier, _ = used(cluster, kept, old)
     used(cluster, kept, new)
-    assert run(COMMANDS[0], kept, new) == 1
+    assert run(f"{COMMANDS[0]} --gone", kept, new) == 1
     earlier.close()
-    assert run(COMMANDS[0], kept, new) == 0
+    assert run(f"{COMMANDS[0]} --gone", kept, new) == 0
 
 
 def test_a_list_that_is_taken_back_replaces_the_longer_one_only_after_a_while():
@@ -177,7 +177,7 @@ def test_a_node_that_was_out_of_the_list_erases_once_it_is_back(cluster, tmp_pat
     assert all(earlier.run("offload", keys, range(64), tenant="acme").ok)
     earlier.close()
     used(cluster, *kept, spare)
-    from_afar(tmp_path, listed(*kept, spare), *COMMANDS[0].split())
+    from_afar(tmp_path, listed(*kept, spare), *COMMANDS[0].split(), "--gone")  # by mistake
     assert out.stats().blocks
     replica = cluster.replica(1, store=listed(*kept, out))
     assert not any(replica.run("lookup", keys, tenant="acme").ok)
@@ -193,6 +193,49 @@ def test_a_lent_node_takes_no_ban_home(cluster, tmp_path):
     replica.close()
     held = sum(node.stats().blocks for node in own)
     used(cluster, lent, foreign)
-    from_afar(tmp_path, listed(lent, foreign), *COMMANDS[0].split())
+    from_afar(tmp_path, listed(lent, foreign), *COMMANDS[0].split(), "--gone")
     replica = cluster.replica(1, store=listed(*own, lent))
     assert sum(replica.run("lookup", keys, tenant="acme").ok) == held > 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("command", COMMANDS[:2])
+@pytest.mark.parametrize("staying", [1, 2])
+def test_a_ban_is_not_confirmed_without_a_node_that_has_left(cluster, capsys, command, staying):
+    """K853."""
+    *kept, out, spare = (cluster.node() for _ in range(staying + 2))
+    earlier = cluster.replica(1, 64, store=listed(*kept, out))
+    earlier.run("offload", [b"%d" % n for n in range(64)], range(64), tenant="acme")
+    earlier.close()
+    used(cluster, *kept, spare)
+    assert run(command, *kept, spare) == 1 and f"({out.address})" in capsys.readouterr().err
+    assert out.stats().blocks and not any(node.stats().blocks for node in (*kept, spare))
+    assert run(command, *kept, spare, out) == 0 == out.stats().blocks
+    assert run(COMMANDS[2], *kept, spare) == run(COMMANDS[3], *kept, spare) == 0
+
+
+@pytest.mark.slow
+def test_a_node_stays_given_up_until_its_list_is_used_again(cluster, tmp_path):
+    """K853."""
+    kept, out, spare = machine(cluster, tmp_path), cluster.node(), cluster.node()
+    for _ in range(2):
+        used(cluster, kept, out)[0].close()
+        replica, _ = used(cluster, kept, spare)
+        assert run(COMMANDS[0], kept, spare) == 1
+        assert run(f"{COMMANDS[0]} --gone", kept, spare) == 0
+        replica.close(), stop(kept), kept.start()
+        assert run(COMMANDS[0], kept, spare) == 0
+
+
+def test_a_list_that_only_the_last_release_has_used_may_have_any_node():
+    """K853."""
+    lists, untold, new = Lists(), store_id("a,b"), store_id("a,c")
+    lists.note_use([untold], 1), lists.note_use([new], 2)
+    assert lists.beyond(new, ["a", "c"]) is None
+    assert lists.left_out(new, ["a", "c"]) == {untold: ()}
+
+
+@pytest.mark.parametrize("command", COMMANDS[:2])
+def test_only_a_fixed_list_takes_gone(cluster, capsys, command):
+    assert main([*command.split(), "--gone", "--store", f"etcd://{cluster.node().address}/a"]) == 2
+    assert "drain --gone" in capsys.readouterr().err

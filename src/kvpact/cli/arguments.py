@@ -67,6 +67,11 @@ def output(text: str) -> Path:
     return path
 
 
+def add_gone(parser: argparse.ArgumentParser) -> None:
+    about = "no node that has left this fixed list will return to it with its blocks"
+    parser.add_argument("--gone", action="store_true", help=about)
+
+
 class UnconfirmedError(ConnectionError):
     """The store has not confirmed the command, which therefore exits with 1."""
 

@@ -5,7 +5,7 @@ import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-from kvpact.cli.arguments import Subparsers, UnconfirmedError, say
+from kvpact.cli.arguments import Subparsers, UnconfirmedError, add_gone, say
 from kvpact.timing import EXPIRY_S, VERDICT_S
 
 if TYPE_CHECKING:  # so that other commands start without them
@@ -27,10 +27,12 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.add_argument(
         "--force", action="store_true", help="even if the name has blank space at an end"
     )
+    add_gone(parser)
     parser.set_defaults(run=run)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    from kvpact.cli.lists import check_gone
     from kvpact.executor.transfer.log_file import LogFile
     from kvpact.keys.identity import tenant_id
     from kvpact.store_option.locator import ValkeyStore, parse_store
@@ -40,13 +42,14 @@ def run(arguments: argparse.Namespace) -> int:
         tenant_id(arguments.tenant),
         parse_store(arguments.store),
     )
+    check_gone(store, arguments.gone)
     if not arguments.yes:
         _confirm(name)
     if isinstance(store, ValkeyStore):
         unconfirmed = _erase_on_valkey(store, name, tenant, LogFile(arguments.store))
     else:
         unconfirmed = _erase_on_nodes(
-            store, name, tenant, LogFile(arguments.store), arguments.force
+            store, name, tenant, LogFile(arguments.store), arguments.force, arguments.gone
         )
     for error in unconfirmed:
         say(f"kvpact erase: not confirmed by {error}")
@@ -76,8 +79,14 @@ def _confirm(name: str) -> None:
 
 
 def _erase_on_nodes(
-    store: "FixedStore | EtcdStore", name: str, tenant: bytes, own_log: "LogFile", force: bool
+    store: "FixedStore | EtcdStore",
+    name: str,
+    tenant: bytes,
+    own_log: "LogFile",
+    force: bool,
+    gives_up: bool,
 ) -> list[ConnectionError]:
+    from kvpact.cli.lists import check_none_left_out
     from kvpact.cli.revoking import add_entry, ask_about, await_wipes
     from kvpact.cli.tenants import number_after
     from kvpact.protocol.revocations import Log, erasure
@@ -86,7 +95,8 @@ def _erase_on_nodes(
     if not force:
         check_name(name, held.values(), " If not, give --force")
     eras = [Log(own_log.load()).eras.get(tenant, 0), *(each.era for each in held.values())]
-    outcome = add_entry(store, entry := erasure(tenant, number_after(eras))).only_of(held)
+    entry = erasure(tenant, number_after(eras))
+    outcome = add_entry(store, entry, gives_up).only_of(held)
     if outcome.confirmed:
         own_log.add([entry])  # this machine's ranks bring it to the other nodes
     unwiped = await_wipes(outcome, entry, PATIENCE_S)
@@ -99,12 +109,15 @@ def _erase_on_nodes(
         print("they held no block of that name")
     for node in outcome.drained:
         say(f"kvpact erase: {node} was drained, and is out of reach. Destroy its files")
-    if outcome.may_be_a_part and not (outcome.unconfirmed or unwiped):
+    if outcome.unconfirmed or unwiped:
+        return outcome.unconfirmed + unwiped
+    if outcome.may_be_a_part:
         raise UnconfirmedError(
             "no replica has called these nodes since they were empty, so they cannot tell whether "
             "--store lacks a node; run this again once one has"
         )
-    return outcome.unconfirmed + unwiped
+    check_none_left_out(outcome.left_out)
+    return []
 
 
 def _erase_on_valkey(

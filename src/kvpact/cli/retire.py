@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from functools import partial
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from kvpact.cli.arguments import add_gone
+
 if TYPE_CHECKING:  # so that other commands start without them
     from kvpact.cli.identities import Listing
     from kvpact.store_option.locator import EtcdStore, FixedStore, Store
@@ -32,10 +34,12 @@ def add_parser(subparsers: Any) -> None:
     parser.add_argument(
         "--force", action="store_true", help="even if it is in use, or unknown to the store"
     )
+    add_gone(parser)
     parser.set_defaults(run=run)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    from kvpact.cli.lists import check_gone, check_none_left_out
     from kvpact.cli.revoking import add_entry, await_wipes
     from kvpact.client.generations import check_name
     from kvpact.executor.transfer.log_file import LogFile
@@ -46,6 +50,7 @@ def run(arguments: argparse.Namespace) -> int:
     generation, model = arguments.generation, arguments.model
     check_name(generation)
     store, name = parse_store(arguments.store), repr(generation)
+    check_gone(store, arguments.gone)
     entry, of_model = retirement(generation_id(generation)), None
     if model is not None:
         entry = of_model = _entry_for(store, generation, model)
@@ -63,15 +68,17 @@ def run(arguments: argparse.Namespace) -> int:
         identity_retirement(bytes.fromhex(each.id))
         for each in (_identities(store, generation, of_model).identities if of_model else ())
     ]
-    others = [add_entry(store, each) for each in implied]
-    outcome = min([add_entry(store, entry), *others], key=lambda each: not each.unconfirmed)
+    *others, last = (add_entry(store, each, arguments.gone) for each in (*implied, entry))
+    outcome = min([last, *others], key=lambda each: not each.unconfirmed)
     if outcome.confirmed or isinstance(store, EtcdStore):
         LogFile(arguments.store).add([entry])  # this machine's ranks bring it to the other nodes
     for error in await_wipes(outcome, entry, TIMEOUT_S):
         print(f"its bytes are not yet overwritten on {error}")
     if isinstance(store, EtcdStore):
         return _report_of_etcd(name, store, outcome.unconfirmed)
-    return _report(name, len(outcome.confirmed), outcome.unconfirmed)
+    if not (status := _report(name, len(outcome.confirmed), outcome.unconfirmed)):
+        check_none_left_out(outcome.left_out, " with --force")
+    return status
 
 
 def _entry_for(store: "Store", generation: str, model: str) -> bytes:

@@ -34,6 +34,7 @@ class Outcome(NamedTuple):
     unconfirmed: list[ConnectionError]
     drained: Sequence[str] = ()  # nodes that have left the store, with their files
     may_be_a_part: bool = False  # of a fixed list, since no node has been called by a replica
+    left_out: Sequence[Sequence[str]] = ()  # nodes of earlier lists, as in `Wiped`
 
     def only_of(self, told: Container[str]) -> "Outcome":
         """For an entry that is numbered after what these nodes had told. Any other may have a later
@@ -59,9 +60,10 @@ def ask_about(store: FixedStore | EtcdStore, tenant: bytes) -> dict[str, HeldTen
     }
 
 
-def add_entry(store: FixedStore | EtcdStore, entry: bytes) -> Outcome:
+def add_entry(store: FixedStore | EtcdStore, entry: bytes, gives_up: bool = False) -> Outcome:
+    """`gives_up` is as in `AskWiped`."""
     if isinstance(store, FixedStore):
-        return _add_in_list(store, entry)
+        return _add_in_list(store, entry, gives_up)
     unconfirmed = (admin := Admin(store)).revoke(entry)
     volumes = who_must_confirm(snapshot := admin.snapshot())
     silent = {str(error).partition(": ")[0] for error in unconfirmed}
@@ -96,7 +98,7 @@ def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[Conne
     return failures
 
 
-def _add_in_list(store: FixedStore, entry: bytes) -> Outcome:
+def _add_in_list(store: FixedStore, entry: bytes, gives_up: bool) -> Outcome:
     outcome = Outcome(store_id(FixedList(store.nodes).scope), [], [])
     check_whole(store, outcome.store_id, entry, store.nodes)  # so that a slip changes nothing
     answers = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, outcome.store_id)
@@ -109,7 +111,8 @@ def _add_in_list(store: FixedStore, entry: bytes) -> Outcome:
         else:
             outcome.confirmed.append(node)
     nodes = list(outcome.confirmed)
-    checked = check_whole(store, outcome.store_id, entry, nodes)  # some may have been silent
+    # Once more, since some may have been silent.
+    checked = check_whole(store, outcome.store_id, entry, nodes, gives_up)
     for node, stats in zip(nodes, ask_nodes(nodes, AskStats(0), None, TIMEOUT_S), strict=True):
         trouble = "it has fallen silent"
         if isinstance(stats, NodeStats) and (node in checked or stats.level <= OLDEST_LEVEL):
@@ -119,7 +122,8 @@ def _add_in_list(store: FixedStore, entry: bytes) -> Outcome:
             outcome.confirmed.remove(node)
             outcome.unconfirmed.append(ConnectionError(f"{node}: {trouble}"))
     unknowing = [node for node, wiped in checked.items() if wiped.knows_no_list]
-    return outcome._replace(may_be_a_part=len(unknowing) == len(store.nodes))
+    left_out = [lacked for wiped in checked.values() for lacked in wiped.left_out]
+    return outcome._replace(may_be_a_part=len(unknowing) == len(store.nodes), left_out=left_out)
 
 
 def _why(node: str, greeting: bytes) -> str:

@@ -52,6 +52,7 @@ class AskWiped(Tagged, tag=75):
     id: int
     entry: Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
     nodes: tuple[str, ...] = ()  # the caller's fixed list
+    gives_up: bool = False  # on the other nodes of the lists that it has replaced
 
 
 class Wiped(Tagged, tag=76):
@@ -62,6 +63,7 @@ class Wiped(Tagged, tag=76):
     is_of_another_list: bool = False  # too, which may have nodes that the caller's lacks
     other_list: tuple[str, ...] = ()  # that one, if the node has been told it
     knows_no_list: bool = False  # no replica has called it since it was empty
+    left_out: tuple[tuple[str, ...], ...] = ()  # as `Lists.left_out`
 
 
 class AskTenants(Tagged, tag=77):

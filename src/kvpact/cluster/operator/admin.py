@@ -16,7 +16,13 @@ from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.map.registry import RESTARTING, Change, Snapshot, publish
 from kvpact.cluster.map.shares import Draft, is_even
 from kvpact.cluster.map.storemap import MapId, StoreMap, Volume, names
-from kvpact.cluster.operator.confirmations import Outcomes, confirm, try_secret, who_must_confirm
+from kvpact.cluster.operator.confirmations import (
+    Outcomes,
+    ask_who,
+    confirm,
+    is_from,
+    who_must_confirm,
+)
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ELECTION_S, ROUND_S
 from kvpact.net.address import resolve_secret
 from kvpact.net.links import Refusal
@@ -29,6 +35,7 @@ from kvpact.protocol.revocations import MAX_ENTRIES, store_id
 from kvpact.timing import TICK_S
 
 STUCK = "no block has moved. Can the nodes reach each other, and have they room to retain more?"
+RUNNING = "is running; drain it without --gone, or stop it first"
 
 T = TypeVar("T")
 
@@ -97,6 +104,10 @@ class Admin:
 
     def find_dead(self, node: str) -> list[Volume]:
         """Raises ValueError. A running node may have the address of those that are meant."""
+        self._check_silent(volumes := self._without_record(node))
+        return volumes
+
+    def _without_record(self, node: str) -> list[Volume]:
         volume, deadline_s = self.find(node), time.monotonic() + ELECTION_S
         current = self._map()
         if absent := _named(node, current.absent):
@@ -108,7 +119,7 @@ class Admin:
             if time.monotonic() > deadline_s:
                 if left:
                     return left[-1:]
-                raise ValueError(f"{node} is running; drain it without --gone, or stop it first")
+                raise ValueError(f"{node} {RUNNING}")
             time.sleep(ROUND_S / 4)
         if left and node != volume.name:
             raise ValueError(
@@ -179,6 +190,7 @@ class Admin:
                 if len(_named(volume.address, draft.drained.values())) == 1:
                     draft.barred.discard(volume.address)
 
+        self._check_silent([each for each in self._map().absent if each.name == name])
         self._edit(give_up)
 
     def end_drain(self, node: str) -> None:
@@ -217,10 +229,20 @@ class Admin:
                 return
         raise ValueError(f"{self._location} has no map yet")
 
+    def _check_silent(self, volumes: list[Volume]) -> None:
+        """Raises ValueError if one that bans wait for answers. It may have lost only etcd and the
+        other nodes, and still serve ranks."""
+        awaited, answers = names(who_must_confirm(self.snapshot())), dict[str, object]()
+        asked = [volume for volume in volumes if volume.name in awaited]
+        self._run(ask_who(address, answers) for address in {each.address for each in asked})
+        for volume in asked:
+            if is_from(volume, answers[volume.address]):
+                raise ValueError(f"{described(volume)} {RUNNING}")
+
     def _check_secret(self, snapshot: Snapshot) -> None:
         """The nodes obey etcd's log, so a caller whom they refuse must not write there."""
         answers: dict[str, object] = {}
-        self._run(try_secret(address, answers) for address in snapshot.nodes)
+        self._run(ask_who(address, answers) for address in snapshot.nodes)
         is_accepted = not all(isinstance(answer, Refusal) for answer in answers.values())
         for address, answer in answers.items():
             if isinstance(answer, Refusal) and answer.final and not is_accepted:

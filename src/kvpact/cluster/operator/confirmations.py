@@ -43,15 +43,20 @@ def confirm(volume: Volume, entry: bytes, snapshot: Snapshot, outcomes: Outcomes
     outcomes[volume] = why or (yield from _recognize(volume, snapshot))
 
 
-def try_secret(address: str, answers: dict[str, object]) -> Errand[None]:
+def ask_who(address: str, answers: dict[str, object]) -> Errand[None]:
     answers[address] = yield Question(address, AskMap(b""), CALL_TIMEOUT_S, awaits_name=True)
+
+
+def is_from(volume: Volume, answer: object) -> bool:
+    record = finding_of(answer).record
+    return record is not None and record.volume.name == volume.name
 
 
 def _recognize(volume: Volume, snapshot: Snapshot) -> Errand[Unconfirmed | None]:
     news = yield Question(volume.address, AskMap(b""), ELECTION_S, awaits_name=True)
     if isinstance(news, Refusal):
         return Unconfirmed(news.reason)
-    if not ((record := finding_of(news).record) and record.volume.name == volume.name):
+    if not is_from(volume, news):
         return Unconfirmed("another node has its address")
     if news.in_touch and volume.name not in snapshot.running:  # so this etcd may be a drill's copy
         return Unconfirmed("it follows another etcd", may_pass=True)

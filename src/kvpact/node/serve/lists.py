@@ -3,6 +3,9 @@
 A command reaches only the nodes that it is given. So a node objects to one that leaves out a node
 of any list whose blocks replicas may still ask for. That is every list but those that the command's
 own has *replaced*, by staying in use after them.
+
+The nodes of a replaced list may return with their blocks, or may be another store's. Only the
+operator knows. So a ban that leaves them out is obeyed, but not confirmed until they are given up.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -24,6 +27,7 @@ class _List(Struct):
     used_s: float  # 0 if only commands have named it
     nodes: list[str] = []  # none until a caller has told them
     own: str = ""
+    is_given_up: bool = False  # until replicas use it again
 
 
 class Lists:
@@ -57,12 +61,13 @@ class Lists:
 
     def note_use(self, stores: Collection[bytes], clock_s: float) -> None:
         """Of all the executors that are connected."""
-        lists, is_new = self._lists, not all(self._list(store).used_s for store in stores)
+        lists, used = self._lists, [self._list(store) for store in stores]
+        is_new = any(each.is_given_up or not each.used_s for each in used)
         clock_s = max([clock_s, *(each.used_s + 1e-3 for each in lists.values())])
-        for store in stores:
-            self._list(store).used_s = clock_s
+        for each in used:
+            each.used_s, each.is_given_up = clock_s, False
         while len(lists) > max(MAX_LISTS, len(stores)):
-            del lists[min(lists, key=lambda store: lists[store].used_s)]
+            del lists[min(lists, key=lambda s: (not lists[s].is_given_up, lists[s].used_s))]
         if is_new or (len(lists) > 1 and self._in_use != set(stores)):
             self._save(json.encode(lists))
         self._in_use = set(stores)
@@ -118,12 +123,27 @@ class Lists:
     def beyond(self, store: bytes, nodes: Sequence[str]) -> list[str] | None:
         """A list for which a command to these nodes is not enough, if any. It is empty if its
         replicas are of a release that does not tell it."""
-        given = set(nodes or self.nodes_of(store))
-        for other, each in self._lists.items():
-            is_covered = other == store or (each.nodes and set(each.nodes) <= given | {each.own})
-            if each.used_s and not (is_covered or self.is_replaced(other, store)):
-                return each.nodes
+        for other in self.left_out(store, nodes):
+            if not self.is_replaced(other, store):
+                return self.nodes_of(other)
         return None
+
+    def left_out(self, store: bytes, nodes: Sequence[str]) -> dict[bytes, tuple[str, ...]]:
+        """The lists that such a command does not cover, each with the nodes that it lacks. An
+        untold list is among them, with none."""
+        given = set(nodes or self.nodes_of(store))
+        return {
+            other: lacked
+            for other, each in self._lists.items()
+            if other != store and each.used_s and not each.is_given_up
+            if (lacked := tuple(sorted({*each.nodes} - given - {each.own}))) or not each.nodes
+        }
+
+    def give_up(self, stores: Collection[bytes]) -> None:
+        for store in stores:
+            self._lists[store].is_given_up = True
+        if stores:
+            self._save(json.encode(self._lists))
 
     def _list(self, store: bytes) -> _List:
         number = max([each.number + 1 for each in self._lists.values()], default=0)

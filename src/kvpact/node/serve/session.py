@@ -290,7 +290,11 @@ class Session(Channel):
         wiped.knows_no_list = not lists.used
         if (other := lists.beyond(self.store_id, request.nodes)) is not None:
             wiped.is_of_another_list, wiped.other_list = True, tuple(other)
-        elif request.nodes and request.entry in logs.of(self.store_id):
+            return wiped
+        if request.gives_up:
+            lists.give_up(lists.left_out(self.store_id, request.nodes))
+        wiped.left_out = tuple(lists.left_out(self.store_id, request.nodes).values())
+        if request.nodes and request.entry in logs.of(self.store_id):
             lists.note_command(self.store_id, request.nodes)
             if request.entry in logs.of(self.store_id).erasing:
                 for store_id in lists.akin_to(request.nodes):
