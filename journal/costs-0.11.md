@@ -8,6 +8,8 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 |---|---|
 | An earlier expiry reaches every write (K627) | While any node is away, a hit fails if its `expire_s` is below its tenant's longest (K810). Such offloads ask every node |
 | Commands need proof (K626, K651, K682, K768, K787) | They exit with 1 more often. On Valkey they may wait for a snapshot |
+| Bans wait for nodes that have left a list (K853) | After such a change, one `retire` or `erase` needs `--gone` |
+| `drain --gone` asks the node first (K867) | It waits twice for a silent address |
 | Moves evict nothing (K663) | A full node takes blocks later. A block that fits nowhere holds up a drain |
 | Second copies are always found (K662, K763) | A miss of a tenant that has pairs asks more nodes |
 | Quotas count open offloads (K754) | More fail as `store_full` |
