@@ -104,3 +104,12 @@ A node that withheld still repaired copies and handed blocks over, and a node th
 **Test.** `tests/faults/test_restored_machines.py`.
 
 **Cost.** One new message between nodes. The taker also withholds old blocks that others gave it. A taker of 0.10 withholds nothing.
+
+## Missing in the cases that are left
+
+In all four the default still hits. Two ways to miss were built, and run on real processes against `tests/faults/test_restored_machines.py`. Neither was kept.
+
+| Attempt | How it failed |
+|---|---|
+| No seal counts, so each start withholds, for (3) and (4) | After a plain restart beside one dead node, none of the node's blocks hit, in four tests of four. That breaks promise 2 in a far more common run |
+| A node that withholds hides its new blocks too, for (2) | While one node was dead, no block that the other had just stored hit, in three tests of three |

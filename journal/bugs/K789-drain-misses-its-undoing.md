@@ -10,3 +10,5 @@ Found by an independent test of the operator's tools. It first waited another mi
 **Test.** tests/membership/test_proofs_of_commands.py.
 
 **Cost.** None.
+
+The test was seen to fail when the wait does not look whether the node is drained.

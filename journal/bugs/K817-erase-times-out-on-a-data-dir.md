@@ -10,3 +10,5 @@ Found by an independent test of the fix of K647.
 **Test.** tests/tenants/test_wipes_under_faults.py, for the count alone.
 
 **Cost.** None.
+
+The test was seen to fail when the checked bytes are not counted. No test shows that the count reaches the command.

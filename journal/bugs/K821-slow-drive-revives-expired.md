@@ -10,3 +10,5 @@ Found by an independent test of the fix of K638.
 **Test.** tests/retention/test_stepped_dates.py.
 
 **Cost.** None.
+
+The test was seen to fail when the cache folder gets no note.

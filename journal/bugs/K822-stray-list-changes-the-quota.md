@@ -10,3 +10,5 @@ Found by an independent test of the fix of K730.
 **Test.** tests/tenants/test_changed_lists.py.
 
 **Cost.** A quota's total grows and shrinks with the list, until it is set again.
+
+The test was seen to fail when a new list gets a divided quota.

@@ -17,3 +17,6 @@ The command now asks the node's address who is there, before it changes anything
 The test in tests/membership/test_retirements.py fails without it. It costs two calls' timeouts if the address is silent.
 
 **Test of what is left.** tests/known_bugs/test_bans.py, expected to fail.
+
+**Tried.** A lease: a node stops serving once it has heard from neither etcd nor another node for 10 s. That test then passed. It was not kept, since by that rule a store of two stops
+if one node dies while etcd is down, and two nodes that are cut off together still serve. Those two objections were not run, and nor were the other stories to their end.

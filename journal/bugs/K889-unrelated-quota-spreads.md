@@ -11,3 +11,5 @@ An independent test of K854's fix found it.
 **Test.** `tests/tenants/test_inheriting_lists.py`
 
 **Cost.** A node that was in two lists under 0.10 still cannot tell them apart, and gives each the other's quotas.
+
+The test was seen to fail when every node draws that conclusion.

@@ -11,3 +11,5 @@ Found by an independent test of the fix of K844. 60 of 60 retained chains of the
 **Test.** tests/tenants/test_changed_lists.py.
 
 **Cost.** Going back to a list that has less in common needs the ban again.
+
+The test was seen to fail when a ban enters every list's log: 0 of 43 blocks hit.
