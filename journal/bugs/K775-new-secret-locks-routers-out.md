@@ -6,6 +6,8 @@ State: Fixed
 
 **Cause.** The steps did not name them.
 
-**Fix.** Step 2 does. No code changed, so there is no new test.
+**Fix.** Step 2 does. No code changed.
+
+**Test.** `tests/security/test_change_of_secret.py` restarts only the clients that step 2 names. It was seen to fail with only replicas named. A catalog stands for the gateway.
 
 **Cost.** None.

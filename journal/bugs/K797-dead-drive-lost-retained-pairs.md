@@ -8,6 +8,7 @@ State: Fixed
 
 **Fix.** That of K639. The original case then passed twice in two runs.
 
-**Test.** `tests/disk/test_promises.py`.
+**Test.** `test_an_owner_whose_drive_has_died_keeps_what_it_confirms_to_the_second_node`, in `tests/disk/test_promises.py`. It runs only the owner's side.
+It was seen to fail with `promised_s` giving the segment's own time: all four blocks missed.
 
 **Cost.** As K639.

@@ -8,6 +8,6 @@ State: Fixed
 
 **Fix.** That exception is gone, with K834's fix: every node that the map still waits for is owed.
 
-**Test.** It has none of its own. The finder's script passed once after the fix.
+**Test.** `tests/membership/test_reused_address_expiry.py`. It was seen to fail with such a node no longer counted as absent: all four expired blocks hit. The finder's script passed once after the fix.
 
 **Cost.** Such a node counts as away until `kvpact drain --gone`.

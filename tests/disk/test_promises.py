@@ -53,6 +53,23 @@ def test_memory_takes_a_retention_back_from_a_drive_that_has_died(rng, is_renewe
     assert not rig.published.pins.segments
 
 
+def test_an_owner_whose_drive_has_died_keeps_what_it_confirms_to_the_second_node(rng):
+    """K797."""
+    rig = Rig()
+    shelf = Shelf(rig.index, rig.tier, lambda: rig.now, lambda: LEVEL)
+    rig.store(old := run_of(rng, 1))
+    push_out(rig, rng, old)
+    kept = rig.store(run_of(rng, 4), terms=RETAINED)
+    rig.rest()
+    assert not rig.published.pins.segments
+    rig.devices[0].fail(["read", "write", "sync"])
+    assert not any(rig.reload(old))
+    known = Known(b"".join(kept), array("Q", kept.values()).tobytes(), Amendment(50_000))
+    assert set(shelf.check(known, False)) == {KEPT}
+    flood(rig, rng)
+    assert all(rig.reload(list(kept)))
+
+
 def test_a_dead_drive_counts_as_lost_though_nobody_reads_it(rng):
     """K764."""
     (rig := Rig()).store(run_of(rng, 4))
