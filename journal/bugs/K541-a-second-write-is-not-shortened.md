@@ -25,7 +25,14 @@ The node sees the same whether or not that offload was made. This excuses only t
 Argument: In one run a store's only node is stopped, and started a day later. In the other it runs meanwhile, confirms the call for a replica that then ends, and gets back the files of that stop.
 It starts from the same files in both, and must serve the block in the first. This excuses the first case only if no other copy of the log is left.
 
-**Left to try.** A node whose log turns out to be older than what it had confirmed could drop the blocks of all tenants with several lives. No entry records a call that all nodes answered, so nothing could spare the others.
+**What failed.** A node that answered a round entered a blanket for itself, as paid, once a minute for each tenant and life. A backup lacks that entry, and pays it when it hears of it.
+In the simulation the restored write then missed, 1 s and 900 s after the call. But so did 4 of 4 retained blocks that no call had named. One shortening would cost a restore all of that tenant's longer-lived blocks,
+against the promises of retention and of backups. And those entries must stay for as long as a backup might. It was not kept.
+
+Argument: In one run a call names the block that only the backup has, and in the other it names another. Both are evicted, and the store then holds the same unless it keeps every name for ever.
+So no bounded record ends the one block and spares the rest. This does not make serving it right: the choice is between this bug and that loss.
+
+**Not tried.** The second, fourth and fifth cases.
 
 **Tests.** `tests/simulated/test_absences.py`, and the simulation's scenario `absences`. The backup is in `tests/known_bugs/test_expiries.py`, expected to fail.
 

@@ -21,6 +21,9 @@ A write that moves before its verdict has only that date. A debt goes by the clo
 Argument: In one run the taker's date is an hour ahead. In the other the giver has rebooted with its date an hour behind ([K638](K638-restart-after-a-clock-step.md)), and the block has expired. The two nodes see the same, so the copy misses.
 This excuses the early end of a copy alone.
 
+**What failed for a node that was never heard.** No call lies in the future, so the paying node moved such a debt back to its own present. In the simulation a node that was 100 s behind then ended the write sooner,
+but still late by its absence. One that was an hour ahead went on serving it, since it takes the write for later than the call. It was not kept.
+
 **Left to try.** An entry could name the node whose clock it goes by, but it has no room for that.
 
-**Tests.** `tests/retention/test_wrong_dates.py`, `tests/simulated/test_absences.py`, and for K583 `tests/store/test_copier.py`. The early end is in `tests/known_bugs/test_expiries.py`, expected to fail.
+**Tests.** `tests/retention/test_wrong_dates.py`, `tests/simulated/test_absences.py`, and for K583 `tests/store/test_copier.py`. The early end and the node that was never heard are in `tests/known_bugs/test_expiries.py`, expected to fail.

@@ -22,7 +22,10 @@ refusing those calls would let one absent node stop the tenant (K806). So it mis
 
 On Valkey there are no bills, and debts never leave the log. So there a blanket always [gives its time to the tenant's blocks](K862-valkey-debts-run-out.md) in the absent server's hash slots. The argument does not excuse that.
 
-**Left to try.** Bills and withheld blocks could be saved, and an executor that closes could leave its bills with a node.
+**What failed.** With withheld blocks left in the ledger, a restart before the bill served the shortened ones, since the blanket counts as paid.
+With no limit on debts, so that no bill is needed, one log took 128 MiB for a million names and then had no room for a ban. That is 17 s of the peak load.
+
+**Left to try.** Bills and open doubts could be saved, and an executor that closes could leave its bills with a node.
 
 **Tests.** `tests/simulated/test_bills.py`, `tests/membership/test_owed_expiries.py`, and the scenario `absences`. What is left is in `tests/known_bugs/test_expiries.py`, expected to fail.
 

@@ -15,6 +15,9 @@ And at first it dropped them after an hour. It now waits for as long as it takes
 Argument: In one run the machine is down for a minute, and its date is then an hour behind. In the other it is down for a year, and its date is a year and an hour behind. The node sees the same,
 and the blocks must miss in the second. Taking another machine's date would let that date end a block (K516). This excuses the miss, but not a loss if the date is set later.
 
-**Tests.** `tests/simulated/test_bills.py` and `tests/retention/test_stepped_dates.py`. What is left is in `tests/known_bugs/test_early_ends.py`, expected to fail.
+**What failed.** Withheld blocks stayed in the data directory's ledger, and each start withheld them again by the clock's note. In the simulation they then outlasted a restart.
+But a start that does not read the note, as one of 0.10 would not, served 4 of 4 expired blocks. The mark must be in the ledger itself, which is a new format. It was not kept.
+
+**Tests.** `tests/simulated/test_bills.py` and `tests/retention/test_stepped_dates.py`. They were seen to fail with a node that drops the blocks at once, and with one that limits its wait. What is left is in `tests/known_bugs/test_early_ends.py`, expected to fail.
 
 **Cost.** Withheld blocks hold their room for retention until that retention is over, and a drain of that node waits up to an hour for them.

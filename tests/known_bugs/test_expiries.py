@@ -71,6 +71,24 @@ def test_a_node_whose_date_is_behind_ends_no_other_copy_early(cluster, tmp_path)
         time.sleep(0.1)
 
 
+@open_bug("K545")
+@pytest.mark.parametrize("ahead", [0, 1])
+def test_a_debt_goes_by_the_clock_of_a_node_that_was_never_heard(ahead):
+    with store_of(2) as world:
+        chain, (own, away) = world.fresh_keys(4), world.nodes
+        world.network.ahead_s[world.nodes[ahead].host] = 3600
+        Faults(world).restart_now(world.nodes[ahead], 0.1)
+        wait(world, RECOVERY_S)
+        first = store_on(world, away, chain)
+        Faults(world).restart_now(away, 2 * RECOVERY_S)
+        end_executors(world)
+        wait(world, RECOVERY_S)
+        assert all(store_on(world, own, chain, expire_s=30).ok)
+        wait(world, 60)
+        if hits(world, first):
+            pytest.fail("the earlier write is served")
+
+
 @pytest.mark.slow
 @open_bug("K638")
 def test_a_reboot_that_no_executor_has_timed_adds_no_time(cluster, tmp_path):
