@@ -6,6 +6,6 @@ State: Fixed
 
 **Cause and fix.** That remark was printed whatever the outcome. It now follows only a confirmed erasure.
 
-**Test.** [test_lasting_bans.py](../../tests/valkey/test_lasting_bans.py).
+**Test.** [test_lasting_bans.py](../../tests/valkey/test_lasting_bans.py). It was seen to fail without the fix.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Two more triggers were found later. etcd is lost during the upgrade, and an empt
 **Fix.** Only `kvpact upgrade` has nodes of the last release drained, by a field that it writes in the map, `upgraded_to`. Neither a founder's level nor the log does.
 A store's first level no longer closes a directory to 0.10 either ([K732](K732-empty-node-finishes-the-upgrade.md)), which replaces the rule for mistyped names.
 
-**Test.** tests/upgrade/test_rolling_upgrade.py, with nodes of 0.10.
+**Test.** tests/upgrade/test_rolling_upgrade.py, with nodes of 0.10. With an editor that goes by its node's own level again, three of the four cases were seen to fail. The mistyped name still passed.
 
 **Cost.** A node of 0.10 can join a store that began with 0.11, until `kvpact upgrade` has been run there.

@@ -8,6 +8,6 @@ An independent test of the operator's tools found it. The bytes of 40 expired bl
 
 **Fix.** `erase --force` takes it, and the refusal says so.
 
-**Test.** `tests/membership/test_proofs_of_commands.py`
+**Test.** `tests/membership/test_proofs_of_commands.py`. It was seen to fail without the fix.
 
 **Cost.** None.

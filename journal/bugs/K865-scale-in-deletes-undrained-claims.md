@@ -8,6 +8,6 @@ Found by a review of the manual, as caveat X49, which this ends. It took a hook 
 
 **Fix.** The StatefulSet retains them. The hook deletes its own once the node has said that it is empty.
 
-**Test.** tests/kubernetes/test_chart.py.
+**Test.** tests/kubernetes/test_chart.py. It was seen to fail with `whenScaled: Delete`.
 
 **Cost.** The pods' role may delete the claims of the release's first 1,024 pods. If a deletion fails, a later pod of that number stays unready until `kvpact drain --undo`.
