@@ -5,6 +5,12 @@ State: Open
 Found by [the independent check](../independent-check.md). Seed 201 lost a block with two copies for up to 14 s, and seed 202 three blocks
 of a prefix.
 
-**Cause.** Unknown. K690, K763 and K765 have such symptoms, but neither run has been traced or repeated since their fixes.
+**Cause.** Unknown. K690, K763 and K765 have such symptoms, but neither run has been traced.
+
+**Repeated** once each at 15ec0198, with the same arguments. Neither symptom showed.
+
+- Seed 202 (8,025 operations) missed no block. Eight offloads with an expiry failed while a rack was away, as K810 has it.
+- Seed 201 (14,727) had 17 flags for retained blocks, and one for a failed offload, which is untraced. The 17 are of three writes that were made while a drive hung, before that machine lost power.
+  The audit takes a write to be on its drive some seconds after a renewal, although that drive has hung since before it. So its rule looks too strict. It was not changed.
 
 **Test.** None.
