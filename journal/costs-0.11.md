@@ -20,7 +20,8 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Engines store only what they can vouch for (K624, K791, K793) | Servers with LoRA start empty, long `longrope` contexts share nothing, and three set-ups are refused |
 | A restored node serves nothing banned (K6) | **If all nodes reboot and one stays away, all earlier blocks miss** until it is back or given up on. New ones are stored and served |
 | An earlier expiry reaches absent nodes without limit (K541) | **A loss in place of a wrong answer,** in the cases that are left of K877. Otherwise seconds of misses, and up to 64 MiB in an executor or 32 MiB in a node |
-| A date that is behind revives nothing (K638) | **The same:** K898, unless the date is set within an hour. Withheld blocks keep their room, and hold up a drain. Also one synced note a minute |
+| A date that is behind revives nothing (K638) | **The same:** K898, unless the date is set before the next reboot. Withheld blocks keep their room until then, and hold up a drain for an hour. Also one synced note a minute |
+| Executors time a node's reboot (K638) | Two more fields in a greeting. The node's clock stays ahead of a date that is only slewed |
 | The same on Valkey (K835) | While a server is away or reads its keys, hits fail for a tenant that has used a longer `expire_s`. An index in Lua lies beyond `maxmemory`. K883 is new |
 | Plain links to etcd and Valkey are refused (K389) | A store with a secret needs TLS or a setting |
 | Moves wait for sick drives (K857) | A drain with a dead drive never ends, until its node restarts without that drive |
@@ -165,7 +166,7 @@ It saw no wrong byte, no disagreement, and nothing served after a ban or an expi
 Not checked in the third hand-in:
 
 - That checker twice saw a tenant well over its quota, a slow node in use for 7.4 s, and drives that wrote 4.2 times their budget under restarts. None of that is traced.
-- The tests of K851, K862 and K898 were not run without their fixes. Earlier forms of them had failed as expected.
+- The test of K862 was not run without its fix. An earlier form had failed as expected. Those of K840, K859, K865 and K898 were seen to fail without theirs, and so were three of K851's four cases.
 - No independent test saw the fixes of K923 and K925. Those of K571, K653, K751, K862, K871, K902, K907, K915 and K920 were only read by one.
 - The arguments of K6, K550, K853 and part of K867 do not close those bugs, since the default there still hits.
 - Seeds 184, 561 and 700143 fail as K566 does, and `--scenario mixed` 82 is K492. The flaws behind seeds 28421, 33159 and 39608 remain, though those seeds passed at 7a8e2899.
