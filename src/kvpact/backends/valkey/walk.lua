@@ -83,8 +83,8 @@ local function walk(blocks, waits, is_timed)
     stamps[count], last_key, last_ways = stamp, key, ways or '0'
     if last_ways == FORK then forks[#forks + 1] = count end
     if is_timed then
-      local life_ms = call('PTTL', key)
-      lasts_ms = math.min(lasts_ms, own_end_ms(key) - now_ms, life_ms < 0 and lasts_ms or life_ms)
+      local ends_ms = call('PEXPIRETIME', key)
+      lasts_ms = math.min(lasts_ms, own_end_ms(key) - now_ms, ends_ms < 0 and lasts_ms or ends_ms - now_ms)
     end
   end
   local held = #stamps
