@@ -42,6 +42,8 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | A shared prompt is retained at both homes (K873) | One more round trip, and no retention while either is away |
 | SGLang repeats a request's times (K909, K915) | A thread, and at least three calls for each request with an expiry |
 | Media count by content (K904, K908) | Those with a `uuid` are hashed. Rendered features share no blocks with other endpoints |
+| Bans count nodes that left a list (K853, K867) | `retire` and `erase` exit with 1 until such a node is named or given up with `--gone` |
+| SGLang owes more pages (K924) | Up to 256 MiB a rank in a fault. Repeats may come half a minute late, and meanwhile retentions wait for no backups |
 
 Directories have format 9, and new drives version 3, once `kvpact upgrade` has run.
 
@@ -171,3 +173,13 @@ Not checked in the third hand-in:
 - The arguments of K6, K550, K853 and part of K867 do not close those bugs, since the default there still hits.
 - Seeds 184, 561 and 700143 fail as K566 does, and `--scenario mixed` 82 is K492. The flaws behind seeds 28421, 33159 and 39608 remain, though those seeds passed at 7a8e2899.
 - etcd 3.5 was not to be had, and vLLM 0.36 cannot generate on a CPU.
+
+In the fourth hand-in, an independent checker judged nine loads under faults on 15ec0198 (107,000 calls), and four with that hand-in's fixes for kvpact's nodes (43,000).
+It saw no wrong answer. The later runs also had K887's second attempt. One of them flagged slow nodes on shared cores, and the checker then missed one of 17 planted faults, a shortened expiry.
+
+Not checked in the fourth hand-in:
+
+- Its fixes were not timed. No independent test saw those of K638, K853, K867, K898 and K927, or the tests that they changed.
+- Only the scripts of the cluster, the operator and the tenants ran again, at 13bf9099. K732's still exits with 1.
+- Untraced, each seen once: three reads of retained pairs missed after two racks failed 14 s apart; drains took a minute or more on full cores; an offload of 16 MiB blocks made no second copy; an erasure during a join exited with 1; 143 blocks lacked a second copy 50 s after a change of capacity; two odd `vllm_xargs` gave HTTP 500.
+- The tests of K789, K817, K821, K822, K889, K890 and SGLang's half of K842 have now been seen to fail without their fixes, and K775, K797 and K837 have their own. Those of K819, K862 and K892 have not.

@@ -23,3 +23,5 @@ Left to try: wait only where the keeper has an append-only file, and always for 
 
 **Cost.** Only calls that really shorten a stored write pay: a new connection and a few round trips, or up to about 2 s with `appendfsync everysec`.
 A server that has snapshots alone is forked, and if it is large, such calls fail until its next snapshot. They also fail while a Valkey replica is away. An ACL user needs `+wait +waitaof +bgsave`.
+
+**A further attempt** let a debt wait until its keeper had saved it. It is not in the code: with it and two related changes, two tests of Valkey failed for untraced reasons, and no independent test saw it.

@@ -31,3 +31,5 @@ With no limit on debts, so that no bill is needed, one log took 128 MiB for a mi
 
 **Cost.** Up to 64 MiB in each executor while a node is away, and 32 MiB in a node while a drive is. The withheld blocks miss for some seconds. Each bill adds two records for each tenant to the logs of that node's drives.
 If the absent node has missed the census, every expiring offload asks all nodes until a bill overflows.
+
+**A further attempt on Valkey** had a blanket only withhold blocks, until the owed names had arrived. All 3,000 other blocks hit again within 31 s in three runs, and only 970 in a fourth. It is not in the code: with it and two related changes, two tests of Valkey failed for untraced reasons, and no independent test saw it.

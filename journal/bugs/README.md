@@ -1,12 +1,12 @@
 # Bugs
 
-**Hand-in 3 of 4 in the round for correctness: 36 fixed (296 in the round), 64 open, 24 new (of which 21 are among the fixed). The next free id is K927.**
+**Hand-in 4 of 4 in the round for correctness: 1 fixed (297 in the round), 69 open, 6 new. K638, K853, K867, K898 and K924 are narrower, and stay open. The next free id is K933.**
 
 Open, worst first:
 
-- Wrong answers and leaks: K541, K638, K545, K6, K853, K867, K860, K924, K550, K1.
-- Stored blocks that miss: K877, K918, K897, K898, K883, K698, K181, K748, K15, K16, K873, K882, K396, K861, K358.
-- Hangs, and work that fails: K810, K926, K22, K887, K709, K604, K606, K164, K513, K863, K566, K320, K37, K36, K18, K377, K99.
+- Wrong answers and leaks: K541, K638, K545, K6, K853, K867, K929, K860, K924, K550, K1.
+- Stored blocks that miss: K877, K918, K928, K897, K898, K930, K883, K698, K181, K748, K15, K16, K873, K882, K396, K861, K358.
+- Hangs, and work that fails: K810, K926, K22, K887, K709, K932, K604, K606, K164, K513, K863, K931, K566, K320, K37, K36, K18, K377, K99.
 - Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
 - Delays and waste: K605, K723, K881, K29, K208, K546, K412, K393, K795, K30, K31, K183, K527.
 
@@ -673,3 +673,9 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K924](K924-sglang-drops-owed-times.md) | Open | a busy SGLang server drops the times that it owes during a fault |
 | [K925](K925-replaced-drive-burdens-the-new-one.md) | Fixed | A drive that was once replaced costs the new one its retained blocks |
 | [K926](K926-once-full-directory-stores-nothing.md) | Open | a data directory that was once full takes no block until a restart |
+| [K927](K927-waiting-match-needs-pttl.md) | Fixed | With the manual's ACL rules, a match that waits took a Valkey server out of use |
+| [K928](K928-restart-evicts-for-a-quota.md) | Open | a node that restarts while the other rack is down evicts for a quota |
+| [K929](K929-open-reload-hits-after-a-ban.md) | Open | on Valkey, an open reload hits just after a ban |
+| [K930](K930-old-erasure-takes-new-blocks.md) | Open | on Valkey, an old erasure takes newer blocks |
+| [K931](K931-repeated-key-stalls-valkey.md) | Open | an offload that repeats one key thousands of times stalls Valkey |
+| [K932](K932-old-node-on-an-upgraded-list.md) | Open | a node of 0.10 serves on an upgraded fixed list |
