@@ -123,7 +123,8 @@ BUGS = {
     ),
     "another node's word counts as a confirmation": (
         stories.missed_retirement, "retire", confirmations, "_recognize",
-        "record.volume.name == volume.name):", "True) or not (volume := record.volume):",
+        "not is_from(volume, news):",
+        "not (record := finding_of(news).record) or not (volume := record.volume):",
     ),
     "rank never asks etcd again": (
         stories.replaced, "recovery", follower.Follower, "tick",

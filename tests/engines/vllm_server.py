@@ -63,7 +63,7 @@ class Server:
     def wait_ready(self):
         deadline = time.monotonic() + START_LIMIT_S
         while "Application startup complete" not in self.log:
-            assert self.process.poll() is None and time.monotonic() < deadline, self.log[-8000:]
+            assert self.process.poll() is None and time.monotonic() < deadline, self.log
             time.sleep(0.5)
 
     def stop(self):
