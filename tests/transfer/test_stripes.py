@@ -13,16 +13,17 @@ from kvpact.agreement.tally import combine
 from kvpact.backends.base import Context
 from kvpact.backends.native.backend import NativeBackend
 from kvpact.backends.native.division import Division
+from kvpact.backends.native.stripes import SILENCE_S
 from kvpact.backends.placement import FixedList
 from kvpact.backends.serials import Serials
 from kvpact.backends.slices import Pools, Slices, Slots
 from kvpact.backends.task import GET, LOOKUP, PUT, Batch, Task
-from kvpact.health.pace import TRICKLE, SlowFrames
+from kvpact.health.pace import ONE_SILENT, TRICKLE, SlowFrames
 from kvpact.net.links import REFUSED, ProtocolError
 from kvpact.protocol import codes, messages
 from kvpact.protocol.messages import Answer, Get, Job, NodeGreeting, Offload, Part, Ping, Shed
 from kvpact.protocol.requests import decode_request
-from kvpact.timing import IDLE_STRIPE_S, OVERDUE_S, TICK_S, VERDICT_S
+from kvpact.timing import HEARTBEAT_S, IDLE_STRIPE_S, MAX_STEP_S, OVERDUE_S, TICK_S, VERDICT_S
 
 ID, RANKS, LARGE = b"i" * 16, 4, 2 << 20
 
@@ -91,9 +92,9 @@ class Rig:
             link.open()
         return batch
 
-    def run(self, seconds, each_tick=lambda: None):
-        for _ in range(round(seconds / TICK_S)):
-            self.loop.now += TICK_S
+    def run(self, seconds, each_tick=lambda: None, gap_s=TICK_S):
+        for _ in range(round(seconds / gap_s)):
+            self.loop.now += gap_s
             each_tick()
             self.backend.tick()
             for link in (self.first, *self.links):
@@ -153,6 +154,29 @@ def test_the_other_links_do_not_vouch_for_a_silent_one(silent):
         rig.client.abandon(batch)
     rig.run(5 if silent == "none" else VERDICT_S - OVERDUE_S)
     assert rig.listener.failed.call_count == (silent != "none")
+
+
+@pytest.mark.parametrize("gap_s", [TICK_S, 1.2 * TICK_S, 2 * TICK_S])
+@pytest.mark.parametrize("step", [GET, PUT])
+def test_a_stalled_stripe_is_given_up_in_time_despite_late_ticks_and_reports(step, gap_s):
+    rig = Rig()
+    rig.send(step)
+    (stalled := rig.links[2]).answers_pings = False
+    rig.run(HEARTBEAT_S, gap_s=gap_s)
+    if step is PUT:  # only now does the node tell of the last bytes that it got
+        stalled.say(messages.Working(1000))
+    rig.run(SILENCE_S - HEARTBEAT_S - gap_s, gap_s=gap_s)
+    assert not rig.listener.failed.called
+    rig.run(3 * gap_s, gap_s=gap_s)
+    rig.listener.failed.assert_called_once_with("n", ONE_SILENT, final=False)
+
+
+def test_an_executor_that_waits_for_a_core_takes_no_stripe_for_silent():
+    rig = Rig()
+    rig.send(GET)
+    rig.links[2].answers_pings = False
+    rig.run(2 * SILENCE_S, gap_s=MAX_STEP_S)
+    assert not rig.listener.failed.called
 
 
 def test_a_node_may_say_on_any_link_that_it_is_busy():

@@ -190,18 +190,20 @@ class NodeLink(ABC):
         return progress
 
     def silent_s(self) -> float:
-        """For how long the link has owed an answer and said nothing. Call it at every tick. Each
-        call counts for no more than a tick, since the executor may have waited for a core."""
+        """For how long the link has owed an answer and stood still. Call it at every tick. Ticks
+        are always a little late. A call counts for at most two, since the executor may have waited
+        for a core."""
         assert self._link
         (seen, looked_s), now = self._watched, self._network.loop.now
         self._watched = self._link.received, now
         if seen != self._watched[0] or not (self._batches or self._callbacks or self._abandoned):
             self._silent_s = 0.0
         else:
-            self._silent_s += min(now - looked_s, TICK_S)
+            self._silent_s += min(now - looked_s, 2 * TICK_S)
         if self._silent_s > HEARTBEAT_S and not self._callbacks:  # it may only wait for a turn
             self.tell(Ping(self.expect(lambda _: None)))
-        return self._silent_s
+        # A node reports on a slow put once a heartbeat, so its news may be that old.
+        return self._silent_s + (0 if self._reported_bytes is None else HEARTBEAT_S)
 
     # Requests.
 
