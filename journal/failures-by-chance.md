@@ -23,6 +23,27 @@ Valkey's migration model had not failed, but once took 574 s of its 600, against
 and CI installs gigabytes meanwhile. That is the likely cause, and it was not repeated. The tests' Valkey servers now keep their files in memory, and their etcd does not sync.
 The model then took 78 s.
 
+## Submits that "computed" for over 100 ms
+
+In a whole CI, one bench broke the rule `blocked`: within 2.3 s, three calls on two ranks were charged 118 to 196 ms of CPU time, with no page fault. It had been [seen before](bench-0.9.md).
+
+| Suspect | Evidence |
+|---|---|
+| Work in the call | In 12 runs of that test, three at a time on four busy cores, the slowest of 46,918 calls took 1.5 ms of CPU |
+| A garbage collection | Of 190 in those ranks, none was inside a call, and the longest took 0.16 ms |
+| A hypervisor that holds the core | The likely cause, but it did not repeat: the host was quiet. Linux takes stolen time off a thread's CPU time only if it knows of it when the core's clock is next updated, and drops the rest (`update_rq_clock_task`). Another core may update that clock meanwhile. A wait in the host, or for a lock whose holder has lost its core, is not reported as stolen at all |
+
+So CPU time measures the wrong thing: promise 4 excepts a hypervisor's time. A core that does not run takes no timer interrupts, and the kernel counts those for each thread.
+The meter now records as `stalled_us` the CPU time that those ticks rule out, and the rule leaves that part out. Both limits are as they were, and so is the judgement of a call that sleeps.
+
+| Bound on a call's own time | |
+|---|---|
+| Twice its ticks | Unsound. On busy cores a thread can be preempted before every tick: one computed for 100 ms and met none |
+| **Its ticks, and one more for each stretch on a core** | Of 400 computations of 100 ms and 5,000 of 1.2 ms on busy cores, none had a microsecond excused |
+
+`tests/harness/test_slow_calls.py` plants submits and polls that compute, work in the kernel or sleep, also in a whole bench. A hypervisor's stall is only imitated there, by a jump of the CPU clock.
+Interrupts' work still counts against the thread that they interrupt, and the kernel's work with interrupts off for over a tick no longer does.
+
 ## CI's time
 
 A run took 1,084-1,135 s on 32 cores, and the target is 900. With the changes below, and about 300 more tests, it took 1,173 s on a machine that had some other work.

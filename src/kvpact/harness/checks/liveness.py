@@ -144,7 +144,7 @@ def explain_slow_calls(history: History, life: Life) -> Array:
 def _check_calls(history: History, life: Life, findings: Findings) -> None:
     calls, causes = life.tables[Table.SLOW_CALLS], explain_slow_calls(history, life)
     limit_us = CALL_LIMIT_US if history.plan.own_cores else SHARED_CORE_LIMIT_US
-    own_us = np.where(calls["sleeps"] > 0, calls["wall_us"], calls["cpu_us"])
+    own_us = np.where(calls["sleeps"] > 0, calls["wall_us"], calls["cpu_us"] - calls["stalled_us"])
     findings.rules["blocked"].checked += int(life.tables[Table.SUBMIT_TIMES]["count"].sum())
     findings.judge(
         "blocked",
@@ -153,7 +153,7 @@ def _check_calls(history: History, life: Life, findings: Findings) -> None:
         lambda n: (
             f"rank {life.replica}.{life.rank} at {calls['at_us'][n] / 1e6:.3f} s: a "
             f"{t.CALLS[calls['call'][n]]} {causes[n]} for {own_us[n] / 1000:.1f} ms, "
-            f"with {calls['page_faults'][n]} page faults"
+            f"with {calls['page_faults'][n]} page faults and {calls['sleeps'][n]} sleeps"
         ),
     )
 

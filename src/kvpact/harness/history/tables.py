@@ -72,7 +72,8 @@ COLUMNS = {
     Table.SWITCHES: "at_us generation",  # switch_generation returned
     Table.EPOCHS: "at_us epoch",  # the rank was first seen in it
     Table.SICK: "at_us node",  # the rank took the node for sick
-    Table.SLOW_CALLS: "at_us call wall_us cpu_us preemptions sleeps page_faults",
+    # `stalled_us` is the part of `cpu_us` in which the core cannot have run.
+    Table.SLOW_CALLS: "at_us call wall_us cpu_us preemptions sleeps page_faults stalled_us",
     Table.SUBMIT_TIMES: "at_us wall_us count",  # a histogram
     # Ranks that share an executor all sample it. `executor_loop_ms` is of its deciding thread.
     Table.SAMPLES: "at_us submit_max_us driver_cpu_ms api_cpu_ms rank_kib rank_fds "

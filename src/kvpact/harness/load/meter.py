@@ -15,6 +15,8 @@ from kvpact.harness.history.tables import NO_NODE, SUBMIT, Recorder, Table
 CALL_LIMIT_US = 1000
 HISTOGRAM_BITS = 4  # submit times are rounded up to this many leading bits
 SAMPLES_A_HISTOGRAM = 20
+# Linux's CPUCLOCK_PROF for this thread: one tick for each timer interrupt that found it running.
+TICK_CLOCK = -4
 
 
 class Clock:
@@ -59,6 +61,14 @@ def loop_cpu_ms(pid: int | None) -> int:
     return (int(user) + int(system)) * 1000 // os.sysconf("SC_CLK_TCK")
 
 
+def stalled_ns(cpu_ns: int, ticked_ns: int, switches: int) -> int:
+    """A thread's CPU time can run on while a hypervisor holds its core, but the core takes no timer
+    interrupts then. Each stretch in which the thread really ran is under a tick longer than its
+    ticks, so what is left over cannot be its own."""
+    tick_ns = round(time.clock_getres(TICK_CLOCK) * 1e9)
+    return max(0, cpu_ns - ticked_ns - (switches + 1) * tick_ns)
+
+
 class Meter:
     """`start` and `stop` go around a call. A slow one is recorded with what explains it."""
 
@@ -73,6 +83,7 @@ class Meter:
 
     def start(self) -> None:
         self._usage = resource.getrusage(resource.RUSAGE_THREAD)
+        self._ticked_ns = time.clock_gettime_ns(TICK_CLOCK)
         self._cpu_ns = time.thread_time_ns()
         self._wall_ns = time.monotonic_ns()
 
@@ -81,11 +92,13 @@ class Meter:
         cpu_ns = time.thread_time_ns() - self._cpu_ns
         self._api_cpu_ns += cpu_ns
         if wall_us > CALL_LIMIT_US:
+            ticked_ns = time.clock_gettime_ns(TICK_CLOCK) - self._ticked_ns
             usage = resource.getrusage(resource.RUSAGE_THREAD)
             counts = (
-                usage.ru_nivcsw - self._usage.ru_nivcsw,
-                usage.ru_nvcsw - self._usage.ru_nvcsw,
+                preemptions := usage.ru_nivcsw - self._usage.ru_nivcsw,
+                sleeps := usage.ru_nvcsw - self._usage.ru_nvcsw,
                 usage.ru_minflt + usage.ru_majflt - self._usage.ru_minflt - self._usage.ru_majflt,
+                stalled_ns(cpu_ns, ticked_ns, preemptions + sleeps) // 1000,
             )
             at_us = (self._wall_ns - self._clock.origin_ns) // 1000
             self._recorder.add(Table.SLOW_CALLS, at_us, call, wall_us, cpu_ns // 1000, *counts)
