@@ -44,6 +44,7 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Media count by content (K904, K908) | Those with a `uuid` are hashed. Rendered features share no blocks with other endpoints |
 | Bans count nodes that left a list (K853, K867) | `retire` and `erase` exit with 1 until such a node is named or given up with `--gone` |
 | SGLang owes more pages (K924) | Up to 256 MiB a rank in a fault. Repeats may come half a minute late, and meanwhile retentions wait for no backups |
+| A stalled connection is given up in time (K933) | A slow put bears a stall of 1.35 to 1.5 s, where it bore 1.5 to 1.7 |
 
 Directories have format 9, and new drives version 3, once `kvpact upgrade` has run.
 
@@ -131,6 +132,7 @@ And these in the third.
 | `tests/valkey/test_every_write.py` (*) | Libraries may be listed, but no code is fetched | K903 |
 | Three tests of last verdicts (*) | They wait for the vote before they pause its executor | One failed by that race |
 | `tests/client/test_submit_time.py` | Six cases run on a shared core, and now show K31 | They passed |
+| The bench's rule `blocked` | CPU time that the timer's ticks rule out is not the call's own | It [charged calls for a hypervisor's time](failures-by-chance.md) |
 
 ## What was run afterwards
 
