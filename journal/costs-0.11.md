@@ -33,7 +33,8 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Debts on Valkey have no limit (K862) | **A loss in place of a wrong answer:** K877 now concerns Valkey too |
 | An earlier expiry outlasts Valkey's crash (K860) | A call that shortens takes 1 to 2.5 s with an append-only file, and otherwise forks the server for a snapshot. It fails while a replica is away |
 | Bans wait for Valkey's real sync (K917) | 1 s for each server with an append-only file |
-| Debts are kept for each drive (K919, K925) | A node whose drive was replaced keeps them for good, so K897 concerns it, and its own log may grow to twice the earlier limit |
+| Debts are kept for each drive (K919, K925) | A node whose drive was replaced keeps them for good, and its own log may grow to twice the earlier limit |
+| A drive that came after a drain is spared (K897) | So is one that only 0.10 has ever opened, if that has rewritten all of it since |
 | A renewal waits for its write's verdict (K907) | Up to 0.25 s |
 | A restored node's doubt lasts (K900, K920) | Two side files. After a kill during that doubt, blocks of the last 1 to 32 s that are only on a drive stay withheld |
 | Only `kvpact upgrade` ends 0.10 (K851, K732) | A new store keeps the old formats, and admits nodes of 0.10, until that command. If it goes back, 0.10 holds its earlier blocks to no quota |

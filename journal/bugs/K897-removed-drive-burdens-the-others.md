@@ -1,6 +1,6 @@
 # K897: The debts for a drive that is gone for good cost the node's other drives blocks
 
-State: Open
+State: Fixed
 
 Found by an independent test of the fix of [K811](K811-expiry-misses-unopened-drive.md), which caused it. No wrong answer comes of it.
 
@@ -11,13 +11,17 @@ Found by an independent test of the fix of [K811](K811-expiry-misses-unopened-dr
 
 **Cause.** The missing drive may return, so the node's own log is never emptied. Its debts take up room, and any drive whose log lacks one of its blankets pays that at its present position.
 
-**Fixed so far.** The first case. While a drive in its flags is late, such a node counts only the debts that this process has entered (`tests/simulated/test_removed_drives.py`).
+**Fix of the first case.** While a drive in its flags is late, such a node counts only the debts that this process has entered (`tests/simulated/test_removed_drives.py`).
 Its own log may thus grow to twice the earlier limit. The extra room ends once that log has 262,144 debts, which takes one tenant over 131,072 blocks in all while drives are late.
 Those debts are then folded into one blanket, which the present drives save first. So the room comes back, and the removed drive is empty if it ever returns.
 
-**Rejected.** Sparing a drive whose regions were all written after the drain. Release 0.10 carries retained blocks into new regions, so that would serve the missing drive's old blocks.
+**Fix of the second.** A drive does not pay a blanket of the own log if it came after it. That takes all of these:
 
-**Left to try.** A drain's blanket could name the drives that the own log knew at the time. That is sound only if every drive has been opened by this release.
-An operator has no way to give a drive up.
+- The log does not name the drive.
+- The log names as many drives as the node has ever had at once, so this is not one that it could never open.
+- Each of the drive's regions was written after the blanket was entered. This alone would not do, since release 0.10 carries retained blocks into new regions.
 
-**Test.** `tests/known_bugs/test_old_drains.py`, expected to fail, for the second case.
+**Test.** `tests/upgrade/test_returning_nodes.py` runs the second case with release 0.10. `tests/disk/test_arrears.py` has each condition.
+
+**Cost.** A drive that this release has never opened or counted is a backup, as in [K919](K919-drive-returns-after-a-stand-in.md). If 0.10 has rewritten all of it since a drain, that drain no longer happens to empty it.
+A new drive still pays if the node has had one that it could never open, since the two cannot be told apart. An operator has no way to give a drive up.

@@ -11,4 +11,4 @@ A drive needed no change, since its writes return errors.
 
 **Test.** tests/store/test_full_file_system.py, where holes in a full tmpfs stand for shared pages. It has not run on ZFS or btrfs.
 
-**Cost.** Offloads to that node fail as `store_full` until it is restarted, even once there is room again, and drains wait for it. Only its log says so, and not `kvpact status`.
+**Cost.** Offloads to that node fail as `store_full` until it is restarted, even once there is room again, and drains wait for it.

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from raw import RawClient, block_id
 
+from kvpact.cli.survey import Survey
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Check, Known
 from kvpact.protocol.keeping import Amendment
@@ -52,14 +53,26 @@ def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
                 assert client.ask(Settle(unsettled, codes.whole(codes.STORED), 1)).codes == FULL
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K926: only a restart ends it")
-def test_a_node_takes_blocks_again_once_its_disk_has_room(cluster, tmp_path, own_network):
+def node_whose_disk_was_full(cluster, tmp_path):
     node, folder = node_on_a_small_disk(cluster, tmp_path)
     fill = "fallocate -p -o 4K -l 4M kvpact.blocks && cat /dev/zero >filler"
     subprocess.run(fill, shell=True, cwd=folder)
     with RawClient(node.address) as client:
         client.settle(client.put(block_id("a"), b"a" * (1 << 20)), codes.STORE_FULL)
     (folder / "filler").unlink()
+    return node
+
+
+def test_status_names_a_node_that_takes_no_block(cluster, tmp_path, own_network):
+    """K926."""
+    status = Survey(node_whose_disk_was_full(cluster, tmp_path).address, 60).look()
+    (node,) = status.nodes
+    assert not status.well and node.health == "degraded" and "until a restart" in node.cause
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K926: only a restart ends it")
+def test_a_node_takes_blocks_again_once_its_disk_has_room(cluster, tmp_path, own_network):
+    node = node_whose_disk_was_full(cluster, tmp_path)
     time.sleep(2)
     with RawClient(node.address) as client:
         client.put(block_id("b"), b"b" * 100)

@@ -9,6 +9,7 @@ from msgspec import Struct, structs
 from kvpact.net.query import ask_nodes
 from kvpact.protocol.messages import WITHOUT_ETCD
 from kvpact.protocol.queries import HIT_RATIOS, AskStats, NodeStats
+from kvpact.protocol.version import LEVEL
 from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
 
 if TYPE_CHECKING:
@@ -73,11 +74,18 @@ class Survey:
         addresses = [node.address for node in members.nodes if node.health != "evicted"]
         replies = ask_nodes(addresses, AskStats(0), None, self._timeout_s, self._store_id)
         outcomes = dict(zip(addresses, replies, strict=True))
+        # Not by the level in force, which an emptied node only presumes.
+        is_upgraded_list = isinstance(self._store, FixedStore) and any(
+            isinstance(stats, NodeStats) and stats.level_of_files >= LEVEL for stats in replies
+        )
         nodes = []
         for node in members.nodes:
             outcome = None if node.health == "evicted" else outcomes.get(node.address)
             if isinstance(outcome, NodeStats):
                 node = _measured(node, outcome, self._earlier.get(node.address))
+                if is_upgraded_list and outcome.level < LEVEL:
+                    cause = "it runs an earlier release than the store; upgrade or stop it"
+                    node = structs.replace(node, health="degraded", cause=cause)
             elif outcome and not node.cause:
                 cause = str(outcome).removeprefix(f"{node.address}: ")
                 node = structs.replace(node, health="down", cause=cause)
@@ -171,6 +179,9 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
     elif node.health == SILENT:
         cause = "it has no record in etcd, so the node that answers may belong to another store"
         node = structs.replace(node, health="down", cause=cause)
+    elif node.health == "ok" and stats.detached:
+        cause = "its data directory was full or unreadable; it takes no block until a restart"
+        node = structs.replace(node, health="degraded", cause=cause)
     elif node.health == "ok" and stats.stalled_share >= SLOW_SHARE:
         cause = f"it has lately been unable to answer for {stats.stalled_share:.0%} of the time"
         node = structs.replace(node, health="slow", cause=cause)

@@ -180,6 +180,8 @@ class NodeStats(Struct, tag=11, array_like=True):
     copied_in_bytes: int = 0  # from other nodes
     copied_out_bytes: int = 0
     short_blocks: int = 0  # that it holds, and whose other copy is missing or not yet confirmed
+    level_of_files: int = OLDEST_LEVEL  # releases of lower ones refuse them
+    detached: int = 0  # 1 once it has let go of its data directory, as in `detaching.py`
 
 
 HIT_RATIOS = {

@@ -6,6 +6,8 @@ it has paid it, so its next start knows which are left.
 An entry does not say when its write began. So a drive pays a blanket with a *mark*, which only its
 own log has: the blocks that the blanket covers are void if they lie before that position. A
 mark may be *lifted*, as `serve/withholding.py` says.
+
+A blanket does not concern a drive that came after it, as one may while the node runs release 0.10.
 """
 
 import struct
@@ -17,10 +19,13 @@ from math import inf, nextafter
 from kvpact.keys.identity import digest
 from kvpact.node.disk.layout import Entry, Region
 from kvpact.protocol.debts import Blanket, Debt, accounts_of, is_blanket, names_a_block
-from kvpact.protocol.horizons import Record
+from kvpact.protocol.horizons import Record, needed_until
 
 # In place of a store's id.
 OWN_LOG, MARKS = digest("a node's own log"), digest("a drive's marks")
+# The times of the own log count in these. So they lie far in the past, since release 0.10 would
+# obey its horizon.
+OWN_TICK_S = 2
 
 Position = tuple[int, int]
 """As `Drive.position`."""
@@ -57,6 +62,8 @@ class DriveArrears:
         self.pay: Callable[[list[Debt]], None] = lambda _: None
         self.is_due = False  # blocks of an earlier process have just been listed
         self.is_listed = False  # all of those have
+        self._oldest_s = inf  # the earliest commit of their regions
+        self.are_all_enrolled = False  # of the drives that the node had before this start
         self.unmarked: list[Blanket] = []  # for now they cover the whole drive
         # By stamp: writes that are void until their trailers tell whether a debt covers them.
         self.undated: dict[int, tuple[Region, Entry]] = {}
@@ -145,11 +152,23 @@ class DriveArrears:
         if name in self.spared:
             self.lift(name)
 
+    def found(self, committed_s: float) -> None:
+        """Blocks of an earlier process have been listed. Their region's time is inf if unknown."""
+        self.is_due = True
+        self._oldest_s = min(self._oldest_s, committed_s if committed_s < inf else -inf)
+
+    def _came_after(self, blanket: bytes) -> bool:
+        """The regions' times alone do not show that, since old blocks are carried into new ones."""
+        own = OWN_LOG, self.enrolment
+        is_new = self.are_all_enrolled and own not in self._unpaid and own not in self._paid
+        return is_new and self._oldest_s > needed_until(blanket) * OWN_TICK_S
+
     def turn(self, position: Position | None, is_listed: bool) -> list[Record]:
         """Before a search sees what has been listed. There is no `position` during a write.
         Returns what the drive is to save."""
         if self.is_due:
-            blankets = [Blanket.of(entry) for _, entry in self._unpaid if is_blanket(entry)]
+            entries = [entry for _, entry in self._unpaid if is_blanket(entry)]
+            blankets = map(Blanket.of, filterfalse(self._came_after, entries))
             self.unmarked += [blanket for blanket in blankets if blanket.node not in self.spared]
         if self.is_due or (self._must_pay_again and not self.undated):
             self.pay([Debt.of(entry) for _, entry in self._unpaid if names_a_block(entry)])

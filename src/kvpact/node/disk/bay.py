@@ -488,7 +488,8 @@ class Bay:
                 known = self.index.beginnings
                 known.earlier_by_s = max(known.earlier_by_s, change.committed_s)
             for _ in self.index.apply(change):
-                self.arrears.is_due |= change.committed_s is not None
+                if change.committed_s is not None:
+                    self.arrears.found(change.committed_s)
                 yield
             self.index.relisted += is_late
 

@@ -11,7 +11,7 @@ process comes to list pays just them.
 from collections.abc import Callable, Sequence
 from math import inf
 
-from kvpact.node.disk.arrears import OWN_LOG, DriveArrears
+from kvpact.node.disk.arrears import OWN_LOG, OWN_TICK_S, DriveArrears
 from kvpact.node.disk.tier import Tier
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import Logs
@@ -44,6 +44,8 @@ class Arrears:
         before, tier = int(saved) if saved.isdigit() else 0, self._node.tier
         self._most_drives = max(before, tier.drives if tier else 0)
         self._enrol_s = -inf
+        for drive in tier.arrears if tier else ():
+            drive.are_all_enrolled = 0 < before <= self._logs.of(OWN_LOG).lasting
         if self._most_drives > before:
             save(b"%d" % self._most_drives)
 
@@ -143,5 +145,5 @@ class Arrears:
         return self._log
 
     def _until(self) -> int:
-        """It lies far in the past, since release 0.10 would obey this log's horizon."""
-        return max(int(self._node.clock() / 2), self._logs.of(OWN_LOG).horizon_s) + 1
+        """Later than now, in the own log's time."""
+        return max(int(self._node.clock() / OWN_TICK_S), self._logs.of(OWN_LOG).horizon_s) + 1

@@ -16,6 +16,7 @@ from kvpact.node.copy.shelf import Shelf
 from kvpact.node.disk.seam import Disks
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
+from kvpact.node.memory._native import is_detached
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.entrusted import Entrusted
 from kvpact.node.serve.erasures import Erasures
@@ -235,7 +236,8 @@ class Node:
         stats.short_blocks = self.copying.short_blocks
         stats.connections = len(context.clients)
         stats.release, stats.level, stats.level_in_force = RELEASE, LEVEL, self.level.in_force
-        stats.rack = self.rack
+        stats.rack, stats.level_of_files = self.rack, self.level.marked
+        stats.detached = int(is_detached())
         stats.older_links = context.clients.older_count
         stats.obstacle = context.member.trouble if context.member else ""
         stats.uptime_s = self.clock() - self._started_s
