@@ -74,6 +74,9 @@ ADDRESS_CHECK_S: Final = 8.0
 """An executor checks this often that an address of a fixed list still leads where its link does."""
 LOG_POLL_S: Final = 2.0
 """A rank asks for new revocations this often, in a store that does not announce them."""
+BAN_WAIT_S: Final = LOG_POLL_S + OVERDUE_S
+"""A ban there succeeds this long after it is in force. By then a read from before it has ended, or
+is older than STILL_S and so asks for bans once more before it ends."""
 
 # Slow nodes.
 
@@ -124,6 +127,7 @@ DRIVE_REST_S: Final = 3.0
 """A drive that keeps failing is tried again after this long."""
 
 assert VERDICT_WAIT_S + DRIVE_S + OVERDUE_S < STILL_S, "a hung drive costs only its own blocks"
+assert STILL_S + 2 * OVERDUE_S < BAN_WAIT_S, "a read that asks for no bans ends before one succeeds"
 assert DRIVE_S < NODE_SILENCE_S, "and never makes its node seem silent"
 assert HEARTBEAT_S < MAX_STEP_S < OVERDUE_S, "a sleep counts in full, and a pause as no lateness"
 assert OVERDUE_S < GOSSIP_S < SUSPECT_S, "one late heartbeat makes no rank stale or suspect"

@@ -1,17 +1,20 @@
 """Tenants and erasures on real Valkey servers."""
 
+import time
 from itertools import count
 
 import pytest
 from cluster import eventually
 from retention.prompts import Prompt, replica_of, run
 
-from kvpact.backends.valkey import retire
+from kvpact.backends.valkey import log, retire
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import parse_location
 from kvpact.cli import main
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol import codes
+from kvpact.protocol.revocations import EVERY_TENANT, erasure, new_era
+from tests.valkey.steps import call, restart
 
 pytestmark = pytest.mark.valkey
 
@@ -50,6 +53,33 @@ def test_an_erasure_takes_one_tenants_earlier_blocks(
     assert replica.holds(1, "new")
     assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
     assert not hits(replica, new)
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_an_erasure_that_the_server_had_lost_spares_later_blocks(cluster, start, has_snapshot):
+    """K930. The snapshot has an era for all tenants, which is older than the erasure."""
+    store = (server,) = start()
+    if has_snapshot:
+        server.connect()
+        call(server, "revoke", log.with_sums([new_era(EVERY_TENANT, 1000)]))
+        server.connect()
+        server.ask("SAVE")
+    lost = erasure(tenant_id("acme"), int(time.time()) - 60)
+    restart(server)
+    new = write(replica := cluster.replica(2, store=store.url), "acme", "new")
+    call(server, "revoke", log.with_sums([lost]))
+    eventually(lambda: hits(replica, new) == 24)  # a read that overlaps its arrival has no hits
+    assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
+    assert not hits(replica, new)
+
+
+def test_an_erasure_exceeds_an_era_that_a_fast_clock_has_begun(cluster, start):
+    store = (server,) = start()
+    server.connect()
+    call(server, "revoke", log.with_sums([new_era(EVERY_TENANT, int(time.time()) + 3600)]))
+    old = write(replica := cluster.replica(2, store=store.url), "acme", "old")
+    assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
+    assert not hits(replica, old)
 
 
 def test_an_erasure_takes_a_write_that_is_half_staged(cluster, start):

@@ -14,6 +14,7 @@
 local STORE_FULL, WRONG_KEY = '\7', '\26'
 local UNSYNCED, FOREIGN, SHORTEN = '\251', '\252', '\253' -- as in jobs.py
 local MOST_WRITES = 8 -- of one block, that a search goes through
+local MAX_REPEATS = 64 -- as in node/index/claims.py. Work on a block's writes is quadratic
 local ROUNDING_MS = 2 -- of a blanket's life
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 
@@ -144,7 +145,10 @@ function steps.claim(block, ticket, arguments)
     if not stamp then
       local code = objection(block, ticket) or (yields(block, ticket) and RIVAL_WRITE)
       if code then return code end
-      claims.set(block, {ticket = ticket, since_ms = now_ms})
+      local last = claims.get(block)
+      local repeats = last and not is_rival(last, ticket) and last.repeats + 1 or 1
+      if repeats > MAX_REPEATS then return STORE_FULL end
+      claims.set(block, {ticket = ticket, since_ms = now_ms, repeats = repeats})
     end
     fate = stamp or CLAIMED
     fates.set(ticket, fate)
@@ -157,7 +161,7 @@ end
 local function tenancy_of(write, tenant, era)
   local tenancy = call('HMGET', write, 'tenancy')[1]
   if not tenancy then
-    tenancy = tenant .. string.format('%.0f', era or eras[tenant] or 0)
+    tenancy = tenant .. string.format('%.0f', era or era_of(tenant))
     call('HSET', write, 'tenancy', tenancy)
   end
   return tenancy

@@ -24,6 +24,7 @@ from kvpact.backends.valkey.jobs import (
     MOVED,
     SHORTEN,
     UNSYNCED,
+    AskBans,
     BatchJob,
     Check,
     LookForEarlierReleases,
@@ -50,6 +51,7 @@ from kvpact.protocol.debts import receipt_for
 from kvpact.protocol.messages import LogPage
 from kvpact.protocol.revocations import PAGE_ENTRIES
 from kvpact.protocol.terms import NO_TERMS
+from kvpact.timing import STILL_S
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
 PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to this
@@ -146,6 +148,8 @@ class ValkeyClient:
     def _start(self, job: BatchJob) -> None:
         step, tenant = job.batch.step, (job.batch.task.terms or NO_TERMS).tenant
         link = self._links[-1 if step is Step.PUT else 0]
+        if step is Step.CLAIM and tenant:
+            self._begin_era()
         if depends_on_life(step, self._context.log.lives):
             question = AskEntries(b"life", tenant)
             link.add(question, partial(self._learn_life, question, job.batch.task))
@@ -156,7 +160,19 @@ class ValkeyClient:
             if self._last_round:
                 self._last_round.has_successor = True
             self._last_round, job.is_news = job, self._is_news
-        link.add(job, partial(self._finish, job))
+        link.add(job, partial(self._finish_reload if step is Step.GET else self._finish, job))
+
+    def _begin_era(self) -> None:
+        """So that no erasure which the server has lost takes new writes, if it is brought back.
+        Release 0.10 would not look for this era when it erases."""
+        if self.setup and not self._is_mixed:
+            self._enter(self._context.log.shared_era_from(self.setup.log_began_s))
+
+    @property
+    def _is_mixed(self) -> bool:
+        """Whether release 0.10 may still use the server."""
+        has_come = self.setup is not None and self.setup.has_earlier_release
+        return has_come and UPGRADED not in self._context.log
 
     def _learn_life(self, question: AskEntries, task: Task) -> None:
         self._listener.revoked(self.node, question.entries)
@@ -229,6 +245,20 @@ class ValkeyClient:
         self._unsynced.clear()
         self._cluster.closed(self)
 
+    def _finish_reload(self, job: BatchJob) -> None:
+        """Servers announce no bans, and a poll waits behind slices. So the last batch of a long
+        reload asks for them. The executor then votes by its log."""
+        task = job.batch.task
+        age_s = self._context.network.loop.now - task.progress.taken_s
+        if age_s < STILL_S or task.batches.keys() != {job.batch}:
+            return self._finish(job)
+
+        def answered() -> None:
+            self._listener.revoked(self.node, question.entries)
+            self._finish(job)
+
+        self._links[0].add(question := AskBans(self._serial, age_s), answered)
+
     def _finish(self, job: BatchJob) -> None:
         if isinstance(job, Shortening) and SHORTEN in job.codes:
             return self._log_expiries(job)
@@ -263,8 +293,7 @@ class ValkeyClient:
             return
         log = self._context.log
         self._enter([e for life in job.lives_s.items() for e in log.lives.entries_for(*life)])
-        is_mixed = self.setup and self.setup.has_earlier_release and UPGRADED not in log
-        job.batch.is_counted = len(job.lives_s) < PAGE_ENTRIES and not is_mixed
+        job.batch.is_counted = len(job.lives_s) < PAGE_ENTRIES and not self._is_mixed
 
     def _await_sync(self, job: Shortening) -> None:
         self._unsynced[job], job.batch.is_parked = None, True

@@ -64,7 +64,10 @@ end
 requests.shorten = for_each_block
 
 -- It takes a name in place of a key, and spares what was born in the last `arguments[8]` milliseconds.
+-- A name that the call repeats is searched once.
 function steps.expire(name, _, arguments)
+  arguments.answers = arguments.answers or {}
+  if arguments.answers[name] then return unpack(arguments.answers[name]) end
   local writes = {}
   for key in keys_named(name) do
     local stamp = write_at(key) or select(2, find_earlier(key .. ':'))
@@ -72,7 +75,8 @@ function steps.expire(name, _, arguments)
       writes[stamp] = key
     end
   end
-  return shorten(name, writes, arguments)
+  arguments.answers[name] = {shorten(name, writes, arguments)}
+  return unpack(arguments.answers[name])
 end
 
 -- The census of protocol/lives.py.

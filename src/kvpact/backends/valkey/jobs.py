@@ -29,7 +29,7 @@ from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.stamps import first_stamp, stamps_from
-from kvpact.timing import NODE_SILENCE_S
+from kvpact.timing import NODE_SILENCE_S, STILL_S
 
 PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
@@ -46,6 +46,7 @@ NO_TOUCH, TOUCH = (command(b"CLIENT", b"NO-TOUCH", word) for word in (b"ON", b"O
 
 class LinkJob:
     then: Callable[[], None]  # set by the link
+    is_urgent = False  # it overtakes others, so that its answer does not grow old behind slices
 
     def send(self, stream: Stream) -> None:
         raise NotImplementedError
@@ -119,6 +120,25 @@ class ReadLog(LinkJob):
         stream.number(b"*")
         total, words = stream.number(b":"), unhexlify(stream.string())
         self.page = LogPage(0, words[:ID_BYTES], total, words[ID_BYTES:])
+        return True
+
+
+class AskBans(LinkJob):
+    """For those that have come since a read began."""
+
+    is_urgent = True
+    entries: list[bytes]
+
+    def __init__(self, serial: Serial, age_s: float) -> None:
+        # The server counts back from when the question arrives, which may take a while.
+        self._serial, self._since_s = serial, time.monotonic() - age_s - STILL_S
+
+    def send(self, stream: Stream) -> None:
+        age_ms = b"%d" % ((time.monotonic() - self._since_s) * 1000)
+        stream.send([_on_link(self._serial, b"recent_bans", age_ms)])
+
+    def receive(self, stream: Stream) -> bool:
+        self.entries = split_entries(unhexlify(stream.string()))
         return True
 
 

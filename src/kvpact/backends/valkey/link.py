@@ -166,6 +166,7 @@ class ValkeyLink:
 
     def _exchange(self, stream: Stream, jobs: list[LinkJob]) -> list[LinkJob]:
         """One round trip. Returns the jobs that want another."""
+        jobs = sorted(jobs, key=lambda job: not job.is_urgent)
         for job in jobs:
             job.send(stream)
         stream.flush()
@@ -174,7 +175,8 @@ class ValkeyLink:
         reported = stream.slice_bytes_read
         for job in jobs:
             (done if job.receive(stream) else waiting).append(job)
-            if done and (job is jobs[-1] or stream.slice_bytes_read - reported > REPORT_BYTES):
+            is_due = job.is_urgent or job is jobs[-1]
+            if done and (is_due or stream.slice_bytes_read - reported > REPORT_BYTES):
                 self._report(*[job.then for job in done if not isinstance(job, Revoke)])
                 done, reported = [], stream.slice_bytes_read
         return waiting

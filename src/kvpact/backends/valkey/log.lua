@@ -5,6 +5,7 @@ local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
 local ERASURE, EXPIRY = '0300000000000000', '0900000000' -- a tenant follows the latter
 local UPGRADE, LIFE, CENSUS = '0700000000000000', '1400000000000000', '1500000000000000'
 local CLOSING = '2800000000000000'
+local SHARED_ERA = '1e00000000000000000000000000000000000000' -- with its tenant, EVERY_TENANT
 local DEBT, BLANKET, RECEIPT = 'deff', 'ddff', 'dcff' -- in place of the top of an expiry's stamp
 local ENTRY, SUM, TENANT = 64, 32, 24 -- characters
 local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
@@ -15,6 +16,8 @@ local sum = {0, 0, 0, 0}
 
 local retired = {} -- true by generation
 local eras = {} -- by tenant
+local shared_era = 0 -- the latest that has begun for all tenants
+local bans = {} -- each retirement's and erasure's `entry`, and the time `at_ms` when it came here
 -- A stamp is too long for a Lua number. By its first 12 digits, and then by a 32nd of its last four:
 -- sets of 32 bits that do not overlap, by the time from which those stamps are withdrawn.
 local withdrawn = {}
@@ -125,6 +128,10 @@ local function add(entry, its_sum)
   entries[#entries + 1], is_saved[entry], unsaved = entry, false, unsaved + 1
   for i = 1, 4 do sum[i] = bit.bxor(sum[i], tonumber(sub(its_sum, 8 * i - 7, 8 * i), 16)) end
   local kind, subject = sub(entry, 1, 16), sub(entry, 17, 48)
+  if kind == RETIREMENT or kind == ERASURE then
+    read_clock()
+    bans[#bans + 1] = {entry = entry, at_ms = now_ms}
+  end
   if kind == RETIREMENT then
     retired[(string.gsub(subject, '..', from_hex))] = true
   elseif kind == WITHDRAWAL then
@@ -145,6 +152,8 @@ local function add(entry, its_sum)
   elseif kind == ERASURE then
     local tenant = sub(subject, 1, TENANT)
     eras[tenant] = math.max(eras[tenant] or 0, little_endian(sub(subject, TENANT + 1)))
+  elseif sub(entry, 1, #SHARED_ERA) == SHARED_ERA then
+    shared_era = math.max(shared_era, little_endian(sub(subject, TENANT + 1)))
   elseif kind == LIFE then
     local life = {ms = little_endian(sub(entry, 49)), entry = entry}
     if life.ms >= (lives[subject] or life).ms then lives[subject] = life end
@@ -193,9 +202,34 @@ function requests.known(arguments)
   return table.concat(found)
 end
 
+-- Answers the bans that have come in the last `arguments[2]` milliseconds.
+function requests.recent_bans(arguments)
+  read_clock()
+  local page = {}
+  for at = #bans, math.max(#bans - PAGE_ENTRIES + 1, 1), -1 do
+    if bans[at].at_ms < now_ms - arguments[2] then break end
+    page[#page + 1] = bans[at].entry
+  end
+  return table.concat(page)
+end
+
+-- That a new write gets.
+local function era_of(tenant)
+  return math.max(eras[tenant] or 0, shared_era)
+end
+
 -- Answers the era of tenant `arguments[2]`.
 function requests.era(arguments)
-  return eras[arguments[2]] or 0
+  return era_of(arguments[2])
+end
+
+do
+  local began_s = tonumber(call('TIME')[1])
+
+  -- Answers when this copy of the log was begun. It may lack any erasure from before that.
+  function requests.began()
+    return began_s
+  end
 end
 
 -- Answers the entry with the life of tenant `arguments[2]`, or else any that shows that lives are kept.

@@ -7,18 +7,26 @@ local note_key, keys_named, catch_up_names
 
 do
   local KEYS_A_TURN, TURN_GAP_MS = 4096, 15
+  local CHECKED_KEYS = 3
   local SPARE_NAMES = 65536 -- Valkey does not say what it evicts, so an index only grows
 
   local current, coming -- the latter is still being read
   local turn_ms = 0
 
+  -- Only the first few of the name's keys are checked, and go to the end if they exist. So the work
+  -- does not grow with their number, and those that are gone are still dropped faster than they come.
   local function add(index, key)
-    local name, keys = name_in(key), key
-    for other in string.gmatch(index.keys[name] or '', '%S+') do
-      if other ~= key and redis.pcall('EXISTS', other) ~= 0 then keys = keys .. ' ' .. other end
+    local name, keys = name_in(key), key .. ' '
+    local listed = index.keys[name] or ''
+    if find(listed, keys, 1, true) then return end
+    for _ = 1, CHECKED_KEYS do
+      local stop = find(listed, ' ', 1, true)
+      if not stop then break end
+      if redis.pcall('EXISTS', sub(listed, 1, stop - 1)) ~= 0 then keys = sub(listed, 1, stop) .. keys end
+      listed = sub(listed, stop + 1)
     end
     if not index.keys[name] then index.count = index.count + 1 end
-    index.keys[name] = keys
+    index.keys[name] = listed .. keys
   end
 
   -- One that nobody has renewed in time is dropped.

@@ -18,6 +18,7 @@ class Setup:
     advice: str = ""
     has_earlier_blocks: bool = False  # or may have: those of releases that stored no tags
     has_earlier_release: bool = False  # up to 0.10, whose replicas note no lives
+    log_began_s: int = 0  # by the server's clock
 
 
 def prepare(server: Server) -> Setup:
@@ -36,7 +37,8 @@ def prepare(server: Server) -> Setup:
     others = {name: address for name, address in topology.addresses.items() if name not in left_out}
     advice = [earlier.open_blocks(server, topology.clustered, others), _eviction_advice(server)]
     signs = earlier.was_used(server), earlier.has_earlier_release(server)
-    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), *signs)
+    began_s = server.call("began")
+    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), *signs, began_s)
 
 
 def _eviction_advice(server: Server) -> str:

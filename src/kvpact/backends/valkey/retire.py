@@ -1,5 +1,6 @@
 """Retiring a generation or erasing a tenant: refuse it first, then delete what it left."""
 
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -20,6 +21,7 @@ from kvpact.keys.identity import generation_id
 from kvpact.net.address import resolve_secret
 from kvpact.net.exposure import TOO_EARLY, is_exposed
 from kvpact.protocol.revocations import Log, erasure, retirement
+from kvpact.timing import BAN_WAIT_S
 
 KEYS_A_SCAN = 500
 MOST_PASSES = 8
@@ -115,7 +117,7 @@ def _reach(location: ValkeyLocation, name: str, addresses: list[str]) -> Server:
 
 def _era(tenant: bytes, server: Server) -> int:
     in_force = int(server.call("era", tenant.hex())) if server.has_library(FUNCTION) else 0
-    return max(in_force, Log(log.saved(server)).eras.get(tenant, 0))
+    return max(in_force, *Log(log.saved(server)).live_eras(tenant))
 
 
 def _idle_s(generation: bytes, server: Server) -> float | None:
@@ -155,7 +157,10 @@ def _revoke(
         deleted = _on_each_server(location, partial(_refuse_and_sweep, entry, writes))
         if not any(isinstance(count, int) and count for count in deleted):
             break
-    return _on_each_server(location, partial(_confirm, entry, writes))
+    outcomes = _on_each_server(location, partial(_confirm, entry, writes))
+    if not any(outcomes):
+        time.sleep(BAN_WAIT_S)
+    return outcomes
 
 
 def _refuse_and_sweep(entry: bytes, writes: _Writes, server: Server) -> int:

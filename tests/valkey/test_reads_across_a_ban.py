@@ -1,0 +1,43 @@
+"""K929: a read that the server has answered before a ban reports no hit once that has succeeded."""
+
+import time
+from math import inf
+
+import pytest
+from cluster import eventually
+from proxy import Proxy
+
+from kvpact.backends.valkey import retire
+from kvpact.backends.valkey.location import parse_location
+from kvpact.keys.identity import tenant_id
+from kvpact.timing import STILL_S
+
+pytestmark = [pytest.mark.valkey, pytest.mark.slow]
+
+BANS = {
+    "its generation": lambda location: retire.retire(location, "old"),
+    "its tenant": lambda location: retire.erase(location, tenant_id("acme"), int(time.time()) + 1),
+    "another tenant": lambda location: retire.erase(location, tenant_id("other"), 1),
+}
+
+
+@pytest.mark.parametrize("banned", BANS)
+def test_a_long_reload_hears_of_a_ban_before_it_ends(cluster, start, banned):
+    store = (server,) = start()
+    with Proxy(server.address) as proxy:
+        url = f"valkey://{proxy.address}"
+        replica = cluster.replica(1, 1, 8 << 20, store=url, generation="old")
+        assert replica.run("offload", [b"key"], [0], tenant="acme").ok[0]
+        proxy.bytes_per_s, before = 500_000, server.calls("hmget")
+        (call,) = replica.submit("reload", [b"key"], [0], tenant="acme")
+        eventually(lambda: server.calls("hmget") >= before + 2)  # the library's, and the slice's
+        assert BANS[banned](parse_location(store.url)) == [None]
+        proxy.bytes_per_s = inf
+        assert call.result(20).ok == (banned == "another tenant",)
+
+
+def test_a_ban_succeeds_only_after_the_reads_that_are_too_short_to_ask(start, monkeypatch):
+    confirmed_s = []
+    monkeypatch.setattr(retire, "make_lasting", lambda _: confirmed_s.append(time.monotonic()))
+    assert retire.retire(parse_location(start().url), "old") == [None]
+    assert time.monotonic() - max(confirmed_s) > STILL_S
