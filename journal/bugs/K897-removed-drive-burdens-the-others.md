@@ -17,7 +17,7 @@ Those debts are then folded into one blanket, which the present drives save firs
 
 **Fix of the second.** A drive does not pay a blanket of the own log if it came after it. That takes all of these:
 
-- The log does not name the drive.
+- The blanket is an earlier process's, and the log does not name the drive.
 - The log names as many drives as the node has ever had at once, so this is not one that it could never open.
 - Each of the drive's regions was written after the blanket was entered. This alone would not do, since release 0.10 carries retained blocks into new regions.
 

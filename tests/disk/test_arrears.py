@@ -12,10 +12,10 @@ DRAINED_S, LATER_S = 1_800_000_000, 1_800_000_010
 BLANKET = OWN_LOG, Blanket(ALL_TENANTS, b"", DRAINED_S, 0).entry(DRAINED_S // OWN_TICK_S + 1)
 
 
-def pays(commits_s=(LATER_S,), are_all_enrolled=True, enrolled_in=""):
+def pays(commits_s=(LATER_S,), for_enrolled=BLANKET[1:], enrolled_in=""):
     (drive := DriveArrears()).opened(7, [])
     enrolment = [(OWN_LOG, drive.enrolment)]
-    drive.are_all_enrolled = are_all_enrolled
+    drive.for_enrolled = for_enrolled
     drive.withhold([BLANKET, *enrolment * bool(enrolled_in)])
     drive.opened(7, enrolment * (enrolled_in == "its own log too"))
     for committed_s in commits_s:
@@ -34,8 +34,9 @@ def test_one_that_the_node_has_had_pays_although_all_its_regions_are_new(where):
     assert pays(enrolled_in=where)
 
 
-def test_any_may_be_the_one_that_the_node_could_never_open():
-    assert pays(are_all_enrolled=False)
+def test_any_other_blanket_is_paid_whatever_its_time():
+    """One of this start may have a date that is behind, or be for a drive that never opened."""
+    assert pays(for_enrolled=())
 
 
 @pytest.mark.parametrize("commits_s", [(DRAINED_S, LATER_S), (LATER_S, DRAINED_S), (LATER_S, inf)])

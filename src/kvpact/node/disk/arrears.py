@@ -63,7 +63,8 @@ class DriveArrears:
         self.is_due = False  # blocks of an earlier process have just been listed
         self.is_listed = False  # all of those have
         self._oldest_s = inf  # the earliest commit of their regions
-        self.are_all_enrolled = False  # of the drives that the node had before this start
+        # Blankets of earlier processes, if the own log names all the drives that those had.
+        self.for_enrolled: Collection[bytes] = ()
         self.unmarked: list[Blanket] = []  # for now they cover the whole drive
         # By stamp: writes that are void until their trailers tell whether a debt covers them.
         self.undated: dict[int, tuple[Region, Entry]] = {}
@@ -160,8 +161,9 @@ class DriveArrears:
     def _came_after(self, blanket: bytes) -> bool:
         """The regions' times alone do not show that, since old blocks are carried into new ones."""
         own = OWN_LOG, self.enrolment
-        is_new = self.are_all_enrolled and own not in self._unpaid and own not in self._paid
-        return is_new and self._oldest_s > needed_until(blanket) * OWN_TICK_S
+        if blanket not in self.for_enrolled or own in self._unpaid or own in self._paid:
+            return False
+        return self._oldest_s > needed_until(blanket) * OWN_TICK_S
 
     def turn(self, position: Position | None, is_listed: bool) -> list[Record]:
         """Before a search sees what has been listed. There is no `position` during a write.

@@ -44,8 +44,10 @@ class Arrears:
         before, tier = int(saved) if saved.isdigit() else 0, self._node.tier
         self._most_drives = max(before, tier.drives if tier else 0)
         self._enrol_s = -inf
-        for drive in tier.arrears if tier else ():
-            drive.are_all_enrolled = 0 < before <= self._logs.of(OWN_LOG).lasting
+        if tier and 0 < before <= (own := self._logs.of(OWN_LOG)).lasting:
+            blankets = frozenset(filter(is_blanket, own.entries))
+            for drive in tier.arrears:
+                drive.for_enrolled = blankets
         if self._most_drives > before:
             save(b"%d" % self._most_drives)
 
