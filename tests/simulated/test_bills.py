@@ -191,3 +191,11 @@ def test_a_reboot_that_an_executor_has_timed_counts_once_and_in_full(drives):
         world.network.ahead_s.clear()
         assert hits_of(world, writes) == [0, 4]
         assert hits_of(world, writes) == [0, 0]
+
+
+def test_an_old_link_times_a_reboot_as_well_as_a_new_one(monkeypatch):
+    """K638. The allowance for the pace of clocks is 1,000 times the real one."""
+    monkeypatch.setattr("kvpact.protocol.dates.LEAST_PACE", 0.9)
+    with store_of(1) as world:
+        wait(world, 300)
+        assert hits_of(world, reboot_behind(world, 55, 50, 110)) == [0, 4]

@@ -37,6 +37,9 @@ class Maps(Protocol):
     def address_of(self, name: str) -> str:
         """Empty unless that node is a member."""
 
+    def name_at(self, address: str) -> str:
+        """Empty unless a member is there."""
+
     def holders(self, place: int) -> Sequence[str]:
         """The earlier owners that may still have blocks of this place, oldest first. All are among
         `nodes`. Blocks move only from them to the owner, so ask them first and the owner last."""

@@ -111,7 +111,7 @@ class ExecutorGreeting(Plain):
     store_id: Id
     origin: int = 0  # of its map, if it has one
     level: int = OLDEST_LEVEL  # the highest that it speaks
-    volume: Id | None = None  # of the node that it last heard at this address
+    volume: Id | None = None  # of the node that it expects at this address
     # What that node's clock has passed: the time that it said then, and the time since.
     passed_s: Annotated[float, Meta(ge=-2e12, le=2e12)] = 0.0
 

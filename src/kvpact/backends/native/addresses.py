@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec import DecodeError, msgpack
 
 from kvpact.net.links import Attempt, Link, Network, Refusal
+from kvpact.protocol.dates import Dates
 from kvpact.protocol.messages import PURPOSE, NodeGreeting
 from kvpact.timing import ADDRESS_CHECK_S
 
@@ -19,14 +20,24 @@ class Occupants:
         self._racks = racks
         self._volumes: dict[str, bytes] = {}
         self._addresses: dict[bytes, str] = {}
+        # By a node's name in a map, since its clock goes with it through an eviction and a move.
+        self._dates, self._named = Dates(), dict[str, bytes]()
 
     def note_rack(self, address: str, rack: str) -> None:
         self._racks.pop(address, None)
         if rack:
             self._racks[address] = rack
 
-    def last_at(self, address: str) -> bytes | None:
-        return self._volumes.get(address)
+    def note_date(self, greeting: NodeGreeting, clock_s: float) -> None:
+        if greeting.date_s is not None:
+            self._named[name := greeting.volume.hex()] = greeting.volume
+            self._dates.note(name, greeting.date_s, clock_s)
+
+    def expected_at(self, address: str, name: str, clock_s: float) -> tuple[bytes | None, float]:
+        """The node of that name if it has been heard, or else the last at that address. With what
+        its clock has passed by then."""
+        volume = self._named.get(name) or self._volumes.get(address)
+        return volume, self._dates.of(volume.hex(), clock_s) if volume else 0.0
 
     def is_surprise(self, address: str, volume: bytes) -> bool:
         """Notes who has answered. True if another node had that address, or this one another."""
@@ -42,10 +53,16 @@ class AddressCheck:
     Their replicas would then share no block with those that called later."""
 
     def __init__(
-        self, network: Network, address: str, process: bytes, moved: Callable[[], None]
+        self,
+        network: Network,
+        address: str,
+        process: bytes,
+        moved: Callable[[], None],
+        occupants: Occupants,
     ) -> None:
         """`process` is the one at the other end of the link."""
         self._network, self._address, self._process, self._moved = network, address, process, moved
+        self._occupants = occupants
         # A fleet's links open together, when a node is back.
         self._due_s = network.loop.now + ADDRESS_CHECK_S * network.rng.uniform(0.5, 1)
         self._attempt: Attempt | None = None
@@ -68,11 +85,13 @@ class AddressCheck:
         link.handler = self
         self.close()
         try:
-            process = msgpack.decode(greeting, type=NodeGreeting).process
+            said = msgpack.decode(greeting, type=NodeGreeting)
         except DecodeError:
             return
-        if process != self._process:
+        if said.process != self._process:
             self._moved()
+        else:  # the allowance for the clocks' paces grows with the age of a date
+            self._occupants.note_date(said, self._network.clock())
 
     def _failed(self, refusal: Refusal) -> None:
         """A link that works is better than none."""

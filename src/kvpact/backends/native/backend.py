@@ -56,8 +56,9 @@ class NativeBackend:
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin, LEVEL)
 
         def introduce() -> bytes:
-            greeting.volume = self._occupants.last_at(node)
-            greeting.passed_s = self._context.dates.of(node, self._context.network.clock())
+            name = self.maps.name_at(node) if self.maps else ""
+            clock_s = self._context.network.clock()
+            greeting.volume, greeting.passed_s = self._occupants.expected_at(node, name, clock_s)
             return greeting.encode()
 
         shared = self._context, self._occupants, self._ticking

@@ -278,10 +278,13 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
         self._stripes = Stripes(self, self._introduction, self._context, process)
         if self._checks_address:
             moved = partial(self._listener.moved, self.node)
-            self._address_check = AddressCheck(self._network, self.node, process, moved)
+            self._address_check = AddressCheck(
+                self._network, self.node, process, moved, self._occupants
+            )
             self._ticking[self] = -inf
         if greeting.date_s is not None:
             self._context.dates.note(self.node, greeting.date_s, self._network.clock())
+        self._occupants.note_date(greeting, self._network.clock())
         if greeting.lacks_list and sum(map(len, self.untold_list)) < MAX_MESSAGE_BYTES // 2:
             self._tell_list()
         self._rack = greeting.rack

@@ -95,6 +95,10 @@ class Follower:
         members = self.current.members if self.current else ()
         return next((each.address for each in members if each.name == name), "")
 
+    def name_at(self, address: str) -> str:
+        members = self.current.members if self.current else ()
+        return next((each.name for each in members if each.address == address), "")
+
     def holders(self, place: int) -> Sequence[str]:
         return self._holders.get(place % len(self.owners), ())
 
