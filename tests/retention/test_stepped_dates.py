@@ -131,6 +131,66 @@ def test_an_executor_moves_the_clock_only_forward_and_just_after_a_reboot(boot, 
     assert dates.clock() == machine.start(boot).clock() == machine.date_s + step_s
 
 
+def timed_reboot():
+    """It takes a minute, and leaves the date 40 s behind."""
+    (machine := Machine()).start("first")
+    machine.date_s += 20
+    machine.start("second").catch_up(1e9 + 60)
+    return machine
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize("reboots_behind", [0, 1, 2])
+@pytest.mark.parametrize("is_set_by_a_reboot", [False, True])
+def test_a_timed_reboot_does_not_count_again_once_the_date_is_right(
+    is_set_by_a_reboot, reboots_behind, restarts
+):
+    """K934."""
+    machine, boot = timed_reboot(), "second"
+    for number in range(1, 1 + reboots_behind):
+        machine.date_s += 5
+        dates = machine.start(boot := f"boot {number}")
+        assert dates.clock() == 1e9 + 60 + 5 * number and not dates.has_lost_time
+    for _ in range(restarts):
+        machine.start(boot)
+    machine.date_s += 40
+    for each in ("third" if is_set_by_a_reboot else boot, "last"):
+        dates = machine.start(each)
+        assert dates.clock() == machine.date_s and not dates.has_lost_time
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_step_back_after_a_timed_reboot_still_counts_at_the_next(is_running):
+    dates = (machine := timed_reboot()).start("second")
+    machine.date_s += 40
+    dates = dates if is_running else machine.start("second")
+    for step_s in (0, -30):
+        machine.date_s += step_s
+        dates.follow()
+    machine.date_s += 600
+    assert machine.start("third").clock() == 1e9 + 660
+
+
+def test_a_date_that_is_further_behind_after_a_timed_reboot_is_awaited():
+    machine = timed_reboot()
+    machine.date_s -= 100
+    dates = machine.start("third")
+    assert dates.has_lost_time and dates.awaits_date
+    machine.date_s += 150
+    dates.follow()
+    assert dates.clock() == machine.date_s and not dates.has_lost_time
+
+
+@pytest.mark.parametrize("after_s", [1, 10_000])
+def test_an_executor_moves_the_clock_of_a_later_process_of_that_boot_too(after_s):
+    """K936."""
+    (machine := Machine()).start("first")
+    machine.start("second")
+    machine.date_s, machine.uptime_s = machine.date_s + after_s, machine.uptime_s + after_s
+    (dates := machine.start("second")).catch_up(machine.date_s + 500)
+    assert dates.clock() == machine.date_s + 500
+
+
 def test_a_note_without_the_uptime_is_read():
     machine = Machine(clock=b'[30000.0, "first", 1000030000.0]')
     assert machine.start("first").clock() == 1e9 + 30_000

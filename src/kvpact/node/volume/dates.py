@@ -6,6 +6,8 @@ later, the node was down for longer, and its clock takes the same step. A date t
 before the reboot tells nothing until it has been set.
 
 An executor that heard this clock before the reboot has timed the absence, whatever its own date is.
+What it adds is how far the date *lags*. That is carried through another reboot only if the date
+shows that it still does.
 """
 
 import logging
@@ -37,6 +39,11 @@ class _Note(Struct, array_like=True):
     uptime_s: float | None = None
     least_ahead_s: float | None = None  # once the clock has come through a reboot
     lost_s: int | None = None  # when that was, until a date that was earlier has been set
+    lag_s: float | None = None  # if the date has timed the reboot
+
+    def left_lag_s(self) -> float:
+        """A step of the date may have made up for some."""
+        return min(self.lag_s or 0, max(self.ahead_s - (self.least_ahead_s or 0), 0))
 
 
 class Dates:
@@ -49,7 +56,7 @@ class Dates:
         self._date, self._uptime, self._notes = date, uptime, notes
         self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0)
         self._lead_s = date() - uptime()
-        self._may_lag_until_s = -inf  # on the uptime
+        self._started_s = uptime()
         with suppress(DecodeError, ValueError):
             self._go_on_from(json.decode(notes.read_note(CLOCK), type=_Note))
         self._due_s, self._saving = self.clock() + NOTES_APART_S, Lock()
@@ -69,6 +76,7 @@ class Dates:
         if abs(after_s - before_s) < LEAST_STEP_S < abs(ahead_s - note.ahead_s):
             note.ahead_s = max(ahead_s, -inf if note.least_ahead_s is None else note.least_ahead_s)
             self._lead_s += note.ahead_s - ahead_s
+            note.lag_s = note.lag_s and note.left_lag_s()
             log.warning("its clock is %+.1f s from the date; see docs/retention.md", note.ahead_s)
             self.save()
         is_set = clock_s - before_s <= (note.least_ahead_s or 0) + LEAST_STEP_S / 2
@@ -80,11 +88,12 @@ class Dates:
             self.save_later()
 
     def catch_up(self, passed_s: float) -> None:
-        """An executor knows that the clock has passed that time. This counts only just after a
-        reboot, so that no other machine sets its pace."""
-        behind_s = passed_s - self.clock()
-        if behind_s > LEAST_STEP_S and self._uptime() < self._may_lag_until_s:
+        """An executor knows that the clock has passed that time. This counts only after a reboot,
+        and only in a new process, so that no other machine sets its pace."""
+        behind_s, is_new = passed_s - self.clock(), self._uptime() < self._started_s + REBOOT_S
+        if behind_s > LEAST_STEP_S and is_new and self._note.lag_s is not None:
             self._lead_s += behind_s
+            self._note.lag_s += behind_s
             self.follow()
 
     def save_later(self) -> None:
@@ -102,20 +111,22 @@ class Dates:
         date_s = self.clock()
         if last.boot != self._note.boot:
             # The date may have been set back again, and to be behind twice would revive blocks.
-            ahead_s = max(last.ahead_s, 0)
+            ahead_s = max(last.ahead_s, 0) - (lag_s := last.left_lag_s())
+            if date_s + ahead_s + LEAST_STEP_S >= last.clock_s:
+                lag_s = 0
             if 0 <= date_s - last.clock_s < REBOOT_S < ahead_s / 2:
                 ahead_s = 0  # the date is ahead at every boot
             has_caught_up = ahead_s > MOST_AHEAD_S and date_s >= last.clock_s
-            if has_caught_up or date_s + ahead_s + LEAST_STEP_S < last.clock_s:
+            if has_caught_up or date_s + ahead_s + lag_s + LEAST_STEP_S < last.clock_s:
                 self.has_lost_time, self.lost_s = True, int(last.clock_s)
                 if ahead_s <= MOST_KEPT_S:
                     self._note.lost_s = self.lost_s
                 else:
                     ahead_s = 0
             else:
-                self._may_lag_until_s = self._uptime() + REBOOT_S
+                self._note.lag_s = lag_s
             self._note.least_ahead_s = ahead_s
-            self._lead_s += max(ahead_s, last.clock_s - date_s)
+            self._lead_s += max(ahead_s + lag_s, last.clock_s - date_s)
         elif last.uptime_s is None:
             self._lead_s += last.ahead_s
         else:
@@ -123,6 +134,7 @@ class Dates:
             ahead_s = min(last.ahead_s, 0) if last.lost_s is None else last.least_ahead_s or 0
             self._lead_s = max(last.clock_s - last.uptime_s, self._lead_s + ahead_s)
             self._note.least_ahead_s = last.least_ahead_s
+            self._note.lag_s = last.lag_s and min(last.lag_s, max(self.clock() - date_s, 0))
             if last.lost_s is not None:
                 self._note.lost_s = self.lost_s = last.lost_s
                 self.has_lost_time = self.is_loss_old = True
