@@ -22,6 +22,7 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | An earlier expiry reaches absent nodes without limit (K541) | **A loss in place of a wrong answer,** in the cases that are left of K877. Otherwise seconds of misses, and up to 64 MiB in an executor or 32 MiB in a node |
 | A date that is behind revives nothing (K638) | **The same:** K898, unless the date is set before the next reboot. Withheld blocks keep their room until then, and hold up a drain for an hour. Also one synced note a minute |
 | Executors time a node's reboot (K638) | Two more fields in a greeting. The node's clock stays ahead of a date that is only slewed |
+| A timed reboot counts once, and after an eviction too (K934 to K936) | A date that stays behind may need an executor at each reboot. An executor keeps the time of each node that it has heard |
 | The same on Valkey (K835) | While a server is away or reads its keys, hits fail for a tenant that has used a longer `expire_s`. An index in Lua lies beyond `maxmemory`. K883 is new |
 | Plain links to etcd and Valkey are refused (K389) | A store with a secret needs TLS or a setting |
 | Moves wait for sick drives (K857) | A drain with a dead drive never ends, until its node restarts without that drive |
