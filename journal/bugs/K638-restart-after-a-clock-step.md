@@ -9,10 +9,10 @@ Found by an independent test of scenarios from public reports. A node started 8 
 After a reboot with a date before the note, it drops every block that has an expiry, and goes on from the note. From a reboot on, the clock follows each forward step of the date.
 
 A date that is behind but later than the note looks like a shorter reboot. But an executor that heard the node before has timed the absence on its steady clock.
-Its greeting now names that node's id and the time that its clock has passed. After a reboot, and for 15 minutes from the start of each process, the node moves its clock up to that before it serves the link. No other machine's date counts.
-That first had three flaws: [K934](K934-timed-reboot-counts-twice.md), [K935](K935-evicted-node-is-not-told-its-time.md) and [K936](K936-restart-ends-the-timing-of-a-reboot.md).
+Its greeting now names that node's id and the time that its clock has passed. After a reboot, and for 15 minutes from the start of each process, the node moves its clock up to that before it serves the link. An executor's date can only lower that time.
+That first had four flaws: [K934](K934-timed-reboot-counts-twice.md), [K935](K935-evicted-node-is-not-told-its-time.md), [K936](K936-restart-ends-the-timing-of-a-reboot.md) and [K939](K939-slew-lengthens-a-reboot.md).
 
-**Remains.** Blocks last longer by what the date is behind until it is set, or until such an executor calls. None does if all have restarted too.
+**Remains.** Blocks last longer by what the date is behind until it is set, or until such an executor calls. None does if all have restarted too, and one whose own date is behind the node's clock tells that much less.
 An executor allows for its own clock's pace with 0.01% of the time since it last heard the node's, which is 9 s a day. On a fixed list it hears it every 8 s, and in etcd only when a link opens.
 
 Argument: In one run the machine is down for an hour and its date is 59 minutes behind. In the other it is down for a minute and its date is right. If no earlier executor calls, the node's files, uptime, date and callers are the same,

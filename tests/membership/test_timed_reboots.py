@@ -13,6 +13,8 @@ def test_a_node_hears_what_its_own_clock_has_passed(where, away_s):
     with World(0) as world:
         node, other, _ = form(world, 3, durable=True, replicas=1)
         lead_s = node.node.clock() - world.clock.now
+        # Nodes' clocks here are their uptimes, which the replica's date must have passed.
+        world.network.ahead_s.update(dict.fromkeys(world.rank_hosts(), 10_000))
         node.kill()
         if where == "swapped":
             other.kill()

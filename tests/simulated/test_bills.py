@@ -199,3 +199,22 @@ def test_an_old_link_times_a_reboot_as_well_as_a_new_one(monkeypatch):
     with store_of(1) as world:
         wait(world, 300)
         assert hits_of(world, reboot_behind(world, 55, 50, 110)) == [0, 4]
+
+
+@pytest.mark.parametrize(("whose", "ahead_s"), [("replica", -15), ("replica", 0), ("node", 15)])
+def test_a_slew_of_a_date_does_not_lengthen_a_reboot(whose, ahead_s):
+    """K939. It makes a wrong date right, or a right one wrong."""
+    with store_of(1) as world:
+        network, (node,) = world.network, world.nodes
+        hosts = {rank.host for rank in world.ranks} if whose == "replica" else {node.host}
+        network.ahead_s.update(dict.fromkeys(hosts, ahead_s))
+        Faults(world).restart_now(node, 1)
+        wait(world, RECOVERY_S)
+        node.keep_clock()
+        Faults(world).restart_now(node, 60)
+        node._boots += 1
+        for host in hosts:
+            network.slew(host, -ahead_s or 15)
+        wait(world, 60 + RECOVERY_S)
+        assert all(store_on(world, node, world.fresh_keys(1)).ok)
+        assert node._dates.clock() == pytest.approx(node._endpoint.date(), rel=0, abs=0.25)

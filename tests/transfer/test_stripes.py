@@ -66,7 +66,7 @@ class Link:
 
 
 class Rig:
-    date = clock = staticmethod(lambda: 0.0)
+    date = clock = raw_clock = staticmethod(lambda: 0.0)
 
     def __init__(self, slice_bytes=LARGE):
         self.links, self.listener, self.slice_bytes = [], Mock(), slice_bytes

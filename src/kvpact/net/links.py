@@ -124,6 +124,9 @@ class Network(Protocol):
     def clock(self) -> float:
         """Seconds on a clock that runs through pauses, and that all of a machine shares."""
 
+    def raw_clock(self) -> float:
+        """Seconds on a clock whose pace NTP leaves alone. A slew of the date changes `clock`'s."""
+
     def date(self) -> float:
         """Unix time. Machines may disagree on it."""
 

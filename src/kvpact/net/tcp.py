@@ -22,6 +22,7 @@ class TcpNetwork(Endpoint):
         super().__init__(loop, pump, secret)
         self.rng = Random()
         self.clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+        self.raw_clock = partial(time.clock_gettime, time.CLOCK_MONOTONIC_RAW)
         self.date = time.time
 
     def dial(

@@ -28,16 +28,17 @@ class Occupants:
         if rack:
             self._racks[address] = rack
 
-    def note_date(self, greeting: NodeGreeting, clock_s: float) -> None:
+    def note_date(self, greeting: NodeGreeting, network: Network) -> None:
         if greeting.date_s is not None:
             self._named[name := greeting.volume.hex()] = greeting.volume
-            self._dates.note(name, greeting.date_s, clock_s)
+            self._dates.note(name, greeting.date_s, network.raw_clock())
 
-    def expected_at(self, address: str, name: str, clock_s: float) -> tuple[bytes | None, float]:
+    def expected_at(self, address: str, name: str, network: Network) -> tuple[bytes | None, float]:
         """The node of that name if it has been heard, or else the last at that address. With what
-        its clock has passed by then."""
-        volume = self._named.get(name) or self._volumes.get(address)
-        return volume, self._dates.of(volume.hex(), clock_s) if volume else 0.0
+        its clock has passed. NTP may have slowed that one, so the date must have passed it too."""
+        if not (volume := self._named.get(name) or self._volumes.get(address)):
+            return None, 0.0
+        return volume, min(self._dates.of(volume.hex(), network.raw_clock()), network.date())
 
     def is_surprise(self, address: str, volume: bytes) -> bool:
         """Notes who has answered. True if another node had that address, or this one another."""
@@ -91,7 +92,7 @@ class AddressCheck:
         if said.process != self._process:
             self._moved()
         else:  # the allowance for the clocks' paces grows with the age of a date
-            self._occupants.note_date(said, self._network.clock())
+            self._occupants.note_date(said, self._network)
 
     def _failed(self, refusal: Refusal) -> None:
         """A link that works is better than none."""

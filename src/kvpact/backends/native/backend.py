@@ -56,9 +56,8 @@ class NativeBackend:
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin, LEVEL)
 
         def introduce() -> bytes:
-            name = self.maps.name_at(node) if self.maps else ""
-            clock_s = self._context.network.clock()
-            greeting.volume, greeting.passed_s = self._occupants.expected_at(node, name, clock_s)
+            name, network = self.maps.name_at(node) if self.maps else "", self._context.network
+            greeting.volume, greeting.passed_s = self._occupants.expected_at(node, name, network)
             return greeting.encode()
 
         shared = self._context, self._occupants, self._ticking

@@ -284,7 +284,7 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
             self._ticking[self] = -inf
         if greeting.date_s is not None:
             self._context.dates.note(self.node, greeting.date_s, self._network.clock())
-        self._occupants.note_date(greeting, self._network.clock())
+        self._occupants.note_date(greeting, self._network)
         if greeting.lacks_list and sum(map(len, self.untold_list)) < MAX_MESSAGE_BYTES // 2:
             self._tell_list()
         self._rack = greeting.rack

@@ -5,9 +5,9 @@ After a reboot it goes by the date for how long the node was down. If that date 
 later, the node was down for longer, and its clock takes the same step. A date that is earlier than
 before the reboot tells nothing until it has been set.
 
-An executor that heard this clock before the reboot has timed the absence, whatever its own date is.
-What it adds is how far the date *lags*. That is carried through another reboot only if the date
-shows that it still does.
+An executor that heard this clock before the reboot has timed the absence, on a clock that no date
+moves. What it adds is how far the date *lags*. That is carried through another reboot only if the
+date shows that it still does.
 """
 
 import logging
