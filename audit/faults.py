@@ -201,10 +201,11 @@ class Faults:
             await asyncio.sleep(1)  # kvpact starts them again by itself
 
     async def pause_executors(self, replica, length):
-        """The fault is over as soon as kvpact has killed them."""
+        """The fault is over as soon as kvpact has killed them. It may just wake their keepers."""
         about, pids = self.some_executors(replica)
+        executors = self.executors(replica, about["ranks"])
         with self.recorded("pause executors", **about) as fault, pause_during(pids):
-            while time.monotonic() < fault["t"] + length and any(map(is_alive, pids)):
+            while time.monotonic() < fault["t"] + length and any(map(is_alive, executors)):
                 await asyncio.sleep(0.02)
 
     async def pause_ranks(self, replica, length):

@@ -9,12 +9,14 @@ import itertools
 import mmap
 import os
 import random
+import resource
 import signal
 import time
 
 import pytest
 
 from kvpact import Executor, HostPool, Namespace, Reason, Verdict
+from kvpact.client.process import _Keeper
 from kvpact.harness.cluster import Context, LocalStore, Node, reserve_port, reserve_rank_ports
 from kvpact.ipc.outcomes import Outcomes
 from kvpact.ipc.shared import Shared
@@ -44,9 +46,29 @@ def eventually(condition, timeout_s=15):
     return value
 
 
+# A limit that nothing uses marks a keeper whose machine is paused, also for ranks that are forked.
+_PAUSE_MARK, _wake = resource.RLIMIT_MSGQUEUE, _Keeper.wake
+
+
+def _wake_unless_marked(keeper):
+    with contextlib.suppress(OSError):
+        if resource.prlimit(keeper.pid, _PAUSE_MARK) != (1, 1):
+            _wake(keeper)
+
+
+_Keeper.wake = _wake_unless_marked
+
+
+def pause_keeper(keeper):
+    """As when its machine is paused. Its rank must run the test, so is only kept from waking it."""
+    resource.prlimit(keeper, _PAUSE_MARK, (1, 1))
+    os.kill(keeper, signal.SIGSTOP)
+
+
 def pause_executor(pid):
     """With its keeper, as when their machine is paused. A keeper that ran on would replace it."""
-    os.killpg(os.getpgid(pid), signal.SIGSTOP)
+    pause_keeper(keeper := os.getpgid(pid))
+    os.killpg(keeper, signal.SIGSTOP)
 
 
 def pause_after_its_vote(rank):

@@ -53,8 +53,9 @@ def test_it_dies_at_each_step_of_an_operation(tmp_path, target):
     assert [fault.options["reached"] for fault in done] == ["yes"] * len(points)
 
 
-def test_a_lone_ranks_frozen_executor_is_replaced_too(tmp_path):
-    (fault,) = play(tmp_path, "--ranks 3 --replica-machines 3", ["pause executor:0.1 for=4"])
+@pytest.mark.parametrize("target", ["executor:0.1", "executor:0.1 with=keeper"])
+def test_a_lone_ranks_frozen_executor_is_replaced_too(tmp_path, target):
+    (fault,) = play(tmp_path, "--ranks 3 --replica-machines 3", [f"pause {target} for=4"])
     assert fault.options["replaced"] == "yes"
 
 

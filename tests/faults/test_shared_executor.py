@@ -15,7 +15,7 @@ from contextlib import suppress
 
 import psutil
 import pytest
-from cluster import NAMESPACE, agreed, eventually, together
+from cluster import NAMESPACE, agreed, eventually, pause_keeper, together
 from proxy import DOWN, Proxy
 from writes import new_keys
 
@@ -276,25 +276,27 @@ def test_a_rank_whose_own_keeper_is_frozen_joins_the_next_executor_when(cluster,
     assert_recovers_in_time(replica, pid)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="K412")
+@pytest.mark.cores(2)
 def test_calls_end_in_time_when_the_executor_and_all_keepers_but_one_freeze(cluster):
+    """K412: each of their ranks started an interpreter, for which busy cores leave no time."""
     replica = cluster.replica(8)
     pid = executor_of(*replica.ranks)
-    for keeper in sorted(set(map(keeper_of, replica.ranks)) - {os.getpgid(pid)})[1:]:
+    for keeper in (frozen := sorted(set(map(keeper_of, replica.ranks)) - {os.getpgid(pid)})[1:]):
         os.kill(keeper, signal.SIGSTOP)
     FAULTS["both freeze"](pid)
     assert_recovers_in_time(replica, pid)
+    assert set(map(keeper_of, replica.ranks)).issuperset(frozen)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K887")
-def test_calls_end_in_time_when_the_executor_and_all_keepers_freeze(cluster):
-    replica = cluster.replica(1)
-    [call] = replica.submit("match", new_keys(1), wait_s=60)
-    os.killpg(group := os.getpgid(executor_of(*replica.ranks)), signal.SIGSTOP)
-    try:
-        call.result(3)
-    finally:
-        os.killpg(group, signal.SIGCONT)
+@pytest.mark.cores(2)
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_calls_end_in_time_when_the_executor_and_all_keepers_freeze(cluster, ranks):
+    """K887."""
+    replica = cluster.replica(ranks)
+    pid = executor_of(*replica.ranks)
+    for each in (*map(keeper_of, replica.ranks), pid):
+        os.kill(each, signal.SIGSTOP)
+    assert_recovers_in_time(replica, pid)
 
 
 DEBUGGER = """import ctypes, sys
@@ -334,8 +336,9 @@ def test_no_keeper_is_needed_while_the_executor_is_well(cluster, number):
 def test_a_machine_that_was_frozen_whole_keeps_its_executor(cluster):
     replica = cluster.replica(3)
     pid, keepers = executor_of(*replica.ranks), list(map(keeper_of, replica.ranks))
-    for each in (*keepers, pid):
-        os.kill(each, signal.SIGSTOP)
+    for keeper in keepers:
+        pause_keeper(keeper)
+    os.kill(pid, signal.SIGSTOP)
     calls = replica.submit("offload", new_keys(1), [0])
     time.sleep(2 * SUSPECT_S)
     for each in (*keepers, pid):
@@ -344,12 +347,24 @@ def test_a_machine_that_was_frozen_whole_keeps_its_executor(cluster):
     assert agreed(calls).ok == (True,) and executor_of(*replica.ranks) == pid
 
 
+@pytest.mark.cores(1)
+def test_so_does_one_whose_rank_is_the_first_to_run_again(cluster):
+    replica = cluster.replica(1)
+    os.killpg(keeper := os.getpgid(pid := executor_of(*replica.ranks)), signal.SIGSTOP)
+    time.sleep(2 * SUSPECT_S)
+    assert not replica.ranks[0].stats().ready
+    time.sleep(0.1)
+    os.killpg(keeper, signal.SIGCONT)
+    assert executor_of(*replica.ranks) == pid
+
+
 def test_a_rank_closes_though_every_process_of_the_machine_is_frozen(cluster):
     replica = cluster.replica(3)
     pid = executor_of(*replica.ranks)
     standby = next(rank for rank in replica.ranks if keeper_of(rank) != os.getpgid(pid))
-    for each in (*map(keeper_of, replica.ranks), pid):
-        os.kill(each, signal.SIGSTOP)
+    for keeper in map(keeper_of, replica.ranks):
+        pause_keeper(keeper)
+    os.kill(pid, signal.SIGSTOP)
     replica.submit("reload", new_keys(1), [0])
     (done,) = standby.close()
     assert not done.undecided and not is_alive(pid)

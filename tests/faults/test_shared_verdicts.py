@@ -5,7 +5,7 @@ import signal
 
 import psutil
 import pytest
-from cluster import agreed, eventually
+from cluster import agreed, eventually, pause_keeper
 
 from kvpact import Reason, Verdict
 from kvpact.crashpoints import EXECUTOR_POINTS
@@ -76,7 +76,7 @@ def test_a_successor_gives_all_ranks_the_keys_of_a_match_and_the_hits_of_a_reloa
 def test_ranks_that_close_at_the_crash_agree_and_none_is_undecided(cluster, arm, point, verdict):
     replica = cluster.replica(3, machines=1)
     keeper = os.getpgid(pid := arm(replica, 0, point))
-    os.kill(keeper, signal.SIGSTOP)  # so that no successor comes first
+    pause_keeper(keeper)  # so that no successor comes first
     calls = replica.submit("offload", [b"key"], [0])
     eventually(lambda: psutil.Process(pid).status() == psutil.STATUS_ZOMBIE)
     for executor in reversed(replica.ranks):

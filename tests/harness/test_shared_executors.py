@@ -70,7 +70,7 @@ def test_on_one_machine_a_close_leaves_nothing_undecided(story, machines):
         (3, "pause machine:0.1", True),
         (3, "pause machine:0.2", False),
         (6, "pause executor:0.0", False),
-        (6, "pause executor:0.0 with=keeper", True),
+        (6, "pause executor:0.0 with=keeper", False),
     ],
 )
 def test_no_rank_may_wait_for_a_frozen_executor_that_a_keeper_can_replace(

@@ -6,7 +6,7 @@ import signal
 from contextlib import contextmanager
 
 import pytest
-from cluster import eventually
+from cluster import eventually, pause_keeper
 from operations.test_metrics import value
 from operations.test_probes import OK, prober
 
@@ -63,7 +63,7 @@ def test_a_stuck_executor_is_not_ready(stuck, cluster):
     def gauges():
         return [value(rank.metrics_address, f"kvpact_rank_{n}") for n in ("ready", "pressure")]
 
-    os.kill(keeper := os.getpgid(pid := rank.stats().executor_pid), signal.SIGSTOP)
+    pause_keeper(keeper := os.getpgid(pid := rank.stats().executor_pid))
     cluster.callback(os.kill, keeper, signal.SIGCONT)  # which would replace it
     with stuck(pid):
         eventually(lambda: not rank.stats().ready)

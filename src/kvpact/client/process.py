@@ -170,7 +170,7 @@ class ExecutorProcess:
         return Shared(memoryview(mmap.mmap(fd, 0)))
 
     def revive(self) -> None:
-        """Start a new keeper, if this one will not get the rank another executor.
+        """Wake the keeper, or start a new one if it will not get the rank another executor.
 
         Starting a process takes longer than a submit may, so a short-lived thread does it.
         That is no `threading.Thread`, whose start waits until the thread has run.
@@ -181,6 +181,7 @@ class ExecutorProcess:
         if time.monotonic() < self._revive_s:
             return
         self._revive_s = time.monotonic() + TICK_S
+        self._keeper.wake()
         if self._keeper.gone(0) or self._is_stranded():
             self._revive_s = time.monotonic() + SUSPECT_S
             with suppress(RuntimeError):  # no thread can be had now, so a later call tries again
@@ -228,8 +229,7 @@ class ExecutorProcess:
 
     def _is_stranded(self) -> bool:
         """Whether the other ranks' keepers have had their chance, and of the executor and this
-        rank's keeper one is dead and the other stands still. If both stand still, they were paused
-        together, and will go on together."""
+        rank's keeper one is dead and the other stands still."""
         words = self.channel.words
         if time.monotonic() < words[HEARTBEAT_NS] / 1e9 + SUSPECT_S + HEARTBEAT_S:
             return False
@@ -290,6 +290,15 @@ class _Keeper:
 
     def gone(self, timeout_s: float | None) -> bool:
         return self._closed or wait_readable([self.lifeline], timeout_s)
+
+    def wake(self) -> None:
+        """If a signal has stopped it. It then replaces an executor that stays still.
+
+        Unlike a kill, this costs nothing if the whole machine was paused, and the rank is merely
+        the first to run again. So it need not wait until the executor is given up on."""
+        with suppress(ChildProcessError, ProcessLookupError):
+            if os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WNOWAIT | os.WNOHANG):
+                os.kill(self.pid, signal.SIGCONT)
 
     def end_holders(self) -> None:
         """Kills every process that has the rank's memory, and waits until they are gone."""

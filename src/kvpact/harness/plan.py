@@ -195,12 +195,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return len(self.machine_ranks(replica, rank)) > 1
 
     def must_replace(self, fault: Fault) -> bool:
-        """Whether it freezes an executor or a keeper, and leaves a keeper that can replace it."""
-        if fault.action != "pause" or fault.target not in EXECUTOR_TARGETS:
-            return False
-        if fault.target == "keeper" or "with" in fault.options:
-            return self.shares_executor(fault.index, fault.rank)
-        return self.replica_machines is not None
+        """Whether it freezes an executor or a keeper, and not the ranks that can replace it."""
+        freezes = fault.action == "pause" and fault.target in EXECUTOR_TARGETS
+        return freezes and self.replica_machines is not None
 
     def without_password(self) -> "Plan":
         store = self.store and re.sub(r"(?s)://.*@", "://", self.store)

@@ -82,7 +82,8 @@ async def _pause(active: ActiveFault) -> AsyncIterator[None]:
     processes = await active.processes()
     send_signal(processes, signal.SIGSTOP)
     if replaceable := active.scene.layout.plan.must_replace(active.fault):
-        active.is_over = lambda: not any(map(is_running, processes))
+        targets = processes[-1:]  # a keeper that is paused with its executor may just be woken
+        active.is_over = lambda: not any(map(is_running, targets))
     try:
         yield
     finally:
