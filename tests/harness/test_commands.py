@@ -191,7 +191,7 @@ def test_replicas_that_span_machines_merge_into_one_history(tmp_path, store, rul
         "partition rank:0.2 way=in",
         "partition leader:0 way=out",
         "partition rank:0.1 from=store",
-        "pause executor:0.1 with=keeper",
+        "pause machine:0.1",
         "pause scheduler:0.1",
         "kill leader:0",
         "kill node:1",
