@@ -79,4 +79,4 @@ A scheduler that only waits on `fileno()` makes no call, so it hung. The manual 
 | The rank sets a timer while calls are open | It adds work to submits and polls, and wakes healthy ranks for nothing |
 | **A timerfd that each heartbeat puts off by 1 s** | Chosen. It never fires while the executor is well, and it also wakes an idle rank, which its peers need. It costs a descriptor, and a system call for each rank and heartbeat |
 
-With most keepers stopped, each of their ranks started an interpreter 1.15 s after the fault, which was too slow on busy cores (K412). A rank now wakes such a keeper.
+With most keepers stopped, each of their ranks started an interpreter 1.15 s after the fault, which was too slow on busy cores (K412). A rank now wakes such a keeper, as soon as the heartbeat is 0.3 s late ([K887](bugs/K887-all-keepers-paused.md)).
