@@ -50,6 +50,7 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Valkey limits a key's repeats (K931) | Beyond 64 in one offload they fail as `store_full` |
 | SGLang owes more pages (K924) | Up to 256 MiB a rank in a fault. Repeats may come half a minute late, and meanwhile retentions wait for no backups |
 | A stalled connection is given up in time (K933) | A slow put bears a stall of 1.35 to 1.5 s, where it bore 1.5 to 1.7 |
+| A rank wakes its stopped keeper (K412, K887) | An executor that a signal has stopped is replaced, even if its keepers were stopped too |
 
 Directories have format 9, and new drives version 3, once `kvpact upgrade` has run.
 
@@ -137,6 +138,7 @@ And these in the third.
 | `tests/valkey/test_every_write.py` (*) | Libraries may be listed, but no code is fetched | K903 |
 | Three tests of last verdicts (*) | They wait for the vote before they pause its executor | One failed by that race |
 | `tests/client/test_submit_time.py` | Six cases run on a shared core, and now show K31 | They passed |
+| The bench's and the audit's pause of an executor with its keeper, and tests that pause both | [The executor must be replaced, and its keeper may live](bugs/K887-all-keepers-paused.md) | K887 |
 | The bench's rule `blocked` | CPU time that the timer's ticks rule out is not the call's own | It [charged calls for a hypervisor's time](failures-by-chance.md) |
 
 ## What was run afterwards
