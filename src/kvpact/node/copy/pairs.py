@@ -99,6 +99,7 @@ class Pairs:
         self._heard_s = defaultdict[str, float](partial(float, self._loop.now))  # or its own start
         self._silent_s: dict[str, float] = {}  # since it was last heard
         self._gone = frozenset[str]()  # those of them that are long silent
+        self._called = set[str]()  # for their greetings, since they last came or returned
         self._asking, self._owing, self._quits = set[str](), set[str](), set[str]()
         self._awaited = set(layout.sources(()))  # that owe it blocks, or have yet to say
         self._full_by: Layout | None = None  # when it was last not refilling
@@ -149,8 +150,12 @@ class Pairs:
 
     @property
     def share(self) -> float | None:
-        """Of all copies, that this node is to keep. It is worked out only once there is a quota."""
+        """Of all copies, that this node is to keep. It is worked out only once there is a quota.
+
+        A listed node starts with all of them, since its last process may have stood in for all."""
         shape, share = self._share
+        if shape is None and self._shelf.tenants.quotas and not self.layout.version:
+            return 1.0
         return share if shape == self.layout.shape(self._gone) else None
 
     @property
@@ -175,6 +180,7 @@ class Pairs:
             for address in known.keys() - layout.nodes:
                 del known[address]
         self._owing.intersection_update(layout.nodes)
+        self._called.intersection_update(layout.nodes)
         if has_inherited:
             self._quits.clear()
         self._review()
@@ -240,21 +246,25 @@ class Pairs:
 
     def _weigh(self) -> Chore[None]:
         while True:
-            if self._shelf.tenants.quotas and self.share is None:
+            if self._shelf.tenants.quotas and self._share[0] != self.layout.shape(self._gone):
+                if not self.layout.version:
+                    yield from self._learn_racks()
                 layout, gone, own, copies = self.layout, self._gone, 0, 0
                 shape = layout.shape(gone)
-                if not layout.version:  # only their greetings tell the racks of a fixed list
-                    self._ask_each(
-                        [n for n in layout.nodes if n not in (layout.own, *self._processes)]
-                    )
                 for key in range(layout.key_count):
                     own += layout.own in (keepers := layout.keepers(key, gone))
                     copies += len(keepers)
                     if not (key + 1) % KEYS_A_TURN:
                         yield 0.0
-                while not layout.version and self._asking - {*self._processes, *self._silent_s}:
-                    yield BRIEF_WAIT_S
                 self._share = shape, own / copies
+            yield BRIEF_WAIT_S
+
+    def _learn_racks(self) -> Chore[None]:
+        """Only greetings tell those of a fixed list. So it waits for a node that it has never
+        heard, until that is gone and keeps nothing."""
+        unknown = set(self.layout.nodes) - {self.layout.own}
+        while unknown := unknown - self._gone - self._called.intersection(self._processes):
+            self._ask_each(sorted(unknown - self._called))
             yield BRIEF_WAIT_S
 
     def _sort(
@@ -430,6 +440,7 @@ class Pairs:
             self._heard(address, greeting.process)
         else:
             self._fell_silent(address)
+        self._called.add(address)
         return link
 
     def _heard(self, address: str, process: bytes) -> None:
@@ -439,6 +450,7 @@ class Pairs:
             self._processes[address], self._gone = process, self._gone - {address}
             self._restarts += 1
             self._quits.discard(address)
+            self._called.discard(address)
             self._review()
 
     def _note_losses(self, address: str, losses: int) -> None:

@@ -95,7 +95,9 @@ class Copying:
             shares.append((layout := self.layouts[store]).share * layout.quota_parts)
             own = self._pairs[store].share if store in self._pairs else layout.share
             paired += [] if own is None else [own * layout.quota_parts]
-        paired_share = max(paired, default=1.0) if len(paired) == len(shares) else None
+        # A node that has just started may have pairs before it knows its list.
+        is_known = not self._log.has_pairs or len(self._pairs) == len(self.layouts) > 0
+        paired_share = max(paired, default=1.0) if is_known and len(paired) == len(shares) else None
         is_moving = self.copier.moves.are_under_way(now)
         is_moving |= any(pairs.may_stand_in for pairs in self._pairs.values())
         self.copier.shelf.tenants.follow_share(max(shares, default=1.0), paired_share, is_moving)

@@ -1,0 +1,77 @@
+"""K928: a listed node that restarts evicts nothing of a tenant that is under its quota."""
+
+import pytest
+
+from kvpact import Kind
+from kvpact.keys.identity import tenant_id
+from simulation.clock import Clock
+from simulation.mixed import _set_quota as set_quota
+from simulation.retention import _call as call
+from simulation.world import Setup, running
+
+TENANT, PART_BLOCKS = "acme", 20
+
+
+@pytest.fixture
+def world():
+    """Its last node is alone in its rack, and so keeps half of all copies."""
+    setup = Setup(ranks=1, nodes=4, durable=True, slice_sizes=(2048,), tenants=(TENANT,))
+    with running(Clock(0), setup) as world:
+        for node in world.nodes:
+            node.put_in("small" if node is world.nodes[-1] else "large")
+        world.wait_healthy()
+        set_quota(world, TENANT, PART_BLOCKS)
+        wait(world, 3)
+        yield world
+
+
+def wait(world, seconds):
+    world.clock.run(world.clock.now + seconds)
+
+
+def store(world, count, copies):
+    for _ in range(count):
+        match = call(world, Kind.MATCH, world.fresh_keys(1), tenant=TENANT)
+        assert call(
+            world, Kind.OFFLOAD, match.first.completion.keys, None, TENANT, copies=copies
+        ).ok
+    wait(world, 3)
+
+
+def blocks_on(node):
+    held = node.holdings(tenant_id(TENANT))["memory"]
+    return sum(size for size, _, _ in held) // 2048
+
+
+@pytest.mark.parametrize("how", ["crash", "pause"])
+@pytest.mark.parametrize("absent", [0, 1, 3])
+def test_it_keeps_its_copies_whoever_is_absent(world, absent, how):
+    lone = world.nodes[-1]
+    store(world, count := 3 * PART_BLOCKS // 2, copies=2)
+    assert blocks_on(lone) == count
+    for node in world.nodes[:absent]:
+        node.crash() if how == "crash" else node.process.pause(1000)
+    lone.crash(), lone.start()
+    wait(world, 30)
+    assert blocks_on(lone) == count
+
+
+def test_it_keeps_what_it_took_in_place_of_nodes_that_are_long_gone(world):
+    first, *others, lone = world.nodes
+    store(world, count := 3 * PART_BLOCKS // 2, copies=2)
+    for node in others:
+        node.crash()
+    wait(world, 30)
+    assert blocks_on(first) == count
+    first.crash(), first.start()
+    wait(world, 30)
+    assert blocks_on(first) == blocks_on(lone) == count
+
+
+def test_its_part_holds_again_once_the_absent_are_gone(world):
+    first, *_, lone = world.nodes
+    store(world, 1, copies=2)
+    first.crash(), lone.crash(), lone.start()
+    wait(world, 30)
+    store(world, 4 * PART_BLOCKS, copies=2)
+    assert blocks_on(lone) == 2 * PART_BLOCKS
