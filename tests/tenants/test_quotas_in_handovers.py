@@ -71,11 +71,3 @@ def test_the_next_handover_begins_with_the_whole_part_again():
     assert giver.blocks == QUOTA_BLOCKS
     giver.store(1)
     assert giver.blocks > 0.95 * QUOTA_BLOCKS
-
-
-@pytest.mark.xfail(strict=True, reason="K492")
-def test_the_parts_add_up_to_the_quota_whatever_mix_of_copies_each_node_has():
-    one, other = Node(0.5).tenants, Node(0.5).tenants
-    one.follow_share(0.5, 0.4, is_moving=False)
-    other.follow_share(0.5, 0.6, is_moving=False)
-    assert one.quota_bytes(TENANT, 0.4) + other.quota_bytes(TENANT, 0.7) <= QUOTA_BLOCKS * SIZE

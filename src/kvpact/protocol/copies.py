@@ -19,6 +19,7 @@ from kvpact.protocol.messages import (
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 
 PIECE_BYTES = 256 << 10  # of blocks, in one `Hand`
+MAX_BORROWERS = 256  # tenants, in one `AskOwed`
 MAX_PIECES = 32  # in one message, which keeps each node busy for a few milliseconds
 
 
@@ -140,6 +141,11 @@ class AskOwed(Tagged, tag=60):
     process: Id
     map_version: int
     losses: int = 0  # of drives, since it started
+    # By tenant, as in `node/copy/borrowing.py`.
+    borrowed_bytes: Annotated[
+        dict[Annotated[bytes, Meta(max_length=12)], Annotated[int, Meta(ge=1)]],
+        Meta(max_length=MAX_BORROWERS),
+    ] = {}  # noqa: RUF012 (msgspec copies it)
 
 
 class Hand(Tagged, tag=42):

@@ -27,7 +27,7 @@ FORGOTTEN = Volume("0" * 32, "0.0.0.0:0")
 Capacities = Mapping[str, int]  # of the nodes that should own ranges, by name
 
 
-def capacities_of(volumes: Collection[Volume], drive_bytes: Capacities = {}) -> dict[str, int]:
+def capacities_of(volumes: Collection[Volume], drive_bytes: Capacities) -> dict[str, int]:
     """One that is unknown counts as the mean.
 
     Drives count only if all have some. Or the first node to get one would have to carry most of

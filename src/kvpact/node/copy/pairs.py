@@ -12,7 +12,7 @@ nothing. Readers meanwhile ask them too. Nearly every walk ends in a miss, so wa
 for the ranges that are concerned. A damaged block counts as a lost drive does.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,6 +22,7 @@ from typing import NamedTuple
 
 from kvpact.keys.seconds import pair_of
 from kvpact.node.copy.backlog import Backlog
+from kvpact.node.copy.borrowing import Borrowing
 from kvpact.node.copy.chores import Chore
 from kvpact.node.copy.copier import Copier, Manner
 from kvpact.node.copy.layouts import Layout
@@ -30,7 +31,7 @@ from kvpact.node.copy.outcomes import GONE, IN_DOUBT, KEPT, PUT_OFF, SAVING, UNR
 from kvpact.node.copy.sender import Sender
 from kvpact.node.copy.shelf import RETAINED, Write
 from kvpact.protocol import codes
-from kvpact.protocol.copies import AskOwed
+from kvpact.protocol.copies import MAX_BORROWERS, AskOwed
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS, Answer
 from kvpact.timing import BRIEF_WAIT_S, OVERDUE_S, RECOVERY_S, SWEEP_S
 
@@ -105,6 +106,7 @@ class Pairs:
         self._full_by: Layout | None = None  # when it was last not refilling
         self._quits_then = frozenset[str]()
         self._share: tuple[object, float] = None, 0.0  # with the shape that it is for
+        self.borrowing, self._borrowed_bytes = Borrowing(), dict[bytes, int]()
         self._orphans = set[Write]()  # in doubt, and in a line since the last scan
         copier.chores.start(self._weigh())
         copier.chores.start(self._scan())
@@ -214,6 +216,7 @@ class Pairs:
         if ask.address in self.layout.nodes:
             self._heard(ask.address, ask.process)
             self._note_losses(ask.address, ask.losses)
+            self.borrowing.hear(ask.address, ask.borrowed_bytes, self._loop.now)
         is_behind = self.layout.version < ask.map_version or self._scanned != self._state
         return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
 
@@ -249,14 +252,15 @@ class Pairs:
             if self._shelf.tenants.quotas and self._share[0] != self.layout.shape(self._gone):
                 if not self.layout.version:
                     yield from self._learn_racks()
-                layout, gone, own, copies = self.layout, self._gone, 0, 0
+                layout, gone, owned, kept = self.layout, self._gone, Counter[str](), Counter[str]()
                 shape = layout.shape(gone)
                 for key in range(layout.key_count):
-                    own += layout.own in (keepers := layout.keepers(key, gone))
-                    copies += len(keepers)
+                    kept.update(keepers := layout.keepers(key, gone))
+                    owned[(layout.keepers(key, ()) if gone else keepers)[0]] += 1
                     if not (key + 1) % KEYS_A_TURN:
                         yield 0.0
-                self._share = shape, own / copies
+                self._share = shape, kept[layout.own] / kept.total()
+                self.borrowing.follow(layout.own, owned, kept)
             yield BRIEF_WAIT_S
 
     def _learn_racks(self) -> Chore[None]:
@@ -395,12 +399,23 @@ class Pairs:
                 self._full_by = None
                 self._quits.clear()
                 self._review()
+            self._count_borrowed()
             turn = turn or deque(sorted(self._watched()))
             due = [turn.popleft() for _ in range(min(PARTNERS_A_SWEEP, len(turn)))]
             self._ask_each([*due, *self._silent_s, *sorted(self._awaited)])
             long_ago_s = self._loop.now - RECOVERY_S
             self._gone = frozenset([n for n, at_s in self._silent_s.items() if at_s < long_ago_s])
             yield SWEEP_S
+
+    def _count_borrowed(self) -> None:
+        """Each ask tells it, so what has not been told for a whole round of them is over."""
+        round_s = SWEEP_S * len(self.layout.nodes) / PARTNERS_A_SWEEP
+        self.borrowing.forget_before(self._loop.now - round_s - RECOVERY_S)
+        quotas = self._shelf.tenants.quotas if self._shelf.tenants.may_borrow else ()
+        sizes = (
+            (tenant, size) for tenant in quotas if (size := self._shelf.borrowed_bytes(tenant))
+        )
+        self._borrowed_bytes = dict(islice(sizes, MAX_BORROWERS))
 
     def _watched(self) -> set[str]:
         """On a fixed list, its part of a quota depends on every node that others stand in for."""
@@ -418,9 +433,8 @@ class Pairs:
         link, layout = (yield from self._open(address)), self.layout
         answer, losses = None, self.losses
         if link.takes_parcels:
-            answer = yield link.ask(
-                AskOwed(0, layout.own, self._copier.ends.process, layout.version, losses)
-            )
+            own = layout.own, self._copier.ends.process, layout.version
+            answer = yield link.ask(AskOwed(0, *own, losses, self._borrowed_bytes))
         self._asking.discard(address)
         if isinstance(answer, Answer):
             self._note_losses(address, int.from_bytes(answer.stamps))

@@ -100,7 +100,10 @@ class Copying:
         paired_share = max(paired, default=1.0) if is_known and len(paired) == len(shares) else None
         is_moving = self.copier.moves.are_under_way(now)
         is_moving |= any(pairs.may_stand_in for pairs in self._pairs.values())
-        self.copier.shelf.tenants.follow_share(max(shares, default=1.0), paired_share, is_moving)
+        tenants = self.copier.shelf.tenants
+        tenants.follow_share(max(shares, default=1.0), paired_share, is_moving)
+        lenders = [pairs for store, pairs in self._pairs.items() if store not in self.replaced]
+        tenants.lend(lenders[0].borrowing.lent_bytes if len(lenders) == 1 else {})
 
     def _used(self, segments: list[Segment]) -> None:
         """They were published, read or found."""

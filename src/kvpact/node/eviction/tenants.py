@@ -6,6 +6,7 @@ rest. A tenant that floods, or is over its quota, gives room from the front of t
 
 A node's *part* of a quota is what it would hold of a tenant that has just reached it. Blocks with
 two copies are spread otherwise than those with one, so that depends on the tenant's mix of both.
+Mixes differ between nodes, and `copy/borrowing.py` keeps the parts from adding up to more.
 A block that changes nodes takes its room along, so until the moves end, only offloads evict.
 """
 
@@ -91,6 +92,7 @@ class Tenants:
         self.is_moving = True
         self._former_share = 1.0  # the most that it has had during the moves that are under way
         self._moved_shares: dict[bytes, float] = {}  # the same, with the room that has moved
+        self._lent_bytes: dict[bytes, int] = {}
         self._idle: OrderedDict[bytes, None] = OrderedDict()
         self._suspects: dict[bytes, None] = {}  # that may be over their quotas
 
@@ -185,6 +187,8 @@ class Tenants:
         if paired is None and (account := self.accounts.get(tenant)):
             paired = account.paired_bytes / max(account.used_bytes, 1)
         share = self._share_for(paired) if paired else self._share
+        if (lent_bytes := self._lent_bytes.get(tenant)) and self._paired_share and quota.size_bytes:
+            share = min(share, max(self._paired_share - lent_bytes / quota.size_bytes, self._share))
         if self.is_moving:
             share = max(share, self._moved_shares.get(tenant, self._former_share))
         return round(quota.size_bytes * share)
@@ -208,6 +212,23 @@ class Tenants:
         }
         self._share, self._paired_share, self.is_moving = share, paired_share, is_moving
         self.review_quotas()
+
+    @property
+    def may_borrow(self) -> bool:
+        """Not while it is moving, since it may then have what others have too."""
+        share = self._paired_share
+        return not self.is_moving and share is not None and share < self._share
+
+    def borrowed_bytes(self, tenant: bytes, used_bytes: int, paired: float | None = None) -> int:
+        """Of so many in memory or on drives, with `paired` as in `quota_bytes`."""
+        part_bytes, for_pairs = self.quota_bytes(tenant, paired), self.quota_bytes(tenant, 1.0)
+        return max(min(used_bytes, part_bytes or 0) - (for_pairs or 0), 0)
+
+    def lend(self, lent_bytes: dict[bytes, int]) -> None:
+        """As `Borrowing.lent_bytes`."""
+        if lent_bytes is not self._lent_bytes:
+            self._lent_bytes = lent_bytes
+            self._suspects |= dict.fromkeys(filter(self.accounts.__contains__, lent_bytes))
 
     def move_room(self, tenant: bytes, size_bytes: float, down_to: float = 0.0) -> None:
         """So much has come from other nodes, or if it is negative has gone to them."""

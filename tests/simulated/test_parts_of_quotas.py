@@ -1,4 +1,4 @@
-"""K928: a listed node that restarts evicts nothing of a tenant that is under its quota."""
+"""With unequal racks, nodes' parts of a quota outlast a restart (K928), and add up (K492)."""
 
 import pytest
 
@@ -6,6 +6,7 @@ from kvpact import Kind
 from kvpact.keys.identity import tenant_id
 from simulation.clock import Clock
 from simulation.mixed import _set_quota as set_quota
+from simulation.places import moved_to
 from simulation.retention import _call as call
 from simulation.world import Setup, running
 
@@ -29,12 +30,16 @@ def wait(world, seconds):
     world.clock.run(world.clock.now + seconds)
 
 
+def store_one(world, copies, node=None):
+    match = call(world, Kind.MATCH, world.fresh_keys(1), tenant=TENANT)
+    keys = match.first.completion.keys
+    keys = moved_to(node, keys, match) if node else keys
+    assert call(world, Kind.OFFLOAD, keys, tenant=TENANT, copies=copies).ok
+
+
 def store(world, count, copies):
     for _ in range(count):
-        match = call(world, Kind.MATCH, world.fresh_keys(1), tenant=TENANT)
-        assert call(
-            world, Kind.OFFLOAD, match.first.completion.keys, None, TENANT, copies=copies
-        ).ok
+        store_one(world, copies)
     wait(world, 3)
 
 
@@ -45,7 +50,7 @@ def blocks_on(node):
 
 @pytest.mark.parametrize("how", ["crash", "pause"])
 @pytest.mark.parametrize("absent", [0, 1, 3])
-def test_it_keeps_its_copies_whoever_is_absent(world, absent, how):
+def test_a_node_that_restarts_keeps_its_copies_whoever_is_absent(world, absent, how):
     lone = world.nodes[-1]
     store(world, count := 3 * PART_BLOCKS // 2, copies=2)
     assert blocks_on(lone) == count
@@ -75,3 +80,34 @@ def test_its_part_holds_again_once_the_absent_are_gone(world):
     wait(world, 30)
     store(world, 4 * PART_BLOCKS, copies=2)
     assert blocks_on(lone) == 2 * PART_BLOCKS
+
+
+def fill_with_a_mix(world, singles):
+    """The lone node with pairs, and then each other with so many single blocks. Returns the most
+    that the tenant had meanwhile."""
+    store(world, 4 * PART_BLOCKS, copies=2)
+    most = 0
+    for node in world.nodes[:-1] * singles:
+        store_one(world, 1, node)
+        most = max(most, sum(map(blocks_on, world.nodes)))
+    wait(world, 3)
+    return most
+
+
+@pytest.mark.parametrize("singles", [PART_BLOCKS // 4, PART_BLOCKS])
+def test_the_parts_add_up_to_the_quota_whatever_mix_of_copies_each_node_has(world, singles):
+    fill_with_a_mix(world, singles)
+    assert 4 * PART_BLOCKS - 2 <= sum(map(blocks_on, world.nodes)) <= 4 * PART_BLOCKS
+
+
+def test_the_lone_node_has_its_whole_part_again_once_the_single_blocks_have_gone(world):
+    fill_with_a_mix(world, PART_BLOCKS)
+    for _ in range(2):
+        store(world, 8 * PART_BLOCKS, copies=2)
+    assert blocks_on(world.nodes[-1]) == 2 * PART_BLOCKS
+
+
+@pytest.mark.xfail(reason="K492", strict=True, raises=pytest.fail.Exception)
+def test_a_tenant_is_not_over_its_quota_even_for_a_moment(world):
+    if (most := fill_with_a_mix(world, PART_BLOCKS)) > 4 * PART_BLOCKS:
+        pytest.fail(f"it had {most} blocks")
