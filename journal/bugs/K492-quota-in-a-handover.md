@@ -22,12 +22,17 @@ The same runs were not made without the change.
 
 **Test.** `tests/tenants/test_quotas_in_handovers.py`.
 
-## Seed 82 of `mixed`
+## A mix of one and two copies
 
-One node has two copies that belong on another, which refuses them: retained blocks fill its part of the quota. A node with anything left to give counts as moving, and so keeps its former, larger part.
-The tenant then has 104 KiB of a quota of 96 when the run ends.
+Seed 82 of `mixed` ended with 104 KiB of a quota of 96. Each node went by its own mix. One with few second copies was full of single blocks, and one with many was full of pairs.
+No node can see that alone: each would look the same if the tenant had only that one sort.
 
-Not fixed. Ending the move once every taker has refused would be unsafe: one refused batch marks a taker so, and a draining node's part would then fall to nothing and evict blocks that could still move.
-Left to try: lowering the part to the new one plus the bytes that are still to go.
+**Fix.** A node with few second copies tells its partners how far it is over its part for pairs, in the question that it asks them each second anyway. The nodes with many lower their parts by that much between them (`node/copy/borrowing.py`).
+Seed 82 passes.
 
-With a mix of one and two copies, a node sees only its own mix. The parts can add up exactly only if nodes tell each other theirs. That has not been built.
+**Test.** tests/simulated/test_parts_of_quotas.py. The excess that lasts until the nodes have told each other is expected to fail.
+
+**Cost.** One appended field in `AskOwed`, which 0.10 passes over.
+
+**What remains.** A node tells eight partners a second, of at most 256 tenants, and says nothing while it has blocks to give. In etcd its partners are only the nodes with which it shares pairs.
+A node whose takers refuse its blocks keeps its former, larger part. Ending that move would be unsafe: a draining node's part would fall to nothing, and evict blocks that could still move.

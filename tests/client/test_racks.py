@@ -1,6 +1,7 @@
 """Where walks put chains in a store with racks, and that they find them after any change."""
 
 from collections import Counter
+from functools import partial
 from random import Random
 
 import pytest
@@ -139,6 +140,41 @@ def test_chains_are_found_whatever_becomes_of_the_racks(kind, seed):
         nodes.set_racks(racks)
         nodes.prompts = [Prompts()]
         assert [nodes.hits_in_parts(chain) for chain in stored] == list(map(len, stored))
+
+
+@pytest.mark.parametrize("stored", ["before", "after"])
+def test_a_walk_during_which_the_map_changes_finds_chains_at_their_second_homes(stored):
+    """K937. Another replica may have had the new map first."""
+    nodes, chains = Mapped(racks := dealt(2, 2, 2)), []
+    answer = nodes._answer
+
+    def store_chains():
+        for lost in ("r0", "r1", "r2"):
+            nodes.lose(lost)
+            chains.extend(new := [nodes.names(40) for _ in range(40)])
+            for chain in new:
+                nodes.serve(chain)
+        nodes.lose(None)
+
+    def answer_by(later, *question):
+        nodes.past_homes = later
+        answer(*question)
+
+    if stored == "before":
+        store_chains()
+    for step in range(3):
+        earlier, racks = nodes.past_homes, [*racks, f"r{step}"]
+        racks[step] = None
+        nodes.set_racks(racks)
+        if stored == "after":
+            store_chains()
+        whole = [chain for chain in chains if nodes.match(chain).hits == len(chain)]
+        assert len(whole) > 100
+        nodes._answer = partial(answer_by, nodes.past_homes)
+        for chain in whole:
+            nodes.past_homes = earlier
+            assert nodes.match(chain).hits == len(chain)
+        nodes._answer = answer
 
 
 class Listener:

@@ -174,10 +174,19 @@ class Answers:
         return self.homes(head) + self._former_homes[head]
 
     def deep_homes(self, head: int, lane: int) -> list[tuple[int, ...]]:
-        """More of those, which are seldom used. Each has that lane at a place of its own."""
-        if not ((past := self.store.past_homes) and (deep := past.deep_lanes(self.hashes[head]))):
+        """More of those, which are seldom used. Each has that lane at a place of its own.
+
+        Which homes are deep depends on the map. So it goes by the one that `homes` goes by, and
+        adds all that a map has which has come since."""
+        deep = self._past.deep_lanes(self.hashes[head]) if self._past else []
+        if (latest := self.store.past_homes) and latest is not self._past:
+            deep += latest.all_lanes(self.hashes[head])
+        if not deep:
             return []
         asked = [home[lane] for home in self.homes_to_ask(head)]
+        if latest is not self._past:
+            own = [q for q in self.questions if q.head == head and q.lane == lane]
+            asked += [q.place for q in own if not q.spare]
         return list({home[lane]: home for home in deep if home[lane] not in asked}.values())
 
     def is_former(self, question: Question) -> bool:

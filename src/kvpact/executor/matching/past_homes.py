@@ -49,6 +49,11 @@ class PastHomes:
         """The places of their lanes."""
         return list(map(self._groups.lanes, self.deep_homes(head)))
 
+    def all_lanes(self, head: bytes) -> list[tuple[int, ...]]:
+        """Of each home that a walk may ask, deep or not."""
+        current, former = self.homes(head)
+        return [*map(self._groups.lanes, current + former), *self.deep_lanes(head)]
+
     def _homes(self, head: bytes, any_age_to: int) -> tuple[list[int], list[int]]:
         """Blocks follow their range, and so may be of any age. Beyond the depth `any_age_to`, only
         those count that never moved."""
@@ -126,8 +131,9 @@ class ListedHomes(PastHomes):
         return self._groups.homes(head), []
 
     def deep_lanes(self, head: bytes) -> list[tuple[int, ...]]:
-        """The present ones too, for a walk that began before its executor knew of them."""
         return [groups.lanes(home) for groups in self._all for home in groups.homes(head)]
+
+    all_lanes = deep_lanes
 
 
 class FixedHomes(PastHomes):
@@ -148,3 +154,5 @@ class FixedHomes(PastHomes):
 
     def deep_lanes(self, head: bytes) -> list[tuple[int, ...]]:
         return []
+
+    all_lanes = deep_lanes  # since no move adds a home

@@ -78,7 +78,7 @@ class Walk:
         self._recalled = prompts.recall(names)
         self._answers.marks.update([position for _, _, position in self._recalled])
         self._lanes_asked: dict[int, int] = {}  # by head
-        self._deep_asked: set[tuple[int, int]] = set()  # heads and lanes
+        self._deep_asked: set[tuple[int, int, object]] = set()  # heads and lanes, by each map
         self._unanswered = 0
         self._moved_s = -inf
         self._asking = False  # some questions are answered at once, before the next is put
@@ -335,8 +335,9 @@ class Walk:
                 self._ask_deep_lane(head, (hits - head) // PIECE_BLOCKS % self._width)
 
     def _ask_deep_lane(self, head: int, lane: int) -> None:
-        if (head, lane) not in self._deep_asked and self._homes_from <= head < len(self._hashes):
-            self._deep_asked.add((head, lane))
+        key = head, lane, self._store.past_homes
+        if key not in self._deep_asked and self._homes_from <= head < len(self._hashes):
+            self._deep_asked.add(key)
             if homes := self._answers.deep_homes(head, lane):
                 spans = self._spans(head, len(self._hashes))
                 self._ask_lanes(head, homes, spans, range(lane, lane + 1), spare=False)
