@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import AsyncIterator, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
-from functools import partial
 from typing import Any, Self
 
 from kvpact.client.allocator import SlotAllocator
@@ -71,8 +70,13 @@ class AsyncExecutor:
 
     async def _wait_for_slots(self, count: int) -> list[int]:
         """Another executor of the pool may free them, on any thread."""
-        freed, waiters = asyncio.Event(), self._allocator._loans.waiters
-        waiters.add(wake := partial(asyncio.get_running_loop().call_soon_threadsafe, freed.set))
+        freed, loop = asyncio.Event(), asyncio.get_running_loop()
+
+        def wake() -> None:
+            with suppress(RuntimeError):  # a loop that was closed must not fail another's poll
+                loop.call_soon_threadsafe(freed.set)
+
+        (waiters := self.executor.pool._waiters).add(wake)
         try:
             while (slots := self._allocator.take(count)) is None:
                 await freed.wait()
@@ -224,8 +228,6 @@ class AsyncExecutor:
         for completion in completions:
             if ended := self._open.pop(completion.submission, None):
                 ended.set_result(completion)
-        if completions:
-            self._allocator._wake_waiters()  # their slots may have been given back already
 
 
 async def _outlast_cancels(future: asyncio.Future[Any]) -> None:

@@ -2,7 +2,7 @@
 
 import operator
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from weakref import WeakKeyDictionary
 
 from kvpact.client.pool import HostPool
@@ -13,7 +13,6 @@ class _Loans:
         self.returned = list(reversed(range(slots)))  # the last one is taken first
         self.taken: set[int] = set()
         self.lock = threading.Lock()
-        self.waiters: set[Callable[[], object]] = set()  # each is called when a slot may be free
 
 
 _LOANS: WeakKeyDictionary[HostPool, _Loans] = WeakKeyDictionary()
@@ -63,8 +62,4 @@ class SlotAllocator:
                 raise ValueError("a slot is given back that is not taken, or is named twice")
             self._loans.taken.difference_update(slots)
             self._loans.returned += reversed(slots)
-        self._wake_waiters()
-
-    def _wake_waiters(self) -> None:
-        for wake in list(self._loans.waiters):
-            wake()
+        self._pool._waiters.wake()

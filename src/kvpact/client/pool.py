@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple, Protocol, Self
 
-from kvpact.client.slots import SlotClaims
+from kvpact.client.slots import SlotClaims, SlotWaiters
 from kvpact.inherited import fill_standard_streams
 from kvpact.memory import Region
 from kvpact.sizes import MAX_SLICE_BYTES
@@ -70,6 +70,7 @@ class HostPool:
     def _adopt(self, region: Region) -> None:
         self._region = region
         self._claims: list[weakref.ref[SlotClaims]] = []  # of each executor over this pool
+        self._waiters = SlotWaiters()
         self._close = weakref.finalize(self, region.close)
 
     @property
@@ -97,6 +98,7 @@ class HostPool:
 
     def _watch(self, claims: SlotClaims) -> None:
         self._claims.append(weakref.ref(claims))
+        claims.waiters = self._waiters
         for own in self._claims if len(self._claims) > 1 else ():
             if each := own():
                 each.others = partial(_living, self._claims, own)

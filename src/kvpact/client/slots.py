@@ -10,6 +10,14 @@ class SlotInUseError(ValueError):
     pass
 
 
+class SlotWaiters(set[Callable[[], object]]):
+    """Each is called, on any thread, when a slot of their pool may have become free."""
+
+    def wake(self) -> None:
+        for waiter in list(self):
+            waiter()
+
+
 class SlotClaims:
     """One executor's. A reload has its slots to itself, and offloads may share. Slots come packed,
     four bytes each."""
@@ -17,6 +25,7 @@ class SlotClaims:
     def __init__(self, slots: int) -> None:
         self._users = array("i", bytes(4 * slots))  # the offloads of each, or -1 for a reload
         self.others: Callable[[], Iterable[SlotClaims]] | None = None  # of the same pool
+        self.waiters = SlotWaiters()
 
     def take(self, slots: bytes, reload: bool) -> None:
         """Raises ValueError, with nothing taken, if a slot is in use."""
@@ -44,9 +53,12 @@ class SlotClaims:
         for slots, reload in claims:
             count_users(users, slots, -1 if reload else 1, False)
         self._users = users
+        self.waiters.wake()
 
     def taken(self, slots: Iterable[int]) -> Iterable[int]:
         return filter(self._users.__getitem__, slots)
 
     def release(self, slots: bytes, reload: bool) -> None:
         count_users(self._users, slots, 1 if reload else -1, False)
+        if self.waiters:
+            self.waiters.wake()
