@@ -26,4 +26,4 @@ does. That equals a first use of a new store. To miss there, kvpact would have t
 **How it ended.** Retirements are now entries of the store's log: see [write-once blocks](../valkey-write-once.md). It is lost
 only with every server's files and every machine's copy.
 
-**A further attempt on Valkey** had a restarted server withhold its old blocks until a rank vouched for its log. It is not in the code: with it and two related changes, two tests of Valkey failed for untraced reasons, and no independent test saw it.
+**A further attempt on Valkey** had a restarted server withhold its old blocks until a rank vouched for its log. It is not in the code: no independent test saw it, and if all servers restart and one stays away, all earlier blocks would miss.

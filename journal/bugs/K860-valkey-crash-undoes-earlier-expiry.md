@@ -17,11 +17,15 @@ A file that is put back by hand, or a Valkey replica that restarts from its own 
 
 **What is left.** An independent test of the fix showed that a debt is still confirmed from memory. It is lost if all other servers crash before they save it, and no machine that knew it takes part.
 Making debts wait in the same way was weighed, and not built: with slow snapshots or a dead Valkey replica, one absent server would then stop new blocks on the others.
-Left to try: wait only where the keeper has an append-only file, and always for a lookup, which can be repeated.
+Left to try: begin the keeper's snapshot at once, without waiting for it. That would only shorten the time at risk.
 
 **Test.** [test_lasting_expiries.py](../../tests/valkey/test_lasting_expiries.py). [test_valkey.py](../../tests/known_bugs/test_valkey.py) shows what stays, and is expected to fail.
 
 **Cost.** Only calls that really shorten a stored write pay: a new connection and a few round trips, or up to about 2 s with `appendfsync everysec`.
 A server that has snapshots alone is forked, and if it is large, such calls fail until its next snapshot. They also fail while a Valkey replica is away. An ACL user needs `+wait +waitaof +bgsave`.
 
-**A further attempt** let a debt wait until its keeper had saved it. It is not in the code: with it and two related changes, two tests of Valkey failed for untraced reasons, and no independent test saw it.
+**A further attempt** let a debt wait until its keeper had saved it. It is not in the code, since it broke promise 3 in an ordinary fault.
+With one of three servers dead, each offload of new blocks took 1.04 s in place of 0.01 s with `appendfsync everysec`. Where the sync did not come, two of ten took 2.5 s (one run each).
+And it still confirmed a debt that was not saved by then, so the bug would have stayed open.
+
+Two tests had failed beside that attempt. Both fail without it too, when they get a small part of a core.

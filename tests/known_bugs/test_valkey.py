@@ -16,6 +16,7 @@ from tests.known_bugs.test_under_load import kvpact
 from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
 from tests.valkey.steps import call, publish, restart, step
+from tests.valkey.test_blankets import fill_log_with_debts
 from tests.valkey.test_every_write import count_hits
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
@@ -124,6 +125,22 @@ def test_a_debt_outlasts_a_crash_of_all_servers(cluster, start, monkeypatch, tmp
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
     keys = [prompt.stored.exact_keys[0] for prompt in ended]
     assert not count_hits(replica_of(cluster, store=store.url), keys)
+
+
+@open_bug("K877")
+def test_a_blanket_spares_the_blocks_that_no_call_has_named(cluster, start):
+    replica = replica_of(cluster, store=(store := start(3)).url)
+    prompts = [Prompt(replica, 1, number) for number in range(24)]
+    replica.close()
+    fill_log_with_debts(store)
+    replica = replica_of(cluster, store=store.url)
+    spared = [prompt.stored.exact_keys[0] for prompt in prompts]
+    assert count_hits(replica, spared) == len(spared)
+    store[1].pause()
+    done = replica.run("offload", KEYS, [0] * len(KEYS), expire_s=0)
+    store[1].resume()
+    assert any(done.ok)
+    assert count_hits(replica, spared) == len(spared), "blocks that were never named have ended"
 
 
 @open_bug("K883")

@@ -32,9 +32,14 @@ def test_it_outlasts_a_crash_on_a_new_machine(cluster, start, monkeypatch, tmp_p
 
 
 def is_refused(prompt):
-    """Also when it is repeated, and finds nothing left to change."""
-    reasons = {why for _ in range(2) for why in prompt.offload(expire_s=300).reasons}
-    return reasons == {Reason.NODE_UNHEALTHY}
+    """Also when it is repeated, and finds nothing left to change. A rank that comes to the server
+    after its peer has failed sees only that peer's abort."""
+
+    def reasons():
+        calls = prompt.replica.submit("offload", prompt.keys, range(4), expire_s=300)
+        return {why for rank in calls for why in rank.result(20).reasons}
+
+    return all(reasons() - {Reason.CANCELLED} == {Reason.NODE_UNHEALTHY} for _ in range(2))
 
 
 def test_it_is_not_confirmed_until_the_append_only_file_is_synced(cluster, start):
@@ -99,6 +104,7 @@ def test_the_sync_that_is_due_every_second_is_awaited_whatever_waitaof_says(star
         eventually(lambda: syncs() > before, 0.4)
 
 
+@pytest.mark.cores(2)  # a burst of calls must be worked off before any has stood still for too long
 def test_calls_that_await_a_sync_hold_up_no_others_and_share_one_poll(cluster, start):
     """K923."""
     store = (server,) = start(1, "--appendonly", "yes")

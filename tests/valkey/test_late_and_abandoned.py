@@ -5,7 +5,7 @@ import re
 import time
 
 import pytest
-from cluster import agreed, eventually
+from cluster import eventually
 from proxy import DOWN, UP, Proxy
 
 from kvpact.backends.valkey.keys import key_in_slot, write_key
@@ -30,18 +30,30 @@ def linked(server):
     return set(re.findall(rb"(?m)^id=(\d+) .* cmd=fcall", clients))
 
 
+class StallsInASlice(Proxy):
+    """Stalls all links in the middle of the first slice. It takes in the rest of that, which
+    might otherwise never leave the sender, and passes it on at `release`."""
+
+    has_stalled = False
+
+    def _send(self, source, sink, data):
+        if not self.has_stalled and self.sent_up.get(source, 0) > 100 << 10:
+            self.has_stalled = True
+            for connection in list(self.sent_up):
+                self.stall(connection)
+            while more := source.recv(64 << 10):
+                data += more
+            with self._changed:
+                self._changed.wait_for(lambda: not self._stalled)
+        super()._send(source, sink, data)
+
+
 def test_slices_that_arrive_on_a_replaced_link_make_no_write(cluster, start):
     (server,) = start()
-    proxy = cluster.enter_context(Proxy(server.address))
+    proxy = cluster.enter_context(StallsInASlice(server.address))
     replica = cluster.replica(ranks=1, store=f"valkey://{proxy.address}", slice_bytes=SLICE_BYTES)
     replica.fill(0, "late")
-    proxy.bytes_per_s = 5 << 20
-    submissions = replica.submit("offload", [b"a"], [0])
-    eventually(lambda: max(proxy.sent_up.values()) > 100 << 10)
-    for connection in list(proxy.sent_up):
-        proxy.stall(connection)
-    proxy.bytes_per_s = math.inf
-    assert agreed(submissions).ok == (False,)
+    assert replica.run("offload", [b"a"], [0]).ok == (False,) and proxy.has_stalled
     write(replica, "other", [b"b"])
     # The server forgets the abort, as it does after 65,536 others.
     for first in range(0, 1 << 16, 1 << 10):

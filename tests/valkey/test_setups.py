@@ -291,12 +291,19 @@ def test_a_password_works_and_is_never_shown(cluster, start, rules, capfd, monke
     ]
     assert ["password" in shown[0], "password" in shown[1], "permission" in shown[2]] == [True] * 3
     no_auth = start(1, "--rename-command", "AUTH", "")[0]  # its error quotes the arguments
-    with pytest.raises((ReplicaError, TimeoutError), match="AUTH") as caught:
-        url = f"valkey://:{PASSWORD}@{no_auth.address}"
-        cluster.replica(ranks=1, store=url, ready=False).ranks[0].wait_ready(2)
+    url = f"valkey://:{PASSWORD}@{no_auth.address}"
+    (rank,) = cluster.replica(ranks=1, store=url, ready=False).ranks
+
+    def names_the_command():
+        with pytest.raises((ReplicaError, TimeoutError)) as caught:
+            rank.wait_ready(2)
+        shown.append(str(caught.value))
+        return "AUTH" in shown[-1]
+
+    eventually(names_the_command)  # its executor may take longer than that to start
     monkeypatch.setenv("KVPACT_VALKEY_PASSWORD", PASSWORD)
     write(cluster.replica(store=f"valkey://{server.address}"), "in the environment")
-    assert "hunter2" not in "".join([*shown, str(caught.value), *capfd.readouterr()])
+    assert "hunter2" not in "".join([*shown, *capfd.readouterr()])
 
 
 def test_a_cluster_needs_the_documented_permissions(cluster, start, rules):
