@@ -77,7 +77,8 @@ class NodeHost:
     def keep_clock(self, network=None):
         """From now on its clock outlasts its process, and does not start at the date."""
         network = network or self._endpoint
-        self._dates = _Dates(network.date, network.clock, self._notes, str(self._boots))
+        boot = str(self._boots)
+        self._dates = _Dates(network.date, network.clock, self._notes, boot, network.raw_clock)
         self._dates.save()
         return self._dates
 

@@ -10,7 +10,7 @@ After a reboot with a date before the note, it drops every block that has an exp
 
 A date that is behind but later than the note looks like a shorter reboot. But an executor that heard the node before has timed the absence on its steady clock.
 Its greeting now names that node's id and the time that its clock has passed. After a reboot, and for 15 minutes from the start of each process, the node moves its clock up to that before it serves the link. An executor's date can only lower that time.
-That first had four flaws: [K934](K934-timed-reboot-counts-twice.md), [K935](K935-evicted-node-is-not-told-its-time.md), [K936](K936-restart-ends-the-timing-of-a-reboot.md) and [K939](K939-slew-lengthens-a-reboot.md).
+That first had five flaws: [K934](K934-timed-reboot-counts-twice.md), [K935](K935-evicted-node-is-not-told-its-time.md), [K936](K936-restart-ends-the-timing-of-a-reboot.md), [K939](K939-slew-lengthens-a-reboot.md) and [K941](K941-slew-counts-a-timed-reboot-again.md).
 
 **Remains.** Blocks last longer by what the date is behind until it is set, or until such an executor calls. None does if all have restarted too, and one whose own date is behind the node's clock tells that much less.
 An executor allows for its own clock's pace with 0.01% of the time since it last heard the node's, which is 9 s a day. On a fixed list it hears it every 8 s, and in etcd only when a link opens.
@@ -22,4 +22,4 @@ This does not excuse the allowance of an old link in etcd.
 **Test.** tests/retention/test_stepped_dates.py and tests/simulated/test_bills.py, whose tests of a timed reboot were seen to fail without the fix, and the simulation's scenario `absences`. What remains is in tests/known_bugs/test_expiries.py, expected to fail.
 
 **Cost.** A restart does not set a clock that is ahead right, so K545 lasts until the node is emptied. Blocks that were stored between a reboot and a forward step end early. One small synced write a minute.
-A clock that was moved up stays ahead of the date if that is then slewed. A greeting has two more fields, which 0.10 passes over.
+A greeting has two more fields, which 0.10 passes over.

@@ -12,4 +12,4 @@ After another reboot, with the right date, the clock was 40 s ahead for good. 20
 **Test.** `tests/retention/test_stepped_dates.py`, which was seen to fail without the fix.
 
 **Cost.** If the date is still behind and the second reboot is longer than that, the node needs an executor to time it, as it did for the first. That is K638.
-It is also so if the date was slewed in between, for the blocks that were stored after that. The note has one more field.
+The note has one more field.

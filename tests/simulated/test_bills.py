@@ -218,3 +218,24 @@ def test_a_slew_of_a_date_does_not_lengthen_a_reboot(whose, ahead_s):
         wait(world, 60 + RECOVERY_S)
         assert all(store_on(world, node, world.fresh_keys(1)).ok)
         assert node._dates.clock() == pytest.approx(node._endpoint.date(), rel=0, abs=0.25)
+
+
+@pytest.mark.parametrize("slewed_s", [10, 15, 20])
+@pytest.mark.parametrize("is_running", [True, False])
+def test_a_slew_of_the_nodes_date_does_not_count_its_timed_reboot_again(is_running, slewed_s):
+    """K941. Only what goes beyond its lag moves the clock."""
+    with store_of(1) as world:
+        (node,), network = world.nodes, world.network
+        lead_s = node._endpoint.date() - world.clock.now
+        assert hits_of(world, reboot_behind(world, 15, 50, 110)) == [0, 4]
+        if not is_running:
+            Faults(world).restart_now(node, RECOVERY_S)
+        times_s = []
+        for _ in range(10 * slewed_s):
+            network.slew(node.host, 0.1)
+            times_s.append(node._dates.clock())
+            wait(world, 0.01 if not is_running else 1.2)
+        wait(world, RECOVERY_S)
+        right_s = world.clock.now + lead_s + max(slewed_s - 15, 0)
+        assert node._dates.clock() == pytest.approx(right_s, rel=0, abs=0.25)
+        assert times_s == sorted(times_s)

@@ -263,7 +263,7 @@ def run(arguments: argparse.Namespace) -> None:
     if saved_id == NO_ID:
         notes.try_to_write(GUESS, volume.id)
     disks = disk_options and Disks(saved_id, *disk_options, mounts.ports, mounts.records, version)
-    dates = Dates(network.date, network.clock, notes)
+    dates = Dates(network.date, network.clock, notes, raw_uptime=network.raw_clock)
     network.date = dates.clock
     node = Node(
         network,

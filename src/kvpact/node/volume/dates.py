@@ -7,7 +7,7 @@ before the reboot tells nothing until it has been set.
 
 An executor that heard this clock before the reboot has timed the absence, on a clock that no date
 moves. What it adds is how far the date *lags*. That is carried through another reboot only if the
-date shows that it still does.
+date shows that it still does. A slew that makes up for it speeds up the uptime, but not the clock.
 """
 
 import logging
@@ -40,6 +40,7 @@ class _Note(Struct, array_like=True):
     least_ahead_s: float | None = None  # once the clock has come through a reboot
     lost_s: int | None = None  # when that was, until a date that was earlier has been set
     lag_s: float | None = None  # if the date has timed the reboot
+    slewed_s: float = 0.0  # what NTP had added to the uptime
 
     def left_lag_s(self) -> float:
         """A step of the date may have made up for some."""
@@ -48,17 +49,24 @@ class _Note(Struct, array_like=True):
 
 class Dates:
     def __init__(
-        self, date: Callable[[], float], uptime: Callable[[], float], notes: Notes, boot: str = ""
+        self,
+        date: Callable[[], float],
+        uptime: Callable[[], float],
+        notes: Notes,
+        boot: str = "",
+        raw_uptime: Callable[[], float] | None = None,
     ) -> None:
         self.has_lost_time = False  # nothing tells how long the node was down
         self.lost_s = 0  # the clock went on from there
         self.is_loss_old = False  # an earlier process of this boot has found it
         self._date, self._uptime, self._notes = date, uptime, notes
-        self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0)
-        self._lead_s = date() - uptime()
+        self._raw_uptime = raw_uptime
+        self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0, slewed_s=self._slewed_s())
+        self._lead_s, self._least_s = date() - uptime(), -inf
         self._started_s = uptime()
         with suppress(DecodeError, ValueError):
             self._go_on_from(json.decode(notes.read_note(CLOCK), type=_Note))
+        self._take_out_slew()
         self._due_s, self._saving = self.clock() + NOTES_APART_S, Lock()
 
     @property
@@ -67,11 +75,14 @@ class Dates:
         return self._note.lost_s is not None
 
     def clock(self) -> float:
-        return self._uptime() + self._lead_s
+        return max(self._running_s(), self._least_s)
 
     def follow(self) -> None:
         """The date is read twice, so that a pause of the process is not taken for a step."""
-        before_s, clock_s, after_s, note = self._date(), self.clock(), self._date(), self._note
+        if self._note.lag_s:
+            self._least_s = self.clock()
+        self._take_out_slew()
+        before_s, clock_s, after_s, note = self._date(), self._running_s(), self._date(), self._note
         ahead_s = clock_s - after_s
         if abs(after_s - before_s) < LEAST_STEP_S < abs(ahead_s - note.ahead_s):
             note.ahead_s = max(ahead_s, -inf if note.least_ahead_s is None else note.least_ahead_s)
@@ -90,7 +101,7 @@ class Dates:
     def catch_up(self, passed_s: float) -> None:
         """An executor knows that the clock has passed that time. This counts only after a reboot,
         and only in a new process, so that no other machine sets its pace."""
-        behind_s, is_new = passed_s - self.clock(), self._uptime() < self._started_s + REBOOT_S
+        behind_s, is_new = passed_s - self._running_s(), self._uptime() < self._started_s + REBOOT_S
         if behind_s > LEAST_STEP_S and is_new and self._note.lag_s is not None:
             self._lead_s += behind_s
             self._note.lag_s += behind_s
@@ -106,6 +117,22 @@ class Dates:
             uptime_s = self._uptime()
             note = replace(self._note, clock_s=uptime_s + self._lead_s, uptime_s=uptime_s)
             self._notes.try_to_write(CLOCK, json.encode(note).ljust(NOTE_BYTES))
+
+    def _running_s(self) -> float:
+        """The clock, but for the moments in which it waits so as not to go back."""
+        return self._uptime() + self._lead_s
+
+    def _slewed_s(self) -> float:
+        return round(self._uptime() - self._raw_uptime(), 3) if self._raw_uptime else 0.0
+
+    def _take_out_slew(self) -> None:
+        note, slewed_s = self._note, self._slewed_s()
+        if not note.lag_s:
+            note.slewed_s = slewed_s
+        elif slewed_s > note.slewed_s:
+            gain_s, note.slewed_s = min(slewed_s - note.slewed_s, note.lag_s), slewed_s
+            self._lead_s -= gain_s
+            note.ahead_s, note.lag_s = max(note.ahead_s - gain_s, 0), note.lag_s - gain_s
 
     def _go_on_from(self, last: _Note) -> None:
         date_s = self.clock()
@@ -134,7 +161,8 @@ class Dates:
             ahead_s = min(last.ahead_s, 0) if last.lost_s is None else last.least_ahead_s or 0
             self._lead_s = max(last.clock_s - last.uptime_s, self._lead_s + ahead_s)
             self._note.least_ahead_s = last.least_ahead_s
-            self._note.lag_s = last.lag_s and min(last.lag_s, max(self.clock() - date_s, 0))
+            lag_s = replace(last, ahead_s=self.clock() - date_s).left_lag_s()
+            self._note.lag_s, self._note.slewed_s = last.lag_s and lag_s, last.slewed_s
             if last.lost_s is not None:
                 self._note.lost_s = self.lost_s = last.lost_s
                 self.has_lost_time = self.is_loss_old = True
