@@ -1,7 +1,15 @@
+import time
 from functools import partial
 
 import pytest
 from waits import WaitingMatches
+
+from kvpact.backends.valkey import log
+from kvpact.backends.valkey.blankets import names_for
+from kvpact.backends.valkey.keys import key_in_slot
+from kvpact.protocol.debts import Blanket, Debt
+from kvpact.protocol.expiries import Outlasting, expiries
+from tests.valkey.steps import call, publish
 
 pytestmark = pytest.mark.valkey
 
@@ -13,3 +21,23 @@ def open_replica(cluster, start):
 
 class TestOnValkey(WaitingMatches):
     pass
+
+
+ENDS = {
+    "expiry": lambda _, at_s: expiries([Outlasting(1, b"")], at_s),
+    "debt": lambda name, at_s: [Debt(name, time.time() + 1, at_s).entry(b"", 0)],
+    "blanket": lambda _, at_s: [
+        Blanket(bytes(5), *names_for([(0, 9)], []), time.time(), at_s).entry(0)
+    ],
+}
+
+
+@pytest.mark.parametrize("kind", ENDS)
+def test_a_timed_walk_counts_a_time_that_only_the_log_has(start, kind):
+    """K946. The match relies on its answer for that long."""
+    (server,), key = start(), key_in_slot(0, b"0" * 32)
+    server.connect()
+    publish(server, key, 1)
+    call(server, "revoke", log.with_sums(ENDS[kind](bytes(8), time.time() + 600)))
+    stamps = call(server, "walk", key, "go", "timed")[0]
+    assert int(stamps[:16], 16) == 1 and 500_000 < int(stamps[16:], 16) <= 601_000

@@ -32,7 +32,7 @@ local function shorten(name, writes, arguments, doubted)
   for stamp, key in pairs(writes) do
     local latest_ms = now_ms + arguments[stamp == doubted and 6 or 4]
     if own_end_ms(key) > latest_ms then
-      local is_logged = is_withdrawn(stamp, latest_ms)
+      local is_logged = withdrawn_ms(stamp) <= latest_ms
       if not (is_logged or has_room_for_expiry(arguments[7])) then return STORE_FULL end
       if not is_logged then stamps[#stamps + 1] = stamp end
       -- An entry that was made on another server may not be in this one's files yet.

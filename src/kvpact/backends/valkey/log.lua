@@ -104,14 +104,20 @@ local function has_room_for_expiry(tenant)
     or (own < ASSURED and #entries < ASSURED_TIMES * MOST_EXPIRIES)
 end
 
-local function is_withdrawn(stamp, by_ms)
+-- From when on the log withdraws a stamp.
+local function withdrawn_ms(stamp)
   local windows = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
-  if not windows then return false end
+  if not windows then return math.huge end
   local low = tonumber(sub(stamp, -4), 16)
   for at_ms, bits in pairs(windows[math.floor(low / 32)] or {}) do
-    if at_ms <= by_ms and bit.band(bits, bit.lshift(1, low % 32)) ~= 0 then return true end
+    if bit.band(bits, bit.lshift(1, low % 32)) ~= 0 then return at_ms end
   end
-  return false
+  return math.huge
+end
+
+-- When the log ends a write, whatever its key says.
+local function logged_end_ms(key, stamp, tenancy)
+  return math.min(withdrawn_ms(stamp), owed_ms(key, tenancy))
 end
 
 -- `tenancy` is a write's tenant and then its era, in decimal.
@@ -120,8 +126,7 @@ local function is_erased(tenancy)
 end
 
 local function is_revoked(key, stamp, generation, tenancy)
-  return retired[generation] or is_erased(tenancy) or is_withdrawn(stamp, now_ms)
-    or owed_ms(key, tenancy) <= now_ms
+  return retired[generation] or is_erased(tenancy) or logged_end_ms(key, stamp, tenancy) <= now_ms
 end
 
 local function add(entry, its_sum)

@@ -84,7 +84,9 @@ local function walk(blocks, waits, is_timed)
     if last_ways == FORK then forks[#forks + 1] = count end
     if is_timed then
       local ends_ms = call('PEXPIRETIME', key)
-      lasts_ms = math.min(lasts_ms, own_end_ms(key) - now_ms, ends_ms < 0 and lasts_ms or ends_ms - now_ms)
+      local logged_ms = logged_end_ms(key, stamp, call('HGET', key, 'tenancy'))
+      ends_ms = math.min(ends_ms < 0 and math.huge or ends_ms, own_end_ms(key), logged_ms)
+      lasts_ms = math.min(lasts_ms, ends_ms - now_ms)
     end
   end
   local held = #stamps
