@@ -39,10 +39,8 @@ class Losses:
         faults = record.faults_between(writing, read, VERDICT_S)
         if self.elsewhere(nodes, writers, writing, stored, op, faults):
             return True
-        # An exact key proves the verdict. But a write that lacks one stays behind in a handover.
-        proven = exact and setup["store"] != "valkey" and not record.map_changed(writing, read)
         for fault in faults:
-            in_doubt = stored > fault["t"] - VERDICT_S and not proven
+            in_doubt = stored > fault["t"] - VERDICT_S and not exact  # which proves the verdict
             here = nodes is None or fault["node"] in nodes
             if here and fault["loses"] and in_doubt:
                 return True

@@ -13,6 +13,7 @@ Each is fixed, is a known issue, or breaks no promise. [The bugs](bugs/README.md
 | X12, `retained` speaks only of the first copy | K876 |
 | X16, 128 waiting retentions in SGLang | K915 |
 | X24, secrets delete each other's blocks | K747 |
+| X27, an exact key after a new map or on Valkey | It held already. Neither the bench nor the audit excuses that miss any more |
 | X30, a media `uuid` is trusted. The `mm_hashes` of rendered features still are, within their tenant | K790, K904, K908 |
 | X33 and X34, a restored node hears of bans late | K6, which names what is left |
 | X35, a model's ban waits for its replica. Not for identities that only 0.10 has served | K780 |
@@ -45,9 +46,3 @@ These were judged by reading. An independent review was given those with (*), an
 | X43, a drive's last seconds; X44, retention in memory only (*); X50, the chart's default volumes | Only a block that a drive has is promised to outlast a reboot |
 | X45, one damaged file empties a directory (*) | Fixed for a drive's log (K675) and a new capacity (K875). The ledger and the log are the only record of what may be served, so without them the node must miss |
 | X47, a rack's first 2 s (*) | A fault may cause a miss. The block is kept |
-
-## Not settled
-
-| Caveat | What is left |
-|---|---|
-| X27, an exact key after a new map | A test shows that it holds on nodes, but the bench's checker still excuses such a miss |

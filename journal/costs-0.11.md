@@ -22,7 +22,7 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | An earlier expiry reaches absent nodes without limit (K541) | **A loss in place of a wrong answer,** in the cases that are left of K877. Otherwise seconds of misses, and up to 64 MiB in an executor or 32 MiB in a node |
 | A date that is behind revives nothing (K638) | **The same:** K898, unless the date is set before the next reboot. Withheld blocks keep their room until then, and hold up a drain for an hour. Also one synced note a minute |
 | Executors time a node's reboot (K638) | Two more fields in a greeting. The node's clock stays ahead of a date that is only slewed |
-| A timed reboot counts once, and after an eviction too (K934 to K936) | A date that stays behind may need an executor at each reboot. An executor keeps the time of each node that it has heard |
+| A timed reboot counts once, whatever is slewed, and after an eviction too (K934 to K936, K939, K941) | A date that stays behind may need an executor at each reboot, and one whose own date is behind tells less. An executor keeps the time of each node that it has heard |
 | The same on Valkey (K835) | While a server is away or reads its keys, hits fail for a tenant that has used a longer `expire_s`. An index in Lua lies beyond `maxmemory`. K883 is new |
 | Plain links to etcd and Valkey are refused (K389) | A store with a secret needs TLS or a setting |
 | Moves wait for sick drives (K857) | A drain with a dead drive never ends, until its node restarts without that drive |
@@ -144,6 +144,11 @@ And these in the third.
 | `tests/client/test_submit_time.py` | Six cases run on a shared core, and now show K31 | They passed |
 | The bench's and the audit's pause of an executor with its keeper, and tests that pause both | [The executor must be replaced, and its keeper may live](bugs/K887-all-keepers-paused.md) | K887 |
 | The bench's rule `blocked` | CPU time that the timer's ticks rule out is not the call's own | It [charged calls for a hypervisor's time](failures-by-chance.md) |
+| The bench's and the audit's lost blocks | Stricter: a lost verdict excuses no exact key, whatever the map does and on Valkey too | X27 |
+| `tests/simulated/test_unheard_nodes.py` | Stricter: its hits may fail only with an expiry, and only as `node_unhealthy` | K627 |
+| The simulation's dates | They begin in 2027, and not in 1970. One planted bug's wrong date moved with them | Seed 33159 |
+| `simulation/excuses.py` | **Looser:** a backup of a pair's second undoes a retention, if a fault touched the first node during that call | Seed 28421. The second renews alone then |
+| `simulation/success.py` | **Looser:** a fault on any node excuses `store_unhealthy` while the executor has a node that it has yet to greet | Seed 39608. A new link waits for the other nodes' logs |
 
 ## What was run afterwards
 
@@ -195,4 +200,4 @@ Not checked in the fourth hand-in:
 - Its fixes were not timed. No independent test saw those of K638, K853, K867, K898 and K927, or the tests that they changed.
 - Only the scripts of the cluster, the operator and the tenants ran again, at 13bf9099. K732's still exits with 1.
 - Untraced, each seen once: three reads of retained pairs missed after two racks failed 14 s apart; drains took a minute or more on full cores; an offload of 16 MiB blocks made no second copy; an erasure during a join exited with 1; 143 blocks lacked a second copy 50 s after a change of capacity; two odd `vllm_xargs` gave HTTP 500.
-- The tests of K789, K817, K821, K822, K889, K890 and SGLang's half of K842 have now been seen to fail without their fixes, and K775, K797 and K837 have their own. Those of K819, K862 and K892 have not.
+- The tests of K789, K817, K821, K822, K889, K890 and SGLang's half of K842 have now been seen to fail without their fixes, and K775, K797 and K837 have their own. Those of K819, K862 and K892 were seen to later.

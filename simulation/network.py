@@ -20,6 +20,7 @@ HANDSHAKE_TRIPS = 2  # round trips before a caller's greeting leaves
 TURN_S = 0.002  # of one link on a pipe
 ROUND_S = 0.02  # of all links; so this is about the longest that a short message queues
 MIN_TURN_BYTES = 4 << 10
+FIRST_DATE_S = 1_800_000_000  # so that no clock which stands still or is set back is before 1970
 
 
 def address_of(host):
@@ -205,7 +206,7 @@ class Endpoint:
         return self.clock() - self.network.slewed_s[self.loop.host]
 
     def date(self):
-        return self._thawed_s() + self.network.ahead_s[self.loop.host]
+        return FIRST_DATE_S + self._thawed_s() + self.network.ahead_s[self.loop.host]
 
     def _thawed_s(self):
         return self.network.clock.now - self.network.frozen_s[self.loop.host]

@@ -9,6 +9,7 @@ from kvpact.protocol import expiries
 from kvpact.protocol.revocations import Log
 from simulation.ending import AFTERSHOCK_S
 from simulation.faults import DURATIONS_S, Faults
+from simulation.network import FIRST_DATE_S
 from simulation.world import Setup, running
 
 MEMORY_BLOCKS, FLOOD_BLOCKS = 60, 20
@@ -58,7 +59,8 @@ def retention(clock, ranks):
             left = stats.retained_bytes + stats.disk_retained_bytes
             world.checks.require(not left, "bounded state", f"{left} bytes are retained for ever")
         for saved in [Log(e) for node in world.nodes for e in node.back_up()[1].logs.values()]:
-            left = [until_s for until_s in saved.passing if until_s < clock.now - 5 or not may_stay]
+            date_s = FIRST_DATE_S + clock.now
+            left = [until_s for until_s in saved.passing if until_s < date_s - 5 or not may_stay]
             world.checks.require(not left, "bounded state", "expiries stay in a log")
             world.history.counts["logs with a horizon"] += saved.horizon_s > 0
         return world.history

@@ -15,7 +15,7 @@ each drive's log, from its drives. The census no longer ends without a node.
 
 - A backup that is put back after its block has left the node. No entry names that write, and the node has paid the debts already. This is what remains of X3.
 - A node of 0.10 pays nothing, nor does one that returns after `drain --gone`, or after another has answered at its listed address.
-- A reader that can reach only the absent node is served until the partition ends. The call is then `stored`, and no hit is confirmed.
+- A reader that can reach only the absent node is served until the partition ends. The call is then `stored`, and no hit is confirmed, but for [K938](K938-new-life-behind-a-partition.md).
 - A keeper that has not yet heard of a blanket's receipt relies on that blanket. That matters only if the node stored the block and went away again in that time.
 - A power cut may undo the removal from a data directory that is on a disk.
 

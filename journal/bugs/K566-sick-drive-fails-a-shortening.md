@@ -7,7 +7,11 @@ State: Open
 **Cause.** An earlier time is confirmed only once every drive has it. The sick drive may be all that a reboot leaves, and would then serve the block
 for too long.
 
-**Left to try.** No fix was tried. A listed node that catches up from its peers before it serves would not need to wait, except in a list of one.
+**What failed.** A listed node passed over a sick drive, as one in a map does. In the simulation the call was then confirmed, and after a power cut the drive served all four blocks past that time.
+`tests/simulated/test_unconfirmed_expiries.py` keeps that run.
+
+**Left to try.** A rebooted node now withholds its blocks until a rank has read the log of a node that has not rebooted, or of all. So the call could be confirmed once all other nodes have saved the entry.
+That needs a new answer to the executor, and does not help a list of one.
 
 **Test.** `tests/simulated/test_found_by_seeds.py`.
 

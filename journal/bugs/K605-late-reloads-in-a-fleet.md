@@ -8,4 +8,6 @@ State: Open
 
 **Fix.** None has been tried since 0.10.
 
-**Test.** None. It needs a fleet.
+**Test.** None, since nothing that one machine can run has shown it. On the small rig, whose links are 81% used, [every reload was on time](../../docs/performance.md#when-links-are-the-limit).
+The simulation's scenario `busy` was tried with that rig's budget, on six nodes: with 4 replicas at 81% of the links, and with 30 at 81% and 89%. None of 371 reloads was late (one seed each).
+Reloads can be made late by filling the cores, but that would not be this bug.

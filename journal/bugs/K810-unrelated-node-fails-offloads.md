@@ -15,5 +15,8 @@ with a short deadline.
 **Cost.** While a node is away, no hit is confirmed whose `expire_s` is below its tenant's longest.
 
 Argument: In one run the absent node has no write of the block. In the other it is cut off with a replica that has just stored the block there for the tenant's longest life, and reads it after the shorter one.
-The executor hears nothing from that node in either. `hit` is right in the first and false in the second, so it refuses. This does not excuse a tenant whose longer writes have all expired long ago:
-a life never leaves the log, and letting it lapse is left to try.
+The executor hears nothing from that node in either. `hit` is right in the first and false in the second, so it refuses.
+
+**What failed.** A life never leaves the log, so this also hits a tenant whose longer writes have all expired long ago. In the simulation that life was made to lapse. A replica behind a partition then used it again,
+the other's repeat ended as `hit`, and the longer write was served after that time. So a lapse would make [K938](K938-new-life-behind-a-partition.md) possible each time, and not just once for each life.
+`tests/simulated/test_unconfirmed_expiries.py` keeps that run.

@@ -282,7 +282,7 @@ def test_an_old_link_excuses_only_another_replica_until_they_restart(reader, res
 )
 @pytest.mark.parametrize("exact", [True, False])
 @pytest.mark.parametrize("drained", [True, False])
-def test_a_lost_verdict_excuses_an_exact_key_only_if_the_map_has_changed(fault, exact, drained):
+def test_a_lost_verdict_excuses_no_exact_key_though_the_map_has_changed(fault, exact, drained):
     story = Story()
     story.fail(RELOAD, "absent")
     story.fault(100.5, **fault)
@@ -290,7 +290,7 @@ def test_a_lost_verdict_excuses_an_exact_key_only_if_the_map_has_changed(fault, 
         story.change("sent", RELOAD, asked=[None, None])
     if drained:
         story.add("change", 110, what="drain and join", node=0, end=115)
-    assert story.flagged() == ({"lost_block"} if exact and not drained else set())
+    assert story.flagged() == ({"lost_block"} if exact else set())
 
 
 @pytest.mark.parametrize(("backup_s", "excused"), [(99, True), (101, True), (104, False)])

@@ -68,13 +68,19 @@ def test_a_lost_verdict_excuses_only_its_own_write(story, fault, own):
 
 
 @pytest.mark.parametrize("fault", ["9 partition node:0 for=11", "9 restart rank:0.*"])
-@pytest.mark.parametrize(("join_s", "excused"), [(None, False), (30, True), (55, False)])
-def test_a_lost_verdict_excuses_an_exact_key_only_once_the_map_has_changed(
-    story, fault, join_s, excused
-):
+@pytest.mark.parametrize("join_s", [None, 30, 55])
+def test_a_lost_verdict_excuses_no_exact_key_whatever_becomes_of_the_map(story, fault, join_s):
     a_store_in_etcd(story, fault + f"; {join_s} join node:1" * bool(join_s))
     story.reload(50, [1], asked=story.offload(8.9, [1], node=0), node=0)
-    assert story.broken() == (set() if excused else {"unreadable"})
+    assert story.broken() == {"unreadable"}
+
+
+def test_nor_does_it_on_valkey(story):
+    story.change_plan(valkey="v")
+    story.fault("9 restart rank:0.*")
+    story.node(59)
+    story.reload(50, [1], asked=story.offload(8.9, [1], node=0), node=0)
+    assert story.broken() == {"unreadable"}
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from retention.prompts import Prompt, flood, replica_of, run
 from retention.test_stepped_dates import REBOOTED, WRONG, restart_behind
 from simulated.test_absences import full_log
 from simulated.test_bills import end_executors
+from simulated.test_unconfirmed_expiries import is_served_after_a_hit
 from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Reason
@@ -126,6 +127,12 @@ def test_a_dead_node_fails_no_repeat_of_an_expiry_on_another():
         assert all(store_on(world, own, chain, expire_s=30).ok)
         if not all(store_on(world, own, chain, expire_s=30).ok):
             pytest.fail("an offload that shortens nothing has failed")
+
+
+@open_bug("K938")
+def test_a_hit_ends_a_write_whose_life_was_first_used_behind_a_partition():
+    if is_served_after_a_hit(first_s=40, earlier_s=10):
+        pytest.fail("the longer write is served")
 
 
 @open_bug("K877")

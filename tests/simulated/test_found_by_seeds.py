@@ -1,5 +1,6 @@
 """Bugs that long runs of seeds have found, each staged so that it needs no luck."""
 
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -12,9 +13,13 @@ from kvpact.node.index.index import Index
 from kvpact.protocol.revocations import quota
 from simulation.checks import Violation
 from simulation.clock import Clock
+from simulation.excuses import Excuses
 from simulation.faults import Faults
-from simulation.places import moved_to
+from simulation.history import Write
+from simulation.places import moved_to, nodes_of
+from simulation.retention import _call as call
 from simulation.revocations import Operator
+from simulation.success import Success
 from simulation.world import Setup, running
 
 
@@ -128,3 +133,61 @@ def test_a_second_copy_that_a_quota_has_no_room_for_is_not_sent_for_ever():
         clock.run(clock.now + 30)
         sent = world.history.deliveries.copied_blocks(full.name, clock.now - 10, clock.now)
         world.checks.require(sent <= 1, "bounded state", f"it is sent {sent} times in 10 s")
+
+
+def test_a_node_that_restarts_while_its_clocks_are_frozen_still_evicts():
+    """Seed 33159. Its date was then before 1970, where every write counts as retained."""
+    with running(clock := Clock(0), Setup(ranks=1, nodes=1, capacity_blocks=3)) as world:
+        world.wait_healthy()
+        world.network.frozen_s["node0"] = 60
+        Faults(world).restart_now(world.nodes[0], 0.1)
+        clock.run(clock.now + 10)
+        for _ in range(10):
+            assert world.finish(offload(world, world.fresh_keys(1))).ok
+            clock.run(clock.now + 1)
+
+
+@pytest.mark.parametrize("is_a_fault", [False, True])
+def test_only_a_fault_excuses_a_refusal_while_a_node_is_being_greeted(is_a_fault):
+    """Seed 39608. A new link waits for the logs of the other nodes, and so needs those too."""
+    with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
+        [rank], [replica], (linked, other) = world.ranks, world.replicas, world.nodes
+        answered = Nodes.answered
+
+        def answered_by_one(nodes, address):
+            """The other link's wait goes on."""
+            if address == linked.address:
+                answered(nodes, address)
+
+        with patch.object(Nodes, "answered", answered_by_one):
+            world.wait(lambda: rank.up and rank.api.stats().ready, 1, "recovery", "it is not ready")
+            world.start(replica, Kind.LOOKUP, world.fresh_keys(1))
+            Faults(world).restart_now(linked, 3) if is_a_fault else linked.crash()
+            clock.run(clock.now + 0.05)
+            calls = [world.start(replica, Kind.LOOKUP, [key]) for key in world.fresh_keys(16)]
+        spared = [each for each in calls if nodes_of(each) == {other.name}]
+        assert spared and not any(each.first.accepted for each in spared)
+        with nullcontext() if is_a_fault else pytest.raises(Violation):
+            Success(world.history, world.setup).check(spared)
+
+
+@pytest.mark.parametrize("is_away", [False, True])
+def test_a_seconds_backup_undoes_only_a_retention_that_its_owner_may_have_missed(is_away):
+    """Seed 28421."""
+    with running(clock := Clock(0), Setup(ranks=1, nodes=2, durable=True)) as world:
+        world.wait_healthy()
+        (owner, second), faults = world.nodes, Faults(world)
+        keys = world.keys_on(owner, 1)
+        stored = world.finish(offload(world, keys, copies=2, retain_s=8))
+        clock.run(clock.now + 1)
+        put_back = faults.back_up(second)
+        if is_away:
+            faults.restart_now(owner, 3)
+        clock.run(clock.now + 1)
+        renewal = call(world, Kind.LOOKUP, stored.first.completion.exact_keys, retain_s=600)
+        assert all(renewal.first.completion.retained)
+        put_back()
+        clock.run(clock.now + 20)
+        reader = call(world, Kind.LOOKUP, stored.first.completion.exact_keys)
+        [whole] = world.history.deliveries.of(Write(stored, 0))
+        assert Excuses(world.history, world.setup)._is_retained(whole, reader) != is_away

@@ -47,7 +47,7 @@ BUGS = {
     "an executor's date is enough for a horizon": (
         Dates,
         "note",
-        lambda dates, node, _, clock_s, note=Dates.note: note(dates, node, 1e9, clock_s),
+        lambda dates, node, _, clock_s, note=Dates.note: note(dates, node, 3e9, clock_s),
         "retained",
         CALM | {"nodes": 2, "ahead_s": 10**6, "times_s": (2.0, 60.0)},
     ),

@@ -31,7 +31,9 @@ def store(world, chain, replica, **terms):
         keys = call(world, Kind.MATCH, chain, replica).first.completion.keys
         found = call(world, Kind.LOOKUP, keys, replica).first.completion.ok
         done = call(world, Kind.OFFLOAD, keys, replica, **terms).first.completion
-        if all(ok or (is_hit and terms) for ok, is_hit in zip(done.ok, found, strict=True)):
+        may_fail = [is_hit and terms.get("expire_s") is not None for is_hit in found]
+        outcomes = zip(done.ok, done.reasons, may_fail, strict=True)
+        if all(ok or (may and reason is Reason.NODE_UNHEALTHY) for ok, reason, may in outcomes):
             return done.exact_keys
     raise AssertionError("a node that is away fails expiring offloads")
 

@@ -51,14 +51,8 @@ def erasures(history: History) -> Iterator[tuple[int, Fault]]:
 
 
 def losses_of_exact_keys(history: History) -> Iterator[Loss]:
-    """An exact key proves its write's verdict, so a node serves it without having heard one. But it
-    hands such a write to no other node, and Valkey lets it expire."""
-    moves = possible_moves(history)
-    for loss in losses(history):
-        if loss.offloads is None or history.plan.on_valkey:
-            yield loss
-        elif moved_s := [move.begin_s for move in moves if move.end_s >= loss.offloads[0]]:
-            yield loss._replace(begin_s=max(loss.begin_s, min(moved_s)))
+    """An exact key proves its write's verdict, so that write is served, and moves, without one."""
+    return (loss for loss in losses(history) if loss.offloads is None)
 
 
 def lost_in(
