@@ -2,6 +2,7 @@
 
 import pytest
 
+from kvpact.executor.transfer.seconds import MOST_NEWCOMERS
 from kvpact.node.copy import pairs
 from kvpact.node.copy.service import Copying
 from kvpact.node.index.index import Index
@@ -169,6 +170,36 @@ def test_a_damaged_leaver_spoils_no_sound_copy(monkeypatch, is_encrypted, seed):
         world.until(lambda: not again.alive, 30, "recovery", "the drain has not ended")
         one.kill()
         world.settle(2 * RECOVERY_S)
+        world.require_all_blocks()
+
+    simulate(seed, story=story)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("lost_nodes", [1, 2], ids=["a node", "a rack"])
+def test_newcomers_hide_no_last_copy_while_the_heirs_refill(monkeypatch, lost_nodes, seed):
+    """K940. No node gets to offer its blocks, so the map lists no strays either."""
+
+    def never(*_):
+        while True:
+            yield RECOVERY_S
+
+    def story(world):
+        world.racks, world.copies = 3, 2
+        nodes, writer = form(world, 6, durable=True), world.replicas[0]
+        for kind in ["plain", "chain"] * 8:
+            world.finish(writer, world.traffic.write(writer, kind))
+        world.wait(2)
+        monkeypatch.setattr(pairs.Pairs, "_offer", never)
+        world.disturb()
+        for node in nodes[::3][:lost_nodes]:
+            node.kill()
+        is_evicted = lambda: len(world.map.absent) == lost_nodes  # noqa: E731
+        world.until(is_evicted, 3 * RECOVERY_S, "recovery", "they are not evicted")
+        for _ in range(MOST_NEWCOMERS):
+            world.join(weight=2)
+        world.wait(5)
+        world.calm_from_s = 0
         world.require_all_blocks()
 
     simulate(seed, story=story)

@@ -15,7 +15,7 @@ Both take a few *rounds*, which begin when a task has nothing else left to wait 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import chain, islice
 from typing import TypeVar
 
 from kvpact.backends.positions import pick
@@ -55,6 +55,7 @@ class _Rounds:
     givers: dict[int, tuple[str, ...]] = field(default_factory=dict)  # have handed the write over
     # Of a read, by place and map. Were the next node added for each that fails, it might never end.
     seconds: dict[tuple[int, int], list[str]] = field(default_factory=dict)
+    has_met_an_heir: bool = False  # an owner that has yet to be given its blocks
     began_s: float = 0.0  # the latest round of an offload
     spare_s: float = 0.0  # what was left then of `Progress.spare_s`
 
@@ -80,12 +81,13 @@ class Seconds:
         has_gone = self.are_in_use and not _ONCE_HELD.isdisjoint(causes)
         return has_gone and has_pairs((terms or NO_TERMS).tenant) in self._log
 
-    def to_read(self, place: int, has_owner_answered: bool) -> list[str]:
+    def to_read(self, place: int, has_owner_answered: bool, is_heir: bool = False) -> list[str]:
         """Every node but the owner at which a pair may lie, the likeliest first.
 
         The owner may have inherited the place, and share a rack with its second. One that is away
         may have taken its rack with it, or a rack mate may stand in for it. And then the copy is
-        the last, so it must be found before it has moved to nodes that have just joined."""
+        the last, so it must be found before it has moved to nodes that have just joined.
+        That goes too for an owner that answers, but `is_heir` and has yet to be refilled."""
         if not (owners := self._backend.owners):
             return []
         first, racks, seconds = owner(owners, place), self._backend.racks, list[str]()
@@ -93,12 +95,18 @@ class Seconds:
         def others(with_draining: bool) -> Iterator[str]:
             return (node for node in self._living(place, with_draining) if node != first)
 
+        def first_outside(rack: object) -> list[str]:
+            apart = (node for node in others(True) if rack_of(node, racks) != rack)
+            return list(islice(apart, 1 + MOST_NEWCOMERS))
+
         for apart_from in [()] if has_owner_answered else [(first,), ()]:
             for with_draining in (True, False):  # the order in which a copy is at them
                 seconds += islice(one_a_rack(others(with_draining), racks, apart_from), 2)
-        if self._backend.maps and not has_owner_answered:
-            apart = (n for n in others(True) if rack_of(n, racks) != rack_of(first, racks))
-            seconds += islice(apart, 1 + MOST_NEWCOMERS)
+        if (maps := self._backend.maps) and not has_owner_answered:
+            seconds += first_outside(rack_of(first, racks))
+        if maps and is_heir and (maps.has_absent or maps.is_moving):
+            nearest = first_outside(None)  # any of which may share a rack with the former owner
+            seconds += chain(nearest, *[first_outside(rack_of(node, racks)) for node in nearest])
         return list(dict.fromkeys(seconds))
 
     def after(self, batch: Batch) -> Iterator[str]:
@@ -120,12 +128,13 @@ class Seconds:
             if second := self._to_write(place, owner(self._backend.owners, place), ()):
                 task.nodes.setdefault(second, ())
 
-    def note(self, batch: Batch, positions: Sequence[int]) -> None:
+    def note(self, batch: Batch, positions: Sequence[int], is_heir: bool) -> None:
         """A node has answered for these. It may lack what a second has, or is to make a pair."""
         if batch.task.offload is None and batch.task not in self._rounds and self.are_in_use:
             self._rounds[batch.task] = _Rounds(self._places(batch.task))
         if (rounds := self._rounds.get(batch.task)) and rounds.left is None:
             rounds.nodes.update(dict.fromkeys(positions, batch.node))
+            rounds.has_met_an_heir |= is_heir
 
     def seeks_only_misses(self, task: Task) -> bool:
         """Whether it waits only for seconds, about blocks that their owners have said they lack."""
@@ -160,7 +169,8 @@ class Seconds:
             task.codes[at], asked, place = code, rounds.asked.get(at, ()), rounds.places[at]
             if place not in known:  # a later map may have given it an owner in the second's rack
                 key = place, maps.version if (maps := self._backend.maps) else 0
-                seconds = rounds.seconds.setdefault(key, self.to_read(place, False))
+                seconds = self.to_read(place, False, rounds.has_met_an_heir)
+                seconds = rounds.seconds.setdefault(key, seconds)
                 known[place] = [] if task.stopped else seconds + self._new_route(task, place)
             if node := next((node for node in known[place] if node not in asked), None):
                 rounds.asked[at] = *asked, node

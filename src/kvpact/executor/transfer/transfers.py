@@ -286,11 +286,11 @@ class Transfers:
             block_codes = block_codes.replace(_MOVED, _UNSENT)
         put_at(task.codes, positions, block_codes)
         # An heir that has yet to hear of its inheritance says MOVED.
-        is_unsure = batch.is_refilling or codes.MOVED in block_codes
+        is_heir = is_unsure = batch.is_refilling or codes.MOVED in block_codes
         if task.causes and not is_unsure:
             is_unsure = self._seconds.may_outlast_owner(task.terms, task.causes.values())
         if task.offload.pair if task.offload else is_unsure:
-            self._seconds.note(batch, positions)
+            self._seconds.note(batch, positions, is_heir)
         if codes.HIT in block_codes:
             _note_hits(task, positions, block_codes, array("Q", stamps))
         claims = step is CLAIM or step is OFFER

@@ -262,7 +262,8 @@ class Walks:
         if is_whole or is_sure or not self._seconds.are_in_use:
             return self._answer(question, reach)
         self._drop_batches(question)
-        seconds = self._seconds.to_read(question.place, owners is not None)
+        is_heir = owners and (owners.is_refilling or owners.map_version < question.map_version)
+        seconds = self._seconds.to_read(question.place, owners is not None, bool(is_heir))
         question.seconds, question.found = len(seconds), reach
         if not seconds:
             self._answer(question, reach)
