@@ -16,4 +16,7 @@ The copy still serves during the pause, and takes along what it stored then. A p
 
 **Tried.** Letting the original take its place back after a pause of any length. An independent test then lost 11 of 40 retained chains that the copy had stored meanwhile, so it was undone.
 
-**Left to try.** Either twin may have blocks that the other lacks, so the one that gives way must hand its own over first. Handovers know nodes only by their ids, which twins share.
+**Tried again.** Either twin may have blocks that the other lacks, so the one that gives way must hand its own over. On real processes, the original's directory was given a new id after its exit, and it joined as a newcomer.
+The blocks of both were then found. But so was one whose expiry had been shortened during the pause: the copy had confirmed that for their shared id, so no debt was kept. That is a wrong answer in place of a miss, so it was not built into the node.
+
+**Left to try.** The same, with debts kept for the earlier process from the moment that a silent address is replaced. Every node that moves would cause those, with no end, since its old address never answers.

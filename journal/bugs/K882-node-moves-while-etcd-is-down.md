@@ -9,8 +9,11 @@ Found by a review of the manual, as caveat X48. Its blocks miss until etcd is ba
 **Tried.** Nodes passed the new address on beside the map, and calls to the old one went there. That found the node, but an independent test then lost blocks in two ways, so it was undone.
 A copy of a directory drew callers from an original that was paused for 6 s, and both went on serving. And rerouted links outlived the outage, so they brought the node the work of another that had taken its old address.
 
-**Left to try.** The same, with rerouted links closed whenever their entry changes, and a twin that stops serving once it hears of the other.
+**Tried again,** with a twin that stops serving once it hears that the original is back. In the simulation the original was paused for 20 s while etcd was down. The twin did stop,
+but it took along the 20 to 26 blocks that it had confirmed, in 4 of 4 seeds. That is [K698](K698-later-twin-wins.md)'s loss, and this bug loses none, so it was not kept.
 
- If all nodes move while etcd is down, no process has any other's address, and each sees what it would if the others were dead. It misses.
+**Left to try.** Only reads could go to the new address. The node would still have to count as absent for offloads, expiries and bans.
+
+If all nodes move while etcd is down, no process has any other's address, and each sees what it would if the others were dead. It misses.
 
 **Test.** tests/known_bugs/test_moved_nodes.py, expected to fail.
