@@ -93,6 +93,30 @@ def test_an_evicted_node_that_answers_the_operator_is_not_given_up_on(store, clu
 
 
 @real
+def test_a_node_that_refuses_the_operator_is_not_taken_for_dead(store, monkeypatch, capsys):
+    """K944. It reaches neither etcd nor another node, and the command lacks its secret."""
+    monkeypatch.setenv("KVPACT_SECRET", "the secret of the nodes")
+    proxy = store.cluster.enter_context(Proxy(store.members[0].address))
+    node, other = store.node(url=f"etcd://{proxy.address}/{store.name}"), store.node()
+    store.admin.wait_even(2, 30)
+    proxy.hold(UP, DOWN), node.pause()
+    eventually(lambda: store.map.absent, 30)
+    other.pause(), node.resume()
+    node.stats()  # so it is awake
+    monkeypatch.delenv("KVPACT_SECRET")
+    assert store.run("drain", "--gone", node.address) == 2
+    assert "wrong secret" in capsys.readouterr().err and not store.map.drained
+
+    node.kill(), other.resume()
+    monkeypatch.setenv("KVPACT_SECRET", "the secret of another store")
+    stranger = store.cluster.add_node("1MiB")
+    stranger.move_to(node.address)
+    stranger.start()
+    monkeypatch.setenv("KVPACT_SECRET", "the secret of the nodes")
+    eventually(lambda: store.run("drain", "--gone", node.address) == 0, 30)
+
+
+@real
 def test_a_node_that_has_lost_etcd_confirms_a_retirement(store, cluster):
     proxy = cluster.enter_context(Proxy(store.members[0].address))
     node = store.node(url=f"etcd://{proxy.address}/{store.name}")

@@ -1,6 +1,7 @@
 """Commands and tenants on a fixed list that has grown, or has had a node replaced."""
 
 import shutil
+import time
 
 import pytest
 from backups import back_up, from_afar, machine
@@ -15,6 +16,7 @@ from kvpact.keys.identity import tenant_id
 from kvpact.node.serve.lists import TAKING_BACK_S, Lists
 from kvpact.protocol.revocations import store_id
 from kvpact.store_option.locator import parse_store
+from kvpact.timing import SWEEP_S
 
 ACME = tenant_id("acme")
 COMMANDS = ["erase acme --yes", "retire g1 --force", "quota acme 0", "upgrade"]
@@ -113,6 +115,51 @@ def test_a_replaced_lists_blocks_are_not_short_of_copies(cluster):
     eventually(lambda: kept.stats().short_blocks)
     used(cluster, kept, cluster.node())
     eventually(lambda: not kept.stats().short_blocks)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_a_node_that_has_left_is_refilled_only_once_it_is_back(cluster, is_erased):
+    """K942."""
+    kept, out, spare = (cluster.node() for _ in range(3))
+    earlier = cluster.replica(1, store=listed(kept, out))
+    keys = write(earlier, "acme", names(16), copies=2)
+    earlier.close(), out.kill()
+    eventually(lambda: kept.stats().short_blocks, 30)
+    later, _ = used(cluster, kept, spare)
+    eventually(lambda: run("quota other 1MiB", kept, spare) == 0, 30)  # so the list is replaced
+    out.start()
+    time.sleep(5 * SWEEP_S)  # in each of which it is called
+    assert not out.stats().blocks
+    if is_erased:
+        assert run(f"{COMMANDS[0]} --gone", kept, spare) == 0
+    later.close()
+    replica = cluster.replica(1, store=listed(kept, out))
+    if is_erased:
+        assert not hits(replica, keys)
+    else:
+        eventually(lambda: hits(replica, keys) == 16 == out.stats().blocks, 30)
+
+
+@pytest.mark.slow
+def test_a_list_that_returns_takes_over_the_eras_of_later_erasures(cluster):
+    """K943."""
+    kept, out, spare = (cluster.node() for _ in range(3))
+    used(cluster, kept, out)[0].close()
+    out.kill()
+    later, _ = used(cluster, kept, spare)
+    eventually(lambda: run(f"{COMMANDS[0]} --gone", kept, spare) == 0, 30)
+    era = ask_about(parse_store(listed(kept, spare)), ACME)[kept.address].era
+    later.close(), out.start()
+    replica, store = cluster.replica(1, store=listed(kept, out)), parse_store(listed(kept, out))
+
+    def have_the_era():
+        replica.run("lookup", names(16), tenant="acme")  # so that it calls both
+        return all(each.era >= era for each in ask_about(store, ACME).values())
+
+    eventually(have_the_era, 30)
+    write(replica, "acme", names(16, "new"), copies=2)
+    assert out.stats().blocks == 16
 
 
 @pytest.mark.slow

@@ -1,7 +1,7 @@
 """What operators do to a store in etcd. They name a node by its address, or by its name."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from math import inf
 from random import SystemRandom
@@ -75,7 +75,7 @@ class Admin:
     def revoke(self, entry: bytes) -> list[ConnectionError]:
         """Returns why some nodes that may hold such blocks have not confirmed. A node that is not
         asked has yet to register, and will then read the entry from etcd."""
-        self._check_secret(self.existing())
+        self._check_secret(self.existing().nodes)
         log = EtcdLog(self._etcd)
         _patiently(lambda: log.read(self.snapshot().log_head))
         if entry not in log.copy and len(log.copy.entries) >= MAX_ENTRIES:
@@ -232,17 +232,21 @@ class Admin:
     def _check_silent(self, volumes: list[Volume]) -> None:
         """Raises ValueError if one that bans wait for answers. It may have lost only etcd and the
         other nodes, and still serve ranks."""
-        awaited, answers = names(who_must_confirm(self.snapshot())), dict[str, object]()
+        snapshot = self.snapshot()
+        awaited, answers = names(who_must_confirm(snapshot)), dict[str, object]()
         asked = [volume for volume in volumes if volume.name in awaited]
         self._run(ask_who(address, answers) for address in {each.address for each in asked})
         for volume in asked:
             if is_from(volume, answers[volume.address]):
                 raise ValueError(f"{described(volume)} {RUNNING}")
+        # Whoever turns us away is of another store only if this store's nodes let us in.
+        if refusals := {a: r for a, r in answers.items() if isinstance(r, Refusal) and r.final}:
+            self._check_secret(snapshot.nodes, refusals)
 
-    def _check_secret(self, snapshot: Snapshot) -> None:
-        """The nodes obey etcd's log, so a caller whom they refuse must not write there."""
-        answers: dict[str, object] = {}
-        self._run(ask_who(address, answers) for address in snapshot.nodes)
+    def _check_secret(self, addresses: Iterable[str], heard: Mapping[str, object] = {}) -> None:
+        """The nodes obey etcd, so a caller whom they refuse must not write there."""
+        answers = dict(heard)
+        self._run(ask_who(address, answers) for address in addresses if address not in heard)
         is_accepted = not all(isinstance(answer, Refusal) for answer in answers.values())
         for address, answer in answers.items():
             if isinstance(answer, Refusal) and answer.final and not is_accepted:

@@ -81,9 +81,11 @@ class Pairs:
         store_id: bytes,
         layout: Layout,
         reach: Callable[[str], Sender],
+        has_left: Callable[[str], bool] = lambda _: False,
     ) -> None:
-        """`reach` gives the link to a node."""
-        self.layout = layout
+        """`reach` gives the link to a node. One that `has_left` is owed nothing until it is back,
+        since it would hear of no ban."""
+        self.layout, self._has_left = layout, has_left
         self._copier, self._shelf, self._loop = copier, copier.shelf, copier.loop
         self._pair, self._reach = pair_of(store_id, is_placed=True), reach
         self._lines: dict[_Route, _Line] = {}
@@ -168,7 +170,7 @@ class Pairs:
     def outlets(self) -> Outlets:
         if self._scanned != self._state:
             return [()]
-        return [route.takers for route in list(self._lines) if route.is_stray]
+        return [route.takers for route in self._open_routes() if route.is_stray]
 
     @property
     def short_blocks(self) -> int:
@@ -218,9 +220,16 @@ class Pairs:
             self._note_losses(ask.address, ask.losses)
             self.borrowing.hear(ask.address, ask.borrowed_bytes, self._loop.now)
         is_behind = self.layout.version < ask.map_version or self._scanned != self._state
-        return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
+        owed = (route for route in self._open_routes() if not route.is_news)
+        return is_behind or any(ask.address in route.takers for route in owed)
 
     # Giving.
+
+    def _is_open(self, route: _Route) -> bool:
+        return not any(map(self._has_left, route.takers))
+
+    def _open_routes(self) -> list[_Route]:
+        return list(filter(self._is_open, list(self._lines)))
 
     @property
     def _state(self) -> object:
@@ -293,6 +302,9 @@ class Pairs:
         while self._scanned is None and not route.is_news:  # or the best would not go first
             yield BRIEF_WAIT_S / 4
         while self._lines.get(route) is line:
+            if not self._is_open(route):
+                yield SWEEP_S / 2
+                continue
             batch, left = line.take(), list[Write]()
             if not line.count:
                 del self._lines[route]

@@ -22,6 +22,7 @@ from kvpact.node.serve.entrusted import Entrusted
 from kvpact.node.serve.erasures import Erasures
 from kvpact.node.serve.fork_points import ForkPoints
 from kvpact.node.serve.identities import Uses
+from kvpact.node.serve.inheritance import inherited
 from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
@@ -281,7 +282,11 @@ class Node:
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
         if executor and executor.volume == self._volume.id:
             self.catch_up(executor.passed_s)
-        log_sum = self.logs.for_new_caller(store_id).sum
+        own_log, lists = self.logs.for_new_caller(store_id), self.context.lists
+        if executor and len(lists.used) > 1 and not lists.lacks(store_id):
+            # Tenants may have been erased by another list since this one was last used.
+            self.logs.add(store_id, inherited(self.index.published.revoked, own_log, []))
+        log_sum = self.logs.of(store_id).sum
         unasked_bytes = self.context.inbound.unasked_bytes
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
@@ -289,7 +294,7 @@ class Node:
             self.rack,
             self.clock() - told_lag_s(executor.level if executor else LEVEL),
         )
-        own.lacks_list = not member and self.context.lists.lacks(store_id)
+        own.lacks_list = not member and lists.lacks(store_id)
         quarantine = self.context.quarantine
         own.whole_since_s, own.born_s = quarantine.whole_since_s(store_id), quarantine.born_s
         return msgpack.encode(own)
