@@ -13,7 +13,8 @@ The node keeps them among the heads of [K584](K584-join-forgets-fork-points.md),
 A node that has lost the record, or runs 0.10, names nothing until the other home or a walk has told it.
 
 **Left to try.** An independent test showed that a prompt which got its second home under 0.10, and has not been matched since the upgrade, is still retained at one home only.
-Its node could ask the others by name. That case is expected to fail.
+That case is expected to fail. Its node cannot tell it from a prompt with one home, and a block's name does not give its homes. So it would have to ask every node by name, for every run that it retains, as long as a replica of 0.10 may have run.
+That was not built: one silent node would then end every such retention.
 
 **Test.** `tests/simulated/test_retention_at_both_homes.py`.
 
