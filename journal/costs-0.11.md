@@ -53,7 +53,6 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | A stalled connection is given up in time (K933) | A slow put bears a stall of 1.35 to 1.5 s, where it bore 1.5 to 1.7 |
 | A rank wakes its stopped keeper (K412, K887) | An executor that a signal has stopped is replaced, even if its keepers were stopped too |
 | A listed node starts with a whole quota (K928) | While another is down, a tenant with two copies can be over its quota for about 12 s after a restart |
-| Shares follow drives (K918) | So does traffic. Blocks move when a node restarts with fewer drives. One more field in the map and in a node's record |
 | Nodes tell each other what they borrow of a quota (K492) | One more field in `AskOwed`, and each second a pass over the quotas on nodes with few second copies |
 | A walk asks the homes of each map that it overlaps (K937) | Such a walk may take one more round |
 

@@ -4,18 +4,20 @@ State: Open
 
 Found by an independent test of moves. A roll to three times the memory lost 62 of 960 unretained chains, though the store's drives were 62% full.
 
-**Cause.** Shares followed `--capacity` alone, and a taker that has nothing to give evicts.
+**Cause.** Shares follow `--capacity` alone, and a taker that has nothing to give evicts.
 
-**Fix, in part.** Each node's record has the size of its drives, and the map keeps that. If all nodes have drives, shares follow the larger of each node's memory and drives.
-While a node of 0.10 runs they follow memory, since it may edit the map and would undo each step.
+**Built, and undone.** Each node's record had the size of its drives, and the map kept that. If all nodes had drives and none ran 0.10, shares followed the larger of each node's memory and drives.
+This bug's test then passed. But an independent test soon showed three new losses:
 
-**What is left.**
+| Bug | Loss | Second attempt |
+|---|---|---|
+| [K947](K947-old-node-resets-the-shares.md) | A node of 0.10 put the shares back to memory | Mended, unless that node is an editor |
+| [K948](K948-unopened-drive-draws-the-store.md) | A drive that never opened earned its node most of the store | Mended |
+| [K949](K949-short-budget-leaves-memory-unused.md) | With a short write budget, memory is what a node holds. A plain upgrade then lost blocks | None |
 
-| Case | Why |
-|---|---|
-| Second copies still follow memory | Replicas of 0.10 work out where those lie from the memory in the map, also after `kvpact upgrade`. Anywhere else they would not find them once a rack is lost |
-| A store in which some nodes have no drive still follows memory | Otherwise the first node to get a drive would be given most of the store's traffic, and would turn offloads away. Neither choice keeps both promises |
+A drive holds only what its budget and speed let it take, so the right share depends on the load. And that form lost blocks in stores that had changed nothing, which is worse than this bug.
+Nor did it help second copies, since replicas of 0.10 work out from each node's memory where those lie.
 
-**Test.** tests/membership/test_uneven_drives.py, where those two cases are expected to fail.
+**Left to try.** Shares that follow what nodes really hold. Or a full taker could put its givers off for good, but then a join would never end.
 
-**Cost.** Traffic follows the drives too. A store whose drives are out of proportion moves blocks when its last node is upgraded, and so does any store when a node restarts with fewer drives. One field in the map, in its differences, and in a node's record.
+**Test.** tests/known_bugs/test_uneven_drives.py, expected to fail.

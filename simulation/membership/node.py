@@ -88,7 +88,6 @@ class Node:
             Volume(self.name, self.address, capacity_bytes, bool(directory)),
             network.rng.randbytes(12).hex(),
             rack=self.rack,
-            drive_bytes=sum(drive.capacity_bytes for drive in directory.drives) if directory else 0,
         )
         disks = disks_of(directory.drives, volume.id, self.process) if directory else None
         self.node = shipped.Node(

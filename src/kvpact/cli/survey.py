@@ -119,9 +119,7 @@ def _members_in(snapshot: "Snapshot") -> StoreStatus:
     ranges, drained = current.shares(), names(current.drained)
     volumes = {member.name: member for member in current.members}
     volumes |= {n: r.volume for n, r in snapshot.records.items() if n in ranges or n not in drained}
-    staying = [volume for name, volume in volumes.items() if name not in drained]
-    newcomers = {n: record.drive_bytes for n, record in snapshot.records.items() if n not in ranges}
-    capacities = capacities_of(staying, current.drive_bytes | newcomers)
+    capacities = capacities_of([volume for name, volume in volumes.items() if name not in drained])
     all_ranges, all_bytes = len(current.owners), sum(capacities.values())
     nodes = []
     for name, volume in sorted(volumes.items(), key=lambda item: item[1].address):

@@ -25,7 +25,6 @@ class _Difference(Struct):
     lists: dict[str, list[Any]]
     racks: list[int | tuple[str, str]]
     tables: dict[str, tuple[list[int], list[int]]]  # the places that differ, and their values
-    drive_bytes: list[int | tuple[str, int]] = []  # a node of 0.10 tells none
 
 
 class RecentMaps:
@@ -54,11 +53,9 @@ def difference(base: StoreMap, new: StoreMap) -> bytes:
     before["owners"] = _renumbered_owners(base, [member.name for member in new.members])
     lists = {name: _shifts(before[name], after.pop(name)) for name in _LISTS}
     racks = _shifts(base.racks.items(), after.pop("racks").items())
-    drives = _shifts(base.drive_bytes.items(), after.pop("drive_bytes").items())
     tables = {name: _patch(before[name], after.pop(name)) for name in _TABLES}
     fields = {name: value for name, value in after.items() if value != before[name]}
-    told = _Difference(base.id, fields, lists, racks, tables, drives)
-    return zlib.compress(msgpack.encode(told))
+    return zlib.compress(msgpack.encode(_Difference(base.id, fields, lists, racks, tables)))
 
 
 def apply_difference(base: StoreMap, packed: bytes) -> StoreMap | None:
@@ -71,7 +68,6 @@ def apply_difference(base: StoreMap, packed: bytes) -> StoreMap | None:
         fields = structs.asdict(base)
         fields |= {name: _shifted(fields[name], told.lists[name]) for name in _LISTS}
         fields["racks"] = dict(_shifted(list(base.racks.items()), told.racks))
-        fields["drive_bytes"] = dict(_shifted(list(base.drive_bytes.items()), told.drive_bytes))
         names = [m["name"] if isinstance(m, dict) else m.name for m in fields["members"]]
         fields |= {"owners": _renumbered_owners(base, names), "since": list(base.since)}
         for name in _TABLES:

@@ -13,7 +13,7 @@ from kvpact.cluster.map.shares import Draft, first_map
 from kvpact.cluster.map.silences import Finding, Silences
 from kvpact.cluster.map.storemap import StoreMap, Volume, names
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ROUND_S
-from kvpact.protocol.version import LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import LEVEL
 
 # A handover needs one map on both sides, so each new map holds up those that are left. In a large
 # store, holders' reports are therefore gathered for this long.
@@ -52,8 +52,7 @@ class MapEditor:
             if not (may_step and volumes):
                 return None
             racks = {name: record.rack for name, record in snapshot.records.items()}
-            first = first_map(volumes, self._rng, racks, _drive_bytes({}, snapshot.records))
-            return publish(snapshot, first, "the store is new")
+            return publish(snapshot, first_map(volumes, self._rng, racks), "the store is new")
         records = _running(snapshot, findings)
         silent = [member.name for member in current.members if member.name not in records]
         unreached = {n for n in silent if n in findings and not findings[n].rules_out(n)}
@@ -122,7 +121,6 @@ def next_map(
 ) -> StoreMap | None:
     """None if nothing is to be done."""
     draft = Draft(current)
-    draft.drive_bytes = _drive_bytes(current.drive_bytes, records)
     newcomers = _admit(draft, records, least_level)
     _evict(draft, records, overdue, newcomers)
     for name in records.keys() & draft.members.keys():
@@ -134,13 +132,6 @@ def next_map(
     if may_step:
         _step(draft, records, names(current.members))
     return draft.finish(rng)
-
-
-def _drive_bytes(known: dict[str, int], records: Records) -> dict[str, int]:
-    """None while a node of 0.10 runs, even if it is kept out. It may edit, and goes by memory."""
-    if any(record.level <= TERMS_LEVEL for record in records.values()):
-        return {}
-    return known | {name: record.drive_bytes for name, record in records.items()}
 
 
 def _admit(draft: Draft, records: Records, least_level: int) -> dict[str, str]:

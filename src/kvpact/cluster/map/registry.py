@@ -48,7 +48,6 @@ class Record(Struct, frozen=True):
     rack: str = ""
     level: int = OLDEST_LEVEL  # the highest that it speaks
     started_s: float = 0.0  # the date
-    drive_bytes: int = 0  # as it was started with, so a sick drive moves no share
 
 
 @dataclass(frozen=True)

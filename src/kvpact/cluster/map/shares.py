@@ -27,37 +27,26 @@ FORGOTTEN = Volume("0" * 32, "0.0.0.0:0")
 Capacities = Mapping[str, int]  # of the nodes that should own ranges, by name
 
 
-def capacities_of(volumes: Collection[Volume], drive_bytes: Capacities) -> dict[str, int]:
-    """One that is unknown counts as the mean.
-
-    Drives count only if all have some. Or the first node to get one would have to carry most of
-    the store's traffic."""
-    if all(drive_bytes.get(volume.name, 0) > 0 for volume in volumes):
-        return {each.name: max(each.capacity_bytes, drive_bytes[each.name]) for each in volumes}
+def capacities_of(volumes: Collection[Volume]) -> dict[str, int]:
+    """One that is unknown counts as the mean."""
     known = [volume.capacity_bytes for volume in volumes if volume.capacity_bytes > 0] or [1]
     mean = sum(known) // len(known)
     return {volume.name: max(volume.capacity_bytes, 0) or mean for volume in volumes}
 
 
 def first_map(
-    volumes: Collection[Volume],
-    rng: Random,
-    racks: Mapping[str, str] | None = None,
-    drive_bytes: Capacities | None = None,
+    volumes: Collection[Volume], rng: Random, racks: Mapping[str, str] | None = None
 ) -> StoreMap:
-    """The last two are by name."""
+    """`racks` is by name."""
     members = tuple(sorted(volumes, key=lambda volume: volume.address))
-    drives = {m.name: size for m in members if (size := (drive_bytes or {}).get(m.name))}
-    capacities = capacities_of(members, drives)
+    capacities = capacities_of(members)
     ranges, total, running = _ranges_for(capacities), sum(capacities.values()), 0
     owners: list[int] = []
     for index, capacity in enumerate(capacities.values()):
         running += capacity
         owners += [index] * (ranges * running // total - len(owners))
     first = MapId(rng.getrandbits(64), 1, rng.getrandbits(32))
-    plain = StoreMap(
-        first, members, tuple(owners), (1,) * ranges, first_level=LEVEL, drive_bytes=drives
-    )
+    plain = StoreMap(first, members, tuple(owners), (1,) * ranges, first_level=LEVEL)
     if not (named := {name: rack for name, rack in (racks or {}).items() if rack}):
         return plain
     numbers = {member.name: number for number, member in enumerate(members)}
@@ -75,7 +64,7 @@ def renumbered(old: StoreMap, after: int, rng: Random) -> StoreMap:
 def is_even(store_map: StoreMap) -> bool:
     """Whether each member is within one range of its fair share."""
     shares, ranges = store_map.shares(), len(store_map.owners)
-    capacities = capacities_of(store_map.members, store_map.drive_bytes)
+    capacities = capacities_of(store_map.members)
     return ranges >= _ranges_for(capacities) and all(
         abs(shares[name] - fair) < 1 for name, fair in _fair(capacities, ranges).items()
     )
@@ -110,7 +99,6 @@ class Draft:
         self.drained = {volume.name: volume for volume in old.drained}
         self.barred = {volume.address for volume in old.drained}.intersection(old.barred)
         self.outdated, self.upgraded_to = self.drained.keys() & old.outdated, old.upgraded_to
-        self.drive_bytes = dict(old.drive_bytes)
         self._old, self._version = old, old.version + 1
         self._racks, self._racks_since = dict(old.racks), old.racks_since
         self._since = list(old.since)
@@ -196,7 +184,7 @@ class Draft:
     def evict(self, name: str, heirs: Collection[str]) -> None:
         """A range is owed to every node that was evicted with it, since any may never return."""
         staying = [volume for other, volume in self.members.items() if other != name]
-        self._fair = _fair(capacities_of(staying, self.drive_bytes), len(self._since))
+        self._fair = _fair(capacities_of(staying), len(self._since))
         poorest = self._heap(heirs, 1)
         for index in self._owned.pop(name):
             heir = poorest[0][1]
@@ -227,7 +215,7 @@ class Draft:
         is a whole range off. A node that is less off waits for those that are, even if they have
         no part in this step. So no range moves twice, and none for a rounding's sake.
         """
-        capacities = capacities_of([self.members[name] for name in wanted], self.drive_bytes)
+        capacities = capacities_of([self.members[name] for name in wanted])
         while len(self._since) < _ranges_for(capacities):
             self._double()
         (trial := self._trial())._step_towards(capacities, ready)
@@ -298,7 +286,6 @@ class Draft:
             barred=tuple(sorted(self.barred & {each.address for each in self.drained.values()})),
             outdated=tuple(sorted(self.outdated & self.drained.keys())),
             upgraded_to=self.upgraded_to,
-            drive_bytes={m.name: size for m in members if (size := self.drive_bytes.get(m.name))},
         )
         return None if new == self._old else renumbered(new, 0, rng)
 

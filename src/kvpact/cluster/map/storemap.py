@@ -83,7 +83,6 @@ class StoreMap(Struct, frozen=True):
     # Of which `kvpact upgrade` has found all nodes to be. The log cannot say that: its entry comes
     # back from any cache folder, also to a store that was restored to before the upgrade.
     upgraded_to: int = 0
-    drive_bytes: dict[str, int] = {}  # of all drives of each member that has any, by name
 
     def __post_init__(self) -> None:
         count = len(self.owners)
@@ -145,9 +144,8 @@ def names(volumes: Iterable[Volume]) -> set[str]:
 
 def encode_map(store_map: StoreMap) -> bytes:
     fields = structs.asdict(store_map)
-    for name in ("upgraded_to", "drive_bytes"):
-        if not fields[name]:
-            del fields[name]
+    if not store_map.upgraded_to:
+        del fields["upgraded_to"]
     return zlib.compress(msgpack.encode(fields.pop("unknown") | fields))
 
 

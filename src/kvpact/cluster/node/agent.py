@@ -85,8 +85,7 @@ class Agent:
         self._is_failing = self._has_left = False
         name = node_id.hex() or address
         volume = Volume(name, address, node.index.arena.capacity_bytes, bool(node_id))
-        process, drive_bytes = os.urandom(12).hex(), node.index.stats.disk_capacity_bytes
-        self._record = Record(volume, process, formerly, rack=node.rack, drive_bytes=drive_bytes)
+        self._record = Record(volume, os.urandom(12).hex(), formerly, rack=node.rack)
         last = self._maps.get(location.name, _Saved(location.endpoints, b""))
         # A reboot may have made it a new node, which still knows whom to ask.
         peers = [each.address for each in _members(_decoded(self._cached.read_bytes))]
