@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import subprocess
 import sys
 import time
@@ -14,9 +15,10 @@ from kvpact.harness.load.meter import CALL_LIMIT_US, TICK_CLOCK, Clock, Meter, s
 
 
 def compute(seconds, step=lambda: sum(range(10_000))):
-    """By both clocks, since a hypervisor may really take the core meanwhile."""
+    """By both clocks, since a hypervisor may really take the core meanwhile. Ticks come first: on a
+    busy core, a thread that keeps reading its CPU time is preempted before each of them."""
     until_s, ticks_s = time.thread_time() + seconds, time.clock_gettime(TICK_CLOCK) + seconds
-    while time.thread_time() < until_s or time.clock_gettime(TICK_CLOCK) < ticks_s:
+    while time.clock_gettime(TICK_CLOCK) < ticks_s or time.thread_time() < until_s:
         step()
 
 
@@ -47,6 +49,9 @@ def test_a_call_that_is_just_over_the_limit_is_caught(story, own_cores, call, wo
 
 @pytest.mark.parametrize(("own_s", "expected"), [(0.002, set()), (0.101, {"blocked"})])
 def test_time_that_a_hypervisor_takes_is_not_the_calls_own(story, monkeypatch, own_s, expected):
+    usage = resource.getrusage(resource.RUSAGE_THREAD)  # each real preemption would add a tick
+    monkeypatch.setattr(resource, "getrusage", lambda _: usage)
+
     def work():
         compute(own_s)
         cpu_ns = time.thread_time_ns
@@ -67,7 +72,7 @@ if "kvpact.harness.load.rank" in sys.orig_argv:
     real, now = Executor.{0}, lambda: time.clock_gettime(TICK_CLOCK)
     def slow_once(*arguments, **options):
         Executor.{0}, until_s = real, (time.thread_time() + 0.105, now() + 0.105)
-        while time.thread_time() < until_s[0] or now() < until_s[1]: sum(range(10_000))
+        while now() < until_s[1] or time.thread_time() < until_s[0]: sum(range(10_000))
         return real(*arguments, **options)
     Executor.{0} = slow_once
 """
