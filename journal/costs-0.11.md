@@ -50,7 +50,7 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | A lost erasure on Valkey spares new blocks (K930) | With tenants, one entry of the log for each start of a server |
 | Valkey limits a key's repeats (K931) | Beyond 64 in one offload they fail as `store_full` |
 | SGLang owes more pages (K924) | Up to 256 MiB a rank in a fault. Repeats may come half a minute late, and meanwhile retentions wait for no backups |
-| A stalled connection is given up in time (K933) | A slow put bears a stall of 1.35 to 1.5 s, where it bore 1.5 to 1.7 |
+| A stalled connection is given up in time (K933) | A slow put bears a stall of 1.3 to 1.5 s, where it bore 1.5 to 1.7 |
 | A rank wakes its stopped keeper (K412, K887) | An executor that a signal has stopped is replaced, even if its keepers were stopped too |
 | A listed node starts with a whole quota (K928) | While another is down, a tenant with two copies can be over its quota for about 12 s after a restart |
 | Nodes tell each other what they borrow of a quota (K492) | One more field in `AskOwed`, and each second a pass over the quotas on nodes with few second copies |

@@ -16,4 +16,4 @@ after the stall, and the count began only then. And each look counted for at mos
 
 **Test.** `test_a_stalled_stripe_is_given_up_in_time_despite_late_ticks_and_reports` in `tests/transfer/test_stripes.py`, with a clock of its own. Five of its six cases failed before.
 
-**Cost.** A put on a lossy link may be given up after a stall of 1.35 to 1.5 s, where it had 1.5 to 1.7.
+**Cost.** A put on a lossy link may be given up after a stall of 1.3 to 1.5 s, where it had 1.5 to 1.7. In an independent test, one of 1.3 s was borne, and one of 1.33 s was not.
