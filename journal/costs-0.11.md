@@ -147,8 +147,6 @@ And these in the third.
 | The bench's and the audit's lost blocks | Stricter: a lost verdict excuses no exact key, whatever the map does and on Valkey too | X27 |
 | `tests/simulated/test_unheard_nodes.py` | Stricter: its hits may fail only with an expiry, and only as `node_unhealthy` | K627 |
 | The simulation's dates | They begin in 2027, and not in 1970. One planted bug's wrong date moved with them | Seed 33159 |
-| `simulation/excuses.py` | **Looser:** a backup of a pair's second undoes a retention, if a fault touched the first node during that call | Seed 28421. The second renews alone then |
-| `simulation/success.py` | **Looser:** a fault on any node excuses `store_unhealthy` while the executor has a node that it has yet to greet | Seed 39608. A new link waits for the other nodes' logs |
 
 ## What was run afterwards
 

@@ -70,7 +70,8 @@ A seed fails only at [its batch's commit](#batches), and perhaps near it: any ch
 | Retained blocks hit | An expiry of under 10 ms no longer counts as earlier than its own call | Seed 18769 |
 | A large store in etcd | It is a crowd from 8 records on, and not from 7 | Up to 7 nodes are regulars there. In a real store 16 regulars are far from a crowd of 65. A crowd's records last 8 s and not 2, so failovers were late |
 
-These seeds failed by a flaw of the simulation. All were [mended for 0.11](costs-0.11.md#checks-that-changed), and `tests/simulated/test_found_by_seeds.py` stages 28421, 39608 and 33159:
+These seeds failed by a flaw of the simulation. Those of 39966, 44932 and 33159 were [mended for 0.11](costs-0.11.md#checks-that-changed), and 39608 is now [a bug](bugs/K950-opening-replica-refuses-for-another-node.md).
+28421's flaw stays, since mending it would widen an excuse: only the second had that renewal, and a backup may lose what came after it. `tests/simulated/test_found_by_seeds.py` stages the last three.
 
 - 28421: a second node promised a retention and was then put back to a backup. The check excuses that only for the first.
 - 39966, 44932: a block had rightly expired. The check lost track of that, since the write had two different exact keys.

@@ -6,7 +6,7 @@ from kvpact import Kind, Verdict
 from kvpact.keys.forms import hash_of
 from simulation.deliveries import doubt_ended_s
 from simulation.history import Write
-from simulation.places import both_nodes_of, nodes_of
+from simulation.places import nodes_of
 from simulation.terms import Terms
 
 VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
@@ -175,25 +175,12 @@ class Excuses:
         troubles_s = self._history.sick_drives_s.get(host, inf), whole.delivery.node.died_s
         if self._setup.drives and min(troubles_s) < until_s:
             return False
+        times_s = (self.terms.retained_since_s(write, reader) for write in _writes(whole))
         return any(
-            not any(
-                promise.began_s < at_s < until_s
-                for each in self._may_have_promised(host, write, promise)
-                for at_s in self._deliveries.put_back_s[each]
-            )
-            for write in _writes(whole)
-            if (promise := self.terms.retainer(write, reader))
+            not any(since_s < at_s < until_s for at_s in self._deliveries.put_back_s[host])
+            for since_s in times_s
+            if since_s is not None
         )
-
-    def _may_have_promised(self, host, write, promise):
-        """A pair's second renews it alone while a fault keeps the first node from the call."""
-        span = promise.began_s, promise.ended_s
-        is_pair = write.operation.terms.get("copies") == 2 or self.terms.has_two_copies(
-            write, promise
-        )
-        if is_pair and self.fault_among(promise.replica, {host}, *span):
-            return {host} | both_nodes_of(write.key, write.operation)
-        return {host}
 
     def _has_second(self, whole, reader):
         """Whether another rack must still have it: all has healed, and none has lost a block."""

@@ -112,7 +112,6 @@ class Call:
     cancelled: bool = field(default=False, repr=False)
     sabotaged: bool = field(default=False, repr=False)  # made so that it must be refused
     early: bool = field(default=False, repr=False)  # the rank had never been ready
-    met_greeting: bool = field(default=False, repr=False)  # refused while a first link was opening
     switches: int = field(default=0, repr=False)  # and openings, of the rank before this call
     queued_blocks: int = field(default=0, repr=False)  # of the rank's open calls of this kind
     completion: object = None  # for a refusal, its result

@@ -7,7 +7,7 @@ from resource import RUSAGE_THREAD, getrusage
 
 from greenlet import greenlet
 
-from kvpact import Executor, Kind, Namespace, Pressure
+from kvpact import Executor, Kind, Namespace
 from simulation.history import Call, Write
 from simulation.machine import deal_ranks, machines_for
 from simulation.network import address_of
@@ -127,8 +127,6 @@ class Rank:
         else:
             self._world.history.counts[f"refused: {submission.pressure}"] += 1
             call.accepted = False
-            if submission.pressure is Pressure.STORE_UNHEALTHY:
-                call.met_greeting = "not healthy yet" in self.api.stats().obstacle
             alike = (c for c in self.calls.values() if c.operation.kind is operation.kind)
             call.queued_blocks = sum(len(other.operation.keys) for other in alike)
             self._end(call, self._at_once("result", submission.result))

@@ -116,12 +116,11 @@ class Success:
 
     def _shortens_in_a_fault(self, write):
         """Every node must confirm an earlier time for a block that is stored already."""
-        may_shorten = self._excuses.terms.may_shorten_a_hit(write)
-        return may_shorten and self._any_node_has_a_fault(write.operation)
-
-    def _any_node_has_a_fault(self, operation):
-        nodes, span = operation.replica.world.nodes, (operation.began_s, operation.ended_s)
-        return self._excuses.fault_among(operation.replica, {node.name for node in nodes}, *span)
+        offload, excuses = write.operation, self._excuses
+        nodes = {node.name for node in offload.replica.world.nodes}
+        return excuses.terms.may_shorten_a_hit(write) and excuses.fault_among(
+            offload.replica, nodes, offload.began_s, offload.ended_s
+        )
 
     def _may_have_ended(self, write):
         """It, or an earlier write of its block, may expire or be erased meanwhile."""
@@ -140,8 +139,6 @@ class Success:
         if pressure is Pressure.QUEUE_FULL:
             limit = self._setup.max_queued_blocks
             return limit is not None and call.queued_blocks + len(operation.keys) > limit
-        if call.met_greeting and self._any_node_has_a_fault(operation):  # it waits for their logs
-            return True
         if operation.generation not in (None, call.generation):
             return pressure is Pressure.WRONG_GENERATION
         if not (match := operation.match and operation.match.calls[call.rank.index]):

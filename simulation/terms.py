@@ -89,11 +89,11 @@ class Terms:
             for began_s, confirmed_s in self._history.erasures[operation.tenant]
         )
 
-    def retainer(self, write, reader):
-        """The last call whose retention covers the whole read. None if there is none."""
+    def retained_since_s(self, write, reader):
+        """When a retention was asked for that covers the whole read. None if there is none."""
         for promise in reversed(self._before(self._retainers, write, reader)):
             if reader.first.ended_s < promise.began_s + promise.terms["retain_s"] - self._lag_s:
-                return promise
+                return promise.began_s
         return None
 
     def has_two_copies(self, write, reader):

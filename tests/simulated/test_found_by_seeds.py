@@ -1,6 +1,5 @@
 """Bugs that long runs of seeds have found, each staged so that it needs no luck."""
 
-from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -147,9 +146,9 @@ def test_a_node_that_restarts_while_its_clocks_are_frozen_still_evicts():
             clock.run(clock.now + 1)
 
 
-@pytest.mark.parametrize("is_a_fault", [False, True])
-def test_only_a_fault_excuses_a_refusal_while_a_node_is_being_greeted(is_a_fault):
-    """Seed 39608. A new link waits for the logs of the other nodes, and so needs those too."""
+@pytest.mark.xfail(reason="K950", strict=True, raises=Violation)
+def test_a_node_that_is_being_greeted_gets_work_though_the_only_other_has_died():
+    """Seed 39608. A new link waits for the logs of the other nodes."""
     with running(clock := Clock(0), Setup(ranks=1, nodes=2)) as world:
         [rank], [replica], (linked, other) = world.ranks, world.replicas, world.nodes
         answered = Nodes.answered
@@ -162,16 +161,18 @@ def test_only_a_fault_excuses_a_refusal_while_a_node_is_being_greeted(is_a_fault
         with patch.object(Nodes, "answered", answered_by_one):
             world.wait(lambda: rank.up and rank.api.stats().ready, 1, "recovery", "it is not ready")
             world.start(replica, Kind.LOOKUP, world.fresh_keys(1))
-            Faults(world).restart_now(linked, 3) if is_a_fault else linked.crash()
+            Faults(world).restart_now(linked, 3)
             clock.run(clock.now + 0.05)
             calls = [world.start(replica, Kind.LOOKUP, [key]) for key in world.fresh_keys(16)]
-        spared = [each for each in calls if nodes_of(each) == {other.name}]
-        assert spared and not any(each.first.accepted for each in spared)
-        with nullcontext() if is_a_fault else pytest.raises(Violation):
-            Success(world.history, world.setup).check(spared)
+        spared = [each for each in map(world.finish, calls) if nodes_of(each) == {other.name}]
+        assert spared
+        Success(world.history, world.setup).check(spared)
 
 
-@pytest.mark.parametrize("is_away", [False, True])
+FLAW = pytest.mark.xfail(reason="a flaw of the simulation", strict=True, raises=Violation)
+
+
+@pytest.mark.parametrize("is_away", [False, pytest.param(True, marks=FLAW)])
 def test_a_seconds_backup_undoes_only_a_retention_that_its_owner_may_have_missed(is_away):
     """Seed 28421."""
     with running(clock := Clock(0), Setup(ranks=1, nodes=2, durable=True)) as world:
@@ -190,4 +191,5 @@ def test_a_seconds_backup_undoes_only_a_retention_that_its_owner_may_have_missed
         clock.run(clock.now + 20)
         reader = call(world, Kind.LOOKUP, stored.first.completion.exact_keys)
         [whole] = world.history.deliveries.of(Write(stored, 0))
-        assert Excuses(world.history, world.setup)._is_retained(whole, reader) != is_away
+        is_demanded = Excuses(world.history, world.setup)._is_retained(whole, reader)
+        world.checks.require(is_demanded != is_away, "retained", "the check misjudges the backup")
