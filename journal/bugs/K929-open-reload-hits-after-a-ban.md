@@ -1,6 +1,8 @@
 # K929: on Valkey, an open reload hit just after a ban
 
-State: Fixed
+State: Open
+
+It is fixed for reloads, and open for the verdict `hit` of an offload.
 
 **Found by** an independent test of the connectors, in three runs of three on a slow link. A reload reported hits 0.5 to 0.8 s after `retire` or `erase` had succeeded.
 
@@ -10,9 +12,16 @@ State: Fixed
 Shorter reloads have ended before a ban succeeds, since the commands now wait 2.3 s after the last server has confirmed. So have lookups and walks that need one answer, since they wait only 1.3 s for it.
 The wait also lets each idle executor poll once.
 
-As in [K752](K752-long-reload-hits-after-retire.md), a rank that is paused, or loses the server of its last batch, may still report blocks that it had got before.
+An independent test of that fix found that a reload which ends by its deadline has no last batch. So each batch that is sent after 0.3 s asks too.
+However a reload ends, it now loses its hits if it is older than 2 s and has had no such answer in that time.
+
+As in [K752](K752-long-reload-hits-after-retire.md), a rank that is paused may still report blocks that it had got before.
+
+**What is left.** An offload that is open across a ban still says `hit` for the blocks that it had found before, 4 s after the command on a slow link. No bytes are served.
+Letting its last batch ask for bans was built, and changed nothing: the executor checks only reads against its log, on any store. Left to try: check offloads there too.
 A lookup or a match whose answers are spread over more than 2.3 s still depends on the poll. No run has shown a hit from that.
 
-**Test.** [test_reads_across_a_ban.py](../../tests/valkey/test_reads_across_a_ban.py).
+**Test.** [test_reads_across_a_ban.py](../../tests/valkey/test_reads_across_a_ban.py). [test_valkey.py](../../tests/known_bugs/test_valkey.py) shows what stays, and is expected to fail.
 
-**Cost.** `retire` and `erase` take 2.3 s longer. A reload of over 1.3 s takes one more round trip, after the slices that its link is carrying then.
+**Cost.** `retire` and `erase` take 2.3 s longer. A reload of over 1.3 s takes one more round trip, after the slices that its link is carrying then: with eight reloads on 3 MB/s, the first ended after 5.7 s in place of 2.4 s.
+One that a deadline or a fault ends after over 2 s may miss altogether. With no fault, that was seen at 3 MB/s for each rank, and not at 4.5.

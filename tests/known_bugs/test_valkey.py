@@ -5,6 +5,7 @@ import time
 
 import pytest
 from cluster import eventually
+from proxy import Proxy
 from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
@@ -153,3 +154,17 @@ def test_a_debt_spares_a_later_write_of_0_10_that_expires(start):
     server.ask("EXPIRE", key, 3600)
     call(server, "revoke", log.with_sums([Debt(bytes(8), time.time() - 60, 0).entry(b"", 0)]))
     assert step(server, "get", key)[0] == codes.HIT
+
+
+@open_bug("K929", strict=False)
+def test_a_long_offload_reports_no_hit_once_a_ban_has_succeeded(cluster, start):
+    store, keys = start(), [b"%d" % n for n in range(33)]
+    with Proxy(store[0].address) as proxy:
+        url = f"valkey://{proxy.address}"
+        replica = cluster.replica(1, 1, 100_000, store=url, generation="old")
+        assert replica.run("offload", keys[:1], [0]).ok[0]
+        proxy.bytes_per_s, before = 600_000, store[0].calls("hset")
+        (call,) = replica.submit("offload", keys, [0] * len(keys), if_absent=True)
+        eventually(lambda: store[0].calls("hset") > before)
+        retire_old(store)
+        assert "hit" not in call.result(20).verdicts

@@ -5,7 +5,7 @@ from math import inf
 
 import pytest
 from cluster import eventually
-from proxy import Proxy
+from proxy import DOWN, Proxy
 
 from kvpact.backends.valkey import retire
 from kvpact.backends.valkey.location import parse_location
@@ -41,3 +41,21 @@ def test_a_ban_succeeds_only_after_the_reads_that_are_too_short_to_ask(start, mo
     monkeypatch.setattr(retire, "make_lasting", lambda _: confirmed_s.append(time.monotonic()))
     assert retire.retire(parse_location(start().url), "old") == [None]
     assert time.monotonic() - max(confirmed_s) > STILL_S
+
+
+def test_a_reload_that_is_stopped_before_it_hears_of_a_ban_has_no_hit(cluster, start):
+    """Its first block has come, and every question waits behind the second."""
+    store, keys = start(), [b"first", b"second"]
+    with Proxy(store[0].address) as proxy:
+        replica = cluster.replica(
+            1, 2, 4 << 20, store=f"valkey://{proxy.address}", generation="old"
+        )
+        assert all(replica.run("offload", keys, [0, 1]).ok)
+        proxy.hold(DOWN, after_bytes=(4 << 20) + (512 << 10))
+        (call,) = replica.submit("reload", keys, [0, 1], deadline_s=6)
+        eventually(lambda: proxy.held_bytes)
+        proxy.bytes_per_s = 300_000
+        proxy.release()
+        assert retire.retire(parse_location(store.url), "old") == [None]
+        assert not any(call.result(20).ok)
+        proxy.bytes_per_s = inf

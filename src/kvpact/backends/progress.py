@@ -7,7 +7,7 @@ from math import inf
 
 from msgspec import Struct
 
-from kvpact.timing import HEARTBEAT_S, OVERDUE_S, QUIET_S, SHORT_WAIT_S, STILL_S
+from kvpact.timing import HEARTBEAT_S, LOG_POLL_S, OVERDUE_S, QUIET_S, SHORT_WAIT_S, STILL_S
 
 
 class Progress(Struct, gc=False):
@@ -20,6 +20,7 @@ class Progress(Struct, gc=False):
     met_rival: bool = False
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
+    sure_until_s: float = inf  # of a reload: no ban that it has not heard of succeeds before this
     _unwatched_s: float = 0.0
     _stalled_s: float = 0.0  # in all, before answers that were overdue
     _was_long: bool = False  # a transfer of its own, or of a rival that it has waited out
@@ -85,6 +86,10 @@ class Progress(Struct, gc=False):
     def waited_in_vain(self) -> None:
         """There is one wait for each operation, and not one for each batch."""
         self.patient = False
+
+    def heard_of_bans(self, at_s: float) -> None:
+        """Of all until then, in a store that announces none. See BAN_WAIT_S."""
+        self.sure_until_s = at_s + LOG_POLL_S
 
     def lost_blocks(self) -> None:
         self.troubled = True

@@ -51,7 +51,7 @@ from kvpact.protocol.debts import receipt_for
 from kvpact.protocol.messages import LogPage
 from kvpact.protocol.revocations import PAGE_ENTRIES
 from kvpact.protocol.terms import NO_TERMS
-from kvpact.timing import STILL_S
+from kvpact.timing import OVERDUE_S, STILL_S
 
 SEPARATE_LINK_BYTES = 128 << 10  # from this slice size, reloads do not queue behind offloads
 PROGRESS_BYTES = 4 << 10  # pings and acknowledgements alone seldom add up to this
@@ -150,6 +150,8 @@ class ValkeyClient:
         link = self._links[-1 if step is Step.PUT else 0]
         if step is Step.CLAIM and tenant:
             self._begin_era()
+        if step is Step.GET and self._age_s(job.batch.task) > OVERDUE_S:
+            self._ask_bans(job.batch.task)  # it may be stopped before it can ask at its end
         if depends_on_life(step, self._context.log.lives):
             question = AskEntries(b"life", tenant)
             link.add(question, partial(self._learn_life, question, job.batch.task))
@@ -245,19 +247,26 @@ class ValkeyClient:
         self._unsynced.clear()
         self._cluster.closed(self)
 
-    def _finish_reload(self, job: BatchJob) -> None:
-        """Servers announce no bans, and a poll waits behind slices. So the last batch of a long
-        reload asks for them. The executor then votes by its log."""
-        task = job.batch.task
-        age_s = self._context.network.loop.now - task.progress.taken_s
-        if age_s < STILL_S or task.batches.keys() != {job.batch}:
-            return self._finish(job)
+    def _age_s(self, task: Task) -> float:
+        return self._context.network.loop.now - task.progress.taken_s
+
+    def _ask_bans(self, task: Task, then: Callable[[], None] = lambda: None) -> None:
+        """Servers announce none, and a poll waits behind slices. The executor votes by its log."""
 
         def answered() -> None:
             self._listener.revoked(self.node, question.entries)
-            self._finish(job)
+            task.progress.heard_of_bans(self._context.network.loop.now)
+            then()
 
-        self._links[0].add(question := AskBans(self._serial, age_s), answered)
+        self._links[0].add(question := AskBans(self._serial, self._age_s(task)), answered)
+
+    def _finish_reload(self, job: BatchJob) -> None:
+        task = job.batch.task
+        if task.progress.sure_until_s == inf:
+            task.progress.heard_of_bans(task.progress.taken_s)
+        if self._age_s(task) < STILL_S or task.batches.keys() != {job.batch}:
+            return self._finish(job)
+        self._ask_bans(task, partial(self._finish, job))
 
     def _finish(self, job: BatchJob) -> None:
         if isinstance(job, Shortening) and SHORTEN in job.codes:

@@ -364,6 +364,9 @@ class Transfers:
             if left:
                 self._read_originals(task, left)
             else:
+                if self._loop.now > task.progress.sure_until_s:
+                    hits = _with_code(range(task.count), bytes(task.codes), codes.HIT)
+                    task.fail(hits, task.stopped or codes.NODE_UNHEALTHY)
                 self._on_done(task)
 
     # Routing.
