@@ -46,7 +46,7 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | Media count by content (K904, K908) | Those with a `uuid` are hashed. Rendered features share no blocks with other endpoints |
 | Bans count nodes that left a list (K853, K867) | `retire` and `erase` exit with 1 until such a node is named or given up with `--gone` |
 | A node that has left a list is not refilled (K942) | Nor is one whose list's replicas are idle while another list's are at work, until they call again |
-| Open reloads hear of Valkey's bans (K929) | `retire` and `erase` take 2.3 s longer there, and a reload of over 1.3 s one more round trip |
+| Open reloads hear of Valkey's bans (K929) | `retire` and `erase` take 2.3 s longer there, and a reload of over 1.3 s one more round trip. One that a deadline or a fault ends after over 2 s may miss altogether |
 | A lost erasure on Valkey spares new blocks (K930) | With tenants, one entry of the log for each start of a server |
 | Valkey limits a key's repeats (K931) | Beyond 64 in one offload they fail as `store_full` |
 | SGLang owes more pages (K924) | Up to 256 MiB a rank in a fault. Repeats may come half a minute late, and meanwhile retentions wait for no backups |
