@@ -30,9 +30,11 @@ No node can see that alone: each would look the same if the tenant had only that
 **Fix.** A node with few second copies tells its partners how far it is over its part for pairs, in the question that it asks them each second anyway. The nodes with many lower their parts by that much between them (`node/copy/borrowing.py`).
 Seed 82 passes.
 
+At first blocks on drives counted too. An independent test showed that expired ones then cost live second copies, up to 47 of 264 chains once a rack was lost. So only memory counts.
+
 **Test.** tests/simulated/test_parts_of_quotas.py. The excess that lasts until the nodes have told each other is expected to fail.
 
 **Cost.** One appended field in `AskOwed`, which 0.10 passes over.
 
-**What remains.** A node tells eight partners a second, of at most 256 tenants, and says nothing while it has blocks to give. In etcd its partners are only the nodes with which it shares pairs.
+**What remains.** A mix that is only on drives can stay over the quota. A node tells eight partners a second, of at most 256 tenants, and says nothing while it has blocks to give. In etcd its partners are only the nodes with which it shares pairs.
 A node whose takers refuse its blocks keeps its former, larger part. Ending that move would be unsafe: a draining node's part would fall to nothing, and evict blocks that could still move.

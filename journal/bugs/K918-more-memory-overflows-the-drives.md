@@ -11,9 +11,9 @@ This bug's test then passed. But an independent test soon showed three new losse
 
 | Bug | Loss | Second attempt |
 |---|---|---|
-| [K947](K947-old-node-resets-the-shares.md) | A node of 0.10 put the shares back to memory | Mended, unless that node is an editor |
-| [K948](K948-unopened-drive-draws-the-store.md) | A drive that never opened earned its node most of the store | Mended |
-| [K949](K949-short-budget-leaves-memory-unused.md) | With a short write budget, memory is what a node holds. A plain upgrade then lost blocks | None |
+| K947 | A node of 0.10 put the shares back to memory, even if it was kept out. Up to 237 of 800 chains were evicted | Mended, unless that node is an editor |
+| K948 | A drive that never opened earned its node 84% of the store. 96 of 400 chains were evicted | Mended |
+| K949 | With a short write budget, memory is what a node holds. 143 of 680 chains were evicted, and up to 25 by a plain upgrade | None |
 
 A drive holds only what its budget and speed let it take, so the right share depends on the load. And that form lost blocks in stores that had changed nothing, which is worse than this bug.
 Nor did it help second copies, since replicas of 0.10 work out from each node's memory where those lie.

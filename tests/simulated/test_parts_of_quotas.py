@@ -14,9 +14,10 @@ TENANT, PART_BLOCKS = "acme", 20
 
 
 @pytest.fixture
-def world():
+def world(request):
     """Its last node is alone in its rack, and so keeps half of all copies."""
     setup = Setup(ranks=1, nodes=4, durable=True, slice_sizes=(2048,), tenants=(TENANT,))
+    setup.drives = getattr(request, "param", 0)
     with running(Clock(0), setup) as world:
         for node in world.nodes:
             node.put_in("small" if node is world.nodes[-1] else "large")
@@ -30,11 +31,11 @@ def wait(world, seconds):
     world.clock.run(world.clock.now + seconds)
 
 
-def store_one(world, copies, node=None):
+def store_one(world, copies, node=None, **terms):
     match = call(world, Kind.MATCH, world.fresh_keys(1), tenant=TENANT)
     keys = match.first.completion.keys
     keys = moved_to(node, keys, match) if node else keys
-    assert call(world, Kind.OFFLOAD, keys, tenant=TENANT, copies=copies).ok
+    assert call(world, Kind.OFFLOAD, keys, tenant=TENANT, copies=copies, **terms).ok
 
 
 def store(world, count, copies):
@@ -105,6 +106,16 @@ def test_the_lone_node_has_its_whole_part_again_once_the_single_blocks_have_gone
     for _ in range(2):
         store(world, 8 * PART_BLOCKS, copies=2)
     assert blocks_on(world.nodes[-1]) == 2 * PART_BLOCKS
+
+
+@pytest.mark.parametrize("world", [1], indirect=True)
+def test_blocks_that_have_expired_on_drives_take_nothing_from_another_nodes_part(world):
+    store(world, 1, copies=2)
+    for node in world.nodes[:-1] * (PART_BLOCKS - 1):
+        store_one(world, 1, node, expire_s=8)
+    wait(world, 15)
+    store(world, count := 3 * PART_BLOCKS // 2, copies=2)
+    assert blocks_on(world.nodes[-1]) == count + 1
 
 
 @pytest.mark.xfail(reason="K492", strict=True, raises=pytest.fail.Exception)

@@ -423,11 +423,7 @@ class Pairs:
         """Each ask tells it, so what has not been told for a whole round of them is over."""
         round_s = SWEEP_S * len(self.layout.nodes) / PARTNERS_A_SWEEP
         self.borrowing.forget_before(self._loop.now - round_s - RECOVERY_S)
-        quotas = self._shelf.tenants.quotas if self._shelf.tenants.may_borrow else ()
-        sizes = (
-            (tenant, size) for tenant in quotas if (size := self._shelf.borrowed_bytes(tenant))
-        )
-        self._borrowed_bytes = dict(islice(sizes, MAX_BORROWERS))
+        self._borrowed_bytes = dict(islice(self._shelf.tenants.borrowed(), MAX_BORROWERS))
 
     def _watched(self) -> set[str]:
         """On a fixed list, its part of a quota depends on every node that others stand in for."""

@@ -148,12 +148,6 @@ class Shelf:
 
     # What it holds.
 
-    def borrowed_bytes(self, tenant: bytes) -> int:
-        """As in `borrowing.py`. A quota holds in memory and again on drives, so the larger."""
-        account = self.tenants.accounts.get(tenant)
-        in_memory = self.tenants.borrowed_bytes(tenant, account.used_bytes) if account else 0
-        return max(in_memory, self._tier.shares.borrowed_bytes(tenant) if self._tier else 0)
-
     @property
     def scan_rest_s(self) -> float:
         """Between two steps of a `scan`, which gets nowhere while a drive is starting."""

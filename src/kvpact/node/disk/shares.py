@@ -51,11 +51,6 @@ class Shares:
     def used_bytes(self, tenant: bytes) -> int:
         return self._bytes_in([bay.index for bay in self._bays], tenant)
 
-    def borrowed_bytes(self, tenant: bytes) -> int:
-        return self._tenants.borrowed_bytes(
-            tenant, self.used_bytes(tenant), self._paired.get(tenant)
-        )
-
     def admits(self, tenant: bytes) -> bool:
         if not self._tenants.is_contested(tenant):
             return True

@@ -11,6 +11,7 @@ A block that changes nodes takes its room along, so until the moves end, only of
 """
 
 from collections import OrderedDict
+from collections.abc import Iterator
 from operator import attrgetter
 
 from msgspec import Struct, field
@@ -213,16 +214,15 @@ class Tenants:
         self._share, self._paired_share, self.is_moving = share, paired_share, is_moving
         self.review_quotas()
 
-    @property
-    def may_borrow(self) -> bool:
-        """Not while it is moving, since it may then have what others have too."""
-        share = self._paired_share
-        return not self.is_moving and share is not None and share < self._share
-
-    def borrowed_bytes(self, tenant: bytes, used_bytes: int, paired: float | None = None) -> int:
-        """Of so many in memory or on drives, with `paired` as in `quota_bytes`."""
-        part_bytes, for_pairs = self.quota_bytes(tenant, paired), self.quota_bytes(tenant, 1.0)
-        return max(min(used_bytes, part_bytes or 0) - (for_pairs or 0), 0)
+    def borrowed(self) -> Iterator[tuple[bytes, int]]:
+        """The tenants, each with its bytes. Only memory counts, since drives go on listing blocks
+        that have expired. Nothing does during a move, when other nodes may have the same."""
+        if self.is_moving or self._paired_share is None or self._paired_share >= self._share:
+            return
+        for tenant in filter(self.accounts.__contains__, self.quotas):
+            used_bytes = min(self.accounts[tenant].used_bytes, self.quota_bytes(tenant) or 0)
+            if (size_bytes := used_bytes - (self.quota_bytes(tenant, 1.0) or 0)) > 0:
+                yield tenant, size_bytes
 
     def lend(self, lent_bytes: dict[bytes, int]) -> None:
         """As `Borrowing.lent_bytes`."""
