@@ -221,3 +221,16 @@ def test_a_kill_just_after_the_date_was_set_loses_no_time_again(is_running):
     dates.follow()
     machine.date_s -= 1
     assert not (dates.has_lost_time or machine.start("second").has_lost_time)
+
+
+@pytest.mark.parametrize("shifts_s", [(0, 3600), (3600, 0), (3600, -60), (3600, 3600)])
+def test_a_time_namespace_moves_no_clock(shifts_s, tmp_path, monkeypatch):
+    """K951. It has the machine's boot id, and an uptime of its own."""
+    machine = Machine()
+    monkeypatch.setattr("kvpact.node.volume.dates.SHIFTS", path := tmp_path / "offsets")
+    for shift_s in shifts_s:
+        path.write_text(f"monotonic           0         0\nboottime   {shift_s}         0\n")
+        machine.date_s += 10
+        machine.uptime_s = machine.date_s - 1e9 + 100 + shift_s
+        dates = machine.start("")
+        assert dates.clock() == machine.date_s and not dates.has_lost_time

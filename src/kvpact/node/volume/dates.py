@@ -16,6 +16,7 @@ from contextlib import suppress
 from math import inf
 from pathlib import Path
 from threading import Lock, Thread
+from zlib import crc32
 
 from msgspec import DecodeError, Struct, json
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from msgspec.structs import replace
 from kvpact.node.volume.notes import CLOCK, Notes
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+SHIFTS = Path("/proc/self/timens_offsets")
 LEAST_STEP_S = 0.25
 REBOOT_S = 900.0  # at most, with the time between two notes
 NOTES_APART_S, NOTE_BYTES = 60.0, 192
@@ -47,6 +49,16 @@ class _Note(Struct, array_like=True):
         return min(self.lag_s or 0, max(self.ahead_s - (self.least_ahead_s or 0), 0))
 
 
+def _name_of_uptime() -> str:
+    """A time namespace shifts the uptime, so entering or leaving one counts as a reboot."""
+    try:
+        shifts = [word for word in SHIFTS.read_bytes().split() if not word.isalpha()]
+    except OSError:  # the kernel has none
+        shifts = []
+    is_shifted = any(shift != b"0" for shift in shifts)
+    return BOOT_ID.read_text() + f"{crc32(b' '.join(shifts)):x}" * is_shifted
+
+
 class Dates:
     def __init__(
         self,
@@ -61,7 +73,7 @@ class Dates:
         self.is_loss_old = False  # an earlier process of this boot has found it
         self._date, self._uptime, self._notes = date, uptime, notes
         self._raw_uptime = raw_uptime
-        self._note = _Note(0.0, boot or BOOT_ID.read_text(), 0.0, slewed_s=self._slewed_s())
+        self._note = _Note(0.0, boot or _name_of_uptime(), 0.0, slewed_s=self._slewed_s())
         self._lead_s, self._least_s = date() - uptime(), -inf
         self._started_s = uptime()
         with suppress(DecodeError, ValueError):
