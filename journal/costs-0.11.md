@@ -45,7 +45,8 @@ Each [bug's file](bugs/README.md) has its own cost. These are the ones that a us
 | SGLang repeats a request's times (K909, K915) | A thread, and at least three calls for each request with an expiry |
 | Media count by content (K904, K908) | Those with a `uuid` are hashed. Rendered features share no blocks with other endpoints |
 | Bans count nodes that left a list (K853, K867) | `retire` and `erase` exit with 1 until such a node is named or given up with `--gone` |
-| A node that has left a list is not refilled (K942) | Nor is one whose list's replicas are idle while another list's are at work, until they call again |
+| A node that has left a list is not refilled (K942) | **A loss in place of a wrong answer:** nor is one of an idle list once another has been used, until its replicas call again (K952) |
+| Heirs hide no last copy (K940) | While one refills after a change of members, a miss in a store with pairs asks up to about eight nodes |
 | Open reloads hear of Valkey's bans (K929) | `retire` and `erase` take 2.3 s longer there, and a reload of over 1.3 s one more round trip. One that a deadline or a fault ends after over 2 s may miss altogether |
 | A lost erasure on Valkey spares new blocks (K930) | With tenants, one entry of the log for each start of a server |
 | Valkey limits a key's repeats (K931) | Beyond 64 in one offload they fail as `store_full` |

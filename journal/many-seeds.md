@@ -123,6 +123,6 @@ Seeds 900000 to 902849 ran on c444e420, which still had two wider excuses that w
 |---|---|---|
 | 902477, 902674 | Work succeeds | K566, going by a drive's fault during the call |
 | 901705, 902300 | Calls end in 2 s | K393: waits add up to 2.05 s past a sick drive, and to 2.08 s past a frozen node. Only the last wait of each is traced. The first seed fails on 21eee361 too |
-| 901899 | Quota | A node has six times its part in memory a minute after the only fault, none of it retained. Most are pairs, and it is still sending copies. It may be K492 or K577, and is not traced further. It fails on 21eee361 too |
+| 901899 | Quota | A node has six times its part in memory a minute after the only fault, none of it retained. Most are pairs, and it is still sending copies. That is K953. It fails on 21eee361 too |
 | 900007 | Retained | The prompt had a copy on a node that the replica could not reach, so the call did not report it as retained. It was. The check does not count that node among the call's |
 | 901258 | A match finds the prefix | The block had rightly expired. The check does not know of copies that one node makes on another |

@@ -7,11 +7,12 @@ Found by an independent test of the operator's tools. `b` left `a,b` for a spare
 
 **Cause.** A node went on repairing the copies of a replaced list, until it restarted.
 
-**Fix.** It gives no copies to a node that only replaced lists name, and tells that node that it owes it none. Repair goes on as soon as replicas name it again.
+**Fix.** It gives no copies to a node that only replaced lists name. Repair goes on as soon as replicas name it again.
+At first it also told that node that it owed it none. An independent test showed that blocks then missed on its return, so it is still told what it lacks.
 
-**Test.** tests/tenants/test_changed_lists.py. Both cases fail without the fix.
+**Test.** tests/tenants/test_changed_lists.py, where both cases fail without the fix, and the last test of tests/store/test_refilling.py.
 
-**Cost.** While one list's replicas have no link open and another's have, a node that only the first names is not refilled. A node cannot tell that from a change of lists.
+**Cost.** [K952](K952-idle-list-is-not-repaired.md), which is open.
 
 Nodes that have left do not know it, so two of them still refill each other, and one may be refilled by a node that has forgotten its lists. That is [K867](K867-forgotten-node-misses-bans.md).
 The manual now says to keep them stopped until they return.

@@ -336,11 +336,11 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K404](K404-rivals-in-a-drain.md) | Fixed | Replicas that race during a drain can each fail a block |
 | [K405](K405-late-reloads-on-a-full-executor.md) | Open | An executor with too many requests serves reloads late |
 | [K410](K410-empty-etcd-gets-revocations.md) | Fixed | A node brought its revocations to another, empty etcd |
-| [K412](K412-keepers-start-slowly.md) | Open | Calls take 2.5 s if an executor freezes with most of its keepers |
+| [K412](K412-keepers-start-slowly.md) | Fixed | Calls take 2.5 s if an executor freezes with most of its keepers |
 | [K413](K413-offers-one-after-another.md) | Fixed | An offload to several slow nodes had a link closed as too slow |
 | [K470](K470-flood-in-a-small-store.md) | Open | A flood costs other tenants hits in a store that is far too small |
 | [K475](K475-tags-can-be-removed.md) | Fixed | On Valkey, a forger could remove a slice's tag. K550 is what remains |
-| [K492](K492-quota-in-a-handover.md) | Fixed | After lost racks returned, a tenant was far over its quota |
+| [K492](K492-quota-in-a-handover.md) | Open | After lost racks returned, a tenant was far over its quota |
 | [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
 | [K525](K525-flood-on-full-links.md) | Open | A flood on full links turns other tenants' work away |
 | [K526](K526-rivals-with-two-copies.md) | Fixed | An offload of two copies fails behind a rival with no fault |
@@ -643,7 +643,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K894](K894-roll-drops-retained-blocks.md) | Fixed | A roll from 0.10 under load drops a quiet tenant's retained blocks |
 | [K895](K895-every-reboot-drops-expiring-blocks.md) | Fixed | After a date was once far ahead, every reboot drops all expiring blocks |
 | [K896](K896-second-reboot-forgets-debts.md) | Fixed | A second reboot revives expired blocks on a drive that was out |
-| [K897](K897-removed-drive-burdens-the-others.md) | Open | The debts for a drive that is gone for good cost the node's other drives blocks |
+| [K897](K897-removed-drive-burdens-the-others.md) | Fixed | The debts for a drive that is gone for good cost the node's other drives blocks |
 | [K898](K898-date-set-back-drops-expiring-blocks.md) | Open | a reboot with an earlier date drops all blocks that have an expiry |
 | [K899](K899-full-copying-file-system.md) | Fixed | on a full ZFS or btrfs, a restart loses blocks that were confirmed |
 | [K900](K900-restored-drive-in-new-container.md) | Fixed | a drive that is restored into a new container serves erased blocks |
@@ -674,8 +674,26 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K925](K925-replaced-drive-burdens-the-new-one.md) | Fixed | A drive that was once replaced costs the new one its retained blocks |
 | [K926](K926-once-full-directory-stores-nothing.md) | Open | a data directory that was once full takes no block until a restart |
 | [K927](K927-waiting-match-needs-pttl.md) | Fixed | With the manual's ACL rules, a match that waits took a Valkey server out of use |
-| [K928](K928-restart-evicts-for-a-quota.md) | Open | a node that restarts while the other rack is down evicts for a quota |
+| [K928](K928-restart-evicts-for-a-quota.md) | Fixed | a node that restarts while the other rack is down evicts for a quota |
 | [K929](K929-open-reload-hits-after-a-ban.md) | Open | on Valkey, an open reload hits just after a ban |
-| [K930](K930-old-erasure-takes-new-blocks.md) | Open | on Valkey, an old erasure takes newer blocks |
-| [K931](K931-repeated-key-stalls-valkey.md) | Open | an offload that repeats one key thousands of times stalls Valkey |
+| [K930](K930-old-erasure-takes-new-blocks.md) | Fixed | on Valkey, an old erasure takes newer blocks |
+| [K931](K931-repeated-key-stalls-valkey.md) | Fixed | an offload that repeats one key thousands of times stalls Valkey |
 | [K932](K932-old-node-on-an-upgraded-list.md) | Open | a node of 0.10 serves on an upgraded fixed list |
+| [K933](K933-stalled-connection-ends-late.md) | Fixed | An offload on a stalled connection used nearly all of its 2 s |
+| [K934](K934-timed-reboot-counts-twice.md) | Fixed | A timed reboot counts again at the next one |
+| [K935](K935-evicted-node-is-not-told-its-time.md) | Fixed | In etcd, a node that was evicted is not told how long its reboot took |
+| [K936](K936-restart-ends-the-timing-of-a-reboot.md) | Fixed | After a restart, a rebooted node ignores how long it was away |
+| [K937](K937-map-change-hides-a-second-home.md) | Fixed | A match during which the map changes misses a stored chat |
+| [K938](K938-new-life-behind-a-partition.md) | Open | A longer life that is first used behind a partition escapes a confirmed expiry |
+| [K939](K939-slew-lengthens-a-reboot.md) | Fixed | A slew of a replica's date moves a rebooted node's clock ahead |
+| [K940](K940-newcomers-hide-the-last-copy-from-an-heir.md) | Fixed | Nodes that join while heirs refill hide the last copies of pairs |
+| [K941](K941-slew-counts-a-timed-reboot-again.md) | Fixed | A slew of a node's date counts its timed reboot again |
+| [K942](K942-node-that-has-left-is-refilled.md) | Fixed | A node that left a list and was emptied is refilled, and later serves erased blocks |
+| [K943](K943-returned-list-lacks-an-era.md) | Fixed | After `erase --gone`, a list of two that returns cannot store that tenant's second copies |
+| [K944](K944-refusal-is-taken-for-silence.md) | Fixed | `drain --gone` without the secret gives up on a running node |
+| [K945](K945-task-waits-for-a-free-slot.md) | Fixed | A task waits for ever for a slot that is free |
+| [K946](K946-waiting-match-outlasts-logged-expiry.md) | Fixed | On Valkey, a match that waits reported hits after a time that only the log had |
+| [K950](K950-opening-replica-refuses-for-another-node.md) | Open | A replica that is opening refuses calls for another node's fault |
+| [K951](K951-time-namespace-moves-the-clock.md) | Fixed | A restart in a time namespace moves a node's clock |
+| [K952](K952-idle-list-is-not-repaired.md) | Open | A list that no replica uses is not repaired once another list has been used |
+| [K953](K953-node-far-over-its-part-of-a-quota.md) | Open | A node has six times its part of a quota a minute after a fault |

@@ -18,6 +18,7 @@ from simulation.history import Write
 from simulation.places import moved_to, nodes_of
 from simulation.retention import _call as call
 from simulation.revocations import Operator
+from simulation.scenarios import simulate
 from simulation.success import Success
 from simulation.world import Setup, running
 
@@ -193,3 +194,10 @@ def test_a_seconds_backup_undoes_only_a_retention_that_its_owner_may_have_missed
         [whole] = world.history.deliveries.of(Write(stored, 0))
         is_demanded = Excuses(world.history, world.setup)._is_retained(whole, reader)
         world.checks.require(is_demanded != is_away, "retained", "the check misjudges the backup")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K953", strict=True, raises=pytest.RaisesExc(Violation, match="quota"))
+def test_a_node_is_within_its_part_of_a_quota_a_minute_after_the_only_fault():
+    """Its cause is not known, so it is not staged yet."""
+    simulate(901899)

@@ -142,6 +142,22 @@ def test_a_node_that_has_left_is_refilled_only_once_it_is_back(cluster, is_erase
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(reason="K952", strict=True, raises=pytest.fail.Exception)
+def test_an_idle_store_is_repaired_after_a_visit_by_another_list(cluster):
+    kept, emptied, other = (cluster.node() for _ in range(3))
+    replica = cluster.replica(1, store=listed(kept, emptied))
+    write(replica, "acme", names(16), copies=2)
+    replica.close(), emptied.kill()
+    eventually(lambda: kept.stats().short_blocks, 30)
+    visitor, _ = used(cluster, kept, other)
+    eventually(lambda: run("quota other 1MiB", kept, other) == 0, 30)  # so that it is the later
+    visitor.close(), emptied.start()
+    time.sleep(5 * SWEEP_S)
+    if emptied.stats().blocks < 16:
+        pytest.fail("it is not refilled")
+
+
+@pytest.mark.slow
 def test_a_list_that_returns_takes_over_the_eras_of_later_erasures(cluster):
     """K943."""
     kept, out, spare = (cluster.node() for _ in range(3))

@@ -83,7 +83,7 @@ class Pairs:
         reach: Callable[[str], Sender],
         has_left: Callable[[str], bool] = lambda _: False,
     ) -> None:
-        """`reach` gives the link to a node. One that `has_left` is owed nothing until it is back,
+        """`reach` gives the link to a node. One that `has_left` is given nothing until it is back,
         since it would hear of no ban."""
         self.layout, self._has_left = layout, has_left
         self._copier, self._shelf, self._loop = copier, copier.shelf, copier.loop
@@ -220,8 +220,7 @@ class Pairs:
             self._note_losses(ask.address, ask.losses)
             self.borrowing.hear(ask.address, ask.borrowed_bytes, self._loop.now)
         is_behind = self.layout.version < ask.map_version or self._scanned != self._state
-        owed = (route for route in self._open_routes() if not route.is_news)
-        return is_behind or any(ask.address in route.takers for route in owed)
+        return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
 
     # Giving.
 
