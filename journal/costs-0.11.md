@@ -96,6 +96,16 @@ On a fourth, with those of the third:
 | 64 KiB | 25,440, 25,634, 27,846 | 30,217 (over the budget), 26,710, 28,478 (over the budget) | 1.11 |
 | 4 KiB | 71,716, 82,133 (over the budget), 73,829 | 69,606 (over the budget), 76,304, 78,935 (over the budget) | 1.03 |
 
+On a fifth, with all the fixes of the round:
+
+| Slices | 451f76b (0.10) | 52d2db41 | Ratio of medians |
+|---|---|---|---|
+| 2 MiB | 1,033 (over the budget), 1,103 (over the budget), 1,281 | 1,120, 1,270, 1,216 (over the budget) | 1.10 |
+| 64 KiB | 13,162 (over the budget), 25,719, 27,375 | 20,520, 28,174, 26,664 | 1.04 |
+| 4 KiB | 58,594, 72,893, 77,353 | 58,789, 67,417 (over the budget), 74,194 | 0.92 |
+
+The host withheld cores during the first run of each, and more in 0.10's.
+
 A match of a new chat behind a viral prompt now takes 4.1 messages, and took 3.1 (K584).
 
 ## Checks that changed
@@ -200,3 +210,12 @@ Not checked in the fourth hand-in:
 - Only the scripts of the cluster, the operator and the tenants ran again, at 13bf9099. K732's still exits with 1.
 - Untraced, each seen once: three reads of retained pairs missed after two racks failed 14 s apart; drains took a minute or more on full cores; an offload of 16 MiB blocks made no second copy; an erasure during a join exited with 1; 143 blocks lacked a second copy 50 s after a change of capacity; two odd `vllm_xargs` gave HTTP 500.
 - The tests of K789, K817, K821, K822, K889, K890 and SGLang's half of K842 have now been seen to fail without their fixes, and K775, K797 and K837 have their own. Those of K819, K862 and K892 were seen to later.
+
+In the fifth hand-in, the whole CI passed on a7d3619f. One line of `Pairs.owes` and three tests came after it, and the whole CI did not run again.
+
+- The independent checker ran on 21eee361, before these fixes. It caught 19 of 19 planted faults, saw no wrong answer, and found K937 and K940. The README's commands worked there, from a clone and from a wheel.
+- No independent test saw K951's fix, or the last changes for K492, K929 and K942.
+- The scripts of 0.10's bugs did not all run again. Mended copies of three pass, without a review. K632's cannot set its scene, since a server's expiry now reaches its hits.
+- Four tests of Valkey failed on busy cores. Three had races and were replaced, and the fourth was given two cores. A review accepted them.
+- vLLM chose kernels for AMX that the tests do not build, so their copy of it no longer looks for AMX.
+- Untraced: on a saturated link to Valkey, an offload behind a long reload failed as `node_unhealthy`. In one full store, 1,900 blocks lacked a copy 35 s after a join.

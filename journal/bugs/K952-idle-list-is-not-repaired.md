@@ -12,3 +12,5 @@ An independent test of the fix of [K942](K942-node-that-has-left-is-refilled.md)
 **Left to try.** An erasure with `--gone` could be refused while a node that it gives up answers and has blocks. Repair could then go on. That was not built.
 
 **Test.** `tests/tenants/test_changed_lists.py::test_an_idle_store_is_repaired_after_a_visit_by_another_list`, expected to fail.
+
+With 20 nodes it also showed under a replica that was running but idle, since that closes its idle links.

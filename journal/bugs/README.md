@@ -1,14 +1,12 @@
 # Bugs
 
-**Hand-in 4 of 4 in the round for correctness: 1 fixed (297 in the round), 69 open, 6 new. K638, K853, K867, K898 and K924 are narrower, and stay open. The next free id is K933.**
+**Hand-in 5 of the round for correctness, after CI refused the fourth.** Fixed 19 (316 in the round), open 71, new 21. Next free id: K957.
 
-Open, worst first:
+Open, worst first. Wrong answers: K541 K938 K638 K956 K545 K6 K853 K867 K954 K929 K860 K924 K550 K1. Losses: K877 K918 K898 K955 K952 K883 K698 K181 K748 K15 K16 K873 K882 K396 K861 K358. Failures: K810 K926 K22 K887 K709. Rest: README.
 
-- Wrong answers and leaks: K541, K638, K545, K6, K853, K867, K929, K860, K924, K550, K1.
-- Stored blocks that miss: K877, K918, K928, K897, K898, K930, K883, K698, K181, K748, K15, K16, K873, K882, K396, K861, K358.
-- Hangs, and work that fails: K810, K926, K22, K887, K709, K932, K604, K606, K164, K513, K863, K931, K566, K320, K37, K36, K18, K377, K99.
-- Overload and fairness: K405, K525, K470, K729, K492, K27, K35, K39, K25.
-- Delays and waste: K605, K723, K881, K29, K208, K546, K412, K393, K795, K30, K31, K183, K527.
+Cost: K942's fix causes the loss K952; `retire` and `erase` take 2.3 s longer on Valkey, and a slow reload there may miss (K929); a put bears a stall of 1.3-1.5 s, not 1.5-1.7 (K933); up to 12 s over a quota after a restart (K928). Speed against 0.10: 1.10x, 1.04x, 0.92x at 2 MiB, 64 KiB, 4 KiB, within noise.
+
+K947 to K949 are the losses that [K918](../../README.md#known-issues)'s undone fix caused, and have no files.
 
 [What the fixes cost](../costs-0.11.md) has the timings, the lost availability and the checks that changed. [The caveats](../caveats.md) have a table of their own.
 
@@ -697,3 +695,6 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K951](K951-time-namespace-moves-the-clock.md) | Fixed | A restart in a time namespace moves a node's clock |
 | [K952](K952-idle-list-is-not-repaired.md) | Open | A list that no replica uses is not repaired once another list has been used |
 | [K953](K953-node-far-over-its-part-of-a-quota.md) | Open | A node has six times its part of a quota a minute after a fault |
+| [K954](K954-spare-is-refilled-after-going-back.md) | Open | A spare that was emptied is refilled after a return to the earlier list, and later serves erased blocks |
+| [K955](K955-second-reboot-keeps-the-old-lag.md) | Open | A second reboot with a date that is less far behind ends blocks early |
+| [K956](K956-frozen-uptime-serves-late.md) | Open | A node whose uptime stands still serves blocks late |
