@@ -29,6 +29,8 @@ def test_a_node_is_not_blamed_for_a_write_that_it_may_have_erased(terms, code):
 
 
 @pytest.mark.parametrize("step", [CLAIM, PUT, OFFER])
-@pytest.mark.parametrize("code", [codes.UNSUPPORTED, codes.NO_SECOND_COPY])
+@pytest.mark.parametrize(
+    "code", [codes.UNSUPPORTED, codes.NO_SECOND_COPY, codes.OUTLASTS, codes.CLOCK]
+)
 def test_the_code_of_a_verdict_that_came_first_costs_no_link(step, code):
     assert answer_fits(Batch(one_block(), "node", step, [0]), Answer(1, codes.whole(code)))

@@ -29,7 +29,7 @@ class Step(IntEnum):
     CLAIM = auto()  # HIT, STAGED to send the slices, RIVAL_WRITE to ask again
     PUT = auto()  # STAGED; with the last slice STORED, or HIT if a rival was first
     GET = auto()  # HIT, once the slices are in their slots and their checksums good
-    LOOKUP = auto()  # HIT
+    LOOKUP = auto()  # HIT. If its terms have an `expire_s`, OUTLASTS for a write that ends later
     OFFER = auto()  # a claim that brings its slices: as CLAIM, but STAGED and STORED as for PUT
     WALK = auto()  # a Reach for all the task's blocks
     COPY = auto()  # HIT, once the batch's `second` has the write too

@@ -76,6 +76,8 @@ class Reason(StrEnum):
     UNSUPPORTED = auto()  # the store cannot keep the call's terms, or not before `kvpact upgrade`
     WRONG_KEY = auto()  # it is encrypted by a key that this replica lacks, and stays stored
     NO_SECOND_COPY = auto()  # with `copies=2`: no node in another rack has taken the block
+    OUTLASTS = auto()  # it is stored already, and ends later than `expire_s` asks
+    CLOCK = auto()  # with `expire_s`: the store's machines disagree on the date
 
 
 class MissCause(StrEnum):

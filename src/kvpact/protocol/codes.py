@@ -34,6 +34,8 @@ MOVED: Final = 24  # from a node to an executor only: by the node's map, the blo
 UNSUPPORTED: Final = 25  # the call has terms that the store cannot keep, or not before its upgrade
 WRONG_KEY: Final = 26  # a slice is whole, but encrypted by a key that the reader lacks
 NO_SECOND_COPY: Final = 27  # two were asked for, and no node in another rack has taken one
+OUTLASTS: Final = 28  # the write that was found ends later than the call's `expire_s`
+CLOCK: Final = 29  # the machines' dates disagree, so no expiry can be given
 
 
 def any_yes(codes: bytes | bytearray) -> bool:

@@ -9,14 +9,14 @@ _NEGATIVE = bytes(
     (*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE, codes.MOVED)
 )
 # A rank whose offload has already failed is answered with the code of that verdict.
-_FAILED = _NEGATIVE + bytes((codes.UNSUPPORTED, codes.NO_SECOND_COPY))
+_FAILED = _NEGATIVE + bytes((codes.UNSUPPORTED, codes.NO_SECOND_COPY, codes.OUTLASTS, codes.CLOCK))
 _ALLOWED = {
     CLAIM: _FAILED + bytes((codes.STAGED, codes.HIT)),
     PUT: _FAILED + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     OFFER: _FAILED + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     GET: _NEGATIVE + bytes((codes.HIT,)),
     COPY: _NEGATIVE + bytes((codes.HIT, codes.UNSUPPORTED)),
-    LOOKUP: _NEGATIVE + bytes((codes.HIT,)),
+    LOOKUP: _NEGATIVE + bytes((codes.HIT, codes.OUTLASTS)),
 }
 
 

@@ -29,6 +29,8 @@ _LATER_CODES = bytes(
         codes.WRONG_KEY,
         codes.NO_SECOND_COPY,
         codes.UNSUPPORTED,
+        codes.OUTLASTS,
+        codes.CLOCK,
     )
 )
 _VOTES = bytes(range(codes.STAGED, codes.UNDECIDED)) + _LATER_CODES

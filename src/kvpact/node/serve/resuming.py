@@ -23,7 +23,7 @@ class _Birth(Struct):
 def resume(
     node: Node, notes: Notes, logs: SavedLogs | None, mounts: Mounts, had_files: bool, level: int
 ) -> None:
-    """`had_files` is for those of this release's format. Earlier ones cannot say since when they
+    """`had_files` is for those of release 0.11 or later. Earlier ones cannot say since when they
     are whole, and a store must not lose its hits by an upgrade. `level` is as in `_Birth`."""
     had_files = had_files or bool(logs and logs.has_seal) or bool(mounts.seals - {None})
     had_files |= not mounts.are_all_read

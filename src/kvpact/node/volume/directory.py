@@ -54,11 +54,11 @@ from kvpact.node.volume.resizing import resize
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
 from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
-from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import format_size
 from kvpact.timing import DRIVE_REST_S
 
-FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8, LEVEL: 9}  # by the level in force
+FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8, NAMES_LEVEL: 9, LEVEL: 10}  # by the level in force
 FORMAT_VERSION = FORMATS[LEVEL]
 HEADER, BLOCKS, LEDGER, DIGEST, LOG = FILES = (
     "kvpact.json",
