@@ -16,6 +16,8 @@ import threading
 from contextlib import suppress
 from queue import SimpleQueue
 
+from kvpact.threads import start_thread
+
 MAX_WAITING_LINES = 1000
 EXIT_WAIT_S = 0.5  # how long a process that ends waits for its last lines
 
@@ -32,7 +34,7 @@ class Outlet(io.TextIOBase):
         # A signal handler or a finalizer may write in the middle of a write. This queue allows it.
         self._lines: SimpleQueue[bytes | threading.Event] = SimpleQueue()
         self._unfinished, self._dropped = "", 0
-        self._writer: threading.Thread | None = None
+        self._has_writer = False
 
     def fileno(self) -> int:
         return self._fd
@@ -51,7 +53,7 @@ class Outlet(io.TextIOBase):
 
     def drain(self, timeout_s: float) -> None:
         self.flush()
-        if self._writer:
+        if self._has_writer:
             self._lines.put(written := threading.Event())
             written.wait(timeout_s)
 
@@ -60,13 +62,13 @@ class Outlet(io.TextIOBase):
             self._lines.put(text.encode(errors="backslashreplace"))
         else:
             self._dropped += text.count("\n")
-        if self._writer:
+        if self._has_writer:
             return
-        self._writer = threading.Thread(target=self._keep_writing, name="output", daemon=True)
+        self._has_writer = True
         try:
-            self._writer.start()
+            start_thread(self._keep_writing)
         except RuntimeError:  # no thread can be had, which may be the very thing to report
-            self._writer = None
+            self._has_writer = False
             while not self._lines.empty() and self._has_room(0):
                 self._write_next(select.PIPE_BUF)
 

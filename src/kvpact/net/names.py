@@ -2,7 +2,6 @@
 
 import errno
 import socket
-import threading
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -10,6 +9,7 @@ from typing import Any
 
 from kvpact.net.links import OWN_SHORTAGE
 from kvpact.net.loop import Loop
+from kvpact.threads import start_thread
 
 SLOW_S = 0.1
 KEEP_S = 5.0
@@ -62,7 +62,7 @@ class Names:
             self._loop.call_from_thread(partial(finish, _look_up(host)))
 
         try:
-            threading.Thread(target=work, name="look-up", daemon=True).start()
+            start_thread(work)
         except RuntimeError as error:  # the process may start no more threads
             self._loop.call_later(0, partial(finish, f"cannot look up {host}: {error}"))
 

@@ -16,6 +16,7 @@ from kvpact.net.compression import Allowance, compression_mode
 from kvpact.net.cores import process_use
 from kvpact.net.loop import Loop
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.threads import start_thread
 
 MAX_SOCKETS = 1 << 20
 NOTICES_READ_BYTES = 4096
@@ -34,19 +35,18 @@ class _Threads:
         self.workers = Workers(self._epoll.fileno(), notices, sending, sockets)
         self._notices = notices
         self._most_threads = threads
-        self._threads: list[threading.Thread] = []
+        self._threads: list[threading.Event] = []  # each is set at its thread's end
         self._for_offloads = for_offloads
 
     def add(self, transfer: Transfer) -> None:
         if len(self._threads) < self._most_threads:
-            self._threads.append(threading.Thread(target=self._work, name="pump", daemon=True))
-            self._threads[-1].start()
+            self._threads.append(start_thread(self._work))
         self.workers.add(transfer)
 
     def close(self) -> None:
         self._epoll.register(self._notices, select.EPOLLOUT)
-        for thread in self._threads:
-            thread.join()
+        for ended in self._threads:
+            ended.wait()
         self._epoll.close()
 
     def _work(self) -> None:

@@ -20,6 +20,7 @@ from msgspec import DecodeError, Struct, json
 from kvpact.cluster.etcd.location import Location, login, tls_files
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ELECTION_S, HURRIED_ROUND_S, SLOW_CALL_S
 from kvpact.net.address import split_address
+from kvpact.threads import start_thread
 
 MAX_REPLY_BYTES = 64 << 20
 MAX_CAUSE_CHARACTERS = 400
@@ -106,11 +107,11 @@ class _Endpoint:
         self._found = [] if self._is_name else [self._host]
         self._address_choice = random.getrandbits(16)  # so that a fleet spreads over them
         self._failure = "its name has no address"
-        self._thread: threading.Thread | None = None
+        self._looked_up: threading.Event | None = None
 
     def prepare(self) -> None:
         """Starts the first look-up, so that the name is known before it is needed."""
-        if not self._thread:
+        if not self._looked_up:
             self._start_look_up()
 
     def move_on(self) -> None:
@@ -120,19 +121,17 @@ class _Endpoint:
     def connect(self) -> http.client.HTTPConnection:
         context = _tls_context()
         self._start_look_up()
-        if self._thread:
+        if self._looked_up:
             # If the look-up takes longer, the name is taken to lead where it last did.
-            self._thread.join(HURRIED_ROUND_S if self._found else None)
+            self._looked_up.wait(HURRIED_ROUND_S if self._found else None)
         connection, sock = http.client.HTTPConnection(self._host, self._port), self._open_socket()
         connection.sock = context.wrap_socket(sock, server_hostname=self._host) if context else sock
         return connection
 
     def _start_look_up(self) -> None:
-        if self._is_name and not (self._thread and self._thread.is_alive()):
-            thread = threading.Thread(target=self._look_up, name="look-up", daemon=True)
+        if self._is_name and (not self._looked_up or self._looked_up.is_set()):
             try:
-                thread.start()
-                self._thread = thread
+                self._looked_up = start_thread(self._look_up)
             except RuntimeError:  # the process may start no more threads
                 self._look_up()
 

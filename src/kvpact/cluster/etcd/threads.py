@@ -1,9 +1,9 @@
 """The thread that talks to etcd."""
 
-import threading
 from collections.abc import Callable
 
 from kvpact.net.links import EventLoop
+from kvpact.threads import start_thread
 
 
 def start_beside(loop: EventLoop, work: Callable[[], None]) -> None:
@@ -20,4 +20,4 @@ def start_beside(loop: EventLoop, work: Callable[[], None]) -> None:
 
             loop.call_from_thread(fail)
 
-    threading.Thread(target=run, name="etcd", daemon=True).start()
+    start_thread(run)

@@ -21,6 +21,7 @@ from kvpact.notes import cache_path, write_note
 from kvpact.protocol.horizons import needed
 from kvpact.protocol.revocations import ENTRY
 from kvpact.store_option.locator import FixedStore, ValkeyStore, parse_store
+from kvpact.threads import start_thread
 
 DRAIN_S = 0.5
 REST_TIMES = 9  # as long as a write has computed, since rewriting a long log holds the GIL
@@ -41,7 +42,7 @@ class LogFile:
         """`on_loop` takes calls from the thread that waits for the disk."""
         self.path, self._on_loop = _path_for(store), on_loop
         self._jobs = SimpleQueue[Sequence[bytes] | _Reader | None]()  # None ends the worker
-        self._worker: threading.Thread | None = None
+        self._worker: threading.Event | None = None  # set at its end
         self._version: object = None  # of the file, when the worker last read it
 
     def load(self) -> list[bytes]:
@@ -75,19 +76,16 @@ class LogFile:
         """Before the process ends. A disk that hangs holds that up for only a moment."""
         if self._worker:
             self._jobs.put(None)
-            self._worker.join(DRAIN_S)
+            self._worker.wait(DRAIN_S)
 
     def _hand_over(self, job: Sequence[bytes] | _Reader) -> None:
         if not callable(job) or self._jobs.qsize() < MAX_WAITING_READERS:
             self._jobs.put(job)
         if self._worker is None:
-            worker = threading.Thread(target=self._work, name="revocations", daemon=True)
             try:
-                worker.start()
+                self._worker = start_thread(self._work)
             except RuntimeError as error:  # no more threads; the next call tries again
                 log.warning("cannot keep a copy of the revocations on this machine: %s", error)
-            else:
-                self._worker = worker
 
     def _work(self) -> None:
         jobs: list[Sequence[bytes] | _Reader | None] = []

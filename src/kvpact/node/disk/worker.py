@@ -1,13 +1,13 @@
 """Makes one drive's calls on threads of its own, so that a sick drive holds up nothing else."""
 
 import logging
-import threading
 from collections.abc import Callable
 from functools import partial
 from queue import SimpleQueue
 from typing import Any
 
 from kvpact.node.memory._native import clear_stack
+from kvpact.threads import start_thread
 
 log = logging.getLogger(__name__)
 
@@ -19,7 +19,7 @@ def run_once(
     done: Callable[[Any], None],
 ) -> None:
     """As `Workers.run`, on a thread that then ends."""
-    threading.Thread(target=_make, args=(name, post, call, done), name=name, daemon=True).start()
+    start_thread(partial(_make, name, post, call, done))
 
 
 class Workers:
@@ -27,8 +27,8 @@ class Workers:
         """`post` runs a function on the caller's loop, as `Loop.call_from_thread` does."""
         self._name, self._post = name, post
         self._jobs = SimpleQueue[tuple[Callable[[], Any], Callable[[Any], None]]]()
-        for _ in range(count):  # daemons, or a hung drive would keep Python from exiting
-            threading.Thread(target=self._work, name=f"drive {name}", daemon=True).start()
+        for _ in range(count):
+            start_thread(self._work)
 
     def run(self, call: Callable[[], Any], done: Callable[[Any], None]) -> None:
         """As `Port.run`."""

@@ -12,7 +12,6 @@ attached. After 10 s it becomes zeros, so that only those miss whose checksums t
 import logging
 import os
 import signal
-import threading
 import time
 from mmap import PAGESIZE, mmap
 
@@ -25,6 +24,7 @@ from kvpact.node.memory._native import (
     punch_page,
 )
 from kvpact.node.volume.write_through import STEP_BYTES
+from kvpact.threads import start_thread
 from kvpact.timing import RECOVERY_S
 
 log = logging.getLogger(__name__)
@@ -71,4 +71,4 @@ def mend_bad_sectors(blocks: Region) -> None:
         fd = os.open(f"/proc/self/fd/{blocks.fd}", os.O_RDWR)
         os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)  # or neighbouring pages fail together
         mend_on_fault(blocks.view, fd)
-        threading.Thread(target=search, name="bad sectors", daemon=True).start()
+        start_thread(search)

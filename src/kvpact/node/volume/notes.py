@@ -9,6 +9,7 @@ from typing import Protocol
 from msgspec import Raw
 
 from kvpact.notes import cache_path, write_note
+from kvpact.threads import start_thread
 
 NAMES = "members", "lists", "clock", "models", "guess", "drives", "born", "forks", "verdicts", "new"
 MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, NEW = NAMES
@@ -64,7 +65,7 @@ class Notes:
         if self._places:
             self._unwritten[name] = data
             with suppress(RuntimeError):  # no thread can be had, so the next one writes it
-                threading.Thread(target=self.flush, name="notes", daemon=True).start()
+                start_thread(self.flush)
 
     def is_writing(self) -> bool:
         return bool(self._unwritten) or self._writing.locked()
