@@ -17,12 +17,12 @@ from typing import NamedTuple
 from benchmarks.chains.model import BLOCK_BYTES, Nodes, lru_hits, play
 from kvpact.keys.identity import split_ids
 from kvpact.node.disk.budget import Allowance
-from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES
+from kvpact.node.disk.layout import PAGE_BYTES, SECTOR_BYTES, STORED_ENTRY
 from kvpact.node.disk.seam import Disks, Port
 from kvpact.node.disk.tier import Tier
 
 # So small a block takes far more than its size on a drive. Drives and budgets get as much more.
-OVERHEAD = (BLOCK_BYTES + SECTOR_BYTES + ENTRY.size) / BLOCK_BYTES
+OVERHEAD = (BLOCK_BYTES + SECTOR_BYTES + STORED_ENTRY.size) / BLOCK_BYTES
 FIXED_BYTES = 100 * PAGE_BYTES  # for labels, headers, and the ends of summaries
 SPEED = 1000  # or commits would take most of the budget
 NODES, MEMORY_BLOCKS = 4, 400  # of each: 31 s of the public trace

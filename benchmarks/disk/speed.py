@@ -23,7 +23,7 @@ import psutil
 from benchmarks.calls import Rig, ended
 from kvpact.node.disk import layout
 from kvpact.node.disk.file import NAME, DriveFile
-from kvpact.node.disk.layout import ENTRY, SECTOR_BYTES, Entry, Region, Wear
+from kvpact.node.disk.layout import SECTOR_BYTES, Entry, Region, Wear
 from kvpact.sizes import parse_size
 
 TOTAL_BYTES, CALL_BYTES, DEPTH = 4 << 30, 32 << 20, 3
@@ -84,15 +84,15 @@ def moves(args, folder):
 def fill_with_summaries(folder, capacity_bytes):
     label = layout.new_label(bytes(16), 1, capacity_bytes)
     entry = Entry(b"", 1, bytes(16), bytes(16), LARGE_BLOCK_BYTES, 8)
-    starts = range(0, label.cell_bytes - entry.footprint, entry.footprint)[::-1]
+    starts = range(0, label.cell_bytes - entry.footprint, entry.footprint)
     with DriveFile(folder) as drive, (folder / NAME).open("r+b") as file:
         drive.read_log()
         drive.mend_log()
         file.truncate(label.capacity_bytes)
         os.pwrite(file.fileno(), layout.pack_label(label), 0)
         for cell in range(label.cells):
-            rows = [ENTRY.pack(os.urandom(16), *entry[1:-1], at // SECTOR_BYTES) for at in starts]
-            region, summary = Region(1 + cell, cell, cell + 1), b"".join(rows)
+            rows = [Entry(os.urandom(16), *entry[1:-1], at // SECTOR_BYTES) for at in starts]
+            region, summary = Region(1 + cell, cell, cell + 1), layout.summary_of(rows)
             header = layout.pack_header(label, region, summary, 0, Wear())
             os.pwrite(file.fileno(), summary, label.cell_at(cell + 1) - len(summary))
             os.pwrite(file.fileno(), header, label.header_at(cell))

@@ -11,9 +11,9 @@ from tempfile import TemporaryDirectory
 
 from kvpact.harness.cluster import LocalStore, reserve_rank_ports
 
-# Releases 0.9 and 0.10, as scripts/install-previous builds them.
+# Releases 0.9 and 0.11, as scripts/install-previous builds them.
 OLD = str(Path(__file__).parents[2] / ".venv-previous/bin/python")
-LAST = str(Path(__file__).parents[2] / ".venv-0.10/bin/python")
+LAST = str(Path(__file__).parents[2] / ".venv-0.11/bin/python")
 NEW = sys.executable
 PATIENCE_S = 90
 

@@ -9,7 +9,7 @@ from disk.devices import GENERATION, NODE, FakeDevice, Mounted, Stopped, block
 
 from kvpact.keys.identity import digest
 from kvpact.node.disk.drive import read_label
-from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES
+from kvpact.node.disk.layout import PAGE_BYTES, SECTOR_BYTES, STORED_ENTRY
 from kvpact.protocol.revocations import Log, retirement, withdrawal
 
 CAPACITY = 1200 << 10  # 17 cells
@@ -192,7 +192,7 @@ def test_damage_anywhere_costs_one_region_at_most(seed):
         rng.randrange(SECTOR_BYTES),
         label.header_at(region.first) + rng.randrange(SECTOR_BYTES),
         label.cell_at(region.first) + rng.randrange(blocks[0][0].size + TRAILER_BYTES),
-        label.cell_at(region.stop) - 1 - rng.randrange(ENTRY.size),
+        label.cell_at(region.stop) - 1 - rng.randrange(STORED_ENTRY.size),
     ][seed % 4]
     device.seen[at] ^= 1 << rng.randrange(8)
     again = Mounted(device, CAPACITY)

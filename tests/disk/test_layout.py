@@ -7,7 +7,7 @@ from disk.devices import NODE, FakeDevice, Mounted, block
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from kvpact.node.disk import layout
-from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, Region, Wear
+from kvpact.node.disk.layout import PAGE_BYTES, STORED_ENTRY, Region, Wear
 
 CAPACITY = 300 << 10
 LABEL = layout.new_label(NODE, 5, CAPACITY)
@@ -22,7 +22,7 @@ def mutated(rng, data):
 
 def test_the_bytes_of_version_1_do_not_change():
     entry, trailer, data = block(1, 100)
-    header = layout.pack_header(LABEL, Region(1, 2, 3), ENTRY.pack(*entry), 4, Wear(5, 6))
+    header = layout.pack_header(LABEL, Region(1, 2, 3), layout.summary_of([entry]), 4, Wear(5, 6))
     packed = layout.pack_trailer(LABEL, entry, trailer, [memoryview(data)])
     assert xxh3_64_hexdigest(layout.pack_label(LABEL) + header + packed) == "3d2fa56af193a0b0"
     assert (LABEL.cells, LABEL.header_at(1), LABEL.cell_at(1)) == (4, 8192, 86_016)
@@ -30,8 +30,8 @@ def test_the_bytes_of_version_1_do_not_change():
 
 def test_a_later_version_is_refused():
     label = Mounted(device := FakeDevice(), CAPACITY).drive.label
-    device.write(0, [layout.pack_label(label._replace(version=4))])
-    with pytest.raises(ValueError, match="the fake drive: its format version is 4"):
+    device.write(0, [layout.pack_label(label._replace(version=5))])
+    with pytest.raises(ValueError, match="the fake drive: its format version is 5"):
         Mounted(device, CAPACITY)
 
 
@@ -65,7 +65,7 @@ def test_nonsense_under_right_checks_stays_on_the_drive_and_gives_no_wrong_block
         device, region = FakeDevice(), rng.choice(list(mounted.listed))
         device.seen = seen = bytearray(sound.seen)
         at, end = label.header_at(region.first), label.cell_at(region.stop)
-        start = end - len(mounted.listed[region]) * ENTRY.size
+        start = end - len(mounted.listed[region]) * STORED_ENTRY.size
         if (part := rng.randrange(3)) == 0:
             seen[:PAGE_BYTES] = layout._seal(mutated(rng, seen[:52]), 0)
         elif part == 1:
@@ -89,6 +89,29 @@ def test_nonsense_under_right_checks_stays_on_the_drive_and_gives_no_wrong_block
 
 def test_a_summary_whose_blocks_reach_into_it_is_damaged():
     for sector, end in [(119, 61_440), (120, None)]:
-        summary = ENTRY.pack(*block(1, 100, sector=sector)[0])
+        summary = layout.summary_of([block(1, 100, sector=sector)[0]])
         check = xxh3_64_intdigest(summary, LABEL.salt)
         assert layout.parse_summary(LABEL, Region(1, 0, 1), summary, check) == end
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_dates_and_keys_come_back_from_any_mix_of_writes_and_restarts(seed):
+    """Tiny blocks, so that the headings decide when a region is full."""
+    rng, device, blocks = random.Random(seed), FakeDevice(), []
+    kinds = [{}, {"date_s": 5.5}, {"date_s": 6.5, "key_id": 1 << 63}, {"key_id": 7}]
+    while len(blocks) < 250:
+        mounted = Mounted(device, CAPACITY)
+        for _ in range(3):
+            new = [
+                block(len(blocks) + n, 100, **rng.choice(kinds)) for n in range(rng.randint(1, 9))
+            ]
+            mounted.store(new)
+            blocks += new
+    again = Mounted(device, CAPACITY)
+    assert again.index.blocks == len(blocks) and all(map(again.has, blocks))
+
+
+def test_a_heading_covers_no_entry_that_release_0_11_has_added_after_its_run():
+    dated, plain = block(1, 100, date_s=5.5)[0], block(2, 100, sector=1)[0]
+    summary = layout.summary_of([plain]) + layout.summary_of([dated])
+    assert layout.entries_of(summary) == layout.ENTRY.pack(*plain) + layout.ENTRY.pack(*dated)

@@ -11,6 +11,7 @@ from kvpact.node.memory.segment import NO_IDENTITY, Origin
 from kvpact.timing import COMMIT_S
 
 TERMS = [{"tenant": b"t" * 12, "era": 7}, {"pair": 1 << 31}, {"expires_s": 1000.25}]
+TERMS += [{"expires_s": 1000.25, "date_s": 2000.001}, {"key_id": (1 << 64) - 1}]
 
 
 def adopt(index, blocks, size, terms):

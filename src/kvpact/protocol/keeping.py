@@ -25,10 +25,11 @@ class Keeping(NamedTuple):
     expires_s: float = inf  # the write is never served after this
     retained_s: float = 0.0  # and not evicted before this
     pair: int = 0  # as in `Terms`
+    date_s: float = inf  # the store's date at which it ends
 
     def amended(self, other: "Keeping") -> "Keeping":
         retained_s = max(self.retained_s, min(other.retained_s, self.expires_s))
-        return Keeping(self.expires_s, retained_s, self.pair or other.pair)
+        return Keeping(self.expires_s, retained_s, self.pair or other.pair, self.date_s)
 
     def to_wire(self, clock_s: float) -> "Amendment":
         retain_s = max(self.retained_s - clock_s, 0.0)

@@ -52,15 +52,19 @@ def block_of_note(note: Entry) -> Block:
 
 
 def _with_terms(entry: Entry, segment: Segment) -> Entry:
-    tenant = segment.origin.tenant or entry.padded_tenant
-    return entry._replace(padded_tenant=tenant, era=segment.origin.era).kept(segment.keeping)
+    origin = segment.origin
+    return entry._replace(
+        padded_tenant=origin.tenant or entry.padded_tenant, era=origin.era, key_id=origin.key_id
+    ).kept(segment.keeping)
 
 
 def origin_of(entry: Entry, trailer: Trailer) -> Origin:
     plain = entry.generation, entry.identity, trailer.plain_bytes, entry.ranks, trailer.written_s
     if not entry.has_terms:
         return Origin(*plain)
-    return Origin(*plain, entry.tenant, entry.era, entry.pair, entry.expires_s)
+    return Origin(
+        *plain, entry.tenant, entry.era, entry.pair, entry.expires_s, entry.date_s, entry.key_id
+    )
 
 
 def segment_of(

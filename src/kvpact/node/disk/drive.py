@@ -26,6 +26,7 @@ from kvpact.node.disk.layout import (
     ENTRY,
     PAGE_BYTES,
     SECTOR_BYTES,
+    STORED_ENTRY,
     Change,
     Entry,
     Header,
@@ -40,7 +41,7 @@ from kvpact.node.disk.seam import Device
 # A region has room for so many blocks like its first, so little is left over at its end,
 REGION_BLOCKS = 16
 MOST_REGION_SHARE = 1 / 8  # unless that is more than this share of the drive
-# An entry takes about 150 bytes of the node's memory. So a drive holds one block for each so many
+# An entry takes about 170 bytes of the node's memory. So a drive holds one block for each so many
 # of its bytes at most, unless that is fewer than so many in all.
 BYTES_AN_ENTRY, LEAST_ENTRIES = 32 << 10, 1 << 19
 HEADERS_A_READ = 256
@@ -93,8 +94,9 @@ class Drive:
         self._last = Region(0, 0, 0)  # the newest
         self._next = self._last  # as last announced
         self._end: int | None = None  # of its blocks; None if it takes no more
+        self._entries = 0  # that it has, without headings
         self._summary = b""  # of those that are committed
-        self._pending: list[bytes] = []  # the entries of the others
+        self._pending: list[bytes] = []  # the summaries of the others, one for each write
         self.label = self._take_over(new, keeps_blocks)
         self.cell_entries = max(
             self.label.cell_bytes // BYTES_AN_ENTRY, LEAST_ENTRIES // self.label.cells, 1
@@ -170,7 +172,7 @@ class Drive:
             self._device.sync()
         except OSError:
             self._doubted[region] = len(summary)
-            self._tell(Change(region, new, are_lost=True))
+            self._tell(Change(region, layout.entries_of(new), are_lost=True))
             raise
         self._end, self._summary, self._committed[region] = end, summary, end or 0
         self._summaries[region] = len(summary), layout.summary_check(self.label, summary)
@@ -261,10 +263,11 @@ class Drive:
         length, check = self._summaries.get(region, (0, 0))
         kept_bytes = self._doubted.get(region, length)
         if region == self._last:
-            return region, self._summary + b"".join(self._pending), kept_bytes
+            summary = b"".join(reversed(self._pending)) + self._summary
+            return region, layout.entries_of(summary), kept_bytes
         with suppress(OSError):
             if length and (summary := self._read_summary(region, length, check)[0]):
-                return region, summary, kept_bytes
+                return region, layout.entries_of(summary), kept_bytes
         self.commit()  # the index has dropped the copies that those blocks replace
         return region, self.listed(region), kept_bytes
 
@@ -288,12 +291,14 @@ class Drive:
         """With one write, as many of the first as the newest region takes without a gap."""
         if self._end is None:
             return 0
-        cells, placed = self._last.stop - self._last.first, []
+        cells = self._last.stop - self._last.first
+        placed: list[tuple[Entry, Sequence[memoryview]]] = []
         first = end = round_up(self._end, blocks[0][0].grain_bytes)
-        count = len(self._summary) // ENTRY.size + len(self._pending)
-        for entry, _, data in blocks[: max(cells * self.cell_entries - count, 0)]:
-            count, stop = count + 1, end + entry.footprint
-            needed = stop + round_up(count * ENTRY.size, PAGE_BYTES)
+        rows = (len(self._summary) + sum(map(len, self._pending))) // STORED_ENTRY.size
+        for entry, _, data in blocks[: max(cells * self.cell_entries - self._entries, 0)]:
+            rows += 1 + layout.needs_heading(entry, placed[-1][0] if placed else None)
+            stop = end + entry.footprint
+            needed = stop + round_up(rows * STORED_ENTRY.size, PAGE_BYTES)
             if end % entry.grain_bytes or needed > cells * self.label.cell_bytes:
                 break
             placed.append((Entry(*entry[:-1], end // SECTOR_BYTES), data))
@@ -305,8 +310,9 @@ class Drive:
                 room[: len(packed)] = packed
             self._end = end  # first, so that a bad sector is not tried again
             self._write(self.label.cell_at(self._last.first) + first, buffers)
+            self._pending.append(layout.summary_of(entry for entry, _ in placed))
+            self._entries += len(placed)
             entries = [ENTRY.pack(*entry) for entry, _ in placed]
-            self._pending += entries
             self._tell(Change(self._last, b"".join(reversed(entries))))
         return len(placed)
 
@@ -351,13 +357,13 @@ class Drive:
             self._claim(region)
             try:
                 self._last, (self._summary, self._end) = region, self._read_summary(*header[:3])
-                self._list(header, self._summary, self._end)
+                self._entries = self._list(header, self._summary, self._end)
             except OSError:
                 self.probe()
                 self.unread[region.first] = range(region.first, region.stop)
                 self._close(region._replace(first=region.stop))
             if self.unread:
-                self._notes += layout.notes_in(self._summary)
+                self._notes += layout.notes_in(layout.entries_of(self._summary))
         if may_lack_newest:  # whose number must not be used again
             self._close(self._last._replace(number=self._last.number + cells))
         if self.unread:
@@ -365,15 +371,17 @@ class Drive:
 
     def _close(self, last: Region) -> None:
         """The next block begins a region after this one."""
-        self._last, self._end, self._summary = last, None, b""
+        self._last, self._end, self._summary, self._entries = last, None, b"", 0
 
-    def _list(self, header: Header, summary: bytes, end: int | None, notes: bytes = b"") -> None:
-        region = header.region
+    def _list(self, header: Header, summary: bytes, end: int | None, notes: bytes = b"") -> int:
+        """Returns how many entries it has."""
+        region, entries = header.region, layout.entries_of(summary)
         if end is None:
             log.warning("region %d of %s is damaged", region.number, self._device.name)
         else:
             self._committed[region], self._summaries[region] = end, header[1:3]
-            self._tell(Change(region, summary, notes=notes, committed_s=header.wear.saved_s))
+            self._tell(Change(region, entries, notes=notes, committed_s=header.wear.saved_s))
+        return len(entries) // ENTRY.size
 
     def _read_summary(self, region: Region, length: int, check: int) -> tuple[bytes, int | None]:
         """With where the region's blocks end. Nothing and None if it is damaged."""

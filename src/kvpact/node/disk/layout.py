@@ -16,13 +16,19 @@ with one of the slices.
 An entry of size 0 is a *note*: it amends the retention and the pair of an earlier entry of the same
 write, which the ring therefore overwrites first. A block's check takes those two fields for 0.
 
+A stored entry has no room for a write's store date and key id. So a run of entries that share them
+follows a *heading*: a copy of the first with no size and no ranks, which has the two in place of
+its id and the run's length in place of its stamp. Release 0.11 takes that for a note on a write
+that it lacks, so a node can go back. Outside a summary, each entry has both fields itself.
+
 A label's version says which level was in force when it was made, so that releases of earlier levels
 refuse it. Version 1 becomes 2 before the drive gets an entry with terms. Nothing else differs.
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
+from itertools import groupby
 from math import ceil, inf
 from typing import NamedTuple
 
@@ -42,14 +48,19 @@ PAGED_BYTES = 256 << 10  # blocks of this size and more take whole pages, and ot
 
 LONG_HASH_BYTES = 256 << 10  # worth giving up the GIL for, and waiting to get it back
 
-ENTRY = struct.Struct("<16sQ16s16sQBB12sIIIII")
+ENTRY = struct.Struct("<16sQ16s16sQBB12sIIIIdQI")
+STORED_ENTRY = struct.Struct("<16sQ16s16sQBB12sIIIII")  # without the date and the key
 TICKS = 128  # in a second
 NEVER = (1 << 32) - 1
-_NO_TERMS = bytes(12), 0, 0, NEVER, 0
+_NO_TERMS = bytes(12), 0, 0, NEVER, 0, inf, 0
+_DATE_AND_KEY = struct.Struct("<dQ")
+_NO_DATE_OR_KEY = _DATE_AND_KEY.pack(inf, 0)
+_RANKS_AT, _DATE_AT = 64, 94
 WRITE = struct.Struct("<16sQ")  # what an entry begins with
-HOLDING = struct.Struct("<24x16s16sQ2x12sI16x")  # its generation, identity, size, tenant and era
+HOLDING = struct.Struct("<24x16s16sQ2x12sI32x")  # its generation, identity, size, tenant and era
 _AMENDED_BYTES = *range(82, 86), *range(90, 94)  # where its pair and its retention lie
-_EXTENT = struct.Struct("<56xQB29xI")  # its size, ranks and sector
+_EXTENT = struct.Struct("<56xQB29xI")  # a stored entry's size, ranks and sector
+_SIZE = struct.Struct("<56xQ50x")
 _LABEL = struct.Struct("<8sI16sQQQ")  # MAGIC and VERSION come first, in every version
 _HEADER = struct.Struct("<QIIIQQdd")  # as `Header`, but with the number of entries for their bytes
 _CHECK = struct.Struct("<Q")
@@ -124,6 +135,8 @@ class Entry(NamedTuple):
     pair: int = 0
     expiry_second: int = NEVER  # in Unix time, like the next
     retained_s: int = 0
+    date_s: float = inf  # as in `Origin`, like the next
+    key_id: int = 0
     sector: int = 0  # where it begins in its region; the drive chooses
 
     @property
@@ -136,7 +149,7 @@ class Entry(NamedTuple):
 
     @property
     def keeping(self) -> Keeping:
-        return Keeping(self.expires_s, self.retained_s, self.pair)
+        return Keeping(self.expires_s, self.retained_s, self.pair, self.date_s)
 
     @property
     def expires_s(self) -> float:
@@ -145,14 +158,16 @@ class Entry(NamedTuple):
 
     @property
     def has_terms(self) -> bool:
-        return self.flags > 1 or self[7:12] != _NO_TERMS
+        return self.flags > 1 or self[7:14] != _NO_TERMS
 
     def kept(self, keeping: Keeping) -> "Entry":
         """With these terms. Each time is rounded to its safe side."""
-        expires_s, retained_s, pair = keeping
+        expires_s, retained_s, pair, date_s = keeping
         second, ticks = divmod(int(max(min(expires_s, NEVER), 0) * TICKS), TICKS)
         flags, retained_s = self.flags & 1 | ticks << 1, ceil(max(min(retained_s, NEVER), 0))
-        return self._replace(flags=flags, pair=pair, expiry_second=second, retained_s=retained_s)
+        return self._replace(
+            flags=flags, pair=pair, expiry_second=second, retained_s=retained_s, date_s=date_s
+        )
 
     @property
     def footprint(self) -> int:
@@ -184,8 +199,54 @@ def any_amended(entries: bytes) -> bool:
 
 
 def notes_in(entries: bytes) -> bytes:
-    sizes = zip(range(0, len(entries), ENTRY.size), _EXTENT.iter_unpack(entries), strict=True)
-    return b"".join([entries[at : at + ENTRY.size] for at, (size, _, _) in sizes if not size])
+    sizes = zip(range(0, len(entries), ENTRY.size), _SIZE.iter_unpack(entries), strict=True)
+    return b"".join([entries[at : at + ENTRY.size] for at, (size,) in sizes if not size])
+
+
+def needs_heading(entry: Entry, previous: Entry | None) -> bool:
+    own = _date_and_key(entry)
+    return own != (inf, 0) and (previous is None or own != _date_and_key(previous))
+
+
+def summary_of(entries: Iterable[Entry]) -> bytes:
+    """Of entries in the order of their blocks."""
+    rows: list[bytes] = []
+    for date_and_key, same in groupby(entries, _date_and_key):
+        run = list(same)
+        if needs_heading(run[0], None):
+            # It keeps the first's place and what a ban goes by, so that a wipe spares no more for
+            # it. A note is known for one only if it has a retention.
+            packed = _DATE_AND_KEY.pack(*date_and_key)
+            heading = run[0]._replace(id=packed, stamp=len(run), size=0, ranks=0, retained_s=1)
+            rows.append(_stored(heading))
+        rows += map(_stored, run)
+    return b"".join(reversed(rows))
+
+
+def entries_of(summary: bytes) -> bytes:
+    """Packed as ENTRY, the newest first."""
+    size = STORED_ENTRY.size
+    if 0 not in summary[_RANKS_AT::size]:  # the usual case, at less cost
+        cuts = range(_DATE_AT - size, len(summary), size)
+        return _NO_DATE_OR_KEY.join([summary[max(at, 0) : at + size] for at in cuts])
+    rows, date_and_key, left = list[bytes](), _NO_DATE_OR_KEY, 0
+    for at in reversed(range(0, len(summary), size)):
+        row = summary[at : at + size]
+        if any(_EXTENT.unpack(row)[:2]):
+            own, left = date_and_key if left > 0 else _NO_DATE_OR_KEY, left - 1
+            rows.append(row[:_DATE_AT] + own + row[_DATE_AT:])
+        else:
+            date_and_key, left = WRITE.unpack_from(row)
+    return b"".join(reversed(rows))
+
+
+def _date_and_key(entry: Entry) -> tuple[float, int]:
+    """A note needs neither."""
+    return (entry.date_s, entry.key_id) if entry.size else (inf, 0)
+
+
+def _stored(entry: Entry) -> bytes:
+    return STORED_ENTRY.pack(*entry[:12], entry.sector)
 
 
 def round_up(count: int, grain: int) -> int:
@@ -232,7 +293,7 @@ def summary_check(label: Label, summary: bytes) -> int:
 def pack_header(
     label: Label, region: Region, summary: bytes, lifetime_bytes: int, wear: Wear
 ) -> bytes:
-    entries, check = len(summary) // ENTRY.size, summary_check(label, summary)
+    entries, check = len(summary) // STORED_ENTRY.size, summary_check(label, summary)
     return _seal(_HEADER.pack(*region, entries, check, lifetime_bytes, *wear), label.salt)
 
 
@@ -241,14 +302,14 @@ def parse_header(label: Label, cell: int, page: bytes) -> Header | None:
     if not _is_sealed(page, label.salt):
         return None
     number, first, stop, entries, check, lifetime_bytes, *wear = _HEADER.unpack_from(page)
-    region, length = Region(number, first, stop), entries * ENTRY.size
+    region, length = Region(number, first, stop), entries * STORED_ENTRY.size
     fits = cell == first < stop <= label.cells and length <= (stop - first) * label.cell_bytes
     return Header(region, length, check, lifetime_bytes, Wear(*wear)) if fits else None
 
 
 def parse_summary(label: Label, region: Region, summary: bytes, check: int) -> int | None:
     """Where the region's blocks end. None if it is damaged."""
-    if len(summary) % ENTRY.size or summary_check(label, summary) != check:
+    if len(summary) % STORED_ENTRY.size or summary_check(label, summary) != check:
         return None
     extents = _EXTENT.iter_unpack(summary)
     end = max([at * SECTOR_BYTES + _footprint(size, ranks) for size, ranks, at in extents] or [0])
@@ -290,7 +351,7 @@ def _block_check(label: Label, entry: Entry, data: Sequence[memoryview], rest: b
         seed = state.intdigest()
     if entry.retained_s or entry.pair:
         entry = entry._replace(retained_s=0, pair=0)
-    return _CHECK.pack(xxh3_64_intdigest(ENTRY.pack(*entry) + rest, seed))
+    return _CHECK.pack(xxh3_64_intdigest(_stored(entry) + rest, seed))
 
 
 def _seal(fields: bytes, seed: int) -> bytes:

@@ -53,6 +53,8 @@ class Origin(NamedTuple):
     era: int = 0  # the tenant's. It has 32 bits, like the next
     pair: int = 0  # as in `Terms`
     expires_s: float = inf  # in Unix time, by this node's clock
+    date_s: float = inf  # the store's date at which it ends. No write of release 0.11 has one
+    key_id: int = 0  # of the key that encrypts it, if that is known. It has 64 bits
 
 
 _NO_TERMS = tuple(Origin._field_defaults.values())
@@ -162,7 +164,8 @@ class Segment(Struct, eq=False, gc=False):
 
     @property
     def keeping(self) -> Keeping:
-        return Keeping(self.origin.expires_s, self.retained_s, self.origin.pair)
+        origin = self.origin
+        return Keeping(origin.expires_s, self.retained_s, origin.pair, origin.date_s)
 
     def untrack(self) -> None:
         untrack(self.origin, self.starts, self.stamps, self.sums, self.entries)

@@ -90,10 +90,13 @@ class Header(Versioned):
 
 
 def renumber(folder: Folder, version: int) -> None:
-    """One digit changes, in place, so this cannot be torn and works on a full disk."""
-    if found := re.search(rb'"kvpact_data_version"\s*:\s*', folder.read(HEADER, MAX_HEADER_BYTES)):
+    """In place and within one sector, so this cannot be torn and works on a full disk. A second
+    digit takes the room of the final newline, so the file's size stays too."""
+    text = folder.read(HEADER, MAX_HEADER_BYTES)
+    if found := re.search(rb'"kvpact_data_version"\s*:\s*(\d+)', text):
+        new = text[: found.start(1)] + b"%d" % version + text[found.end() :].rstrip()
         with folder.open(HEADER) as file:
-            os.pwrite(file.fileno(), b"%d" % version, found.end())
+            os.pwrite(file.fileno(), new.ljust(len(text), b"\n"), 0)
             os.fsync(file.fileno())
 
 

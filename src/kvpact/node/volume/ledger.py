@@ -43,6 +43,8 @@ otherwise 0.
                             published record has `retained on disk` here if a drive has taken
                             over its retention
     order * 65,536 + keys   u64: its place among complete writes, and the keys of its offload
+    date and key, if any    the store's date at which it ends (f64), its key's id (u64), and the
+                            8 bytes `date+key`. Release 0.11 passes over them, so a node can go back
 
 The ledger digest is the XOR of an XXH3-64 for each record that counts: that of its state, seeded
 with that of its body, which is seeded with `first cell * 256 + blocks`. In doubt, the lowest bit of
@@ -54,6 +56,7 @@ from array import array
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count as counter
 from itertools import groupby
+from math import inf
 from mmap import mmap
 from typing import NamedTuple
 
@@ -95,6 +98,7 @@ _HAS_SIZES, _HAS_TERMS = 1, 2
 _TERMS = struct.Struct("<12sIIdd")
 _DOUBT = struct.Struct("<16sQ")
 _PASSED_ON = _DOUBT.pack(b"retained on disk", 0)
+_DATE_AND_KEY, _DATE_AND_KEY_TAG = struct.Struct("<dQ8s"), b"date+key"
 _SCATTERED_BYTES = 24  # a block's start, and one of its extents
 
 
@@ -411,8 +415,12 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes =
     """A record with empty states. `rest` follows its extents."""
     starts, ranks = segment.starts[start:stop], segment.origin.ranks
     origin, flags, scattered = segment.origin, _HAS_SIZES if segment.sizes else 0, array("Q")
-    terms = _TERMS.pack(*origin[5:], segment.retained_s) if segment.has_terms else b""
+    terms = _TERMS.pack(*origin[5:9], segment.retained_s) if segment.has_terms else b""
     flags |= _HAS_TERMS if terms else 0
+    rest = _PASSED_ON if segment.is_passed_on else rest
+    if origin.date_s < inf or origin.key_id:
+        date_and_key = _DATE_AND_KEY.pack(origin.date_s, origin.key_id, _DATE_AND_KEY_TAG)
+        rest = rest.ljust(_DOUBT.size, b"\0") + date_and_key
     for block_start in filter(arena.scattered.__contains__, starts):
         extents = arena.scattered[block_start]
         numbers = array("Q", [block_start]) * (len(extents) // 2 * 3)
@@ -429,7 +437,7 @@ def _encode(segment: Segment, start: int, stop: int, arena: Arena, rest: bytes =
             segment.sums[start * ranks : stop * ranks],
             segment.sizes[start * ranks : stop * ranks],
             scattered,
-            _PASSED_ON if segment.is_passed_on else rest,
+            rest,
         ]
     )
     return data + bytes(-len(data) % _PIECE_BYTES)
@@ -448,6 +456,10 @@ def _decode(record: _Record, data: bytes, arena: Arena) -> tuple[list[Segment], 
     sizes_at = at + count * 8 * (2 + ranks)
     end = sizes_at + (4 * count * ranks if flags & _HAS_SIZES else 0)
     numbers, rest_at = array("Q", body[at:sizes_at]), end + extents * _SCATTERED_BYTES
+    date_and_key = body[rest_at + _DOUBT.size :][: _DATE_AND_KEY.size]
+    if len(date_and_key) == _DATE_AND_KEY.size and date_and_key.endswith(_DATE_AND_KEY_TAG):
+        date_s, key_id, _ = _DATE_AND_KEY.unpack(date_and_key)
+        origin = origin._replace(date_s=date_s, key_id=key_id)
     starts, stamps, sums = numbers[:count], numbers[count : 2 * count], numbers[2 * count :]
     segment = Segment(origin, ids, starts, stamps, sums, _entries(record), retained_s=retained_s)
     segment.is_passed_on = body.startswith(_PASSED_ON, rest_at)
