@@ -1,10 +1,10 @@
 """A data directory on a file system that needs new space for each write, and has none."""
 
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
+from cluster import eventually
 from raw import RawClient, block_id
 
 from kvpact.cli.survey import Survey
@@ -53,27 +53,34 @@ def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
                 assert client.ask(Settle(unsettled, codes.whole(codes.STORED), 1)).codes == FULL
 
 
-def node_whose_disk_was_full(cluster, tmp_path):
+def node_whose_disk_is_full(cluster, tmp_path):
     node, folder = node_on_a_small_disk(cluster, tmp_path)
+    with RawClient(node.address) as client:
+        client.store(block_id("old"), b"o" * 2048)
     fill = "fallocate -p -o 4K -l 4M kvpact.blocks && cat /dev/zero >filler"
     subprocess.run(fill, shell=True, cwd=folder)
     with RawClient(node.address) as client:
         client.settle(client.put(block_id("a"), b"a" * (1 << 20)), codes.STORE_FULL)
-    (folder / "filler").unlink()
-    return node
+    return node, folder
 
 
 def test_status_names_a_node_that_takes_no_block(cluster, tmp_path, own_network):
     """K926."""
-    status = Survey(node_whose_disk_was_full(cluster, tmp_path).address, 60).look()
+    node, _ = node_whose_disk_is_full(cluster, tmp_path)
+    status = Survey(node.address, 60).look()
     (node,) = status.nodes
-    assert not status.well and node.health == "degraded" and "until a restart" in node.cause
+    assert not status.well and node.health == "degraded" and "make room" in node.cause
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K926: only a restart ends it")
 def test_a_node_takes_blocks_again_once_its_disk_has_room(cluster, tmp_path, own_network):
-    node = node_whose_disk_was_full(cluster, tmp_path)
-    time.sleep(2)
+    """K926."""
+    node, folder = node_whose_disk_is_full(cluster, tmp_path)
+    (folder / "filler").unlink()
+
+    eventually(lambda: Survey(node.address, 60).look().well, 60)
     with RawClient(node.address) as client:
-        client.put(block_id("b"), b"b" * 100)
-        assert client.last.codes != FULL
+        client.store(block_id("b"), b"b" * 100)
+        assert client.get(block_id("b"), 100) == b"b" * 100
+        assert client.get(block_id("old"), 2048) == b"o" * 2048
+        assert client.get(block_id("a"), 1 << 20) is None
+    assert node.process.poll() is None

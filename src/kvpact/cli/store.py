@@ -4,13 +4,14 @@ import argparse
 import os
 import re
 import signal
+import sys
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from kvpact.cli.arguments import number
 from kvpact.sizes import format_size, parse_size
@@ -142,6 +143,11 @@ def _disk_options(arguments: argparse.Namespace) -> "tuple[int, Allowance] | Non
     return capacity_bytes, Allowance.parse(arguments.disk_writes)
 
 
+def _start_again(*addresses: str) -> NoReturn:
+    """In this process, so that it needs no supervisor. The flags may have named port 0."""
+    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:], *addresses])
+
+
 def run(arguments: argparse.Namespace) -> None:
     from kvpact import crashpoints, inherited, logs
     from kvpact.keys.racks import checked_name
@@ -202,7 +208,7 @@ def run(arguments: argparse.Namespace) -> None:
     name = address.bound_address(arguments.listen, listener)
     scrapes = None if arguments.metrics is None else address.listen_for_scrapes(arguments.metrics)
     logs.log_to_stderr(f"store {name}", "INFO")
-    location = old_store = directory = agent = None
+    location = old_store = directory = detacher = agent = None
     if arguments.join is not None:
         from kvpact.cluster.etcd.location import parse_location
         from kvpact.cluster.node.agent import Agent, dialable
@@ -231,9 +237,10 @@ def run(arguments: argparse.Namespace) -> None:
     seems_new = not (location or has_header or labelled or is_guess)
     level = OLDEST_LEVEL if location else max(labelled, default=TERMS_LEVEL)
     if site:
+        detacher = Detacher(site.path, capacity_bytes)
         with _room_for_threads(2 + bool(scrapes) + 2 * bool(arguments.join)):
             volume = directory = DataDirectory(
-                site.path, capacity_bytes, mounts.ids, Detacher().watch, level, new_id, is_guess
+                site.path, capacity_bytes, mounts.ids, detacher.watch, level, new_id, is_guess
             )
         site.remember(directory.id)
         level, saved_id = max([directory.level, *labelled * (not location)]), directory.saved_id
@@ -323,7 +330,8 @@ def run(arguments: argparse.Namespace) -> None:
     signals: dict[int, object] = {}
     signal.signal(signal.SIGTERM, signals.__setitem__)
     while True:
-        if signals or (agent and agent.member.has_left):
+        is_ending = signals or (agent and agent.member.has_left)
+        if is_ending or (detacher and detacher.has_room_again):
             node.stop()
         dates.follow()
         sleep_s = node.turn()
@@ -337,4 +345,7 @@ def run(arguments: argparse.Namespace) -> None:
     dates.save()
     notes.flush()
     logs.drain()
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+    if not (is_ending or signals):  # so its data directory has room again
+        _start_again("--listen", name, *(["--metrics", scrapes[1]] if scrapes else []))
     os._exit(0)  # workers may be in mid-copy

@@ -180,7 +180,7 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
         cause = "it has no record in etcd, so the node that answers may belong to another store"
         node = structs.replace(node, health="down", cause=cause)
     elif node.health == "ok" and stats.detached:
-        cause = "its data directory was full or unreadable; it takes no block until a restart"
+        cause = "its data directory is full or unreadable; make room, or mend it and restart"
         node = structs.replace(node, health="degraded", cause=cause)
     elif node.health == "ok" and stats.stalled_share >= SLOW_SHARE:
         cause = f"it has lately been unable to answer for {stats.stalled_share:.0%} of the time"

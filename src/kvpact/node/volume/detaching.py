@@ -4,6 +4,7 @@ ZFS, and btrfs after a snapshot, need new space to overwrite a page. A write thr
 then fail only by SIGBUS. So at that signal the node maps all its files again, privately. It keeps
 every byte, and goes on in memory. The files stay as a kill at that instant would have left them.
 So from then on it serves what it has, but confirms no write, verdict or retention.
+Once there is room again, it restarts from the files.
 
 A page that cannot be read raises that signal too. Among the blocks the node waits for it, and stays
 attached. After 10 s it becomes zeros, so that only those miss whose checksums then fail.
@@ -11,9 +12,11 @@ attached. After 10 s it becomes zeros, so that only those miss whose checksums t
 
 import logging
 import os
+import shutil
 import signal
 import time
 from mmap import PAGESIZE, mmap
+from pathlib import Path
 
 from kvpact.linux import is_in_memory
 from kvpact.memory import Region
@@ -25,7 +28,9 @@ from kvpact.node.memory._native import (
 )
 from kvpact.node.volume.write_through import STEP_BYTES
 from kvpact.threads import start_thread
-from kvpact.timing import RECOVERY_S
+from kvpact.timing import HEARTBEAT_S, RECOVERY_S
+
+ROOM_BYTES = 1 << 30  # with less, a node that restarted would soon be full again
 
 log = logging.getLogger(__name__)
 
@@ -33,7 +38,9 @@ log = logging.getLogger(__name__)
 class Detacher:
     """There can be one in a process, made on its main thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, path: Path, capacity_bytes: int) -> None:
+        self._path, self._wanted_bytes = path, min(capacity_bytes, ROOM_BYTES)
+        self.has_room_again = False  # after it had none
         self._regions: list[Region] = []
         signal.signal(signal.SIGBUS, self._detached)
 
@@ -44,9 +51,22 @@ class Detacher:
     def _detached(self, *_: object) -> None:
         for region in self._regions:
             region.is_shared = region.sendable = False
-        log.error(
-            "the data directory is full or unreadable, so it takes no new block until a restart"
-        )
+        if self._has_room():
+            log.error("the data directory is unreadable, so it takes no new block until a restart")
+        else:
+            log.error("the data directory is full, so it takes no new block until there is room")
+            start_thread(self._await_room)
+
+    def _has_room(self) -> bool:
+        try:
+            return shutil.disk_usage(self._path).free >= self._wanted_bytes
+        except OSError:
+            return False
+
+    def _await_room(self) -> None:
+        while not self._has_room():
+            time.sleep(HEARTBEAT_S)
+        self.has_room_again = True
 
 
 def mend_bad_sectors(blocks: Region) -> None:
