@@ -85,7 +85,7 @@ class World(ExitStack):
         self.enter_context(patch.multiple(log, handlers=[_ToTrace(self.clock)], propagate=False))
         self.callback(log.setLevel, log.level)
         log.setLevel(logging.INFO if trace else logging.CRITICAL)
-        self.enter_context(patch.object(finder, "Finder", lambda *how, secret: Finder(self, *how)))
+        self.enter_context(patch.object(finder, "Finder", lambda *how: Finder(self, *how)))
         self._watch()
 
     def make_large(self):

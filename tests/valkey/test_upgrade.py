@@ -20,7 +20,7 @@ from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.retire import retire
 from kvpact.keys.forms import hash_of
 from kvpact.keys.identity import generation_id
-from kvpact.migrations.valkey import _LIBRARIES, DENIED
+from kvpact.migrations.valkey.labels import _LIBRARIES, DENIED
 from kvpact.notes import cache_path
 from kvpact.protocol import codes
 from tests.valkey import released

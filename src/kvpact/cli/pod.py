@@ -104,14 +104,14 @@ def _insist(step: Callable[[], T], *passing: type[Exception]) -> T:
 
 def _ask(arguments: argparse.Namespace, path: str, method: str = "GET") -> Any:
     import http.client
-    import ssl
     from contextlib import closing
 
     from kvpact.net.address import split_address
+    from kvpact.net.tls import client_context
 
     account, (host, port) = Path(arguments.account), split_address(arguments.api)
     headers = {"Authorization": f"Bearer {(account / 'token').read_text().strip()}"}
-    context = ssl.create_default_context(cafile=account / "ca.crt")
+    context = client_context(account / "ca.crt")
     verb = "give" if method == "GET" else method.lower()
     for attempt in range(TRIES):
         time.sleep(RETRY_S if attempt else 0)

@@ -20,7 +20,6 @@ def run(arguments: argparse.Namespace) -> int:
     from kvpact.cli.revoking import add_entry
     from kvpact.cli.survey import Survey, parse_own_store
     from kvpact.cluster.operator.admin import Admin
-    from kvpact.net.exposure import TOO_EARLY
     from kvpact.protocol.revocations import upgrade_to
     from kvpact.protocol.version import LEVEL
     from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
@@ -38,8 +37,6 @@ def run(arguments: argparse.Namespace) -> int:
             )
     if isinstance(store := parse_own_store(arguments.store), EtcdStore):
         records = (admin := Admin(store)).snapshot().records
-        if admin.client.is_spared:
-            raise ValueError(TOO_EARLY)
         for record in records.values():  # drained nodes have one too
             if record.level < LEVEL:
                 raise ValueError(

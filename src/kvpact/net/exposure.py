@@ -1,7 +1,7 @@
-"""When a link to Valkey or etcd would undo what the secret promises, since neither can prove it.
+"""The rule for links to Valkey and etcd, neither of which can prove the secret.
 
-Release 0.10 used such links. So a store that it has used is spared until `kvpact upgrade`, and a
-process that was spared once stays so until it ends.
+Whoever is on a plain path to them could hide a ban, so beyond loopback a link needs TLS or the
+operator's word. Nothing else lifts that: no missing secret, and nothing that the server says.
 """
 
 import os
@@ -12,22 +12,16 @@ from ipaddress import ip_address
 from kvpact.net.address import numeric_address, split_address
 
 VARIABLE = "KVPACT_TRUSTED_NETWORK"
-_REMEDY = f"Use TLS, or set {VARIABLE}=1 if no stranger can get onto that path"
-EXPOSED = f"the secret cannot protect a plain link to it. {_REMEDY}"
-TOO_EARLY = (
-    "after the upgrade, no process with a secret starts to use a plain link to Valkey or etcd. "
-    f"{_REMEDY}: first for all nodes, replicas and routers, and then for this command"
+EXPOSED = (
+    f"no secret can protect a plain link to it. Use TLS, or set {VARIABLE}=1 if no stranger can "
+    "get onto that path"
 )
 
 
-def is_exposed(sock: socket.socket, secret: bytes) -> bool:
+def is_exposed(sock: socket.socket) -> bool:
     is_trusted = os.environ.get(VARIABLE, "").strip().lower() in ("1", "true", "yes")
-    if is_trusted or not secret or isinstance(sock, ssl.SSLSocket):
-        return False
-    return not ip_address(split_address(numeric_address(sock.getpeername()))[0]).is_loopback
+    return not (is_trusted or isinstance(sock, ssl.SSLSocket) or is_loopback(sock))
 
 
-def secret_of(network: object) -> bytes:
-    """A simulated network has none."""
-    secrets: list[bytes] = getattr(network, "secrets", [b""])
-    return secrets[0]
+def is_loopback(sock: socket.socket) -> bool:
+    return ip_address(split_address(numeric_address(sock.getpeername()))[0]).is_loopback

@@ -1,11 +1,8 @@
 """The backend for a `store=`."""
 
-from functools import partial
-
 from kvpact.backends.base import Backend, Context
 from kvpact.backends.native.backend import NativeBackend
 from kvpact.backends.placement import FixedList
-from kvpact.net.exposure import secret_of
 from kvpact.store_option.locator import EtcdStore, ValkeyStore, parse_store
 
 
@@ -15,8 +12,7 @@ def open_backend(store: str, context: Context) -> Backend:
         from kvpact.cluster.rank.finder import Finder
         from kvpact.cluster.rank.follower import Follower
 
-        finder = partial(Finder, secret=secret_of(context.network))
-        follower = Follower(parsed, context.network, context.listener.nodes_changed, finder)
+        follower = Follower(parsed, context.network, context.listener.nodes_changed, Finder)
         return NativeBackend(follower, context)
     if isinstance(parsed, ValkeyStore):
         from kvpact.backends.valkey.backend import ValkeyBackend

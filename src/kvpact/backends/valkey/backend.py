@@ -3,24 +3,22 @@
 import logging
 import random
 from collections.abc import Callable, Sequence
-from math import inf
 
 from kvpact.backends.base import Context
-from kvpact.backends.task import Batch, Task
+from kvpact.backends.task import Task
 from kvpact.backends.valkey.client import ValkeyClient
-from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.follower import TopologyFollower
 from kvpact.backends.valkey.forwarder import Forwarder, Verdict
 from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
+from kvpact.backends.valkey.neighbours import Neighbours
 from kvpact.backends.valkey.preparation import Setup
-from kvpact.backends.valkey.tags import Leniency
+from kvpact.backends.valkey.tags import Demands
 from kvpact.backends.valkey.topology import Topology
 from kvpact.keys.chains import Groups
 from kvpact.keys.identity import split_ids
-from kvpact.net.exposure import secret_of
-from kvpact.protocol.debts import name_of_node
+from kvpact.net.tcp import TcpNetwork
 
 log = logging.getLogger(__name__)
 
@@ -39,15 +37,20 @@ class ValkeyBackend:
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
         self.racks: dict[str, str] = {}
-        secret = secret_of(context.network)
-        self.leniency = Leniency(context.log, secret, context.key_ids)
-        self.exposure = Exposure(location, secret, context.log)
+        assert isinstance(context.network, TcpNetwork), "links use real sockets"
+        self.demands = Demands(context.network.secrets[0], context.key_ids)
+        self.neighbours = Neighbours(location, context.log)
         self._topology: Topology | None = None
-        self.moved_s = -inf  # when it last gave a hash slot another owner
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop
         self._follower = TopologyFollower(
-            location, loop, lambda: self._topology, self._worth_asking, self._adopt, self._reached
+            location,
+            loop,
+            lambda: self._topology,
+            self._worth_asking,
+            self._adopt,
+            self._reached,
+            self.neighbours,
         )
         self._forwarder = Forwarder(location, loop, lambda slot: self.owners[slot], self.redirected)
         start_thread(self._follower.run)
@@ -55,10 +58,6 @@ class ValkeyBackend:
     @property
     def can_reshard(self) -> bool:
         return self._topology is not None and self._topology.clustered
-
-    @property
-    def all_answer(self) -> bool:
-        return {*self._answering().values()} >= {*self.nodes}
 
     def places(self, task: Task) -> Sequence[int]:
         if len(self.nodes) == 1:
@@ -78,26 +77,17 @@ class ValkeyBackend:
     # What the clients ask for, and report.
 
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None:
-        self._forwarder.forward(verdicts, done)
+        self._forwarder.forward(verdicts, self.neighbours.shorten, done)
 
     def redirected(self, node: str) -> None:
         self._follower.redirected(node)
-
-    def slots_of(self, node: str) -> list[tuple[int, int]]:
-        return self._topology.slots_of(node) if self._topology else []
-
-    def unconfirmed(self, debts: Batch) -> list[tuple[int, int]]:
-        """The hash slots of the servers that are owed them. None if any may have moved since."""
-        if not self._topology or self.moved_s >= debts.task.called_s:
-            return []
-        confirmed = {node for node in self.nodes if name_of_node(node) not in debts.owed_to}
-        return self._topology.slots_apart_from(confirmed)
 
     def closed(self, client: ValkeyClient) -> None:
         del self._clients[client.node]
 
     def connected(self, node: str, setup: Setup) -> None:
         """Every link to the server has opened."""
+        self.neighbours.have_been_seen |= setup.has_0_11
         if self._topology is None and setup.advice:
             log.warning("Valkey at %s %s", node, setup.advice)
         self._adopt(setup.topology)
@@ -120,7 +110,6 @@ class ValkeyBackend:
         self._topology = topology
         if before is None or topology.ranges != before.ranges:
             self.owners, self.nodes = topology.owners(), topology.servers
-            self.moved_s = self.context.network.loop.now if before else -inf
             self.context.listener.nodes_changed()
 
     def _reached(self, node: str, process: str, dialled_s: float) -> None:

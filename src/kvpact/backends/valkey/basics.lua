@@ -23,12 +23,6 @@ local function read_clock()
   now_ms = clock[1] * 1000 + math.floor(clock[2] / 1000)
 end
 
--- The end of its block's id, which is the same at every place. See keys.py.
-local function name_in(key)
-  local at = sub(key, 13, 13) == '}' and 30 or 25
-  return sub(key, at, at + 15)
-end
-
 local HASH_SLOTS = 16384
 
 local function slot_of(key)
@@ -40,15 +34,26 @@ local function slot_of(key)
   return crc % HASH_SLOTS
 end
 
--- The start of a tenant's id, by which entries of the log name it. `tenant` may be a tenancy.
-local function account_of(tenant)
-  return tenant and tenant ~= '' and sub(tenant, 1, 10) or '0000000000'
+local function little_endian(digits)
+  local number = 0
+  for at = #digits - 1, 1, -2 do number = number * 256 + tonumber(sub(digits, at, at + 1), 16) end
+  return number
 end
 
--- When the write under a key became complete. Of one of release 0.10 only its key's life tells that,
--- so it seems the older if it expires.
-local function born_ms(key)
-  return tonumber(call('HGET', key, 'born')) or call('PEXPIRETIME', key) - BLOCK_LIFE_S * 1000
+-- A stamp is too long for a Lua number. So it is split into its first 12 digits and its last four.
+local function first_stamp(subject)
+  return little_endian(sub(subject, 5, STAMP)), little_endian(sub(subject, 1, 4))
+end
+
+-- Names the 32 neighbouring stamps among which this one is. `low` may have overflowed.
+local function window_of(high, low)
+  return string.format('%.0f %d', high + math.floor(low / 65536), math.floor(low % 65536 / 32))
+end
+
+-- A stamp's window, and its bit in a set of that window's stamps.
+local function bit_of(stamp)
+  local low = tonumber(sub(stamp, -4), 16)
+  return window_of(tonumber(sub(stamp, 1, -5), 16), low), bit.lshift(1, low % 32)
 end
 
 -- A table that keeps at least its `size` most recently set entries, and at most twice as many.

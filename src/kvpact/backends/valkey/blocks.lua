@@ -11,11 +11,11 @@
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
 
-local STORE_FULL, WRONG_KEY = '\7', '\26'
-local UNSYNCED, FOREIGN, SHORTEN = '\251', '\252', '\253' -- as in jobs.py
+local STORE_FULL, WRONG_KEY, OUTLASTS = '\7', '\26', '\28'
+local FOREIGN = '\252' -- as in jobs.py
 local MOST_WRITES = 8 -- of one block, that a search goes through
 local MAX_REPEATS = 64 -- as in node/index/claims.py. Work on a block's writes is quadratic
-local ROUNDING_MS = 2 -- of a blanket's life
+local ROUNDING_MS = 2 -- of the life that a blanket of release 0.11 allows
 local STAGING_LIFE_S = '60' -- of an incomplete write, since the last slice or hold
 
 -- By ticket: how far its write has got, or the stamp of the write that was there first.
@@ -36,10 +36,7 @@ end
 local function discard(key)
   local spare = call('HGET', key, 'spare')
   call('DEL', key)
-  if spare and call('EXISTS', key .. spare) == 1 then
-    call('RENAME', key .. spare, key)
-    note_key(key)
-  end
+  if spare and call('EXISTS', key .. spare) == 1 then call('RENAME', key .. spare, key) end
 end
 
 -- The stamp and the `ways` (see walk.lua) of the complete write under a key, unless it is revoked or
@@ -110,14 +107,21 @@ local function find_exact(block, wanted)
   if stamp == wanted then return key end
 end
 
+-- When the write under a key expires.
+local function end_ms(key, stamp)
+  local fields = call('HMGET', key, 'expires', 'tenancy')
+  local own_ms = fields[1] == '' and end_of_0_10_ms(key) or tonumber(fields[1] or '') or math.huge
+  return math.min(own_ms, shortened_ms(key, fields[2], stamp))
+end
+
 -- Each step takes one block's key, a ticket or a stamp, the call's arguments and the block's number
 -- in the call. It returns a code (STAGED if none), and perhaps a stamp and a key.
 local steps = {}
 
 -- ELSEWHERE is a HIT whose slices are not under the block's key.
 --
--- With `arguments[4]` the write is read to be copied. One that `expires` or has a debt never is, since
--- its copy would have neither.
+-- With `arguments[4]` the write is read to be copied. One that expires never is, since its copy would
+-- not.
 function steps.get(block, wanted, arguments)
   local key, stamp
   if wanted == '' or wanted == NO_STAMP then
@@ -130,9 +134,17 @@ function steps.get(block, wanted, arguments)
   if not key then return ABSENT end
   if arguments[4] then
     local fields = call('HMGET', key, 'expires', 'tenancy')
-    if fields[1] or owed_ms(key, fields[2]) < math.huge then return ABSENT end
+    if fields[1] or shortened_ms(key, fields[2]) < math.huge then return ABSENT end
   end
   return key == block and HIT or ELSEWHERE, stamp, key
+end
+
+-- HIT only if the write ends within `arguments[4]` milliseconds. Its expiry never changes, so that
+-- holds for every copy and backup too, and no other server needs to hear of it.
+function steps.ends_within(block, wanted, arguments)
+  local key = find_exact(block, wanted)
+  if not key then return ABSENT end
+  return end_ms(key, wanted) <= now_ms + arguments[4] and HIT or OUTLASTS, wanted
 end
 
 -- Answered once for each ticket, so that all ranks hear the same. If that answer is forgotten they
@@ -205,7 +217,6 @@ function steps.put(block, ticket, arguments, number)
   local born = string.format('%.0f', now_ms)
   call('HSET', write, 'stamp', stamp ~= '' and stamp or ticket, 'generation', generation, 'born', born)
   if is_encrypted then call('HSET', write, 'key', sub(required_ids, 1, 8)) end
-  note_key(write)
   call('EXPIRE', write, BLOCK_LIFE_S) -- it may be reported `stored` from now on
   if ends_ms < math.huge then
     call('HSET', write, 'expires', string.format('%.0f', ends_ms))
@@ -253,13 +264,10 @@ function steps.publish(block, ticket)
     if present then
       call('RENAME', block, block .. present)
       call('HSET', write, 'spare', present)
-      note_key(block .. present)
     end
     call('RENAME', write, block)
-    note_key(block)
   else
     if stamp ~= ticket then call('RENAME', write, block .. stamp) end
-    note_key(block .. stamp)
     local spare = call('HGET', block, 'spare')
     if spare and spare ~= stamp then call('HSET', block .. stamp, 'spare', spare) end
     call('HSET', block, 'spare', stamp)
@@ -297,8 +305,7 @@ function steps.drop(block, stamp)
 end
 
 -- The arguments are the step's name, the blocks' keys with spaces between, and their tickets or
--- stamps. The answer is a code for each block, a stamp for each, and the key of each ELSEWHERE
--- or SHORTEN.
+-- stamps. The answer is a code for each block, a stamp for each, and the key of each ELSEWHERE.
 local function for_each_block(arguments)
   local step, keys, tickets = steps[arguments[1]], arguments[2], arguments[3]
   local codes, stamps, elsewhere, i = {}, {}, {}, 0
@@ -313,7 +320,7 @@ local function for_each_block(arguments)
       code = MOVED
     end
     codes[i], stamps[i] = code or STAGED, stamp or NO_STAMP
-    if code == ELSEWHERE or code == SHORTEN then elsewhere[#elsewhere + 1] = key end
+    if code == ELSEWHERE then elsewhere[#elsewhere + 1] = key end
   end
   return table.concat(codes) .. table.concat(stamps) .. table.concat(elsewhere, ' ')
 end

@@ -2,17 +2,16 @@
 
 import random
 import time
-from binascii import unhexlify
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from queue import Empty, Full, Queue
 
-from kvpact.backends.valkey import blankets, log
+from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import ServerError
-from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.members import Members
+from kvpact.backends.valkey.neighbours import Neighbours
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
 from kvpact.net.links import EventLoop
@@ -30,6 +29,7 @@ class TopologyFollower:
         servers: Callable[[], list[str]],
         adopt: Callable[[Topology], None],
         reached: Callable[[str, str, float], None],
+        neighbours: Neighbours,
     ) -> None:
         """`servers` gives those to try in turn. `reached` is told an address, the process that
         answered there, and when it was dialled. It and `adopt` are called on the loop's thread."""
@@ -37,7 +37,7 @@ class TopologyFollower:
         self._servers, self._adopt, self._reached = servers, adopt, reached
         self._adopted, self._members = adopted, Members(location)
         self._redirecting: Queue[str] = Queue(maxsize=1)
-        self.is_wanted, self._is_closing = True, False
+        self._neighbours, self.is_wanted = neighbours, True
 
     def redirected(self, address: str) -> None:
         """The server has turned a block away, so it knows more than this executor."""
@@ -60,20 +60,9 @@ class TopologyFollower:
                         self._call_loop(partial(self._adopt, topology))
                     if topology.myself not in topology.idle:
                         log.catch_up(server)
-                        self._close_blankets(server, adopted)
+                        self._neighbours.close_blankets(server, adopted)
                     break
             time.sleep(SHORTEST_GAP_S)
-
-    def _close_blankets(self, server: Server, topology: Topology) -> None:
-        """On yet another thread, since that dials servers which may be away."""
-
-        def close() -> None:
-            blankets.close(self._location, topology, list(map(unhexlify, entries)))
-            self._is_closing = False
-
-        if not self._is_closing and (entries := server.call("open_blankets")):
-            self._is_closing = True
-            start_thread(close)
 
     def _find_cluster(self) -> None:
         """Returns once the executor has a topology, as it soon does if a seed answers."""

@@ -21,9 +21,9 @@ from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
-from kvpact.backends.valkey.tags import Leniency
+from kvpact.backends.valkey.tags import Demands
 from kvpact.keys.identity import ID_BYTES, split_ids
-from kvpact.migrations.valkey import SIGNS_OF_USE
+from kvpact.migrations.valkey.shortening import LIBRARY_OF_0_11
 from kvpact.protocol import codes
 from kvpact.protocol.expiries import with_lead
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
@@ -35,9 +35,7 @@ PATIENCE_S = 0.2  # of a writer, for a rival's verdict
 MOVED = codes.NODE_UNHEALTHY  # the block's hash slot is elsewhere, or on its way
 ELSEWHERE = 254  # the library's code for a hit that is not under the block's key
 GIVE_UP = 255  # and for a rival that is not worth waiting for
-SHORTEN = 253  # and for a hit whose earlier expiry must go into the log
 FOREIGN = 252  # and for a block of which no write has a tag of the reader's secrets
-UNSYNCED = 251  # and for a hit whose earlier expiry a crash could still undo
 ANSWER_BYTES = 17  # a code, and a stamp in hex
 MAX_DETOURS = 4  # of a reload, after a write that is renamed each time just as it is fetched
 
@@ -92,18 +90,16 @@ class Open(LinkJob):
         return True
 
 
-class LookForEarlierReleases(LinkJob):
-    """One may have come since the link opened."""
+class AskFirstLife(LinkJob):
+    """Servers announce nothing, so an offload asks whether release 0.11 has begun to keep lives."""
 
-    def __init__(self, note: Callable[[bool], None]) -> None:
-        """`note` is called on the link's thread, before it reads the replies of later jobs."""
-        self._note = note
+    entries: list[bytes]
 
     def send(self, stream: Stream) -> None:
-        stream.send([command(b"FUNCTION", b"LIST", b"LIBRARYNAME", name) for name in SIGNS_OF_USE])
+        stream.send([library_call(b"first_life")])
 
     def receive(self, stream: Stream) -> bool:
-        self._note(sum(stream.skip_reply() for _ in SIGNS_OF_USE) > 0)
+        self.entries = split_entries(unhexlify(stream.string()))
         return True
 
 
@@ -202,6 +198,22 @@ class WriteSteps(LinkJob):
         ]
 
 
+class PublishThroughRelease011(LinkJob):
+    """See `neighbours.py`. This release's step must follow, and tells what became of the writes."""
+
+    def __init__(self, keys: list[bytes], tickets: Sequence[int]) -> None:
+        writes = pack_writes(keys, tickets)
+        self._command = command(b"FCALL", LIBRARY_OF_0_11, b"0", b"publish", *writes)
+
+    def send(self, stream: Stream) -> None:
+        stream.send([self._command])
+
+    def receive(self, stream: Stream) -> bool:
+        if (line := stream.line()).startswith(b"$"):  # it is an error if the server lacks it
+            stream.skip_string(int(line[1:]))
+        return True
+
+
 class BatchJob(LinkJob):
     _if_foreign: int = codes.ABSENT
 
@@ -211,16 +223,15 @@ class BatchJob(LinkJob):
         slices: Sequence[SliceFields],
         queued_for_s: float,
         serial: Serial,
-        leniency: Leniency,
+        demands: Demands,
     ) -> None:
-        self.batch, self._serial, self._leniency = batch, serial, leniency
+        self.batch, self._serial, self._demands = batch, serial, demands
         self.codes = bytearray(codes.whole(codes.RIVAL_WRITE) * len(batch.positions))
         self.stamps = [0] * len(batch.positions)
         self._task, self._slices = batch.task, slices
         self._open = list(range(len(batch.positions)))  # indexes that have no answer yet
         patience_s = self._patience_s(queued_for_s) * batch.task.progress.patient
         self._patient_until_s = time.monotonic() + patience_s
-        self.called_s = time.monotonic() - (batch.queued_s + queued_for_s - batch.task.called_s)
         self._loan = Loan()
 
     def abandon(self) -> None:
@@ -235,7 +246,7 @@ class BatchJob(LinkJob):
         return PATIENCE_S
 
     def _request(self, *words: bytes) -> bytes:
-        return _on_link(self._serial, *self._leniency.demand, *words)
+        return _on_link(self._serial, *self._demands.words, *words)
 
     def _asked(self) -> tuple[list[int], list[bytes]]:
         self._asked_s = time.monotonic()
@@ -258,7 +269,7 @@ class BatchJob(LinkJob):
             yield [(fields, block, slots[some], own[some]) for fields, some in parts]
 
     def _read_answer(self, stream: Stream) -> dict[int, bytes]:
-        """Returns the key of each ELSEWHERE and the stamps of each SHORTEN, by index."""
+        """Returns the key of each ELSEWHERE, by index."""
         count, answer = len(self._open), stream.string()
         if len(answer) < (end := count * ANSWER_BYTES):
             raise ServerError("Valkey gave an answer of the wrong length")
@@ -267,7 +278,7 @@ class BatchJob(LinkJob):
             self.codes[i], self.stamps[i] = self._if_foreign if code == FOREIGN else code, stamp
         if len(answer) == end:
             return {}
-        indexes = [i for i in self._open if self.codes[i] in (ELSEWHERE, SHORTEN)]
+        indexes = [i for i in self._open if self.codes[i] == ELSEWHERE]
         self.codes = self.codes.replace(codes.whole(ELSEWHERE), codes.whole(codes.HIT))
         return dict(zip(indexes, answer[end:].split(), strict=True))
 
@@ -306,6 +317,16 @@ class LookupJob(ReadJob):
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)
         return self._done_waiting()
+
+
+class ExpiryJob(LookupJob):
+    """Checks the writes that a call with an `expire_s` has found or made."""
+
+    def _question(self, positions: list[int], keys: list[bytes]) -> bytes:
+        terms = self._task.terms
+        assert terms and terms.expire_s is not None
+        writes = pack_writes(keys, pick(self._task.wanted, positions))
+        return self._request(b"ends_within", *writes, b"%d" % (terms.expire_s * 1000))
 
 
 class ClaimJob(BatchJob):
@@ -466,13 +487,18 @@ class WalkJob(ReadJob):
         return length > 0
 
 
-JOBS: dict[Step, type[BatchJob]] = {
+_JOBS: dict[Step, type[BatchJob]] = {
     Step.CLAIM: ClaimJob,
     Step.PUT: PutJob,
     Step.GET: GetJob,
     Step.LOOKUP: LookupJob,
     Step.WALK: WalkJob,
 }
+
+
+def job_for(batch: Batch) -> type[BatchJob]:
+    has_expiry = (terms := batch.task.terms) and terms.expire_s is not None
+    return ExpiryJob if has_expiry and batch.step is Step.LOOKUP else _JOBS[batch.step]
 
 
 def tickets_at(task: Task | Notice, positions: Sequence[int]) -> "array[int]":

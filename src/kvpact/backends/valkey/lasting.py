@@ -8,7 +8,6 @@ from kvpact.backends.valkey.server import Server
 from kvpact.net.address import join_address
 
 POLL_S, LONGEST_POLL_S = 0.05, 0.5  # Valkey's shortest `timeout` is 1 s
-REST_TIMES = 9  # as long as a snapshot took, before an expiry causes the next
 PATIENCE_S = 10  # for the append-only file, and for replicas
 SNAPSHOT_PATIENCE_S = 1800
 SYNC_GAP_S = 1.0  # with `appendfsync everysec`
@@ -22,23 +21,6 @@ def make_lasting(server: Server) -> None:
     appending_replicas = _follow_up_replicas(server)
     if appends or appending_replicas:
         _await_syncs(server, int(appends), appending_replicas)
-
-
-def make_expiries_lasting(server: Server) -> None:
-    """As `make_lasting`, for an executor, which need not be able to reach the server's replicas."""
-    files = server.info("persistence", "replication", "server")
-    if replicas := len(_replicas(server, files)):
-        server.write_something()
-        if server.ask("WAIT", replicas, 1000) < replicas:
-            raise ServerError("one of its replicas is away, so a failover could undo this")
-    if files["aof_enabled"] == "1":
-        return _await_syncs(server, 1, 0)
-    _check_snapshot(files)  # or each call would fork the server in vain
-    if (took_s := int(files["rdb_last_bgsave_time_sec"]) - 1) > 0:  # Valkey counts whole seconds
-        rested_s = int(files["server_time_usec"]) / 1e6 - int(files["rdb_last_save_time"])
-        until_s = time.monotonic() + REST_TIMES * took_s - max(rested_s, 0)
-        return _renew_snapshot(server, until_s)
-    _renew_snapshot(server)
 
 
 def _appends(server: Server) -> bool:
@@ -76,24 +58,16 @@ def _may_have_snapshot(server: Server) -> bool:
     return counts != ("0", "0") or "cmdstat_config|resetstat" in about
 
 
-def _renew_snapshot(server: Server, from_s: float = 0.0) -> None:
-    """Until `from_s` it only waits for one that the server begins by itself."""
+def _renew_snapshot(server: Server) -> None:
     if not _may_have_snapshot(server):
         return
     begun = int(_once_idle(server)["rdb_saves"])  # one that is under way is too old
     while int((files := _once_idle(server))["rdb_saves"]) == begun:
-        if time.monotonic() < from_s:
-            time.sleep(LONGEST_POLL_S)
-            continue
         try:
             server.ask("BGSAVE")
         except ServerError as error:
             if "in progress" not in str(error):
                 raise
-    _check_snapshot(files)
-
-
-def _check_snapshot(files: dict[str, str]) -> None:
     if files["rdb_last_bgsave_status"] != "ok":
         raise ServerError("its snapshot failed, so a crash would undo this")
 

@@ -3,7 +3,7 @@
 from hashlib import blake2b
 from importlib.resources import files
 
-from kvpact.migrations.valkey import READER
+from kvpact.migrations.valkey import labels, shortening
 
 # Valkey lets a library call nothing while it loads, so the files run at the first call. Their
 # local variables then last from call to call. The function is not declared read-only even for
@@ -29,7 +29,7 @@ def _read(*names: str) -> list[bytes]:
 
 
 # Each may use the names that those before it define.
-_LATER = "exports", "rivals", "names", "blocks", "expiry", "links", "walk"
-_CODE = b"\n".join([*_read("basics", "blankets", "log"), READER, *_read(*_LATER)])
+_LATER = _read("exports", "rivals", "blocks", "links", "walk")
+_CODE = b"\n".join([*_read("basics"), shortening.READER, *_read("log"), labels.READER, *_LATER])
 FUNCTION = b"kvpact_" + blake2b(_FRAME + _CODE, digest_size=6).hexdigest().encode()
 LIBRARY = _FRAME % {b"name": FUNCTION, b"code": _CODE}

@@ -46,9 +46,9 @@ def parse_location(store: str) -> ValkeyLocation:
 
 
 def tags_mode() -> str:
-    """See tags.py."""
-    # "required" rules out forgery. It is not the default, since it drops the untagged blocks of
-    # earlier releases. Choose it in a new store. See journal/bugs/K475-tags-can-be-removed.md.
+    """With "auto", only a replica with no secret and a server on loopback needs no tags."""
+    # "optional" keeps the hits of blocks that have no tags, such as those of release 0.9. It is
+    # off, since it lets the server forge slices. See journal/bugs/K550-store-passes-for-0.9.md.
     mode = os.environ.get(TAGS_VARIABLE, "").strip().lower() or "auto"
     if mode not in ("auto", "optional", "required"):
         raise ValueError(f"{TAGS_VARIABLE} is auto, optional or required, not {mode!r:.40}")

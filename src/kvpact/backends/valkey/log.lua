@@ -1,12 +1,8 @@
 -- This server's copy of the log of revocations. kvpact/protocol/revocations.py has its rules and its format.
 -- Everything is in hex here.
 
-local RETIREMENT, WITHDRAWAL = '0100000000000000', '0200000000000000'
-local ERASURE, EXPIRY = '0300000000000000', '0900000000' -- a tenant follows the latter
-local UPGRADE, LIFE, CENSUS = '0700000000000000', '1400000000000000', '1500000000000000'
-local CLOSING = '2800000000000000'
+local RETIREMENT, WITHDRAWAL, ERASURE = '0100000000000000', '0200000000000000', '0300000000000000'
 local SHARED_ERA = '1e00000000000000000000000000000000000000' -- with its tenant, EVERY_TENANT
-local DEBT, BLANKET, RECEIPT = 'deff', 'ddff', 'dcff' -- in place of the top of an expiry's stamp
 local ENTRY, SUM, TENANT = 64, 32, 24 -- characters
 local PAGE_ENTRIES, MAX_KEYS = 2048, 4096
 
@@ -18,106 +14,25 @@ local retired = {} -- true by generation
 local eras = {} -- by tenant
 local shared_era = 0 -- the latest that has begun for all tenants
 local bans = {} -- each retirement's and erasure's `entry`, and the time `at_ms` when it came here
--- A stamp is too long for a Lua number. By its first 12 digits, and then by a 32nd of its last four:
--- sets of 32 bits that do not overlap, by the time from which those stamps are withdrawn.
-local withdrawn = {}
-local debts = {} -- by name: when each call began, and the time that it gave
-local lives, first_life = {}, '' -- by tenant and its length: the longest, and its entry
-local upgrades, is_census_over = 0, false
-local expiries, all_expiries = {}, 0 -- how many entries, by the first 10 digits of their tenant
+local withdrawn = {} -- by `window_of`: a bit for each stamp
 
 local function from_hex(byte)
   return string.char(tonumber(byte, 16))
-end
-
-local function little_endian(digits)
-  local number = 0
-  for at = #digits - 1, 1, -2 do number = number * 256 + tonumber(sub(digits, at, at + 1), 16) end
-  return number
-end
-
--- Those of 32 stamps that `bits` names. The first is `low`, which 32 divides.
-local function withdraw_bits(high, low, bits, from_ms)
-  high, low = high + math.floor(low / 65536), low % 65536
-  withdrawn[high] = withdrawn[high] or {}
-  local sets = withdrawn[high][low / 32] or {}
-  for at_ms, known in pairs(sets) do
-    if at_ms <= from_ms then
-      bits = bit.band(bits, bit.bnot(known))
-    else
-      known = bit.band(known, bit.bnot(bits))
-      sets[at_ms] = known ~= 0 and known or nil
-    end
-  end
-  if bits ~= 0 then sets[from_ms] = bit.bor(bits, sets[from_ms] or 0) end
-  withdrawn[high][low / 32] = next(sets) and sets
-end
-
-local function first_stamp(subject)
-  return little_endian(sub(subject, 5, STAMP)), little_endian(sub(subject, 1, 4))
 end
 
 local function withdraw(subject, count)
   local high, start = first_stamp(subject)
   local stop = start + math.min(count, MAX_KEYS)
   for low = start - start % 32, stop - 1, 32 do
-    withdraw_bits(high, low, 2 ^ math.min(stop - low, 32) - 2 ^ math.max(start - low, 0), 0)
+    local window, bits = window_of(high, low), 2 ^ math.min(stop - low, 32) - 2 ^ math.max(start - low, 0)
+    withdrawn[window] = bit.bor(bits, withdrawn[window] or 0)
   end
 end
 
--- See kvpact/protocol/expiries.py.
-local function expire(subject, at_ms)
-  local high, low = first_stamp(subject)
-  withdraw_bits(high, low, little_endian(sub(subject, STAMP + 1, STAMP + 8)), at_ms)
-  withdraw_bits(high, low + 32, little_endian(sub(subject, STAMP + 9)), at_ms)
-end
-
--- See kvpact/protocol/debts.py. No server pays one: it stays in force, for backups too.
-local function add_debt(subject, at_ms)
-  local name = sub(subject, STAMP + 1)
-  debts[name] = debts[name] or {}
-  table.insert(debts[name], {little_endian(sub(subject, 1, 12)), at_ms})
-end
-
--- The earliest time that any debt or blanket gives the write under a key.
-local function owed_ms(key, tenancy)
-  local own, earliest_ms = next(debts) and debts[name_in(key)], blanketed_ms(key, tenancy)
-  local since_ms = own and born_ms(key)
-  for _, debt in ipairs(own or {}) do
-    if since_ms <= debt[1] then earliest_ms = math.min(earliest_ms, debt[2]) end
-  end
-  return earliest_ms
-end
-
--- As `Lives` has it. `tenant` is empty for the calls that name none.
-local function life_of(tenant)
-  local nobody = string.rep('0', TENANT)
-  local own = lives[tenant == '' and nobody .. '00000000' or tenant .. '0c000000']
-  return own or lives[nobody .. '01000000'] or {ms = 0, entry = first_life}
-end
-
--- As `Expiries.has_room_for`.
-local MOST_EXPIRIES, ASSURED, ASSURED_TIMES = 262144, 8, 3
-local function has_room_for_expiry(tenant)
-  local own = expiries[account_of(tenant)] or 0
-  return own + 1 < MOST_EXPIRIES - all_expiries
-    or (own < ASSURED and #entries < ASSURED_TIMES * MOST_EXPIRIES)
-end
-
--- From when on the log withdraws a stamp.
-local function withdrawn_ms(stamp)
-  local windows = next(withdrawn) and withdrawn[tonumber(sub(stamp, 1, -5), 16)]
-  if not windows then return math.huge end
-  local low = tonumber(sub(stamp, -4), 16)
-  for at_ms, bits in pairs(windows[math.floor(low / 32)] or {}) do
-    if bit.band(bits, bit.lshift(1, low % 32)) ~= 0 then return at_ms end
-  end
-  return math.huge
-end
-
--- When the log ends a write, whatever its key says.
-local function logged_end_ms(key, stamp, tenancy)
-  return math.min(withdrawn_ms(stamp), owed_ms(key, tenancy))
+local function is_withdrawn(stamp)
+  if not next(withdrawn) then return false end
+  local window, own_bit = bit_of(stamp)
+  return bit.band(withdrawn[window] or 0, own_bit) ~= 0
 end
 
 -- `tenancy` is a write's tenant and then its era, in decimal.
@@ -126,7 +41,8 @@ local function is_erased(tenancy)
 end
 
 local function is_revoked(key, stamp, generation, tenancy)
-  return retired[generation] or is_erased(tenancy) or logged_end_ms(key, stamp, tenancy) <= now_ms
+  return retired[generation] or is_erased(tenancy) or is_withdrawn(stamp)
+    or shortened_ms(key, tenancy, stamp) <= now_ms
 end
 
 local function add(entry, its_sum)
@@ -141,32 +57,13 @@ local function add(entry, its_sum)
     retired[(string.gsub(subject, '..', from_hex))] = true
   elseif kind == WITHDRAWAL then
     withdraw(subject, little_endian(sub(entry, 49)))
-  elseif sub(kind, 1, #EXPIRY) == EXPIRY then
-    local account, mark = sub(kind, #EXPIRY + 1) .. sub(entry, 61), sub(subject, 13, STAMP)
-    local at_ms = little_endian(sub(entry, 49, 60))
-    if mark == DEBT then
-      add_debt(subject, at_ms)
-    elseif mark == BLANKET then
-      add_blanket(entry, its_sum, account, little_endian(sub(subject, 1, 12)), at_ms)
-    elseif mark ~= RECEIPT then
-      expiries[account], all_expiries = (expiries[account] or 0) + 1, all_expiries + 1
-      expire(subject, at_ms)
-    end
-  elseif kind == CLOSING then
-    close_blanket(subject, little_endian(sub(entry, 49)))
   elseif kind == ERASURE then
     local tenant = sub(subject, 1, TENANT)
     eras[tenant] = math.max(eras[tenant] or 0, little_endian(sub(subject, TENANT + 1)))
   elseif sub(entry, 1, #SHARED_ERA) == SHARED_ERA then
     shared_era = math.max(shared_era, little_endian(sub(subject, TENANT + 1)))
-  elseif kind == LIFE then
-    local life = {ms = little_endian(sub(entry, 49)), entry = entry}
-    if life.ms >= (lives[subject] or life).ms then lives[subject] = life end
-    if first_life == '' then first_life = entry end
-  elseif kind == CENSUS then
-    is_census_over = true
-  elseif kind == UPGRADE then
-    upgrades = upgrades + 1
+  else
+    note_shortening(entry, its_sum)
   end
 end
 
@@ -198,15 +95,6 @@ function requests.unsaved()
   return table.concat(page)
 end
 
--- Answers those of the entries in the arguments that the log has.
-function requests.known(arguments)
-  local found = {}
-  for at = 2, #arguments do
-    if is_saved[arguments[at]] ~= nil then found[#found + 1] = arguments[at] end
-  end
-  return table.concat(found)
-end
-
 -- Answers the bans that have come in the last `arguments[2]` milliseconds.
 function requests.recent_bans(arguments)
   read_clock()
@@ -235,11 +123,6 @@ do
   function requests.began()
     return began_s
   end
-end
-
--- Answers the entry with the life of tenant `arguments[2]`, or else any that shows that lives are kept.
-function requests.life(arguments)
-  return life_of(arguments[2]).entry
 end
 
 -- The arguments and the answer are those of `AskLog` and `LogPage`.

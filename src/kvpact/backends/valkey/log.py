@@ -16,11 +16,9 @@ from kvpact.backends.valkey.errors import FULL, ServerError
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.server import Server
 from kvpact.keys.identity import digest
-from kvpact.migrations import valkey as earlier
-from kvpact.protocol.revocations import PAGE_ENTRIES, split_entries, upgrade_to
-from kvpact.protocol.version import NAMES_LEVEL
+from kvpact.migrations.valkey import labels
+from kvpact.protocol.revocations import PAGE_ENTRIES, split_entries
 
-UPGRADED = upgrade_to(NAMES_LEVEL)  # `kvpact upgrade` has said that no replica of 0.10 is left
 _SAVED = b"kvpact_log_"
 _MOST_BY_NAME = 256  # to list one library, Valkey goes through all
 _HAS_LOG = b"function requests.revoke("  # as every library since release 0.8 has
@@ -99,7 +97,7 @@ def catch_up(server: Server) -> None:
     read_at, state, unsaved = server.call("log_state")
     if read_at != state:
         _read_new_libraries(server)
-        bring(server, earlier.marked_retirements(server))
+        bring(server, labels.marked_retirements(server))
         _, _, unsaved = server.call("log_state", state)
         _merge(server)
     try:

@@ -6,7 +6,8 @@ from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
-from kvpact.migrations import valkey as earlier
+from kvpact.migrations.valkey import labels
+from kvpact.migrations.valkey.shortening import LIBRARY_OF_0_11
 
 OLDEST_VERSION = (7, 2)
 
@@ -16,8 +17,7 @@ class Setup:
     topology: Topology
     process: str  # differs between servers, and after a restart
     advice: str = ""
-    has_earlier_blocks: bool = False  # or may have: those of releases that stored no tags
-    has_earlier_release: bool = False  # up to 0.10, whose replicas note no lives
+    has_0_11: bool = False  # that release's library
     log_began_s: int = 0  # by the server's clock
 
 
@@ -31,14 +31,13 @@ def prepare(server: Server) -> Setup:
         return Setup(topology, about["run_id"])
     server.load_library()
     server.call("check", "first")
-    log.bring(server, earlier.unmarked_retirements(server, server.location.seeds))
+    log.bring(server, labels.unmarked_retirements(server, server.location.seeds))
     log.catch_up(server)
     left_out = {topology.myself, *topology.idle}
     others = {name: address for name, address in topology.addresses.items() if name not in left_out}
-    advice = [earlier.open_blocks(server, topology.clustered, others), _eviction_advice(server)]
-    signs = earlier.was_used(server), earlier.has_earlier_release(server)
-    began_s = server.call("began")
-    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), *signs, began_s)
+    advice = [labels.open_blocks(server, topology.clustered, others), _eviction_advice(server)]
+    has_0_11, began_s = server.has_library(LIBRARY_OF_0_11), server.call("began")
+    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), has_0_11, began_s)
 
 
 def _eviction_advice(server: Server) -> str:

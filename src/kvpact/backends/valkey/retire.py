@@ -9,18 +9,15 @@ from typing import TypeVar
 
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import FULL, ServerError
-from kvpact.backends.valkey.exposure import Exposure
 from kvpact.backends.valkey.keys import HASH_SLOTS, KEY_PATTERN
 from kvpact.backends.valkey.lasting import make_lasting
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Command, Server
 from kvpact.backends.valkey.slices import STAGING_LIFE_S
-from kvpact.backends.valkey.tags import TAGS_REQUIRED
 from kvpact.keys.identity import generation_id
-from kvpact.net.address import resolve_secret
-from kvpact.net.exposure import TOO_EARLY, is_exposed
-from kvpact.protocol.revocations import Log, erasure, retirement
+from kvpact.protocol.revocations import Log, erasure, retirement, upgrade_to
+from kvpact.protocol.version import LEVEL, TERMS_LEVEL
 from kvpact.timing import BAN_WAIT_S
 
 KEYS_A_SCAN = 500
@@ -65,9 +62,9 @@ def erase(location: ValkeyLocation, tenant: bytes, era: int) -> list[ConnectionE
 
 def finish_upgrade(location: ValkeyLocation) -> list[ConnectionError | None]:
     """The outcome on each server."""
-    if True in _on_each_server(location, lambda each: is_exposed(each.sock, resolve_secret(None))):
-        raise ValueError(TOO_EARLY)
-    return _on_each_server(location, lambda each: _refuse(each, TAGS_REQUIRED, log.UPGRADED))
+    # Release 0.11 knows only the entries of the levels up to its own.
+    entries = [upgrade_to(level) for level in range(TERMS_LEVEL, LEVEL + 1)]
+    return _on_each_server(location, lambda each: _refuse(each, *entries))
 
 
 def latest_era(location: ValkeyLocation, tenant: bytes) -> tuple[int, list[ConnectionError]]:
@@ -134,7 +131,6 @@ def _members(location: ValkeyLocation) -> tuple[dict[str, list[str]], int]:
     for seed in location.seeds:
         try:
             with Server(location, seed) as server:
-                Exposure(location, resolve_secret(None), Log()).check(server)
                 topology = server.topology()
         except ServerError as error:
             cause = f"could not reach {seed}: {error}"

@@ -15,6 +15,7 @@ from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.topology import Topology
 from kvpact.net.address import split_address
+from kvpact.net.exposure import EXPOSED, is_exposed
 
 PASSWORD_VARIABLE = "KVPACT_VALKEY_PASSWORD"
 TIMEOUT_S = 2.0
@@ -44,12 +45,16 @@ class _Connection(Connection):
     def _open(self, address: tuple[str, int]) -> socket.socket:
         self.sock = socket.create_connection(address, self.socket_timeout)
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        if self.uses_tls:
-            try:
-                self.sock, self.refusal = tls.secure(self.sock, self.host), None
-            except ServerError as error:
-                self.refusal = error
-                raise
+        self.refusal = None
+        try:
+            if self.uses_tls:
+                self.sock = tls.secure(self.sock, self.host)
+            elif is_exposed(self.sock):  # before the password is sent
+                self.sock.close()
+                raise ServerError(EXPOSED, final=True)
+        except ServerError as error:
+            self.refusal = error
+            raise
         return self.sock
 
 

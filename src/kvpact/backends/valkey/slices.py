@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeVar
 from kvpact.backends.protection import judge_decrypted
 from kvpact.backends.slices import Pools, Slices, Span, cut
 from kvpact.backends.valkey.stream import PIECE_BYTES, Buffer, Stream, command
-from kvpact.backends.valkey.tags import TAG_BYTES, Leniency, Tags
+from kvpact.backends.valkey.tags import TAG_BYTES, Demands, Tags
 from kvpact.memory import Region
 from kvpact.net._pump import decrypt, encrypt
 from kvpact.net.transfer import Binding, Decrypted, SomeSlots
@@ -233,16 +233,14 @@ class EncryptedFields(SliceFields):
         return binding
 
 
-def fields_of(leniency: Leniency, pools: Pools) -> Sequence[SliceFields]:
+def fields_of(demands: Demands, pools: Pools) -> Sequence[SliceFields]:
     keyring, secret = pools.protection.keyring, pools.protection.secret
     sections = [pools]
     if pools.block_bytes > MAX_COMMAND_BYTES:
         sections = [pools.section(at, at + 1) for at in range(len(pools.each))]
     if keyring:
         return [EncryptedFields(section) for section in sections]
-    return [
-        SliceFields(section, Tags(secret, leniency) if secret else None) for section in sections
-    ]
+    return [SliceFields(section, Tags(secret, demands) if secret else None) for section in sections]
 
 
 def _read_tag(stream: Stream) -> bytes:

@@ -6,6 +6,7 @@ import ssl
 from functools import lru_cache
 
 from kvpact.backends.valkey.errors import ServerError
+from kvpact.net.tls import client_context
 
 AUTHORITY, CERTIFICATE, KEY = (f"KVPACT_VALKEY_{name}" for name in ("CACERT", "CERT", "KEY"))
 CLIENT_ADVICE = f"if it wants a client certificate, {CERTIFICATE} must name one from its authority"
@@ -41,7 +42,7 @@ def _current_context() -> ssl.SSLContext:
 def _context(
     authority: str | None, certificate: str | None, key: str | None, _versions: tuple[int, ...]
 ) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=authority)
+    context = client_context(authority)
     if certificate:
         context.load_cert_chain(certificate, key, password="")  # or it would ask at a terminal
     return context

@@ -1,7 +1,7 @@
 """Which server holds each hash slot. A wrong topology costs misses only: servers refuse what is
 not theirs."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
 from kvpact.backends.valkey.keys import HASH_SLOTS
@@ -56,19 +56,8 @@ class Topology:
     def servers(self) -> list[str]:
         return sorted({server for _, _, server in self.ranges})
 
-    def slots_of(self, server: str) -> list[tuple[int, int]]:
-        """As it would name them itself: a lone server names none."""
-        return [each[:2] for each in self.ranges if self.clustered and each[2] == server]
-
     def servers_of(self, first: int, last: int) -> set[str]:
         return {server for low, high, server in self.ranges if low <= last and first <= high}
-
-    def slots_apart_from(self, servers: Container[str]) -> list[tuple[int, int]]:
-        """Those that have no server are among them."""
-        theirs = [each for each in self.ranges if each[2] in servers]
-        firsts = [0, *[last + 1 for _, last, _ in theirs]]
-        lasts = [*[first - 1 for first, _, _ in theirs], HASH_SLOTS - 1]
-        return [(first, last) for first, last in zip(firsts, lasts, strict=True) if first <= last]
 
     def owners(self) -> list[str]:
         """By hash slot. One that has no server goes to a neighbour, which turns its blocks away."""
@@ -76,10 +65,6 @@ class Topology:
         for _, last, server in self.ranges:
             owners += [server] * (last + 1 - len(owners))
         return owners + owners[-1:] * (HASH_SLOTS - len(owners))
-
-
-def slot_ranges(words: bytes) -> list[tuple[int, int]]:
-    return list(map(first_and_last, words.decode().split()))
 
 
 def first_and_last(slots: str) -> tuple[int, int]:

@@ -83,9 +83,8 @@ local function walk(blocks, waits, is_timed)
     stamps[count], last_key, last_ways = stamp, key, ways or '0'
     if last_ways == FORK then forks[#forks + 1] = count end
     if is_timed then
-      local ends_ms = call('PEXPIRETIME', key)
-      local logged_ms = logged_end_ms(key, stamp, call('HGET', key, 'tenancy'))
-      ends_ms = math.min(ends_ms < 0 and math.huge or ends_ms, own_end_ms(key), logged_ms)
+      local dropped_ms = call('PEXPIRETIME', key)
+      local ends_ms = math.min(dropped_ms < 0 and math.huge or dropped_ms, end_ms(key, stamp))
       lasts_ms = math.min(lasts_ms, ends_ms - now_ms)
     end
   end

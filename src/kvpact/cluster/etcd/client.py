@@ -20,6 +20,8 @@ from msgspec import DecodeError, Struct, json
 from kvpact.cluster.etcd.location import Location, login, tls_files
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ELECTION_S, HURRIED_ROUND_S, SLOW_CALL_S
 from kvpact.net.address import split_address
+from kvpact.net.exposure import EXPOSED, is_exposed
+from kvpact.net.tls import client_context
 from kvpact.threads import start_thread
 
 MAX_REPLY_BYTES = 64 << 20
@@ -125,6 +127,9 @@ class _Endpoint:
             # If the look-up takes longer, the name is taken to lead where it last did.
             self._looked_up.wait(HURRIED_ROUND_S if self._found else None)
         connection, sock = http.client.HTTPConnection(self._host, self._port), self._open_socket()
+        if not context and is_exposed(sock):
+            sock.close()
+            raise OSError(EXPOSED)
         connection.sock = context.wrap_socket(sock, server_hostname=self._host) if context else sock
         return connection
 
@@ -291,7 +296,7 @@ def _tls_context() -> ssl.SSLContext | None:
         return None
     rule = "KVPACT_ETCD_CACERT must name a certificate in PEM"
     try:
-        context = ssl.create_default_context(cafile=authority)
+        context = client_context(authority)
         rule = "KVPACT_ETCD_CERT and KVPACT_ETCD_KEY must name a pair in PEM, with no pass phrase"
         if certificate:
             context.load_cert_chain(certificate, key, password="")  # or it would ask at a terminal

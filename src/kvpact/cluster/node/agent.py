@@ -13,8 +13,7 @@ from typing import NamedTuple, TypeVar
 
 from msgspec import DecodeError, json
 
-from kvpact.cluster.etcd.client import EtcdError
-from kvpact.cluster.etcd.exposure import GuardedClient
+from kvpact.cluster.etcd.client import Client, EtcdError
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.etcd.threads import start_beside
@@ -25,7 +24,6 @@ from kvpact.cluster.node.rounds import Rounds, step_aside
 from kvpact.cluster.rank.finder import read_seeds
 from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
 from kvpact.net.address import join_address, split_address
-from kvpact.net.exposure import secret_of
 from kvpact.net.links import Network
 from kvpact.node.serve.node import Node
 from kvpact.node.volume.notes import MEMBERS, Notes
@@ -96,7 +94,7 @@ class Agent:
         store = store_id(location.scope)
         self.member = Member(network, store, self._record, node.logs, node.copying, *known)
         node.join(self.member)
-        self._client = GuardedClient(location, secret_of(network))
+        self._client = Client(location)
         etcd = Etcd(self._client, location.name)
         is_own_etcd = not set(last.endpoints).isdisjoint(location.endpoints)
         self._rounds = Rounds(etcd, self.member, self, SystemRandom(), is_own_etcd)

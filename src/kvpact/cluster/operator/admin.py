@@ -8,8 +8,7 @@ from random import SystemRandom
 from typing import TypeVar
 
 from kvpact.cluster.errands import Errand, Errands
-from kvpact.cluster.etcd.client import EtcdError
-from kvpact.cluster.etcd.exposure import GuardedClient
+from kvpact.cluster.etcd.client import Client, EtcdError
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.etcd.log import EtcdLog
 from kvpact.cluster.etcd.store import Etcd
@@ -44,7 +43,7 @@ class Admin:
     def __init__(self, location: Location) -> None:
         self.store_id = store_id(location.scope)
         self._location = location
-        self.client = GuardedClient(location, resolve_secret(None))
+        self.client = Client(location)
         self._etcd = Etcd(self.client, location.name)
         self._latest = MapId()  # that it has seen
 

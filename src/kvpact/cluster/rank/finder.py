@@ -15,8 +15,7 @@ from queue import SimpleQueue
 
 from msgspec import DecodeError, Struct, json
 
-from kvpact.cluster.etcd.client import EtcdError
-from kvpact.cluster.etcd.exposure import GuardedClient
+from kvpact.cluster.etcd.client import Client, EtcdError
 from kvpact.cluster.etcd.location import Location, login
 from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.etcd.threads import start_beside
@@ -56,13 +55,12 @@ class Finder:
         loop: EventLoop,
         found: Callable[[StoreMap], None],
         not_found: Callable[[str, Sequence[str]], None],
-        secret: bytes = b"",
     ) -> None:
         """The two are called on the loop's thread. The second is given the cause, and seeds."""
         self._location, self._loop = location, loop
         self._found, self._not_found = found, not_found
         self._jobs = SimpleQueue[Callable[[], None] | None]()
-        self._client = GuardedClient(location, secret)
+        self._client = Client(location)
         self._turns = LoginTurns(seeds_path(location).with_suffix(".lock") if login() else None)
         self._look_s = inf  # when etcd may be asked again
         self._gap_s = ROUND_S / 4

@@ -1,4 +1,4 @@
--- Reads the blocks that releases up to 0.7 stored. valkey.py says when they may be believed.
+-- Reads the blocks that releases up to 0.7 stored. labels.py says when they may be believed.
 --
 -- Such a block's key lacks the colon that ends today's. Its slices are as today. Its field `state`
 -- holds a label, the published write's stamp or zeroes, and then any newer writes that were in doubt.

@@ -1,6 +1,6 @@
 """Opens what releases up to 0.7 stored on a Valkey server: their blocks and their retirements.
 
-Their blocks are read where they lie, by `valkey.lua`. But those releases hid a write that may have
+Their blocks are read where they lie, by `labels.lua`. But those releases hid a write that may have
 been replaced by ending its *label*, and only their library's variables say which labels have ended.
 So a server is *sifted* once, before any of its blocks is read: each that the earlier library hides
 is deleted. The rest need no label from then on, and outlast what today's blocks outlast.
@@ -27,7 +27,7 @@ from kvpact.notes import cache_path
 from kvpact.protocol import codes
 from kvpact.protocol.revocations import retirement
 
-READER = files(__package__).joinpath("valkey.lua").read_bytes()
+READER = files(__package__).joinpath("labels.lua").read_bytes()
 
 # By release, the latest first. 0.1 had a script, which kept nothing from call to call.
 _LIBRARIES = {
@@ -39,11 +39,6 @@ _LIBRARIES = {
     2: b"kvpact_d9457a2ce3ec",
 }
 _RETIRED, _SIFTED = b"kvpact_retired_", b"kvpact_sifted"  # libraries that are marks
-_USED = b"kvpact_untagged"  # a mark too, since an operator may delete the earlier libraries
-SIGNS_OF_USE = _USED, b"kvpact_a7d5d7126769", b"kvpact_a0a7f66402f6", *_LIBRARIES.values()
-"""The libraries that show that release 0.9, 0.8 or an earlier one has used a server."""
-_LIBRARY_OF_0_10 = b"kvpact_a679d8353903"
-_EARLIER = b"kvpact_earlier"  # a mark in its place, on a server that has restarted empty
 _LABEL = 16  # characters
 _WAIT_S, _POLL_S = 0.5, 0.02  # for another executor that sifts
 _MEMBER_S = 0.25  # for another server of the cluster to answer
@@ -104,34 +99,6 @@ def unmarked_retirements(server: Server, seeds: Sequence[str]) -> list[bytes]:
     return [retirement(generation) for generation in generations]
 
 
-def was_used(server: Server) -> bool:
-    """By a release up to 0.9, whose slices have no tags."""
-    signs = _library_names(server).intersection(SIGNS_OF_USE)
-    if signs and _USED not in signs:
-        _mark_as_used(server)
-    return bool(signs)
-
-
-def has_earlier_release(server: Server) -> bool:
-    """Whether one up to 0.10 has used it."""
-    return not _library_names(server).isdisjoint([_LIBRARY_OF_0_10, _EARLIER, *SIGNS_OF_USE])
-
-
-def mark_earlier_release(server: Server) -> None:
-    with suppress(ConnectionError):  # it is full, or a replica
-        server.load_mark(_EARLIER)
-
-
-def _library_names(server: Server) -> set[bytes]:
-    libraries = server.ask("FUNCTION", "LIST", "LIBRARYNAME", b"kvpact_[^l]*")  # not the log's
-    return {fields[1] for fields in libraries}
-
-
-def _mark_as_used(server: Server) -> None:
-    with suppress(ConnectionError):  # it is full, and the next link tries again
-        server.load_mark(_USED)
-
-
 def open_blocks(server: Server, clustered: bool, others: Mapping[str, str]) -> str:
     """Returns once they are served, or else with advice for the operator. `others` has the address
     of each of the cluster's other primaries, by name."""
@@ -173,9 +140,7 @@ def _sift(server: Server, clustered: bool, others: Mapping[str, str]) -> None:
             return True
         return not block.is_plain and block.label not in survey().ended
 
-    for page, blocks in enumerate(_pages(server)):
-        if not page:  # 0.1 left no library
-            _mark_as_used(server)
+    for blocks in _pages(server):
         keys = b" ".join(block.key for block in blocks)
         answers = [_ask(server, release, "get", keys, "") for release in releases]
         hidden = [each[0] for each in zip(blocks, *answers, strict=False) if not counts(*each)]
