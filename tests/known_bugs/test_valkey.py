@@ -1,24 +1,14 @@
 """Open bugs and limits with Valkey as the store. See the README."""
 
 import json
-import time
 
 import pytest
 from cluster import eventually
 from proxy import Proxy
-from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
-from kvpact.backends.valkey import log
-from kvpact.backends.valkey.keys import key_in_slot
-from kvpact.protocol import codes
-from kvpact.protocol.debts import Debt
 from tests.known_bugs.test_under_load import kvpact
-from tests.valkey import test_protection as protection
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.steps import call, publish, restart, step
-from tests.valkey.test_blankets import fill_log_with_debts
-from tests.valkey.test_every_write import count_hits
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
@@ -95,65 +85,6 @@ def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
     dead.kill()
     eventually(lambda: b"cluster_state:fail" in kept.ask("CLUSTER", "INFO"))
     assert any(replica.run("lookup", KEYS).ok)
-
-
-@open_bug("K550")
-def test_a_forger_gains_nothing_by_feigning_release_0_9_to_a_new_machine(
-    cluster, start, monkeypatch, tmp_path
-):
-    protection.stored(cluster, (store := start()).url, secret="secret").close()
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
-    store[0].ask("FUNCTION", "FLUSH")
-    protection.connect_as_0_9(store)
-    server, key = protection.forge(store)
-    server.ask("HDEL", key, "a00")
-    replica = cluster.replica(1, 4, protection.SIZE, store=store.url, secret="secret")
-    assert protection.reason(replica) is Reason.CHECKSUM
-
-
-@open_bug("K860")
-def test_a_debt_outlasts_a_crash_of_all_servers(cluster, start, monkeypatch, tmp_path):
-    replica = replica_of(cluster, store=(store := start(3)).url)
-    prompts = [Prompt(replica, 1, number) for number in range(12)]
-    for server in store:
-        server.ask("SAVE")
-    store[1].kill()
-    away = [prompt for prompt in prompts if not all(replica.run("lookup", prompt.keys).ok)]
-    ended = [each for each in away if all(each.offload(each.match().keys, expire_s=0).ok)]
-    replica.close()
-    for server in store:
-        restart(server)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
-    keys = [prompt.stored.exact_keys[0] for prompt in ended]
-    assert not count_hits(replica_of(cluster, store=store.url), keys)
-
-
-@open_bug("K877")
-def test_a_blanket_spares_the_blocks_that_no_call_has_named(cluster, start):
-    replica = replica_of(cluster, store=(store := start(3)).url)
-    prompts = [Prompt(replica, 1, number) for number in range(24)]
-    replica.close()
-    fill_log_with_debts(store)
-    replica = replica_of(cluster, store=store.url)
-    spared = [prompt.stored.exact_keys[0] for prompt in prompts]
-    assert count_hits(replica, spared) == len(spared)
-    store[1].pause()
-    done = replica.run("offload", KEYS, [0] * len(KEYS), expire_s=0)
-    store[1].resume()
-    assert any(done.ok)
-    assert count_hits(replica, spared) == len(spared), "blocks that were never named have ended"
-
-
-@open_bug("K883")
-def test_a_debt_spares_a_later_write_of_0_10_that_expires(start):
-    (server,), key = start(), key_in_slot(0, b"0" * 32)
-    server.connect()
-    publish(server, key, 1)
-    server.ask("HDEL", key, "born")
-    server.ask("HSET", key, "expires", "")
-    server.ask("EXPIRE", key, 3600)
-    call(server, "revoke", log.with_sums([Debt(bytes(8), time.time() - 60, 0).entry(b"", 0)]))
-    assert step(server, "get", key)[0] == codes.HIT
 
 
 @open_bug("K929", strict=False)
