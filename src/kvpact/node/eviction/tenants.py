@@ -137,14 +137,17 @@ class Tenants:
         if not self.is_adopting:  # a move is no traffic of the tenant's
             self.floods.count(tenant, size, size)
         if tenant:
-            account = self.account(tenant)
-            account.hits += is_hit * segment.count
-            account.stored += (not is_hit) * segment.count
+            self.account(tenant).stored += (not is_hit) * segment.count
             is_new = not (is_hit or self.is_adopting)
             if self.is_moving and is_new and (lost_share := self._lost_share) > 0:
                 # The nodes that have the lost share have stored so much meanwhile.
                 for_one = lost_share / max(self._most_share, lost_share / MOST_FOR_ONE)
                 self.move_room(tenant, -size * for_one, down_to=self._share)
+
+    def count_reloaded(self, segment: Segment, blocks: int) -> None:
+        """So many of its blocks were sent to a replica. A match alone saves no computing."""
+        if tenant := segment.origin.tenant:
+            self.account(tenant).hits += blocks
 
     def enqueue(self, segment: Segment) -> None:
         account = self.account(segment.origin.tenant)

@@ -369,6 +369,8 @@ class Reloads:
             hits = outcome.count(codes.HIT)
             index.stats.hits += hits
             index.stats.misses += len(outcome) - hits
+            for _, segment, start, stop in stretches:
+                index.published.tenants.count_reloaded(segment, stop - start)
         self._channel.answer(answer, payload)
         if stretches and get.counts:
             index.published.touch(blocks, index.clock_s)  # last, since it may evict
