@@ -124,7 +124,7 @@ class Rank:
             places = places_of(keys)
         slots = self.take(needed)
         if kind == "offload":
-            options["if_absent"] = True
+            options |= {"if_absent": True, "generation": self.executor.generation}
             for block, slot in zip(blocks, slots, strict=True):
                 self.pool[slot][:] = slice_of(op, block, self.shard, len(self.poison), self.shrinks)
         arguments = (op if call["by_id"] else None, keys, *([slots] if slots else []))

@@ -250,7 +250,7 @@ class Rank:
             size = self.slots.pool.slice_bytes
             for position, slot in enumerate(slots):
                 self.slots.write(slot, Write(operation, position).slot(self.shards, size))
-            options = {"if_absent": True, "generation": "other" if refuse else None}
+            options = {"if_absent": True, "generation": "other" if refuse else self.api.generation}
         options |= {"label": operation.label, "deadline_s": operation.deadline_s, **operation.terms}
         options["tenant"] = operation.tenant
         return self._at_once("submit", getattr(self.api, operation.kind), *arguments, **options)

@@ -132,16 +132,21 @@ class Replica:
         )
 
     def submit(self, kind, *arguments, **options):
-        """An offload of plain keys that does not name `if_absent` claims that they are new."""
-        op_id, submissions = next(self.ids), []
+        """An offload of plain keys that does not name `if_absent` claims that they are new, and
+        of the current generation."""
+        op_id = next(self.ids)
         if (
             kind == "offload"
             and "if_absent" not in options
             and not any(map(is_placed, arguments[0]))
         ):
-            options, submissions = options | {"if_absent": True}, _OfNewKeys()
-        submissions += [getattr(e, kind)(op_id, *arguments, **options) for e in self.ranks]
-        return submissions
+            return _OfNewKeys(
+                e.offload(
+                    op_id, *arguments, if_absent=True, **{"generation": e.generation} | options
+                )
+                for e in self.ranks
+            )
+        return [getattr(e, kind)(op_id, *arguments, **options) for e in self.ranks]
 
     def run(self, kind, *arguments, **options):
         return agreed(self.submit(kind, *arguments, **options))

@@ -145,3 +145,22 @@ def test_no_key_of_another_replica_reaches_the_generation_that_was_left(cluster)
     for kind in ("offload", "reload"):
         assert refusals(canary, kind, placed, [0, 1]) == {Pressure.WRONG_GENERATION}
     assert not any(any(canary.run("reload", keys, [0, 1]).ok) for keys in (plain, [b"a", b"b"]))
+
+
+@pytest.mark.parametrize("names", [["g2"], ["g2", "g1"]], ids=["onward", "there and back"])
+def test_after_a_switch_an_offload_of_plain_keys_must_name_its_generation(cluster, names):
+    (executor,) = (replica := cluster.replica(1)).ranks
+    assert all(executor.offload(1, [b"before"], [0], if_absent=True).result(20).ok)
+    for name in names:
+        switch(replica, name, same_weights=True)
+    with pytest.raises(ValueError, match="generation=NAME"):
+        executor.offload(2, [b"key"], [0], if_absent=True)
+    assert executor.lookup(2, [b"key"]).result(20).reasons == (Reason.ABSENT,)
+    # That has used up neither the id nor the slot.
+    done = executor.offload(2, [b"key"], [0], if_absent=True, generation=names[-1]).result(20)
+    assert all(done.ok)
+    # Exact and placed keys know their generation, but not that of a plain key beside them.
+    assert all(executor.offload(3, done.exact_keys, [0], if_absent=True).result(20).ok)
+    assert all(executor.offload(4, executor.match(4, CHAIN).result(20).keys, [0, 1]).result(20).ok)
+    with pytest.raises(ValueError, match="generation=NAME"):
+        executor.offload(5, [*done.exact_keys, b"other"], [0, 1], if_absent=True)

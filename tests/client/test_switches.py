@@ -70,9 +70,10 @@ def test_a_switch_and_waiting_threads_are_told_of_each_slot_once(cluster, kind):
 
     with ThreadPoolExecutor(8) as threads:
         for number in range(30):
-            assert all(executor.offload(None, [b"key"], [0], if_absent=True).result(20).ok)
+            options = {"if_absent": True, "generation": executor.generation}
+            assert all(executor.offload(None, [b"key"], [0], **options).result(20).ok)
             if kind == "offload":
-                calls = [executor.offload(None, [b"%d" % n], [n], if_absent=True) for n in range(8)]
+                calls = [executor.offload(None, [b"%d" % n], [n], **options) for n in range(8)]
             else:
                 calls = [executor.reload(None, [b"key"], [slot]) for slot in range(8)]
             waits = [threads.submit(wait, call) for call in calls]

@@ -111,8 +111,9 @@ def test_a_rank_that_has_left_a_retired_generation_is_not_told_that_its_new_one_
     behind, ahead = replica.ranks
     assert main(["retire", "g1", "--store", cluster.store, "--force"]) == 0
     ahead.switch_generation("g2")
-    first = None if late else ahead.offload(1, [b"key"], [0], if_absent=True)
+    of_g2 = {"if_absent": True, "generation": "g2"}
+    first = None if late else ahead.offload(1, [b"key"], [0], **of_g2)
     assert behind.offload(1, [b"key"], [0], if_absent=True).result(20).reasons == ("retired",)
-    done = (first or ahead.offload(1, [b"key"], [0], if_absent=True)).result(20)
+    done = (first or ahead.offload(1, [b"key"], [0], **of_g2)).result(20)
     assert done.reasons == ("peer_mismatch",)
     assert behind.stats().generation_retired and not ahead.stats().generation_retired

@@ -296,8 +296,8 @@ class Executor:
         deadline_s: float | None = None,
     ) -> Submission:
         """Store the slots' slices. A block that is already stored is kept, and ends as a hit. With
-        plain keys, `if_absent=True` must say that this is meant. `generation`, if given, is the one
-        that the slices were computed under."""
+        plain keys, `if_absent=True` must say that this is meant. `generation` is the one that the
+        slices were computed under. Plain keys need it once this executor has switched."""
         try:
             hold_collections()
             checked = checked_keys(keys)
@@ -473,6 +473,8 @@ class Executor:
                 if kind == OFFLOAD and len(self.ranks) > 1:
                     self._undo_first_attempt(op_id, name, checked)
                 raise
+            if kind == OFFLOAD and computed_under is None and checked.headed < count:
+                generations.check_never_switched()
             try:
                 if packed:
                     calls.slots.take(packed, kind == RELOAD)

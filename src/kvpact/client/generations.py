@@ -66,6 +66,15 @@ class Generations:
                 "until switch_generation succeeds"
             )
 
+    def check_never_switched(self) -> None:
+        """Only then is it known which weights an offload that names none was computed under."""
+        if self.switches > 1:  # the first is the opening
+            raise ValueError(
+                "plain keys do not say which weights computed their bytes, and this executor has "
+                "had several. Pass generation=NAME, with the name that `executor.generation` had "
+                "when the computing began"
+            )
+
     def switch(self, name: str | None) -> None:
         """No call is open. None takes a private name, which no other replica has. An exception may
         end it at any line, and work is then refused until it has run again."""

@@ -158,7 +158,9 @@ class WorkerTransfers:
             self._line.send(Outcome(offload.op_id))
             return
         call, terms = (offload.op_id, offload.keys, placement.slots), offload.terms
-        submission = self._executor.offload(*call, if_absent=True, **terms.as_arguments())
+        submission = self._executor.offload(
+            *call, if_absent=True, generation=offload.generation.name, **terms.as_arguments()
+        )
         self._note_submission(submission, terms.retain_s)
 
     def _reload(

@@ -179,7 +179,7 @@ class Driver:
             self._check_untouched(operation.slots)
         self._recording.submitting(operation, generation)
         self._recorder.flush()
-        submission = self._call(operation)
+        submission = self._call(operation, computed_under=self._executor.generation)
         if submission.pressure is None:
             self._open[submission] = operation
             return
@@ -190,7 +190,7 @@ class Driver:
         self._due.ended(operation, [False] * len(operation.blocks))
         self._release(operation.kind, operation.slots)
 
-    def _call(self, operation: Operation, computed_under: str | None = None) -> Submission:
+    def _call(self, operation: Operation, computed_under: str) -> Submission:
         executor, slots = self._executor, operation.slots
         op_id = operation.op_id if self._has_id(operation.kind) else None
         label = operation.op_id if op_id is None else None  # the request and its part
