@@ -23,7 +23,7 @@ Each is fixed, is a known issue, or breaks no promise. [The bugs](bugs/README.md
 
 ## Known issues
 
-[The README](../README.md#known-issues) has X1 (K638), X3 (K541), X5 (K863), X6 (K545), X7 (K513), X9 (K6, on Valkey), X10 (K550), X15 (K795), X18 (K887), X21 (K405), X22 (K525, K470), X23 (K492), X25 (K358),
+[The list of known issues](../docs/known-issues.md) has X1 (K638), X3 (K541), X5 (K863), X6 (K545), X7 (K513), X9 (K6, on Valkey), X10 (K550), X15 (K795), X18 (K887), X21 (K405), X22 (K525, K470), X23 (K492), X25 (K358),
 X26 (K181), X28 (K31, K25), X32 (K867), X42 (K861) and X48 (K882).
 
 ## Those that break no promise

@@ -6,12 +6,12 @@ Open, worst first. Wrong answers: K541 K938 K638 K956 K545 K6 K853 K867 K954 K92
 
 Cost: K942's fix causes the loss K952; `retire` and `erase` take 2.3 s longer on Valkey, and a slow reload there may miss (K929); a put bears a stall of 1.3-1.5 s, not 1.5-1.7 (K933); up to 12 s over a quota after a restart (K928). Speed against 0.10: 1.10x, 1.04x, 0.92x at 2 MiB, 64 KiB, 4 KiB, within noise.
 
-K947 to K949 are the losses that [K918](../../README.md#known-issues)'s undone fix caused, and have no files.
+K947 to K949 are the losses that [K918](../../docs/known-issues.md)'s undone fix caused, and have no files.
 
 [What the fixes cost](../costs-0.11.md) has the timings, the lost availability and the checks that changed. [The caveats](../caveats.md) have a table of their own.
 
 Each bug's file says who found it, how it showed, its cause, its fix, its test and what
-the fix cost. *Open* means that some or all of it is among the [known issues](../../README.md#known-issues).
+the fix cost. *Open* means that some or all of it is among the [known issues](../../docs/known-issues.md).
 The ids have gaps. Most of K394 to K400 have no file: [the review of the tests](../write-once-tests.md) names each one's test.
 Nor have [K411](../keepers.md), and [K433 to K436](../checking-shared-executors.md).
 Of K445 to K619, only those in the table have a file. The others are in the entries on their features, or in their tests.

@@ -10,7 +10,7 @@ In an upgraded store that rises only with `kvpact upgrade`, so until then every 
 
 PROTOCOL_VERSION = 10
 
-RELEASE = "0.11.0"
+RELEASE = "0.12.0"
 OLDEST_LEVEL = 10  # of release 0.9, whose greetings name none
 TERMS_LEVEL = 11  # of 0.10: a write may have terms, such as a tenant or an expiry
 NAMES_LEVEL = 12  # of 0.11: a node finds a block's writes by its name, at any place
