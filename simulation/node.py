@@ -67,10 +67,6 @@ class NodeHost:
         for name, own in {FORKS: self._node.fork_points, VERDICTS: self._node.entrusted}.items():
             if self._ledger or self.drives:
                 own.keep(self._notes.read_note(name), partial(self._notes.try_to_write, name))
-        if self._dates:
-            self._node.catch_up = self._dates.catch_up
-        if self._dates and self._dates.has_lost_time:
-            self._node.shortenings.withholding.await_date(self._dates)
         process.turn, process.frame_cost_s = partial(self._turn, network), self._frame_cost_s
         process.rouse()
 

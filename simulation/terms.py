@@ -9,7 +9,7 @@ from math import inf
 from kvpact import Kind, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
 from kvpact.node.index.pins import ROUNDING
-from kvpact.protocol.expiries import with_lead
+from kvpact.protocol.keeping import with_lead
 from simulation.checks import Violation
 from simulation.history import block_of
 

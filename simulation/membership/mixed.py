@@ -9,7 +9,7 @@ from kvpact import Verdict
 from kvpact.cluster.timing import RESTART_S
 from kvpact.keys.forms import hash_of, stamp_of
 from kvpact.keys.identity import tenant_id
-from kvpact.protocol.expiries import with_lead
+from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.revocations import erasure, quota
 from simulation.checks import Violation
 from simulation.membership import stories

@@ -58,6 +58,8 @@ BRIEF_WAIT_S: Final = 0.1
 """After a fault, `stored` waits only this long for the nodes to acknowledge the verdict."""
 NODE_SILENCE_S: Final = 0.8
 """A node that owes an answer and says nothing for this long is away. TCP resends twice in it."""
+SYNC_WAIT_S: Final = NODE_SILENCE_S - OVERDUE_S
+"""A node waits this long for its drives to save a ban or a renewal, and then answers without."""
 PEERS_WORD_S: Final = 0.7
 """On a slow link a rank bears that silence this much longer, if its peers hear the node."""
 PROBE_GAP_S: Final = 0.6

@@ -3,17 +3,12 @@
 from random import Random
 
 import pytest
-from cluster import eventually
-from disk.nodes import disk_flags, quiet_folder
-from membership.blocks import real
 from membership.test_etcd_log import Link, entries
-from retention.prompts import Prompt, replica_of
 from retention.test_horizons import passing
 
 from kvpact.cluster.etcd.client import EtcdError
 from kvpact.cluster.map.registry import PASSING_PAGES
-from kvpact.node.volume.saved_logs import RECORD_BYTES
-from kvpact.protocol.horizons import horizon, horizon_of
+from kvpact.protocol.horizons import horizon
 from kvpact.protocol.revocations import Log, split_entries
 from simulation.clock import Clock
 from simulation.membership.etcd import Server
@@ -66,25 +61,3 @@ def test_a_reader_of_a_new_entry_does_not_read_the_others_again():
     before = reader.sent_bytes
     writer.add([*passing([9000], 900), horizon(600)])
     assert len(reader.read()) == 9002 and reader.sent_bytes - before < 8192
-
-
-@real
-def test_two_tiers_of_expiry_leave_nothing_behind(store, cluster, tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(
-        "from kvpact.protocol import expiries\nexpiries.ROUND_S, expiries.SKEW_S = 1, 0\n"
-    )
-    folders = [quiet_folder(cluster) for _ in range(2)]
-    for folder in folders:
-        flags = "--join", store.url, "--data-dir", folder, *disk_flags(folder, capacity="8MiB")
-        cluster.node("4MiB", *flags, env={"PYTHONPATH": str(tmp_path)})
-    store.admin.wait_even(2, 30)
-    etcd, replica = store.admin._etcd, replica_of(cluster, store=store.url, machines=1)
-    spared, ended = Prompt(replica, expire_s=300), Prompt(replica, 1, expire_s=300)
-    assert all(ended.offload(expire_s=0).ok)
-    for _ in range(20):
-        (prompt := Prompt(replica, expire_s=5)).offload(expire_s=1)
-    eventually(lambda: len(passing_in(etcd)) > 2)
-    eventually(lambda: len(left := passing_in(etcd)) == 2 and horizon_of(left), 30)
-    for path in [folder / name for folder in folders for name in ("kvpact.log", "kvpact.disk-log")]:
-        eventually(lambda p=path: len(p.read_bytes().rstrip(b"\0")) < 6 * RECORD_BYTES)
-    assert (spared.hits(), ended.hits(), prompt.hits()) == (4, 0, 0)

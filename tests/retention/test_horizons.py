@@ -1,4 +1,4 @@
-"""K486: the entries of shortened expiries leave the log, and no tenant can fill it."""
+"""The entries by which release 0.11 shortens expiries, and the horizons that replace them."""
 
 import random
 
@@ -9,15 +9,12 @@ from indexes import complete, hand_over, held, run_of, stamps_of, store
 from kvpact.executor.transfer import log_file
 from kvpact.executor.transfer.listed_racks import ListedRacks
 from kvpact.keys.chains import Groups
-from kvpact.keys.identity import digest
 from kvpact.node.index.index import Index
 from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import LogReader, Logs
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs
 from kvpact.node.volume.volume import NoVolume
-from kvpact.protocol import expiries as limits
-from kvpact.protocol.dates import Dates
-from kvpact.protocol.expiries import ASSURED, Expiries, Outlasting, expiries
+from kvpact.protocol.expiries import Outlasting, expiries
 from kvpact.protocol.horizons import horizon, needed, needed_until
 from kvpact.protocol.messages import AskLog
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES, Log, retirement, split_entries
@@ -61,45 +58,14 @@ def test_no_write_outlasts_its_earliest_time_or_ends_before_it_and_nothing_is_le
             some, at_s = rng.sample(list(ends_s), 3), index.clock_s + rng.uniform(1, 3000)
             logs.add(STORE, expiries(index.keeper.outlasting([b for b, _ in some], at_s), at_s))
             ends_s |= {write: min(ends_s[write], at_s) for write in some}
-        (dates := Dates()).note("node", index.clock_s, 0)
-        logs.add(STORE, dates.due(logs.of(STORE), ["node"], 0, index.clock_s))
+        if over := [until_s for until_s in logs.of(STORE).passing if until_s < index.clock_s]:
+            logs.add(STORE, [horizon(max(over) + 1)])
         for block, stamp in rng.sample(list(ends_s), 3):
             assert held(index, [block], [stamp]) == [index.clock_s < ends_s[block, stamp]]
     in_force = index.published.revoked
     assert len(volume.logs[STORE]) == len(in_force.entries) == 1
     assert not in_force.lapsed and not index.published.expiries.count
     assert {index.published.expiries.of(stamp) for _, stamp in ends_s} == {float("inf")}
-
-
-@pytest.mark.parametrize("seed", range(20))
-def test_no_horizon_is_ahead_of_a_right_clock_whatever_the_other_dates_are(seed):
-    """K516. The right node may not be heard, or leave the store, and executors start anew."""
-    rng, log, dates, nodes = random.Random(seed), Log(), Dates(), ["right", "a", "b"]
-    for now in range(0, 100_000, 250):
-        log.merge(passing([now], now + rng.choice((0, 1000, 10**6))))
-        if rng.random() < 0.1:
-            dates, nodes = Dates(), ["right", "a", "b"]
-        node = rng.choice(nodes)
-        dates.note(node, now + (node != "right") * rng.choice((-900, 900, 10**7)), now + 77)
-        if node == "right" and rng.random() < 0.2:
-            nodes.remove(node)
-        log.merge(dates.due(log, nodes, now + 77, now + 10**7))
-        assert log.horizon_s <= now
-    assert log.horizon_s > 90_000
-
-
-def test_an_executor_that_cannot_reach_a_node_goes_on_from_the_last_horizon():
-    log, dates = Log([horizon(9000), *(later := passing([1], 9500))]), Dates()
-    dates.note("well", 10**6, 0)
-    for clock_s, due in ((0, []), (600, []), (602, [past(later)])):
-        assert dates.due(log, ["well", "dead"], clock_s, 10**6) == due
-
-
-def test_an_executors_own_date_holds_back_nodes_that_are_all_ahead():
-    log, dates = Log(entries := passing([1], 10**6)), Dates()
-    dates.note("node", 10**7, 0)
-    assert not dates.due(log, ["node"], 0, 9000)
-    assert dates.due(log, ["node"], 0, 10**7) == [past(entries)]
 
 
 def test_a_horizon_from_a_wrong_clock_ends_what_its_entries_may_have_ended():
@@ -116,30 +82,6 @@ def test_a_horizon_from_a_wrong_clock_ends_what_its_entries_may_have_ended():
     rig.index.revoke([past(passing([1], 1000))])
     assert not any(rig.has(list(ended), ended.values())) and all(rig.has(list(spared)))
     assert all(rig.has(list(rig.store(run_of(rng, 2), terms=terms))))
-
-
-@pytest.mark.parametrize(("own_s", "most"), [(100.0, 16384), (float("inf"), 8192)])
-def test_one_tenant_gets_half_of_the_room_for_one_sort(own_s, most):
-    log, greedy, other = Expiries(Log()), digest("a")[:12], digest("b")[:12]
-    entries = passing(range(most), own_s, greedy)
-    assert log.has_room_for(entries)
-    log.add(entries)
-    assert not log.has_room_for(passing([most], own_s, greedy))
-    assert log.has_room_for(passing(range(most // 4), own_s, other))
-    assert log.has_room_for(passing(range(99), 100.0 if most == 8192 else float("inf"), greedy))
-
-
-def test_many_greedy_tenants_leave_a_newcomer_room_and_a_horizon_gives_theirs_back(monkeypatch):
-    monkeypatch.setattr(limits, "MOST_PASSING", 1000)
-    index, taken = Index(1 << 20), []
-    for tenant in [digest(number)[:12] for number in range(300)]:
-        taken.append(0)
-        while index.published.expiries.has_room_for(one := passing([taken[-1]], 100, tenant)):
-            index.revoke(one)
-            taken[-1] += 1
-    assert min(taken[:250]) == ASSURED and sum(taken) == 3000
-    index.revoke([past(one)])
-    assert index.published.expiries.has_room_for(passing(range(500), 900, digest(0)[:12]))
 
 
 def test_an_entry_is_never_made_behind_the_horizon():

@@ -18,8 +18,8 @@ from kvpact.node.index.damage import SHUNNED_S
 from kvpact.node.link.spare import LONGEST_GAP_S, SpareTurns
 from kvpact.node.link.turns import Transfer, Turns
 from kvpact.protocol.copies import AskOwed, Check, Copy, Parcel, Roster
-from kvpact.protocol.expiries import Outlasting, expiries, with_lead
-from kvpact.protocol.keeping import Keeping
+from kvpact.protocol.expiries import Outlasting, expiries
+from kvpact.protocol.keeping import Keeping, with_lead
 from kvpact.protocol.messages import Job
 from kvpact.protocol.revocations import HAS_PAIRS, erasure, quota, withdrawal
 from kvpact.protocol.terms import Terms

@@ -14,8 +14,7 @@ from store.test_shelf import pair
 from kvpact import Reason
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Copy, Load
-from kvpact.protocol.expiries import with_lead
-from kvpact.protocol.keeping import Keeping
+from kvpact.protocol.keeping import Keeping, with_lead
 from kvpact.protocol.messages import NodeGreeting
 from kvpact.protocol.revocations import erasure
 from kvpact.protocol.terms import Terms

@@ -72,9 +72,11 @@ class Entry(Plain):
     details: bytes = b""
 
     def without_blocks(self) -> "Entry":
-        """A failure, as it is remembered."""
+        """A failure, as it is remembered. OUTLASTS says that a block is stored, so it can stand
+        only for all."""
+        code = max(set(self.codes) - {codes.OUTLASTS}, default=codes.OUTLASTS)
         return Entry(
-            self.operation, bytes([max(self.codes)]), digest=self.digest, details=self.details[:1]
+            self.operation, codes.whole(code), digest=self.digest, details=self.details[:1]
         )
 
 

@@ -18,10 +18,8 @@ from kvpact.backends.task import Batch, Task
 from kvpact.health.pace import SlowFrames
 from kvpact.keys.chains import Groups
 from kvpact.net.links import Network
-from kvpact.protocol.dates import Dates
 from kvpact.protocol.messages import Finding, LogPage, Offload, Reach, Trial
 from kvpact.protocol.revocations import Log
-from kvpact.protocol.rounds import Itemize
 
 
 class Notice(Struct, eq=False, gc=False):
@@ -89,7 +87,6 @@ class Context:
     serials: Serials
     slow_frames: SlowFrames
     log: Log = field(default_factory=Log)  # the executor's copy
-    dates: Dates = field(default_factory=Dates)
     key_ids: bytes = b""  # as `Keyring.ids`, if its slices are encrypted
 
 
@@ -196,26 +193,6 @@ class CopyMaker(ABC):
     @abstractmethod
     def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:
         """As `Copy`, with no answer."""
-
-
-class Shortener(ABC):
-    """A `NodeClient` whose node may be able to take an expiry for writes that nobody can name."""
-
-    @property
-    @abstractmethod
-    def shortens(self) -> bool:
-        """Known once the node has answered."""
-
-    @abstractmethod
-    def shorten(
-        self, blocks: bytes, expire_s: float, since_s: float, done: Callable[[bool], None]
-    ) -> None:
-        """As `Shorten`, for an offload at that time on the network's clock. `done` is given False
-        if the node must be asked again."""
-
-    @abstractmethod
-    def itemize(self, request: Itemize, done: Callable[[bool], None]) -> None:
-        """It sets the id. `done` is given False if the bill must be sent again."""
 
 
 class Vouchee(ABC):

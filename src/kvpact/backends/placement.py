@@ -31,12 +31,6 @@ class Maps(Protocol):
     def has_absent(self) -> bool:
         """Whether some node has been evicted, and may return with its blocks."""
 
-    def names_of_absent(self, silent: Iterable[str]) -> list[str]:
-        """Those nodes, and the members at these addresses."""
-
-    def address_of(self, name: str) -> str:
-        """Empty unless that node is a member."""
-
     def name_at(self, address: str) -> str:
         """Empty unless a member is there."""
 

@@ -1,7 +1,7 @@
 """An executor's I/O for one operation, for all its ranks."""
 
 from array import array
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from enum import IntEnum, auto
 from math import inf
 
@@ -33,11 +33,10 @@ class Step(IntEnum):
     OFFER = auto()  # a claim that brings its slices: as CLAIM, but STAGED and STORED as for PUT
     WALK = auto()  # a Reach for all the task's blocks
     COPY = auto()  # HIT, once the batch's `second` has the write too
-    EXPIRE = auto()  # HIT, once all its writes of the block have the time; STAGED to ask again
 
 
 # `Step.GET` is a slow lookup on Python 3.11.
-CLAIM, PUT, GET, LOOKUP, OFFER, WALK, COPY, EXPIRE = Step
+CLAIM, PUT, GET, LOOKUP, OFFER, WALK, COPY = Step
 
 Stretch = tuple[int, int, int]
 """Consecutive blocks of a task that have one place: that place, and their start and stop."""
@@ -60,6 +59,7 @@ class Task(Struct, frozen=True, eq=False, gc=False):
     terms: Terms | None = None
     called_s: float = inf  # of a call's later tasks: when the call was taken
     amends_offload: bool = False  # of a lookup that gives an offload's blocks their terms
+    made: Container[int] = ()  # of such a lookup: the stamps of that offload's own writes
 
     # What becomes of it. `Transfers.start` gives each block a code and a stamp.
     codes: bytearray = field(default_factory=bytearray)
@@ -149,12 +149,4 @@ class Batch(Struct, eq=False, gc=False):
     silence_s: float = NODE_SILENCE_S  # likewise, as in `Copy`
     is_parked: bool = False  # a backend sets it once the batch waits without taking room on a link
     heartbeats: int = 0  # answers with no code
-    asked_s: float = 0.0  # of an EXPIRE, on the network's clock
-    is_owed: bool = False  # its node is to enter debts
-    owed_to: tuple[bytes, ...] = ()  # as in `Expire`, like the next two
-    leads_s: tuple[float, ...] = (0.0,)
-    aliases: tuple[bytes, ...] = ()
-    is_counted: bool = False  # as in `Expired`, like the next two
-    billed: tuple[bytes, ...] = ()
-    times_s: tuple[tuple[float, float], ...] = ()
     is_refilling: bool = False  # as in the last `Answer`

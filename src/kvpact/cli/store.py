@@ -172,7 +172,6 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
     from kvpact.node.volume.notes import (
-        DRIVES,
         FORKS,
         GUESS,
         LISTS,
@@ -285,13 +284,8 @@ def run(arguments: argparse.Namespace) -> None:
         level,
         date=dates.clock,
     )
-    node.catch_up = dates.catch_up
-    if dates.has_lost_time:
-        node.shortenings.withholding.await_date(dates)
     dates.follow()
     dates.save()
-    save_drives = partial(notes.try_to_write, DRIVES)
-    node.shortenings.arrears.count_drives(notes.read_note(DRIVES), save_drives)
     node.rack = rack
     saved_logs = volume.saved_logs if isinstance(volume, DataDirectory | CachedVolume) else None
     had_files = max(labelled, default=0) >= NAMES_LEVEL or (has_header and level >= NAMES_LEVEL)

@@ -44,6 +44,7 @@ _COUNTERS = {
     "evicted_for_flooding": ("evicted_for_flooding_blocks", "Those of flooding tenants."),
     "evicted_for_quota": ("evicted_for_quota_blocks", "Those of tenants at their quotas."),
     "lapsed": ("lapsed_blocks", "Blocks dropped from memory since their `expire_s` was over."),
+    "outlasted": ("outlasting_blocks", "Blocks found to end later than a call's `expire_s`."),
     "retentions": ("retentions", "Blocks retained or renewed, each time that was asked for."),
     "retentions_refused": ("refused_retentions", "Blocks that could not be retained."),
     "shed_walks": ("shed_walks", "Matches' questions that it was too far behind to answer."),

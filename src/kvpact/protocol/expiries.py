@@ -17,18 +17,13 @@ from typing import NamedTuple
 
 from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import EXPIRY, FOR_EVER
+from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.revocations import WINDOW_STAMPS, Log
 from kvpact.protocol.terms import MAX_TERM_S
 from kvpact.timing import OVERDUE_S
 
-# A time is set this much earlier than was asked. Calls that count down to one deadline then need no
-# entry, though each takes another while to reach the node.
-LEAD_SHARE, MOST_LEAD_S = 0.005, 10.0
 SKEW_S = 60  # by which the nodes' clocks may differ
 ROUND_S = 300  # entries leave the log this often, many at a time
-MOST_PASSING, MOST_LASTING = 1 << 15, 1 << 14  # entries of each sort, that all tenants share
-ASSURED = 8  # of each sort for a tenant, whatever the others have
-ASSURED_TIMES = 3  # until the log has so many times what they share
 
 # The kind, until when it is needed, the start of the tenant's id, a stamp that WINDOW_STAMPS
 # divides, a bit for each stamp from that on, their Unix time in milliseconds, and more of that id.
@@ -70,10 +65,6 @@ class _Expiry(NamedTuple):
 
 _Account = tuple[bytes, bool]
 """The start of a tenant's id, and whether the entries are passing."""
-
-
-def with_lead(expire_s: float) -> float:
-    return expire_s - min(LEAD_SHARE * expire_s, MOST_LEAD_S)
 
 
 def needed_for(expires_s: float, horizon_s: int) -> int:
@@ -152,16 +143,6 @@ class Expiries:
         """One that ends the write by then."""
         earliest = self._earliest(stamp)
         return earliest.entry if earliest and earliest.time_s <= time_s else None
-
-    def has_room_for(self, entries: Iterable[bytes]) -> bool:
-        """A tenant may have as many of a sort as it leaves for the others."""
-        for account, more in Counter(_read(entry)[1] for entry in entries).items():
-            most = MOST_PASSING if account[1] else MOST_LASTING
-            own, total = self._by_account[account] + more, self._by_sort[account[1]] + more
-            is_assured = own - more < ASSURED and total <= ASSURED_TIMES * most
-            if own > most - total and not is_assured:
-                return False
-        return True
 
     def _earliest(self, stamp: int) -> _Expiry | None:
         at = stamp % WINDOW_STAMPS

@@ -1,7 +1,7 @@
 """For how long, and how often, a write is kept. Pure: no I/O and no clock.
 
 Its retention and its pair can be *amended*, each in one direction only. So amendments merge in any
-order and any number of times. Its expiry is fixed here, and `expiries.py` shortens it.
+order and any number of times. Its expiry never changes.
 """
 
 from math import inf
@@ -15,8 +15,16 @@ from kvpact.protocol import codes
 RETAINED_HIT = codes.STORED
 """In the answer to an amendment: the code of a hit that is retained for as long as was asked."""
 
+# A write ends this much earlier than was asked. Calls that count down to one deadline then find
+# that it ends in time, though each takes another while to reach the node.
+LEAD_SHARE, MOST_LEAD_S = 0.005, 10.0
+
 _MOST_S = 1e12
 _Seconds = Annotated[float, Meta(ge=0, le=_MOST_S)]
+
+
+def with_lead(expire_s: float) -> float:
+    return expire_s - min(LEAD_SHARE * expire_s, MOST_LEAD_S)
 
 
 class Keeping(NamedTuple):
@@ -47,7 +55,7 @@ class Amendment(Struct, array_like=True, frozen=True, gc=False):
     pair: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     # A node also gives the date of the expiry, so that a message that is held up adds no time.
     expires_s: _Seconds | None = None
-    age_s: _Seconds = 0.0  # of a call that shortens a time, which counts from that call's start
+    age_s: _Seconds = 0.0  # of the call
     is_readers: bool = False  # so no write in doubt is the call's own
 
     def for_clock(self, lead_s: float) -> "Amendment":

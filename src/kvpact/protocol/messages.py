@@ -111,9 +111,7 @@ class ExecutorGreeting(Plain):
     store_id: Id
     origin: int = 0  # of its map, if it has one
     level: int = OLDEST_LEVEL  # the highest that it speaks
-    volume: Id | None = None  # of the node that it expects at this address
-    # What that node's clock has passed: the time that it said then, and the time since.
-    passed_s: Annotated[float, Meta(ge=-2e12, le=2e12)] = 0.0
+    # Release 0.11 sends two more fields, and would read any that were added here as those.
 
     def encode(self) -> bytes:
         return FROM_EXECUTOR + msgpack.encode(self)
@@ -305,17 +303,6 @@ class Revoke(Tagged, tag=34):
 
     id: int
     entries: LogEntries
-
-
-class Shorten(Tagged, tag=79):
-    """An offload has given these blocks an expiry, on another node. It holds for the writes that
-    began here before. The answer has the code STAGED if the node must be asked again."""
-
-    id: int
-    blocks: Blocks
-    expire_s: Age  # from that offload on
-    age_s: Age  # of that offload
-    date_s: Annotated[float, Meta(ge=-2e12, le=2e12)]  # that the node's clock had passed by then
 
 
 class AskLog(Tagged, tag=35):

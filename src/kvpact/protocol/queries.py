@@ -182,6 +182,7 @@ class NodeStats(Struct, tag=11, array_like=True):
     short_blocks: int = 0  # that it holds, and whose other copy is missing or not yet confirmed
     level_of_files: int = OLDEST_LEVEL  # releases of lower ones refuse them
     detached: int = 0  # 1 once it has let go of its data directory, as in `detaching.py`
+    outlasted: int = 0  # blocks that a call found, and that end later than its `expire_s`
 
 
 HIT_RATIOS = {

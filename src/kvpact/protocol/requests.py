@@ -25,7 +25,6 @@ from kvpact.protocol.messages import (
     Release,
     Revoke,
     Settle,
-    Shorten,
     Trial,
     Unsupported,
     Walk,
@@ -34,7 +33,7 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped
 from kvpact.protocol.relays import Entrust, Forks
-from kvpact.protocol.rounds import Expire, Itemize
+from kvpact.protocol.shortening import Expire, Itemize, Shorten
 from kvpact.protocol.vouching import Doubt, Vouch
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold

@@ -16,9 +16,7 @@ from collections.abc import Iterable
 from typing import NamedTuple, Protocol
 
 from kvpact.keys.identity import ID_BYTES, TENANT_BYTES, digest
-from kvpact.protocol.debts import Debts, is_debt
 from kvpact.protocol.horizons import FOR_EVER, horizon, horizon_of, needed_until
-from kvpact.protocol.lives import CENSUS, LIFE, Lives
 from kvpact.sizes import MAX_KEYS
 
 # A kind, its subject and a number. Kinds that this release does not know are kept and passed on.
@@ -33,8 +31,9 @@ MODEL_RETIREMENT = 5  # the subject is a digest of a generation's id and a model
 IDENTITY_RETIREMENT = 6  # the subject is an identity
 UPGRADE = 7  # no subject; the number is the level that is in force from now on
 RACK = 8  # the subject is a node's position in a fixed list, and its rack; the number is a version
-# 9 and 11 are in `horizons.py`, and 20 and 21 in `lives.py`.
+# 9 and 11 are in `horizons.py`.
 PAIRS = 10  # no subject; a number stands for some tenants
+LIFE, CENSUS = 20, 21  # for replicas of release 0.11; see `node/serve/old_replicas.py`
 ERA = 30  # as an erasure, but it only begins the era, and leaves earlier writes alone
 # 40 is in `backends/valkey/blankets.py`.
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
@@ -161,7 +160,6 @@ class Log:
         # The entries whose writes are to be overwritten, each with how many came before it.
         self.erasing: dict[bytes, int] = {}
         self.has_pairs = False  # whether HAS_PAIRS is among the entries
-        self.lives, self.debts = Lives(), Debts()
         self._known: set[bytes] = set()
         self._sum = 0
         self._withdrawn: list[tuple[int, int]] = []  # the start and stop of stamps, sorted
@@ -215,10 +213,6 @@ class Log:
                 tenant, version = _OF_TENANT.unpack(subject)
                 given = Quota(version, number)
                 self.quotas[tenant] = max(given, self.quotas.get(tenant, given))
-            elif kind in (LIFE, CENSUS):
-                self.lives.add(entry)
-            elif is_debt(entry):
-                self.debts.add(entry, until_s)
             elif kind == WITHDRAWAL:
                 start = int.from_bytes(subject[:8], "little")
                 self._withdrawn.append((start, start + min(number, MAX_KEYS)))
@@ -238,7 +232,6 @@ class Log:
         if self.horizon_s:
             self._sum ^= int.from_bytes(digest(horizon(self.horizon_s)))
         self.horizon_s = horizon_s
-        self.debts.follow_horizon(horizon_s)
         for until_s in [until_s for until_s in self.passing if until_s < horizon_s]:
             self._sum ^= self.passing.pop(until_s)
         self.entries = self._needed(self.entries)

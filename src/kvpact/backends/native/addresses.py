@@ -6,7 +6,6 @@ from collections.abc import Callable
 from msgspec import DecodeError, msgpack
 
 from kvpact.net.links import Attempt, Link, Network, Refusal
-from kvpact.protocol.dates import Dates
 from kvpact.protocol.messages import PURPOSE, NodeGreeting
 from kvpact.timing import ADDRESS_CHECK_S
 
@@ -20,25 +19,11 @@ class Occupants:
         self._racks = racks
         self._volumes: dict[str, bytes] = {}
         self._addresses: dict[bytes, str] = {}
-        # By a node's name in a map, since its clock goes with it through an eviction and a move.
-        self._dates, self._named = Dates(), dict[str, bytes]()
 
     def note_rack(self, address: str, rack: str) -> None:
         self._racks.pop(address, None)
         if rack:
             self._racks[address] = rack
-
-    def note_date(self, greeting: NodeGreeting, network: Network) -> None:
-        if greeting.date_s is not None:
-            self._named[name := greeting.volume.hex()] = greeting.volume
-            self._dates.note(name, greeting.date_s, network.raw_clock())
-
-    def expected_at(self, address: str, name: str, network: Network) -> tuple[bytes | None, float]:
-        """The node of that name if it has been heard, or else the last at that address. With what
-        its clock has passed. NTP may have slowed that one, so the date must have passed it too."""
-        if not (volume := self._named.get(name) or self._volumes.get(address)):
-            return None, 0.0
-        return volume, min(self._dates.of(volume.hex(), network.raw_clock()), network.date())
 
     def is_surprise(self, address: str, volume: bytes) -> bool:
         """Notes who has answered. True if another node had that address, or this one another."""
@@ -59,11 +44,9 @@ class AddressCheck:
         address: str,
         process: bytes,
         moved: Callable[[], None],
-        occupants: Occupants,
     ) -> None:
         """`process` is the one at the other end of the link."""
         self._network, self._address, self._process, self._moved = network, address, process, moved
-        self._occupants = occupants
         # A fleet's links open together, when a node is back.
         self._due_s = network.loop.now + ADDRESS_CHECK_S * network.rng.uniform(0.5, 1)
         self._attempt: Attempt | None = None
@@ -91,8 +74,6 @@ class AddressCheck:
             return
         if said.process != self._process:
             self._moved()
-        else:  # the allowance for the clocks' paces grows with the age of a date
-            self._occupants.note_date(said, self._network)
 
     def _failed(self, refusal: Refusal) -> None:
         """A link that works is better than none."""

@@ -54,14 +54,8 @@ class NativeBackend:
     def client(self, node: str) -> NativeClient:
         origin = self.maps.origin if self.maps else 0
         greeting = ExecutorGreeting(self._context.serials.draw(node), self._store_id, origin, LEVEL)
-
-        def introduce() -> bytes:
-            name, network = self.maps.name_at(node) if self.maps else "", self._context.network
-            greeting.volume, greeting.passed_s = self._occupants.expected_at(node, name, network)
-            return greeting.encode()
-
         shared = self._context, self._occupants, self._ticking
-        client = NativeClient(node, introduce, *shared, checks_address=not self.maps)
+        client = NativeClient(node, greeting.encode, *shared, checks_address=not self.maps)
         client.untold_list = () if self.maps else self.nodes
         return client
 

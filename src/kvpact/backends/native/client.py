@@ -10,14 +10,14 @@ from kvpact.backends.base import (
     CopyMaker,
     Notice,
     Relayer,
-    Shortener,
     TrialRunner,
     Vouchee,
 )
 from kvpact.backends.native.addresses import AddressCheck, Occupants
 from kvpact.backends.native.link import NodeLink
+from kvpact.backends.native.old_ends import SparingLookup
 from kvpact.backends.native.stripes import Stripes, is_large
-from kvpact.backends.task import EXPIRE, GET, OFFER, PUT, Batch, Task
+from kvpact.backends.task import GET, LOOKUP, OFFER, PUT, Batch, Task
 from kvpact.net.links import ProtocolError, Refusal
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Copy, Roster
@@ -36,19 +36,17 @@ from kvpact.protocol.messages import (
     Prefetch,
     Revoke,
     Settle,
-    Shorten,
     Trial,
 )
 from kvpact.protocol.relays import Entrust, Forks
-from kvpact.protocol.rounds import Itemize
-from kvpact.protocol.version import NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import ENDS_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.protocol.vouching import Vouch
 from kvpact.timing import OVERDUE_S
 
 PROBE_ID = 0
 
 
-class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee):
+class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
     def __init__(
         self,
         node: str,
@@ -130,9 +128,11 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
         if self.untold_list and self._context.log.has_pairs:
             self._tell_list()
         step, offload = batch.step, batch.task.offload
-        is_early = offload and offload.terms and offload.terms.least_level > self.level_in_force
-        if is_early or (step is EXPIRE and self.level < NAMES_LEVEL):
+        expire_s = batch.task.terms.expire_s if step is LOOKUP and batch.task.terms else None
+        if offload and offload.terms and offload.terms.least_level > self.level_in_force:
             self._turn_away(batch)
+        elif expire_s is not None and self.level < ENDS_LEVEL:
+            SparingLookup(self, batch, expire_s, self._listener).start()
         elif (step is GET or step is PUT or step is OFFER) and self._is_striped(batch):
             self._ticking[self] = -inf
             self._stripes.send(batch)
@@ -190,21 +190,6 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
     def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:
         self._tell_list()
         self.tell(Copy(0, blocks, stamps, address, place))
-
-    @property
-    def shortens(self) -> bool:
-        return self.level_in_force >= TERMS_LEVEL
-
-    def shorten(
-        self, blocks: bytes, expire_s: float, since_s: float, done: Callable[[bool], None]
-    ) -> None:
-        when = self._network.clock() - since_s, self._context.dates.of(self.node, since_s)
-        self.tell(Shorten(self.expect(lambda said: done(not said.codes)), blocks, expire_s, *when))
-
-    def itemize(self, request: Itemize, done: Callable[[bool], None]) -> None:
-        """A node of release 0.10 has withheld nothing."""
-        request.id = self.expect(lambda said: done(not said.codes))
-        self.tell(request if self.level >= NAMES_LEVEL else Ping(request.id))
 
     def mark_fork(self, block: bytes) -> None:
         self.tell(Mark(block))
@@ -278,13 +263,8 @@ class NativeClient(NodeLink, CopyMaker, Relayer, Shortener, TrialRunner, Vouchee
         self._stripes = Stripes(self, self._introduction, self._context, process)
         if self._checks_address:
             moved = partial(self._listener.moved, self.node)
-            self._address_check = AddressCheck(
-                self._network, self.node, process, moved, self._occupants
-            )
+            self._address_check = AddressCheck(self._network, self.node, process, moved)
             self._ticking[self] = -inf
-        if greeting.date_s is not None:
-            self._context.dates.note(self.node, greeting.date_s, self._network.clock())
-        self._occupants.note_date(greeting, self._network)
         if greeting.lacks_list and sum(map(len, self.untold_list)) < MAX_MESSAGE_BYTES // 2:
             self._tell_list()
         self._rack = greeting.rack

@@ -17,7 +17,7 @@ from kvpact.backends.native.faults import find_faults
 from kvpact.backends.native.watches import Watches
 from kvpact.backends.positions import pick
 from kvpact.backends.slices import Slots
-from kvpact.backends.task import CLAIM, EXPIRE, GET, OFFER, PUT, WALK, Batch
+from kvpact.backends.task import CLAIM, GET, OFFER, PUT, WALK, Batch
 from kvpact.net.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.protocol import codes
@@ -25,6 +25,7 @@ from kvpact.protocol.messages import (
     ANNOUNCEMENT_ID,
     MAX_MESSAGE_BYTES,
     PURPOSE,
+    SUCCESSOR_BYTES,
     Answer,
     Busy,
     Echo,
@@ -41,12 +42,13 @@ from kvpact.protocol.messages import (
     Shed,
     Tried,
     Unsupported,
+    Walk,
     Withdraw,
     Working,
 )
 from kvpact.protocol.requests import Request
 from kvpact.protocol.revocations import ENTRY, level_after, split_entries
-from kvpact.protocol.rounds import Expired
+from kvpact.protocol.terms import Terms
 from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
@@ -65,7 +67,6 @@ _decode = msgpack.Decoder(
     | Filler
     | Tried
     | Inventory
-    | Expired
     | Unsupported
 ).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
@@ -80,8 +81,7 @@ class NodeLink(ABC):
         self.requests: dict[Batch, int] = {}  # their ids, until they end or are abandoned
         self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
         self._network, self._listener = context.network, context.listener
-        self._introduction, self._dates = introduction, context.dates
-        self._dialled_s = 0.0  # on the network's clock
+        self._introduction = introduction
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
@@ -91,6 +91,7 @@ class NodeLink(ABC):
         self._batches: dict[int, tuple[Batch, Receiver]] = {}  # the reverse of `requests`
         self._callbacks: dict[int, Callable[[Answer], None]] = {}  # the other requests
         self._log_readers: dict[int, Callable[[LogPage], None]] = {}
+        self._peeks: dict[int, Callable[[Reach], None]] = {}
         self._trials: dict[int, Callable[[Finding], None]] = {}
         self._sent_blocks: dict[int, int] = {}  # by the request that asked for turns
         self._ignored: set[int] = set()  # abandoned gets that the node has yet to answer
@@ -124,8 +125,7 @@ class NodeLink(ABC):
 
     def dial(self) -> None:
         """It may be called again while an attempt is under way."""
-        if not (attempts := self._attempts):
-            self._dialled_s = self._network.clock()
+        attempts = self._attempts
         if not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
             opened = partial(self._opened, len(attempts))
             attempts.append(
@@ -160,8 +160,6 @@ class NodeLink(ABC):
         self._attempts, self._link = [winner], link
         self._unasked_bytes = said.unasked_bytes
         self.level, self.level_in_force = said.level, said.level_in_force
-        if said.date_s is not None:
-            self._dates.measure(self.node, said.date_s, self._dialled_s, self._network.clock())
         self._greeted(said)
 
     # Signs of life.
@@ -217,6 +215,11 @@ class NodeLink(ABC):
         self._callbacks[request_id] = callback
         return request_id
 
+    def peek(self, block: bytes, terms: Terms, reached: Callable[[Reach], None]) -> None:
+        """A `Walk` that is no batch. Only its first answer counts."""
+        self._peeks[request_id := next(self._ids)] = reached
+        self.tell(Walk(request_id, block, bytes(SUCCESSOR_BYTES), terms))
+
     def takes_unasked(self, batch: Batch) -> bool:
         """Whether its slices could go now, in one frame and without a turn."""
         fits = self.put_bytes + requests.size_bytes(batch) <= self._unasked_bytes
@@ -239,10 +242,6 @@ class NodeLink(ABC):
                 self._sent_blocks[request_id] = 0
                 self.tell(requests.ask(request_id, batch, now))
             self.put_bytes += requests.size_bytes(batch)
-        elif step is EXPIRE:
-            age_s, batch.asked_s = now - task.called_s, self._network.clock()
-            date_s = self._dates.of(self.node, self._network.clock() - age_s)
-            self.tell(requests.expire(request_id, batch, age_s, date_s))
         else:
             self.tell(requests.question(request_id, batch, now))
 
@@ -302,8 +301,8 @@ class NodeLink(ABC):
         if isinstance(reply, (Reach, Grant, Shed)):
             if found := self._batches.get(reply.id):
                 self._on_reply(*found, reply)
-        elif isinstance(reply, Expired):
-            self._on_expired(reply)
+            elif isinstance(reply, Reach) and (reached := self._peeks.pop(reply.id, None)):
+                reached(reply)
         elif isinstance(reply, Echo):
             assert self._link
             self._unprompted = True
@@ -340,20 +339,6 @@ class NodeLink(ABC):
             receiver.shed(batch, codes.DEADLINE if reply.for_deadline else codes.OVERLOADED)
         else:
             raise ProtocolError("an answer that does not match its request")
-
-    def _on_expired(self, reply: Expired) -> None:
-        if not reply.codes:
-            self._dates.note(self.node, reply.date_s, self._network.clock())
-        if found := self._batches.get(reply.id):
-            batch, receiver = found
-            outcome = reply.codes or codes.whole(codes.STAGED) * len(batch.positions)
-            if batch.step is not EXPIRE or len(outcome) != len(batch.positions):
-                raise ProtocolError("an answer that does not match its request")
-            batch.is_counted, clock_s = reply.is_counted, self._network.clock()
-            batch.billed, batch.times_s = reply.billed, reply.times_s
-            self._dates.measure(self.node, reply.date_s, batch.asked_s, clock_s)
-            self._forget(batch)
-            receiver.finished(batch, outcome, ())
 
     def _on_log_page(self, page: LogPage) -> None:
         if len(page.entries) % ENTRY.size:

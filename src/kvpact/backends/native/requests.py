@@ -22,7 +22,6 @@ from kvpact.protocol.messages import (
     Put,
     Walk,
 )
-from kvpact.protocol.rounds import Expire
 from kvpact.sizes import MAX_KEYS
 from kvpact.timing import OVERDUE_S
 
@@ -69,14 +68,6 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
     patience_s = max(task.progress.patient_until_s + OVERDUE_S - now, 0.0)
     where = task.offload, _packed(positions), blocks
     return Claim(request_id, *where, patience_s, _ticket(batch), task.chain, batch.beside_rivals)
-
-
-def expire(request_id: int, batch: Batch, age_s: float, date_s: float) -> Expire:
-    terms, blocks = batch.task.terms, batch.task.ids_at(batch.positions)
-    assert terms and terms.expire_s is not None
-    when = terms.expire_s, age_s, date_s
-    owed = batch.owed_to, batch.leads_s, batch.aliases
-    return Expire(request_id, blocks, terms.tenant, *when, batch.hop > 0, *owed)
 
 
 def get(request_id: int, batch: Batch, now: float, awaited_bytes: int) -> Get:

@@ -25,7 +25,7 @@ from kvpact.backends.valkey.tags import Demands
 from kvpact.keys.identity import ID_BYTES, split_ids
 from kvpact.migrations.valkey.shortening import LIBRARY_OF_0_11
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import with_lead
+from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
 from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.stamps import first_stamp, stamps_from

@@ -85,16 +85,6 @@ class Follower:
     def racks_since(self) -> int:
         return self.current.racks_since if self.current else 0
 
-    def names_of_absent(self, silent: Iterable[str]) -> list[str]:
-        assert self.current
-        addresses = set(silent)
-        members = [each for each in self.current.members if each.address in addresses]
-        return [each.name for each in (*members, *self.current.absent)]
-
-    def address_of(self, name: str) -> str:
-        members = self.current.members if self.current else ()
-        return next((each.address for each in members if each.name == name), "")
-
     def name_at(self, address: str) -> str:
         members = self.current.members if self.current else ()
         return next((each.name for each in members if each.address == address), "")

@@ -55,7 +55,6 @@ class MatchResult(Struct, array_like=True, gc=False):
     copies: list[Copy]
     shortcuts: list[Shortcut] = []
     # The walker keeps the rest to itself.
-    unheard: list[int] = []  # places at its homes that may have blocks of it
     originals: list[Original] = []  # of the hits, if they are to be retained
     sent_batches: int = 0  # before this walk began
 
@@ -73,8 +72,7 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
     hits, sources = answers.hits, _sources(answers)
     pieces, shortcuts = _name_hits(answers, sources)
     new_pieces, tail = _place_rest(answers)
-    unheard = [q for q in answers.questions if q.is_unsure and not q.spare]
-    silent = unheard and any(q.bears_on(hits) for q in unheard)
+    silent = any(q.is_unsure and not q.spare and q.bears_on(hits) for q in answers.questions)
     unreached = codes.OVERLOADED if answers.any_jammed else codes.NODE_UNHEALTHY
     miss = cut_short or (unreached if silent else codes.ABSENT)
     stamps = b"".join([question.stamps(start, stop) for question, start, stop in sources])
@@ -85,7 +83,7 @@ def conclude(answers: Answers, cut_short: int) -> MatchResult:
         tail.last_place = plan.pieces[-1][0]
     copies = [*_copies(answers, sources), *_copies_to_spare(answers, sources)] if sources else []
     copies.sort(key=lambda copy: copy.position)
-    return MatchResult(plan, copies[:MAX_COPIES], shortcuts, [q.place for q in unheard])
+    return MatchResult(plan, copies[:MAX_COPIES], shortcuts)
 
 
 def originals_of_hits(answers: Answers) -> list[Original]:

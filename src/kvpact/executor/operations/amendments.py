@@ -2,7 +2,7 @@
 
 It names each write that the call has found or completed to that write's node, in a lookup of exact
 keys. So the terms follow a block along its route like any read. What the nodes have promised goes
-into the vote, and is agreed with it.
+into the vote, and is agreed with it. So does their word that a write outlasts the `expire_s`.
 """
 
 from array import array
@@ -12,9 +12,9 @@ from itertools import chain, count, groupby, islice, repeat
 from msgspec import Struct
 
 from kvpact.agreement.messages import Vote
-from kvpact.backends.positions import pick, put_at
+from kvpact.backends.positions import pick
 from kvpact.backends.progress import Progress
-from kvpact.backends.task import EXPIRE, LOOKUP, Stretch, Task
+from kvpact.backends.task import LOOKUP, Stretch, Task
 from kvpact.executor.matching.originals import Original
 from kvpact.keys.chains import Plan
 from kvpact.protocol import codes, details
@@ -50,26 +50,6 @@ class Amending(Struct, gc=False):
         return vote
 
 
-class _Round(Amending, gc=False):
-    def ended_vote(self) -> Vote:
-        own = bytearray(self.vote.codes)
-        put_at(own, self.positions, bytes(self.task.codes))
-        self.vote.codes = bytes(own)
-        return self.vote
-
-
-def of_round(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amending | None:
-    """It follows that of `of_keys`; see `transfer/expiry_rounds.py`."""
-    confirmed = codes.HIT, codes.STORED if task.offload else codes.ABSENT
-    if not (positions := [at for at, code in enumerate(vote.codes) if code in confirmed]):
-        return None
-    ids, called_s = task.ids_at(positions), task.progress.taken_s
-    to_all = Task(task.handle, EXPIRE, ids, terms=terms, called_s=called_s, progress=progress)
-    to_all.codes[:] = pick(vote.codes, positions)
-    to_all.nodes.update(task.nodes)
-    return _Round(to_all, vote, positions, task.count)
-
-
 def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amending | None:
     """For an offload or a lookup."""
     positions = [at for at, code in enumerate(task.codes) if code in (codes.STORED, codes.HIT)]
@@ -85,6 +65,7 @@ def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amendin
         terms=terms,
         called_s=task.progress.taken_s,
         amends_offload=task.offload is not None,
+        made={task.stamps[at] for at in positions if task.codes[at] == codes.STORED},
         progress=progress,
     )
     return Amending(lookup, vote, positions, task.count)
@@ -101,7 +82,7 @@ def of_twins(
     twins = {place: set(known.get(place, ())) for place, _, _ in task.stretches}
     for place, other in own.task.twins:
         twins.setdefault(place, set()).add(other)
-    hits = [at for at in own.positions if task.codes[at] == codes.HIT]
+    hits = [at for at in own.positions if own.vote.codes[at] == codes.HIT]
     copies = [(to, at) for at in hits for to in twins[places[at]]]
     if not (copies := sorted(copies[:MAX_KEYS])):
         return None

@@ -40,13 +40,13 @@ from kvpact.agreement.member import Member
 from kvpact.agreement.messages import COPY_SERIES, RUNNING, Decided, Offer, Operation, Started, Vote
 from kvpact.backends.progress import Progress
 from kvpact.backends.slices import Slots
-from kvpact.backends.task import EXPIRE, Task
+from kvpact.backends.task import Task
 from kvpact.executor.gathering import Call
 from kvpact.executor.matching.placing import MatchResult, decode_match_result
 from kvpact.executor.matching.prompts import Prompts
 from kvpact.executor.matching.waiting import Wait, Waits
 from kvpact.executor.matching.walk import Walk
-from kvpact.executor.operations.amendments import Amending, of_keys, of_match, of_round, of_twins
+from kvpact.executor.operations.amendments import Amending, of_keys, of_match, of_twins
 from kvpact.executor.operations.backlog import BEGUN_A_TURN, BEGUN_IN_OVERLOAD, Backlog
 from kvpact.executor.operations.copier import Copier, CopyStep
 from kvpact.executor.operations.layout import ShardLayout
@@ -76,6 +76,7 @@ from kvpact.timing import (
 
 _encode = msgpack.Encoder().encode
 _YES = codes.whole(codes.HIT)
+_IN_THE_STORE = bytes((codes.STORED, codes.HIT, codes.OUTLASTS))
 _NO_ID = (-1, 0)
 
 
@@ -417,7 +418,6 @@ class Operations:
         if (terms := operation.call.terms) and terms.amendment:
             progress = self._progress_of(operation)
             operation.amending = of_keys(task, terms, vote, progress)
-            operation.amending = operation.amending or self._round(operation, vote)
             if task.progress.troubled and terms.expire_s is None:
                 operation.renews_until_s = self._loop.now + OVERDUE_S
         self._amend_and_cast(operation, vote, task.stopped)
@@ -430,9 +430,6 @@ class Operations:
         if result.copies and isinstance(call := operation.call, Submit):
             names = self._tasks.chain(call)[1]
             result.copies = order_copies(self._transfers.nodes, result.copies, names)
-        if result.unheard:
-            self._transfers.nodes.owed_expiries.note_match(result.plan.pieces, result.unheard)
-            result.unheard = []
         vote = Vote(operation.id, operation.digest, _YES, plan=_encode(result))
         if isinstance(call := operation.call, Submit) and call.terms and call.terms.retain_s:
             names, progress = self._tasks.chain(call)[1], self._progress_of(operation)
@@ -457,12 +454,9 @@ class Operations:
             self._transfers.start(amending.task)
 
     def _amended(self, operation: _Operation, amending: Amending) -> None:
-        vote, task = amending.ended_vote(), amending.task
-        if task.step is EXPIRE:
-            operation.amending = None
-        else:
-            operation.amending = self._twins(operation, amending) or self._round(operation, vote)
-        self._amend_and_cast(operation, vote, task.stopped)
+        vote = amending.ended_vote()
+        operation.amending = self._twins(operation, amending)
+        self._amend_and_cast(operation, vote, amending.task.stopped)
 
     def _twins(self, operation: _Operation, own: Amending) -> Amending | None:
         if not ((task := operation.task) and (terms := operation.call.terms)):
@@ -473,14 +467,6 @@ class Operations:
         if twins and progress.troubled and terms.expire_s is None:
             operation.renews_until_s = min(operation.renews_until_s, self._loop.now + OVERDUE_S)
         return twins
-
-    def _round(self, operation: _Operation, vote: Vote) -> Amending | None:
-        task, terms = operation.task, operation.call.terms
-        if not (task and terms and self._transfers.rounds.is_needed(terms)):
-            return None
-        progress, last = self._progress_of(operation), operation.last_task or task
-        progress.troubled = task.progress.troubled or last.progress.troubled
-        return of_round(task, terms, vote, progress)
 
     def _is_banned(self, operation: _Operation) -> bool:
         """Whether a retirement or an erasure may cover what it has read. A node checks each answer,
@@ -669,7 +655,7 @@ class Operations:
         if not (task and stores and self._verdicts.awaits(task)):
             return -inf
         # A fault that has held the verdict up has left little of the promised time.
-        calm = self._member.phase is RUNNING and max(verdict.codes) <= codes.HIT
+        calm = self._member.phase is RUNNING and not verdict.codes.strip(_IN_THE_STORE)
         wait_s = LONGEST_WAIT_S if calm and not task.progress.troubled else BRIEF_WAIT_S
         return now + wait_s if now < operation.deadline_s else -inf
 

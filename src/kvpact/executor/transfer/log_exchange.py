@@ -14,13 +14,11 @@ blocks until a rank vouches for it, and the rank reads as many logs as that take
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import count
-from math import inf
 from random import Random
 from typing import NamedTuple, Protocol
 
 from kvpact.backends.base import NodeClient
 from kvpact.executor.transfer.vouching import Vouching
-from kvpact.protocol.horizons import horizon_of
 from kvpact.protocol.messages import LogPage, Offload
 from kvpact.protocol.revocations import (
     MAX_ENTRIES,
@@ -31,7 +29,7 @@ from kvpact.protocol.revocations import (
     withdrawal,
 )
 from kvpact.protocol.stamps import first_stamp
-from kvpact.timing import NODE_SILENCE_S, OVERDUE_S, RECOVERY_S
+from kvpact.timing import NODE_SILENCE_S, OVERDUE_S
 
 _MACHINE = ""  # among the nodes' addresses, stands for the copy on this machine
 
@@ -78,7 +76,6 @@ class LogExchange:
         self._copy, self._vouching = copy, vouching
         self._now, self._written_to, self._call_others = now, written_to, call_others
         self._serials = count()
-        self._collect_s = -inf  # the nodes are not asked again for their debts before this
         # By node, while its link is open.
         self._clients: dict[str, NodeClient] = {}
         self._comparing: set[str] = set()
@@ -143,23 +140,6 @@ class LogExchange:
             for node in [node for node in self._read if node != source]:
                 self._bring(node, new)
                 self._written_to(node)
-
-    def learn_once_paid(self, horizon: list[bytes], nodes: Sequence[str]) -> None:
-        """Once all these have saved the debts that it takes out of the log. Call it until then."""
-        if self._now() < self._collect_s or not all(map(self.is_informed, nodes)):
-            return
-        self._collect_s = self._now() + RECOVERY_S
-        debts = self.log.debts.before(horizon_of(horizon))
-        answers, pages = count(1), len(nodes) * len(range(0, len(debts), PAGE_ENTRIES))
-
-        def saved() -> None:
-            if next(answers) == pages:
-                self._collect_s = -inf
-                self.learn(horizon)
-
-        for node in nodes:
-            self._bring(node, debts, saved)
-            self._written_to(node)
 
     def closed(self, node: str) -> None:
         self._clients.pop(node, None)
@@ -227,9 +207,6 @@ class LogExchange:
         self._comparing.add(node)
         client.read_log(known_sum, first, got)
 
-    def _bring(
-        self, node: str, entries: list[bytes], saved: Callable[[], None] = lambda: None
-    ) -> None:
-        """`saved` is called for each page."""
+    def _bring(self, node: str, entries: list[bytes]) -> None:
         for at in range(0, len(entries), PAGE_ENTRIES):
-            self._clients[node].revoke(b"".join(entries[at : at + PAGE_ENTRIES]), saved)
+            self._clients[node].revoke(b"".join(entries[at : at + PAGE_ENTRIES]), lambda: None)

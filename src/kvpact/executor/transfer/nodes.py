@@ -25,7 +25,6 @@ from kvpact.backends.task import CLAIM, Batch, Task
 from kvpact.executor.transfer.examined import MAX_YARDSTICKS, ExaminedNodes
 from kvpact.executor.transfer.log_exchange import LogCopy, LogExchange, withdrawal_entry
 from kvpact.executor.transfer.node_state import Line, NodeState
-from kvpact.executor.transfer.owed_expiries import OwedExpiries
 from kvpact.executor.transfer.vouching import Vouching
 from kvpact.health.contact import Contact
 from kvpact.health.exams import SLOW, Exams
@@ -33,8 +32,6 @@ from kvpact.health.pace import ONE_SILENT, TRICKLE, Crawled, Pace, SlowFrames
 from kvpact.health.tracker import FULL_SHARE, Healed, Trouble, View
 from kvpact.net.links import OWN_SHORTAGE, Network
 from kvpact.protocol import codes
-from kvpact.protocol.dates import Dates
-from kvpact.protocol.horizons import horizon_of
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, STARTING, Reach
 from kvpact.protocol.revocations import level_after
 from kvpact.timing import (
@@ -123,8 +120,6 @@ class Nodes:
         self._report = report
         self._view = View({})
         self._sweep_s = self._poll_s = 0.0
-        self.owed_expiries = OwedExpiries(network.clock)
-        self._network, self.dates = network, Dates()
         self._short_s = -inf  # when a shortage of descriptors was last logged
         self._ungreeted: list[str] = []  # of a large store, in random order
         self._vouching = Vouching(lambda: self.backend.nodes, self._has_absent)
@@ -146,7 +141,6 @@ class Nodes:
             serials,
             self.slow_frames,
             log=self.revocations.log,
-            dates=self.dates,
         )
         self.backend = open_backend(context)
         self.window_blocks = max(2, WINDOW_BYTES // slice_bytes)
@@ -383,24 +377,11 @@ class Nodes:
         if now >= self._poll_s and not self.backend.grants_turns:
             self._poll_s = now + LOG_POLL_S
             self.revocations.poll(self._rng)
-        for address in list(self.owed_expiries.by_node):
-            self._send_expiries(address)
         if now >= self._sweep_s:
             self._sweep(now)
 
-    def _send_expiries(self, address: str) -> None:
-        node = self.in_use.get(address)
-        if address not in self.members:
-            self.owed_expiries.forget(address)
-        elif node and node.linked and self.owed_expiries.send(address, node.client):
-            self.written_to(address)
-
     def _sweep(self, now: float) -> None:
-        self._sweep_s, own = now + min(IDLE_LINK_S, SWEEP_S), self.revocations.log
-        self.dates.follow(own, self.members, self.clock())
-        if own.passing:
-            times_s = self.clock(), self._network.date()
-            self._add_horizon(self.dates.due(own, self.members, *times_s))
+        self._sweep_s = now + min(IDLE_LINK_S, SWEEP_S)
         if len(self.members) > SMALL_STORE_NODES:
             for address, node in list(self.in_use.items()):
                 if now > node.keep_until_s and address not in self._watched:
@@ -417,14 +398,6 @@ class Nodes:
         self.dial_ahead(wanted)
         for address in wanted:
             self.revocations.read_again(address)
-
-    def _add_horizon(self, entries: list[bytes]) -> None:
-        exchange, maps = self.revocations, self.backend.maps
-        if not (entries and exchange.log.debts.any_before(horizon_of(entries))):
-            exchange.learn(entries)
-        elif all(map(self.is_up, self.members)) and not (maps and maps.has_absent):
-            self.dial_ahead(self.backend.nodes)
-            exchange.learn_once_paid(entries, self.backend.nodes)
 
     def close(self) -> None:
         """For a process that goes on without the store."""
@@ -473,8 +446,6 @@ class Nodes:
         node.heard_s, node.opened_s = now, min(node.opened_s, now)
         if not self.revocations.is_informed(address):  # the probe lasts until it is
             return self.revocations.compare(address, node.client, partial(self.answered, address))
-        if not node.linked and self.owed_expiries.catch_up(address, node.client, self.answered):
-            return  # likewise
         node.probing, node.withdrawn = False, 0
         if node.contact.answered(now) and address not in self._exams.open:
             self._report(Healed(address))
@@ -482,7 +453,6 @@ class Nodes:
             node.linked, node.greeting, node.cause, node.turned_away = True, False, "", False
             self._note_standing(node)
             self.on_link(address)
-            self._send_expiries(address)
             for notice in node.owed:
                 self._send_verdict(node, notice)
         self._feed(node)

@@ -25,8 +25,7 @@ from kvpact.executor.transfer.routes import place_at, route
 from kvpact.keys.chains import owner
 from kvpact.keys.seconds import listed, one_a_rack, rack_of
 from kvpact.protocol import codes, details
-from kvpact.protocol.expiries import with_lead
-from kvpact.protocol.keeping import RETAINED_HIT
+from kvpact.protocol.keeping import RETAINED_HIT, with_lead
 from kvpact.protocol.messages import MAX_BATCH_BLOCKS
 from kvpact.protocol.revocations import HAS_PAIRS, has_pairs
 from kvpact.protocol.terms import NO_TERMS, Terms
@@ -39,6 +38,7 @@ MOST_FAILED_SECONDS = 2
 MOST_NEWCOMERS = 3  # that a reader expects ahead of the second, in one succession
 
 _ONCE_HELD = frozenset({details.EVICTED, details.LOST})
+_FOUND = codes.HIT, RETAINED_HIT, codes.OUTLASTS
 _FAULTS = codes.NODE_UNHEALTHY, codes.CHECKSUM
 
 T = TypeVar("T")
@@ -163,7 +163,7 @@ class Seconds:
         for at, code in rounds.left.items():
             if code == codes.ABSENT and task.codes[at] == RETAINED_HIT:
                 task.codes[at] = codes.HIT
-        rounds.left = {at: code for at, code in rounds.left.items() if task.codes[at] > codes.HIT}
+        rounds.left = {at: code for at, code in rounds.left.items() if task.codes[at] not in _FOUND}
         groups, known = defaultdict[str, list[int]](list), dict[int, list[str]]()
         for at, code in rounds.left.items():
             task.codes[at], asked, place = code, rounds.asked.get(at, ()), rounds.places[at]

@@ -23,7 +23,6 @@ from kvpact.backends.slices import Slots
 from kvpact.backends.task import (
     CLAIM,
     COPY,
-    EXPIRE,
     GET,
     LOOKUP,
     OFFER,
@@ -37,7 +36,6 @@ from kvpact.backends.task import (
 )
 from kvpact.executor.transfer.claims import Claims
 from kvpact.executor.transfer.detours import NO_NODE, Detours
-from kvpact.executor.transfer.expiry_rounds import ExpiryRounds
 from kvpact.executor.transfer.holds import Holds
 from kvpact.executor.transfer.log_exchange import LogCopy
 from kvpact.executor.transfer.nodes import Nodes
@@ -108,16 +106,12 @@ class Transfers:
         self._detours = Detours(self.backend, self._loop, self._go_to, self._end, self._conclude)
         self._redirects = Redirects(self.backend, self._loop, self._go_to, self._end)
         self.nodes.fallbacks = self._fallbacks
-        seed = repr((scheduler, ranks, network.clock())).encode()
-        self.rounds = ExpiryRounds(self.nodes, lambda: self._loop.now, seed)
         self.verdicts = Verdicts(offloads, self.nodes, self._loop, on_told, ranks, size)
 
     @property
     def idle(self) -> bool:
         """Whether `tick` can wait."""
-        routed = (
-            self.walks.idle and self._detours.idle and self._redirects.idle and self.rounds.idle
-        )
+        routed = self.walks.idle and self._detours.idle and self._redirects.idle
         return self.nodes.idle and self.verdicts.idle and self._holds.idle and routed
 
     @property
@@ -132,10 +126,6 @@ class Transfers:
         self.walks.tick()
         self._detours.tick()
         self._redirects.tick()
-        self.rounds.bills.tick()
-        for batch in self.rounds.overdue():
-            if batch in batch.task.batches and self.nodes.withdraw(batch, TICK_S):
-                self._fail_rest(batch, codes.NODE_UNHEALTHY)
         if verdicts_can_come:
             for node, tasks in self._holds.due().items():
                 self._hold(node, tasks)
@@ -157,10 +147,6 @@ class Transfers:
         nothing is sent, that is NODE_UNHEALTHY."""
         positions = range(task.count)
         task.progress.moved(self._loop.now)
-        if task.step is EXPIRE:
-            return self._submit_all(task, self.rounds.begin(task))
-        if task.offload:
-            self.rounds.note_offload(task)
         if task.offload and task.offload.pair:
             if not self.backend.grants_turns:  # Valkey may lose what it has acknowledged
                 task.codes[:] = codes.whole(codes.UNSUPPORTED) * task.count
@@ -248,9 +234,6 @@ class Transfers:
         """The offload has ended. Give its verdict to its nodes, now or once they can be reached."""
         self._holds.forget(task)
         self.verdicts.give(task, verdict)
-        if task.terms and (expire_s := task.terms.expire_s) is not None and self.backend.owners:
-            routes = partial(route, self.backend)
-            self.nodes.owed_expiries.note_offload(task, verdict, expire_s, routes)
 
     def next_claims(self, task: Task) -> Sequence[Batch]:
         return self.claims.waiting(task)
@@ -276,11 +259,6 @@ class Transfers:
         task, step, now = batch.task, batch.step, self._loop.now
         if batch not in task.batches:
             return
-        if step is EXPIRE:
-            for again in self.rounds.answered(batch, block_codes):
-                self._submit(again)
-            task.progress.moved(now)
-            return self._end(batch)
         positions = batch.positions[start : start + len(block_codes)]
         if not batch.trip:  # there is nowhere else to ask
             block_codes = block_codes.replace(_MOVED, _UNSENT)
@@ -342,9 +320,6 @@ class Transfers:
     def _fail_rest(self, batch: Batch, code: int) -> None:
         """A reload keeps what has come. An offload's answers may come in any order, and a node must
         be sure that none of a batch counts before all of it has arrived."""
-        if batch.step is EXPIRE:
-            self.rounds.lost(batch, code)
-            return self._end(batch)
         batch.task.fail(batch.positions[batch.answered if batch.step is GET else 0 :], code)
         batch.task.progress.lost_blocks()
         self._follow(batch)
@@ -425,7 +400,7 @@ class Transfers:
 
     def _next_round(self, task: Task) -> bool:
         """False if the task is done."""
-        batches = self.rounds.go_on(task) if task.step is EXPIRE else self._seconds.next_round(task)
+        batches = self._seconds.next_round(task)
         if batches:
             self._submit_all(task, batches if not task.offload or self.verdicts.enter(task) else ())
         return bool(batches)

@@ -6,7 +6,7 @@ from kvpact.harness.checks.findings import Findings
 from kvpact.harness.history import History
 from kvpact.harness.history import tables as t
 from kvpact.harness.history.outcomes import NEVER_US, Array, Outcomes
-from kvpact.protocol.expiries import with_lead
+from kvpact.protocol.keeping import with_lead
 
 ROUNDING_US = 10_000  # by which a drive may bring an expiry forward
 

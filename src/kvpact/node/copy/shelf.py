@@ -97,7 +97,7 @@ class Shelf:
     @property
     def returns(self) -> int:
         """As `Tier.returns`."""
-        return self._published.withheld.returns + (self._tier.returns if self._tier else 0)
+        return self._tier.returns if self._tier else 0
 
     @property
     def losses(self) -> int:
@@ -111,8 +111,6 @@ class Shelf:
 
     def awaits_drives(self, is_leaving: bool) -> bool:
         """Whether a move must wait for some. A node that stays can give their blocks later."""
-        if is_leaving and self._published.withheld:
-            return True
         tier = self._tier
         return tier is not None and (tier.may_hide_blocks if is_leaving else tier.is_failing)
 
@@ -518,7 +516,6 @@ class Shelf:
     def _scan(self) -> Iterator[list[Held]]:
         latest = self._published.policy.passed_bytes + 1
         for segments in self._published.scan():
-            segments = [each for each in segments if each not in self._published.withheld]
             yield [Held(s.ids, s.stamps, s.origin.pair, self._worth(s, latest)) for s in segments]
         # Memory comes first, since a block may go from there to a disk meanwhile.
         for entries in self._tier.scan() if self._tier else ():

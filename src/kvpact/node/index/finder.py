@@ -17,7 +17,7 @@ from kvpact.node.index.published import Published
 from kvpact.node.index.staging import Staging
 from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers
-from kvpact.node.memory.segment import Origin, Segment
+from kvpact.node.memory.segment import Segment
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Unsettled
 from kvpact.protocol.debts import with_names
@@ -48,9 +48,6 @@ class Finder:
         """Of each offload that awaits its verdict. The index may change between two steps."""
         for staging in list(self._by_tag.values()):
             yield [block for writes in staging.distinct_writes() for block in writes.ids]
-
-    def staged_origins(self) -> list[Origin]:
-        return [staging.origin for staging in self._by_tag.values()]
 
     def ids_named(self, names: list[bytes]) -> list[bytes]:
         """As `Listing.ids_named`, with the writes in doubt."""

@@ -245,7 +245,7 @@ class Index(Finder):
 
     def found_lately(self, stamps: Collection[int]) -> list[Outlasting]:
         """Those of these writes that an open offload with an expiry or two copies was given as a
-        HIT. They may have left this node since, but their copies must still get its time."""
+        HIT. They may have left this node since, and the offload must still learn when they end."""
         tables = filter(None, [staging.found for staging in self._stagings.values()])
         return [found[stamp] for found in tables for stamp in found.keys() & stamps]
 

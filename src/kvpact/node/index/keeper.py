@@ -43,8 +43,7 @@ class Keeper:
         self, blocks: list[bytes], stamps: Numbers, keeping: Keeping, is_promised: bool = False
     ) -> None:
         """Merges the retention and the pair into those of these published writes, the first ones
-        first, as far as there is room. `is_promised` is as in `Pins.room_for`. An expiry changes
-        only through the log."""
+        first, as far as there is room. `is_promised` is as in `Pins.room_for`."""
         published, below = self._published, self._published.below
         before = self.keepings(blocks, stamps)
         due = [at for at, held in enumerate(before) if held and held.amended(keeping) != held]
@@ -76,7 +75,7 @@ class Keeper:
         if (segments := next(self._review, None)) is None:
             self._review = None
         for segment in segments or ():
-            if segment.is_passed_on and segment.published and segment not in published.withheld:
+            if segment.is_passed_on and segment.published:
                 published.amend(segment, segment.keeping, is_promised=True)
         return True
 

@@ -26,7 +26,6 @@ from kvpact.node.index.damage import Damage
 from kvpact.node.index.evictor import TURN_WORK, Evictor
 from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
-from kvpact.node.index.withheld import Withheld
 from kvpact.node.memory._native import IdTable, locate, untrack
 from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.departures import Departures
@@ -34,12 +33,11 @@ from kvpact.node.memory.forks import AbsentBranches
 from kvpact.node.memory.loans import Loans
 from kvpact.node.memory.segment import Origin, Persistence, Saved, Segment
 from kvpact.protocol import details
-from kvpact.protocol.debts import names_of, with_names
+from kvpact.protocol.debts import with_names
 from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
-from kvpact.protocol.lives import CENSUS, LIFE
 from kvpact.protocol.queries import NodeStats
-from kvpact.protocol.revocations import Log, Write
+from kvpact.protocol.revocations import CENSUS, LIFE, Log, Write
 from kvpact.sizes import MAX_KEYS
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -110,7 +108,7 @@ class Listing:
         self._first_expiry_s = inf  # of the listed segments that no sweep is about to look at
         self._swept_s = -inf  # for expired blocks
         self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
-        self.absent, self.withheld = AbsentBranches(), Withheld()
+        self.absent = AbsentBranches()
         self._listed_blocks = self._sums = 0
         self.evictor = Evictor(self, arena, stats, persistence, memory_bytes)
 
@@ -156,7 +154,6 @@ class Listing:
     def ids_named(self, names: list[bytes]) -> list[bytes]:
         """As in `protocol/debts.py`. Those on disks count, and revoked ones may."""
         found = self.segments.named(b"".join(names)) + with_names(self._superseded, names)
-        found += [block for block, _ in self.withheld.named(names)]
         return found + self.below.ids_named(names) if self.below else found
 
     def stretches(self, blocks: list[bytes]) -> Iterator[Stretch]:
@@ -192,12 +189,9 @@ class Listing:
         return found
 
     def all_with(self, blocks: list[bytes]) -> Iterable[Segment]:
-        """The segments with any write of any of these, withheld ones too."""
+        """The segments with any write of any of these."""
         latest = [segment for _, segment, _, _ in self.stretches(blocks)]
         others = [each for block in blocks for each in self._superseded.get(block, {}).values()]
-        if self.withheld:
-            wanted = set(blocks)
-            others += [s for block, s in self.withheld.named(names_of(blocks)) if block in wanted]
         return dict.fromkeys(latest + others)
 
     def gaps(self, blocks: list[bytes], stamps: "Numbers | None" = None) -> list[range]:
@@ -314,11 +308,7 @@ class Listing:
 
     def _make_way(self, new: Segment) -> list[Segment]:
         """The parts of it that are to be listed. Of two writes of a block the earlier becomes
-        superseded, and a write that is here already is freed, unless it is withheld."""
-        for write in new.writes if self.withheld else ():
-            if twin := self.withheld.get(write):
-                start = twin.ids.index(write[0])
-                self.remove(self._narrow(twin, start, start + 1))
+        superseded, and a write that is here already is freed."""
         if self.segments.first(new.ids) is None and not self._any_superseded(new.ids):
             return [new]
         fates = [self._fate(write, new.origin.written_s) for write in new.writes]
@@ -475,17 +465,13 @@ class Listing:
         return tail
 
     def _name(self, segment: Segment) -> None:
-        if segment in self.withheld:
-            self.withheld.add(segment)
-        elif segment.superseded:
+        if segment.superseded:
             for block, stamp in segment.writes:
                 self._superseded.setdefault(block, {})[stamp] = segment
         else:
             self.segments.put(segment.packed_ids, segment)
 
     def _unname(self, segment: Segment) -> None:
-        if segment in self.withheld:
-            return self.withheld.remove(segment)
         if not segment.superseded:
             return self.segments.remove(segment.packed_ids)
         for block, stamp in segment.writes:

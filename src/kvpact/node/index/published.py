@@ -225,28 +225,6 @@ class Published(Listing):
                 self.below.discard(segment.ids, segment.stamps)
             self.remove(segment)
 
-    def withhold(self, segment: Segment) -> None:
-        """It leaves the ledger, so a restart drops it."""
-        self._unname(segment)
-        self.withheld.add(segment)
-        if self._persistence:
-            self._persistence.remove(segment.entries)
-        segment.entries = array("Q")
-
-    def serve_again(self, segment: Segment) -> None:
-        """Writes that have come meanwhile stay the latest."""
-        self.withheld.remove(segment)
-        segment.superseded = self.segments.first(segment.ids) is not None
-        self._name(segment)
-        if self._persistence and (segment.pinned or not segment.from_disk):
-            self._persistence.amend(segment, self._arena)
-            self._record_fork(segment)
-        segment.untrack()
-        if segment.pinned and self.below:
-            self.below.retain(segment)
-        self.pins.may_lack_some |= segment.is_passed_on
-        self.withheld.returns += 1
-
     def _set_terms(self, segment: Segment, keeping: Keeping, pinned: bool) -> None:
         """Unless the ledger has no room for them."""
         old, was_pinned = (segment.origin, segment.retained_s), segment.pinned

@@ -13,7 +13,8 @@ from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers, footprint
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
 from kvpact.protocol import codes
-from kvpact.protocol.expiries import SKEW_S, Outlasting, with_lead
+from kvpact.protocol.expiries import Outlasting
+from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.messages import Offload, Part
 from kvpact.protocol.revocations import Log
 from kvpact.protocol.stamps import stamps_from
@@ -29,10 +30,6 @@ def origin_of(offload: Offload, identity: bytes, clock_s: float, log: Log) -> Or
     if not (terms := offload.terms):
         return Origin(*plain)
     expires_s = inf if terms.expire_s is None else clock_s + with_lead(terms.expire_s)
-    # A horizon is ahead only of a clock that was set back. The write's own expiry must then lie
-    # beyond it, and the offload's amendment puts the true time into the log.
-    if log.horizon_s and expires_s <= log.horizon_s:
-        expires_s = log.horizon_s + 1 + SKEW_S
     era = max(log.live_eras(terms.tenant)) if terms.era is None else terms.era
     return Origin(*plain, terms.tenant, era, offload.pair, expires_s)
 

@@ -24,7 +24,6 @@ from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.volume import Volume
 from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import horizon_of, needed
-from kvpact.protocol.lives import LIFE
 from kvpact.protocol.messages import AskLog, LogPage
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
 
@@ -64,11 +63,9 @@ class Logs:
         self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
         # The entries that pay these debts of a store, and then the debts that are paid.
         self.pay: Callable[[bytes, list[bytes]], list[bytes]] = lambda _, debts: debts
-        self.refusals = 0  # of earlier expiries, since the last report
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._unsaved_bans: dict[bytes, set[bytes]] = {}  # by store, also those that were refused
-        self._lives: dict[bytes, list[bytes]] = {}  # by store: in force, and yet to be saved
         self._by_store = {
             store: Log(entries)
             for store, entries in volume.logs.items()
@@ -91,16 +88,11 @@ class Logs:
 
     @property
     def awaits_drives(self) -> bool:
-        return bool(self._unsaved or self._lives)
+        return bool(self._unsaved)
 
     @property
     def stores(self) -> list[bytes]:
         return [store for store in self._by_store if store not in (OWN_LOG, MARKS)]
-
-    @property
-    def has_arrears(self) -> bool:
-        """As in `arrears.py`."""
-        return OWN_LOG in self._by_store and bool(self._by_store[OWN_LOG].passing)
 
     def keep_on(self, tier: Tier) -> None:
         self._tier = tier
@@ -123,19 +115,6 @@ class Logs:
                 store_id, entries = self._unsaved.popitem()
                 self._count_as_saved(store_id, list(entries))
 
-    def save_lives(self) -> bool:
-        """Those of a whole turn, since each new tenant brings one. False if there were none."""
-        lives, self._lives = self._lives, {}
-        for store_id, entries in lives.items():
-            self.add(store_id, entries, are_paid=True)
-        return bool(lives)
-
-    def report_refusals(self) -> None:
-        if self.refusals:
-            why = "their tenants have no room in the log; see docs/retention.md"
-            log.warning("refused %d requests for an earlier expiry: %s", self.refusals, why)
-            self.refusals = 0
-
     def of(self, store_id: bytes) -> Log:
         """What is saved. Change it only through `add`."""
         return self._by_store.get(store_id) or Log()
@@ -147,10 +126,6 @@ class Logs:
         own = self.of(store_id)
         if not (new := own.lacks(entries)):
             return True
-        if not are_paid and all(entry[0] == LIFE for entry in new):
-            self._index.published.revoke(new)
-            self._lives.setdefault(store_id, []).extend(new)
-            return False
         saving, are_paid = self._unsaved.get(store_id, ()), are_paid or store_id == OWN_LOG
         if debts := [e for e in new if is_debt(e) and not are_paid and e not in saving]:
             others = [entry for entry in new if not is_debt(entry)]

@@ -27,12 +27,11 @@ from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.level import Level
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Member
+from kvpact.node.serve.old_replicas import OldReplicas
 from kvpact.node.serve.session import Desk, Session
-from kvpact.node.serve.shortenings import Shortenings
 from kvpact.node.serve.stalls import Stalls
 from kvpact.node.serve.trials import Trials
 from kvpact.node.volume.volume import NoVolume, Volume
-from kvpact.protocol.dates import told_lag_s
 from kvpact.protocol.messages import (
     FROM_EXECUTOR,
     MAX_MESSAGE_BYTES,
@@ -98,7 +97,6 @@ class Node:
         self._volume = volume or NoVolume(self._process)
         self._store_id = store_id
         self.rack = ""  # set it before the first link opens
-        self.catch_up: Callable[[float], None] = lambda _: None  # likewise, as in `Dates`
         self.level = Level(level)
         self.level.mark_with(index.published.pins.follow_level)
         index.clock_s = self.clock()
@@ -110,7 +108,6 @@ class Node:
         self.erasures, self.uses = Erasures(self.context), Uses()
         self.logs.implied = self.uses.retirements
         self._inventories = Inventories(self.context)
-        self.shortenings = Shortenings(self.context, self.logs)
         self.fork_points = ForkPoints(self.context, self._inventories.note_mark)
         self.entrusted = Entrusted(self.context)
         self._desk = Desk(
@@ -120,7 +117,7 @@ class Node:
             self.trials,
             self._inventories,
             self.erasures,
-            self.shortenings,
+            OldReplicas(self.context, self.logs),
             self.fork_points,
             self.entrusted,
         )
@@ -132,7 +129,6 @@ class Node:
         if disks:
             tier = Tier(disks, index, region.view, network.rng, self.logs.learn, self._wake)
             self.context.tier = self.context.quarantine.tier = tier
-            tier.pay_with(self.shortenings.pay_on)
             self.logs.keep_on(tier)
             self.logs.learn(disks.records)
         self.copying = self.context.copying = self._begin_copying(network)
@@ -213,9 +209,7 @@ class Node:
         wipe_s = self.erasures.turn(now)
         if context.tier and self._turn_disks(context.tier, now):
             sleep_s = 0
-        is_untidy = self.index.tidy()
-        sleep_s = min(sleep_s, self.shortenings.turn())
-        if is_untidy:
+        if self.index.tidy():
             return 0
         busy = context.waiters or context.receiving or inbound.jobs or outbound.jobs
         return min(sleep_s, in_s, out_s, copier_s, wipe_s, TICK_S if busy else HEARTBEAT_S)
@@ -280,8 +274,6 @@ class Node:
             return Refusal(OF_ANOTHER_STORE, final=False)
         if not self.context.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
-        if executor and executor.volume == self._volume.id:
-            self.catch_up(executor.passed_s)
         own_log, lists = self.logs.for_new_caller(store_id), self.context.lists
         if executor and len(lists.used) > 1 and not lists.lacks(store_id):
             # Tenants may have been erased by another list since this one was last used.
@@ -290,10 +282,7 @@ class Node:
         unasked_bytes = self.context.inbound.unasked_bytes
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
-        own.rack, own.date_s = (
-            self.rack,
-            self.clock() - told_lag_s(executor.level if executor else LEVEL),
-        )
+        own.rack, own.date_s = self.rack, self.clock()
         own.lacks_list = not member and lists.lacks(store_id)
         quarantine = self.context.quarantine
         own.whole_since_s, own.born_s = quarantine.whole_since_s(store_id), quarantine.born_s
@@ -343,7 +332,6 @@ class Node:
     def _sweep(self, now: float) -> None:
         self._swept_s = now
         self.trials.sweep()
-        self.logs.report_refusals()
         self.context.quarantine.report(now)
         self.context.quarantine.save_new()
         self.uses.save()

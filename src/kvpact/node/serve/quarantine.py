@@ -113,7 +113,7 @@ class Quarantine:
 
     def hide_from(self, read: Walk | Lookup | Get) -> None:
         """Gives it an id that no block has, at the same place, for each that is withheld."""
-        if isinstance(read, Lookup) and read.amendment:  # which reads nothing, and may shorten
+        if isinstance(read, Lookup) and read.amendment:  # which reads nothing
             return
         blocks, index = unpack_ids(read.blocks), self._index
         wanted = None if isinstance(read, Walk) else unpack_stamps(read.wanted, len(blocks))

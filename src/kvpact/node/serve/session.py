@@ -24,8 +24,8 @@ from kvpact.node.serve.inheritance import inherited
 from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.logs import LogReader, Logs
 from kvpact.node.serve.offloads import Offloads
+from kvpact.node.serve.old_replicas import OldReplicas
 from kvpact.node.serve.reloads import Reloads
-from kvpact.node.serve.shortenings import SYNC_WAIT_S, Shortenings
 from kvpact.node.serve.tenants import report_tenants
 from kvpact.node.serve.trials import Trials
 from kvpact.protocol import codes
@@ -49,7 +49,6 @@ from kvpact.protocol.messages import (
     Release,
     Revoke,
     Settle,
-    Shorten,
     Trial,
     Unsupported,
     Walk,
@@ -60,11 +59,11 @@ from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWipe
 from kvpact.protocol.relays import Entrust, Forks
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.revocations import split_entries
-from kvpact.protocol.rounds import Expire, Itemize
+from kvpact.protocol.shortening import Expire, Itemize, Shorten
 from kvpact.protocol.terms import Terms
-from kvpact.protocol.version import TERMS_LEVEL
+from kvpact.protocol.version import ENDS_LEVEL, TERMS_LEVEL
 from kvpact.protocol.vouching import Doubt, Vouch
-from kvpact.timing import RECOVERY_S, SWEEP_S
+from kvpact.timing import RECOVERY_S, SWEEP_S, SYNC_WAIT_S
 
 
 class Desk(NamedTuple):
@@ -76,7 +75,7 @@ class Desk(NamedTuple):
     trials: Trials
     inventories: Inventories
     erasures: Erasures
-    shortenings: Shortenings
+    old_replicas: OldReplicas
     fork_points: ForkPoints
     entrusted: Entrusted
 
@@ -100,10 +99,6 @@ class Session(Channel):
         if now - self._charged_s > SWEEP_S:  # often enough to tell the idlest client
             self._charged_s = now
             node.clients.note_use(self)
-        shortenings = self._desk.shortenings
-        if shortenings.unpaid and isinstance(request, Walk | Get | Lookup | Claim | Put | Copy):
-            shortenings.pay_for(unpack_ids(request.blocks))
-            index.clock_s = node.clock()  # so that the times which have come lapse
         if not self.sees_old_blocks and isinstance(request, Walk | Get | Lookup):
             node.quarantine.hide_from(request)
         match request:  # the most frequent first
@@ -154,8 +149,10 @@ class Session(Channel):
                 self.answer(Answer(request.id))
             case Lookup() if request.amendment:
                 self._begin_use()
-                logs = self._desk.logs
-                self.attempt(Amending(self, logs, shortenings, request, request.amendment))
+                if self.level < ENDS_LEVEL:
+                    self._desk.old_replicas.amend(self, request, request.amendment)
+                else:
+                    self.attempt(Amending(self, request, request.amendment))
             case Lookup():
                 self._begin_use()
                 self.reloads.lookup(request)
@@ -175,11 +172,9 @@ class Session(Channel):
             case Check() | Parcel() | Copy() | Roster() | AskOwed():
                 self._about_copies(request)
             case Expire():
-                shortenings.expire(self, request)
-            case Itemize():
-                shortenings.itemize(self, request)
-            case Shorten():
-                shortenings.shorten(self, request)
+                self._desk.old_replicas.expire(self, request)
+            case Itemize() | Shorten():
+                self.answer(Answer(request.id))
             case Revoke() | AskLog() | Vouch():
                 self._about_the_log(request)
             case _:
@@ -229,7 +224,7 @@ class Session(Channel):
 
     def _begin_write(self, terms: Terms | None) -> None:
         self._begin_use()
-        self._desk.shortenings.census.note(self.store_id, terms)
+        self._desk.old_replicas.note_write(self, terms)
         if terms and terms.tenant and not self._has_begun_era:
             self._begin_era()
 
