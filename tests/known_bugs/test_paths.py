@@ -1,0 +1,78 @@
+"""Open bugs of paths that are long or broken one way, and of an absent node. All are simulated."""
+
+from math import inf
+
+import pytest
+
+from kvpact import Kind
+from simulation.clock import Clock
+from simulation.world import Setup, running
+
+
+def far_offload_s(is_beside_a_near_replica):
+    """16 MiB over a round trip of 40 ms, to a node whose link takes 0.17 s for that."""
+    shape = {"slice_sizes": (64 << 10,), "slots": 300, "capacity_blocks": 3000}
+    setup = Setup(ranks=1, replicas=2, node_bytes_per_s=100e6, delay_s=0.0002, **shape)
+    with running(Clock(0), setup) as world:
+        (far, near), (node,) = world.replicas, world.nodes
+        path = far.ranks[0].host, node.name
+        world.network.path_delays_s |= {path: 0.02, path[::-1]: 0.02}
+        world.wait_healthy()
+        world.checks.throttled_until_s = inf
+        for _ in range(5):
+            if is_beside_a_near_replica:
+                world.store_plain(near, world.fresh_keys(16))
+            offload = world.store_plain(far, world.fresh_keys(256))
+        assert offload.ok
+        return offload.ended_s - offload.began_s
+
+
+@pytest.mark.xfail(reason="K965", strict=True, raises=pytest.fail.Exception)
+def test_a_near_replica_does_not_slow_a_far_one_on_an_idle_link():
+    alone_s, beside_s = far_offload_s(False), far_offload_s(True)
+    if beside_s > 1.5 * alone_s:
+        pytest.fail(f"it takes {beside_s:.2f} s, and {alone_s:.2f} s alone")
+
+
+def seconds_out_of_use(open_way):
+    """Of 20, in which the link of one node of four carries 500 KB/s, but for its `open_way`."""
+    setup = Setup(ranks=1, nodes=4, slice_sizes=(16 << 10,), slots=4000, capacity_blocks=5000)
+    with running(clock := Clock(0), setup) as world:
+        (replica,), node, network = world.replicas, world.nodes[0], world.network
+        world.wait_healthy()
+        world.checks.throttled_until_s = inf
+        stored = world.store_plain(replica, world.fresh_keys(16))
+        network.throttle([node.name], 500e3)
+        del getattr(network, open_way)[node.name]
+        out_s = 0
+        for _ in range(200):
+            world.start(replica, Kind.OFFLOAD, world.fresh_keys(8))
+            world.start(replica, Kind.RELOAD, stored.keys)
+            clock.run(clock.now + 0.1)
+            out_s += 0.1 * (replica.ranks[0].api.stats().nodes[node.address] < 1)
+        return out_s
+
+
+@pytest.mark.xfail(reason="K966", strict=True, raises=pytest.fail.Exception)
+def test_a_node_whose_link_is_broken_inbound_is_taken_out_of_use():
+    outbound_s, inbound_s = seconds_out_of_use("_inward"), seconds_out_of_use("_outward")
+    assert outbound_s > 10
+    if inbound_s <= 10:
+        pytest.fail(f"it is out for {inbound_s:.1f} s, and {outbound_s:.1f} s the other way")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K967", strict=True, raises=pytest.fail.Exception)
+def test_an_absent_node_leaves_the_others_their_shares():
+    with running(clock := Clock(0), Setup(ranks=1, nodes=16, capacity_blocks=5000)) as world:
+        (replica,), (dead, *living) = world.replicas, world.nodes
+        world.wait_healthy()
+        dead.crash()
+        for _ in range(20):
+            world.store_chain(replica, world.fresh_keys(1))
+            clock.run(clock.now + 0.1)
+        for _ in range(200):
+            assert world.store_chain(replica, world.fresh_keys(64)).ok
+        shares = sorted(node.stats().bytes_in for node in living)
+    if shares[0] < sum(shares) / len(shares) / 2:
+        pytest.fail(f"the nodes got {shares} bytes")
