@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from kvpact.node.disk.arrears import OWN_LOG
+from kvpact.node.serve.logs import OWN_LOG
 from kvpact.node.volume.directory import DataDirectory
 from kvpact.protocol.debts import Debt
 

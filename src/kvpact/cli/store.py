@@ -153,6 +153,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.keys.racks import checked_name
     from kvpact.lifetime import exit_with_parent
     from kvpact.memory import Region, available_bytes
+    from kvpact.migrations.expiries import OldExpiries
     from kvpact.migrations.node import upgrade
     from kvpact.net import address, cores
     from kvpact.net.loop import MAX_EVENTS, Loop, spare_the_collector
@@ -172,6 +173,7 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
     from kvpact.node.volume.notes import (
+        DRIVES,
         FORKS,
         GUESS,
         LISTS,
@@ -286,6 +288,7 @@ def run(arguments: argparse.Namespace) -> None:
     )
     dates.follow()
     dates.save()
+    OldExpiries(node.context, node.logs, volume, mounts.records, notes.read_note(DRIVES))
     node.rack = rack
     saved_logs = volume.saved_logs if isinstance(volume, DataDirectory | CachedVolume) else None
     had_files = max(labelled, default=0) >= NAMES_LEVEL or (has_header and level >= NAMES_LEVEL)

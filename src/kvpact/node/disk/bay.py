@@ -16,9 +16,8 @@ from heapq import merge
 from itertools import chain, islice, repeat
 from math import inf
 from operator import itemgetter
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
-from kvpact.node.disk.arrears import DriveArrears
 from kvpact.node.disk.drive import Block, Drive, Finding, Reading
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
@@ -28,7 +27,6 @@ from kvpact.node.disk.seam import Device, Port, Record
 from kvpact.node.disk.wipe import DriveWipe
 from kvpact.node.index.pins import MOST_SHARE
 from kvpact.node.memory.arena import Numbers
-from kvpact.protocol.horizons import add_records
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.revocations import Log
@@ -41,12 +39,24 @@ MOST_FAILURES = 3  # in a row, before that kind of call rests
 DRIVES_PART = 0.5
 LEAST_RETAINING_CELLS = 16  # a smaller ring has no room to carry retained blocks forward
 RETRIED_BLOCKS, RETRIED_BYTES = 256, 32 << 20  # in one call, unless one block is larger
-DATED_BLOCKS, DATED_BYTES = 16, 4 << 20  # likewise, for their trailers
 TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
 
 _Result = TypeVar("_Result")
 
 log = logging.getLogger(__name__)
+
+
+class Past(Protocol):
+    """What an earlier release has left to do on a drive. `migrations/expiries.py` does it."""
+
+    @property
+    def holds_the_log(self) -> bool:
+        """Whether the drive must save no record yet."""
+
+    def opened(self, records: list[Record]) -> None: ...
+
+    def turn(self, has_listed_more: bool) -> None:
+        """Before any search sees the blocks of earlier processes that have just been listed."""
 
 
 class _Lane:
@@ -114,8 +124,7 @@ class Bay:
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
         self.ring = Ring(label)
         self.unsaved: dict[Record, None] = {}  # of the node's log
-        self.arrears = DriveArrears()
-        self.index.is_void, self.index.is_dropped = self.arrears.voids, self.arrears.drops
+        self.past: Past | None = None
         self.wiped = 0  # of the log's `erasing` entries
         self._revoked = revoked
         self._wipe: tuple[DriveWipe, int] | None = None  # with the entries that it covers
@@ -135,7 +144,7 @@ class Bay:
         self._now = self._read_well_s = self._checked_s = 0.0
         self._took_blocks_s = inf  # until its first turn
         self._said = ""
-        self._is_dating, self._dated_by_s = False, inf
+        self._has_listed_more = False  # as in `Past.turn`
 
     @property
     def trouble(self) -> str:
@@ -176,8 +185,7 @@ class Bay:
     def may_hide_blocks(self) -> bool:
         """Whether it may have sound blocks that cannot be read now. Bad sectors do not count."""
         has_unread = self._retries.due_s < inf and not self._retries.is_lasting
-        is_closed = self.arrears.is_withholding or not self.is_readable
-        return has_unread or not self.is_indexed or (self.index.blocks > 0 and is_closed)
+        return has_unread or not self.is_indexed or (self.index.blocks > 0 and not self.is_readable)
 
     @property
     def takes_blocks(self) -> bool:
@@ -201,7 +209,11 @@ class Bay:
     def lacks_records(self) -> bool:
         """Whether it could bring a revoked block back after a reboot. A drive that cannot be
         opened is no part of the node, like one that has been unplugged."""
-        return bool(self.unsaved or self.arrears.unmarked) and (self.is_indexed or self.is_starting)
+        return bool(self.unsaved or self._is_log_held) and (self.is_indexed or self.is_starting)
+
+    @property
+    def _is_log_held(self) -> bool:
+        return self.past is not None and self.past.holds_the_log
 
     @property
     def wipe_progress(self) -> int:
@@ -279,20 +291,15 @@ class Bay:
             self.returns += self.is_indexed and not could_scan
         if self.drive:
             self._watch(self.drive)
-        if self.drive and self.arrears.undated:
-            self._date(self.drive)
         self._took_blocks_s = (
             now
             if self.takes_blocks and not self._writes.trouble(now)
             else min(self._took_blocks_s, now)
         )
-        if self.drive and self.is_indexed:
-            is_listed = not (self.drive.unread or self.is_writing)
-            if paid := self.arrears.turn(
-                None if self.is_writing else self.drive.position, is_listed
-            ):
-                add_records(self.unsaved, paid)
-        if self._device and self.unsaved and not self.arrears.unmarked:
+        if self.past and self.is_indexed:
+            self.past.turn(self._has_listed_more)
+            self._has_listed_more = False
+        if self._device and self.unsaved and not self._is_log_held:
             self._save_log(self._device)
         if self._findings:
             if self.drive and not self.is_writing:
@@ -378,30 +385,6 @@ class Bay:
             self._is_doubted = False
             self._run(self._reads, drive.probe, lambda _: None)
 
-    def _date(self, drive: Drive) -> None:
-        """A write whose trailer cannot be read in time counts as earlier than any call. All stay
-        void until the turn in which their debts are paid."""
-        undated, read = self.arrears.undated, self.index.beginnings.read
-        self._dated_by_s = min(self._dated_by_s, self._now + RECOVERY_S)
-        left = (block for stamp, block in undated.items() if stamp not in read)
-        blocks = _first(left, DATED_BLOCKS, DATED_BYTES)
-        if not (blocks and self.is_readable and self._now < self._dated_by_s):
-            read.update(dict.fromkeys(undated.keys() - read, -inf))
-            undated.clear()
-            self._dated_by_s = inf
-            self.index.relisted += 1
-        if not undated or self._is_dating or not self.can_read_more:
-            return
-
-        def dated(readings: list[Reading] | Exception) -> None:
-            self._is_dating = False
-            if not isinstance(readings, Exception):
-                for (_, entry), own in zip(blocks, readings, strict=True):
-                    read[entry.stamp] = own.written_s if isinstance(own, Trailer) else -inf
-
-        self._is_dating = True
-        self._run(self._reads, lambda: [drive.load(r, [e])[0][1] for r, e in blocks], dated)
-
     def _spare(self, region: Region) -> bool:
         """Whether the ring will pass over it from now on."""
         assert self.drive
@@ -468,7 +451,8 @@ class Bay:
             self._learn(outcome[2])
             self._device, self.drive, self.label = outcome[0], outcome[1], outcome[1].label
             self.drive.spared, label = self.index.retaining, self.label
-            self.arrears.opened(self.label.salt, outcome[2])
+            if self.past:
+                self.past.opened(outcome[2])
             self.drive.listed = self.index.entries_in
             if self.drive.unread:
                 self._retries.begin(self._now)
@@ -484,12 +468,8 @@ class Bay:
             self.index.last_markable = self.ring.last_markable
             if change.entries and not change.are_lost and change.committed_s is None:
                 self.index.beginnings.place(change.region, change.entries)
-            if change.committed_s is not None:
-                known = self.index.beginnings
-                known.earlier_by_s = max(known.earlier_by_s, change.committed_s)
             for _ in self.index.apply(change):
-                if change.committed_s is not None:
-                    self.arrears.found(change.committed_s)
+                self._has_listed_more |= change.committed_s is not None
                 yield
             self.index.relisted += is_late
 

@@ -1,7 +1,7 @@
 """When a drive's writes began. Pure: no I/O and no clock.
 
-An earlier expiry that comes late must spare the writes that began after its call. Only their
-trailers say so. Those are read only for an earlier process's writes, and only where it matters.
+An entry does not say, so that is known only for what this process has written. A quarantine goes
+by it, and so does an earlier expiry of release 0.11, which spares the writes after its call.
 """
 
 from array import array
@@ -14,8 +14,6 @@ from kvpact.node.disk.layout import ENTRY, Entry, Region
 
 class Beginnings:
     def __init__(self) -> None:
-        self.earlier_by_s = -inf  # all writes of earlier processes had begun
-        self.read: dict[int, float] = {}  # from trailers, by stamp
         # By id and then by stamp: the writes that are on their way to the drive, with their times.
         self.coming: dict[bytes, dict[int, tuple[Entry, float]]] = {}
         # The sectors at which the time changes, and the times from there on.
@@ -39,8 +37,6 @@ class Beginnings:
 
     def of(self, region: Region, entry: Entry) -> float:
         """Before all time, if it is not known."""
-        if entry.stamp in self.read:
-            return self.read[entry.stamp]
         if region not in self._by_region:
             return -inf
         sectors, times_s = self._by_region[region]

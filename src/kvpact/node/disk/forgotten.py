@@ -1,6 +1,7 @@
 """The writes that a drive's index has dropped, but that a start would list again. Pure.
 
-No search finds them, but an earlier expiry must reach them until their region is overwritten.
+No search finds them, but an earlier expiry of release 0.11 must reach them until their region is
+overwritten.
 """
 
 import struct

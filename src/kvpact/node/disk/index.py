@@ -65,8 +65,7 @@ class DriveIndex:
         self.tenant_bytes = Counter[tuple[bytes, int]]()  # by tenant and era
         self.on_overwrite: Callable[[bytes], None] = lambda _: None  # gets the packed ids
         self.reserved = Reserved()
-        self.is_void: Callable[[Region, Entry], bool] = lambda *_: False  # as in `arrears.py`
-        self.is_dropped = self.is_void  # void for good
+        self.is_void: Callable[[Region, Entry], bool] = lambda *_: False  # by an old mark
         self.on_loss: Callable[[Entry], None] = lambda _: None  # by a fault
         self.cost_bytes: Callable[[int], int] = int  # as `Drive.cost_bytes`
         # Those that may have a retained block. The ring passes over these regions.
@@ -186,15 +185,6 @@ class DriveIndex:
         known = [entry for entry, begun_s in writes if begun_s <= begun_by_s]
         return known + self._forgotten.writes_of(block, begun_by_s)
 
-    def undated(self, blocks: list[bytes], called_s: float) -> Iterator[tuple[Region, Entry]]:
-        """The writes of which only their trailers tell whether they began before that."""
-        known = self.beginnings
-        for block in blocks if called_s < known.earlier_by_s else ():
-            for group, at in self._places(block):
-                entry = Entry._make(ENTRY.unpack_from(group.entries, at))
-                if entry.stamp not in known.read and known.of(group.region, entry) == -inf:
-                    yield group.region, entry
-
     def entries_in(self, region: Region) -> bytes:
         """Packed. Any thread may call it."""
         return b"".join([group.entries for group in self._groups.get(region, [])])
@@ -224,7 +214,7 @@ class DriveIndex:
                 e
                 for e in entries
                 if e.retained_s > self._clock()
-                and not (self._is_revoked(e) or self.is_dropped(region, e))
+                and not (self._is_revoked(e) or self.is_void(region, e))
             ]:
                 yield from (entry for entry in reversed(live) if self._can_serve(region, entry))
             else:

@@ -7,16 +7,14 @@ search the second. Whatever else befalls a drive, it can only hold too little.
 
 from array import array
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from math import inf
 from operator import attrgetter
 from random import Random
 
-from kvpact.node.disk.arrears import DriveArrears
 from kvpact.node.disk.bay import Bay, Spot, find, note_use
 from kvpact.node.disk.gains import Gains
-from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import PAGE_BYTES, Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
 from kvpact.node.disk.retainer import Retainer
@@ -30,7 +28,6 @@ from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol import details
 from kvpact.protocol.copies import SAVING
-from kvpact.protocol.debts import Blanket, Debt
 from kvpact.protocol.horizons import add_records
 from kvpact.protocol.keeping import Keeping
 from kvpact.timing import SWEEP_S
@@ -76,12 +73,9 @@ class Tier:
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
         self._unsaved: int | None = None  # as `Evictor.unsaved`, since a move waits for room
-        self._replace_stale()
-        index.published.below = self
-
-    def _replace_stale(self) -> None:
-        published, bays = self._index.published, self._bays
+        published = index.published
         self._replacing = {b: prefer_drive(b, published) for b in bays if published.may_be_stale}
+        published.below = self
 
     def _note_loss(self, entry: Entry) -> None:
         """If memory still has the block, it is written again, and pinned if need be."""
@@ -106,13 +100,8 @@ class Tier:
         return all(bay.is_indexed for bay in self._bays)
 
     @property
-    def drives(self) -> int:
-        return len(self._bays)
-
-    @property
-    def listed_drives(self) -> int:
-        """Those of which it knows every block."""
-        return sum(bay.arrears.is_listed for bay in self._bays)
+    def bays(self) -> Sequence[Bay]:
+        return self._bays
 
     @property
     def returns(self) -> int:
@@ -200,40 +189,7 @@ class Tier:
     def save(self, records: list[Record]) -> None:
         """Begins to add them to every drive's log."""
         for bay in self._bays:
-            add_records(bay.unsaved, bay.arrears.withhold(records))
-
-    def pay_with(self, pay: Callable[[DriveIndex, list[Debt]], None]) -> None:
-        for bay in self._bays:
-            bay.arrears.pay = partial(pay, bay.index)
-
-    def forfeit(self, blankets: list[Blanket]) -> None:
-        for bay in self._bays:
-            bay.arrears.unmarked += blankets * bay.is_indexed
-
-    @property
-    def arrears(self) -> list[DriveArrears]:
-        return [bay.arrears for bay in self._bays]
-
-    @property
-    def is_dating(self) -> bool:
-        return any(bay.arrears.undated for bay in self._bays)
-
-    def date(self, blocks: list[bytes], stamps: set[int], called_s: float) -> set[int]:
-        """Begins to find out whether these writes began before that. Returns the unknown ones."""
-        unknown = set()
-        for bay in self._bays:
-            for region, entry in bay.index.undated(blocks, called_s):
-                in_memory = self._index.published.all_with([entry.id])
-                if entry.stamp in stamps and all(entry.stamp not in s.stamps for s in in_memory):
-                    bay.arrears.undated[entry.stamp] = region, entry
-                    unknown.add(entry.stamp)
-        return unknown
-
-    def note_lift(self) -> None:
-        """Blocks that were withheld can be found again."""
-        self._replace_stale()
-        for bay in self._bays:
-            bay.index.relisted += 1
+            add_records(bay.unsaved, records)
 
     def has_saved(self, on_sick_drives: bool) -> bool:
         """Whether all records have reached the drives."""

@@ -15,7 +15,7 @@ So listed nodes also leave what they confirm with the address, for whichever ser
 import logging
 from collections.abc import Callable, Iterable
 
-from kvpact.node.disk.arrears import MARKS, OWN_LOG
+from kvpact.keys.identity import digest
 from kvpact.node.disk.seam import Record
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
@@ -26,6 +26,9 @@ from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import horizon_of, needed
 from kvpact.protocol.messages import AskLog, LogPage
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
+
+# Saved records may have these in place of a store's id. They are for `migrations/expiries.py`.
+OWN_LOG, MARKS = _NO_STORES = digest("a node's own log"), digest("a drive's marks")
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +72,7 @@ class Logs:
         self._by_store = {
             store: Log(entries)
             for store, entries in volume.logs.items()
-            if not own_store or store in (own_store, OWN_LOG)
+            if own_store in (b"", store) and store not in _NO_STORES
         }
         saved = [entry for store in self.stores for entry in self.of(store).entries]
         index.revoke(saved)
@@ -92,7 +95,7 @@ class Logs:
 
     @property
     def stores(self) -> list[bytes]:
-        return [store for store in self._by_store if store not in (OWN_LOG, MARKS)]
+        return list(self._by_store)
 
     def keep_on(self, tier: Tier) -> None:
         self._tier = tier
@@ -106,7 +109,7 @@ class Logs:
         for store, entry in records:
             by_store.setdefault(store, []).append(entry)
         for store, entries in by_store.items():
-            if store == OWN_LOG or (self._own_store in (b"", store) and store != MARKS):
+            if self._own_store in (b"", store) and store not in _NO_STORES:
                 self.add(store, entries, are_paid=True)
 
     def turn(self) -> None:
@@ -126,7 +129,7 @@ class Logs:
         own = self.of(store_id)
         if not (new := own.lacks(entries)):
             return True
-        saving, are_paid = self._unsaved.get(store_id, ()), are_paid or store_id == OWN_LOG
+        saving = self._unsaved.get(store_id, ())
         if debts := [e for e in new if is_debt(e) and not are_paid and e not in saving]:
             others = [entry for entry in new if not is_debt(entry)]
             self._index.revoke(debts)
@@ -137,8 +140,7 @@ class Logs:
         if sum(len(each.entries) for each in self._by_store.values()) + len(new) > MAX_ENTRIES:
             log.error("refusing a revocation: the log has its %d entries", MAX_ENTRIES)
             return False
-        if store_id != OWN_LOG:
-            self._index.revoke(new)
+        self._index.revoke(new)
         if bans := self._index.published.revoked.erasing.keys() & new:
             self._unsaved_bans.setdefault(store_id, set()).update(bans)
         try:
@@ -147,7 +149,7 @@ class Logs:
         except OSError as error:
             log.error("cannot save a revocation, so it is not confirmed: %s", error)
             return False
-        if self._of_address and store_id != OWN_LOG:
+        if self._of_address:
             self._of_address.append_log(store_id, new)
         if self._tier:
             unsaved = self._unsaved.setdefault(store_id, {})
