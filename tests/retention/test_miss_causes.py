@@ -34,12 +34,12 @@ def test_evicted_expired_revoked_and_new_blocks_are_told_apart(cluster):
     evicted = Prompt(replica := replica_of(cluster))
     flood(replica, 4)
     expired, erased = Prompt(replica, expire_s=0.1), Prompt(replica, tenant="acme")
-    shortened = Prompt(replica)
-    assert shortened.match().miss_cause is shortened.offload(expire_s=0.1).miss_cause is None
+    kept = Prompt(replica)
+    assert kept.match().miss_cause is kept.offload(expire_s=0.1).miss_cause is None
     assert main(["erase", "acme", "--store", cluster.store, "--yes"]) == 0
-    shortened.wait_out(0.1)
+    kept.wait_out(0.1)
     assert causes(evicted) == {MissCause.EVICTED} and causes(erased) == {MissCause.REVOKED}
-    assert causes(expired) == causes(shortened) == {MissCause.EXPIRED}
+    assert causes(expired) == {MissCause.EXPIRED} and kept.hits() == 4
     for kind in ("match", "lookup"):
         assert run(replica, kind, [*Prompt(replica).hashes, b"new"]).miss_cause == "never_stored"
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 from cluster import eventually, together_and_apart
@@ -62,14 +63,16 @@ def test_the_terms_outlast_a_restart(cluster, kept_in):
     )
     node, replica = cluster.node("2MiB", *flags), replica_of(cluster)
     eventually(lambda: node.stats().drives_well == node.stats().drives)
-    kept, renewed, shortened = Prompt(replica, retain_s=300), Prompt(replica), Prompt(replica)
+    kept, renewed = Prompt(replica, retain_s=300), Prompt(replica)
     expiring, lasting = Prompt(replica, expire_s=3), Prompt(replica, expire_s=300)
-    assert all(renewed.match(retain_s=300).retained) and all(shortened.offload(expire_s=3).ok)
+    assert all(renewed.match(retain_s=300).retained)
+    assert set(lasting.offload(expire_s=3).reasons) == {Reason.OUTLASTS}
     if kept_in == "drive":
         eventually(lambda: not node.stats().retained_bytes)
     restart(node)
-    shortened.wait_out(3)
-    assert (expiring.hits(), shortened.hits(), lasting.hits()) == (0, 0, 4)
+    lasting.wait_out(3)
+    assert (expiring.hits(), lasting.hits()) == (0, 4)
+    assert set(lasting.offload(expire_s=3).reasons) == {Reason.OUTLASTS}
     flood(replica, 8)
     while kept_in == "drive" and node.stats().disk_bytes_written < 24 << 20:
         flood(replica, 1)
@@ -78,15 +81,17 @@ def test_the_terms_outlast_a_restart(cluster, kept_in):
 
 @pytest.mark.slow
 @together_and_apart
-def test_the_earlier_expiry_holds_and_the_block_can_then_be_stored_anew(cluster):
+def test_a_write_keeps_its_own_expiry_and_the_block_can_then_be_stored_anew(cluster):
     replica = replica_of(cluster)
     early, late = Prompt(replica, expire_s=2, retain_s=300), Prompt(replica, expire_s=300)
-    assert set(early.offload(expire_s=300).verdicts) == {Verdict.HIT}
-    assert set(late.offload(expire_s=200).verdicts) == {Verdict.HIT} and late.hits() == 4
-    assert set(late.offload(expire_s=2).verdicts) == {Verdict.HIT}
+    assert all(run(replica, "lookup", late.keys, expire_s=600).ok)
+    run(replica, "lookup", early.keys, expire_s=300)
+    for expire_s in (200, 2):
+        done = late.offload(expire_s=expire_s)
+        assert (set(done.verdicts), set(done.reasons)) == ({Verdict.FAILED}, {Reason.OUTLASTS})
     late.wait_out(2)
-    assert (early.hits(), late.hits()) == (0, 0)
-    assert set(late.offload().verdicts) == {Verdict.STORED} and late.match().leading_hits == 4
+    assert (early.hits(), late.hits()) == (0, 4)
+    assert set(early.offload().verdicts) == {Verdict.STORED} and early.match().leading_hits == 4
 
 
 @pytest.mark.slow
@@ -107,23 +112,16 @@ def test_all_ranks_hear_of_the_retention_though_an_executor_dies(
 
 @pytest.mark.slow
 @pytest.mark.parametrize("first_expire_s", [None, 300])
-def test_a_later_offload_ends_a_copy_on_a_node_that_is_away(cluster, first_expire_s):
+def test_a_later_offload_ends_no_copy_and_needs_no_node_that_is_away(cluster, first_expire_s):
     nodes = [cluster.node("2MiB", "--data-dir", quiet_folder(cluster)) for _ in range(2)]
     prompt = Prompt(replica := replica_of(cluster), expire_s=first_expire_s)
     (other,) = [node for node in nodes if not node.stats().blocks]
     copies = share(prompt)
     other.kill()
-    # It may have another write too, so the time is not confirmed.
-    assert set(prompt.offload(expire_s=0.5).reasons) == {Reason.NODE_UNHEALTHY}
-    prompt.wait_out(0.5)
+    eventually(lambda: set(prompt.offload(expire_s=0).reasons) == {Reason.OUTLASTS})
     other.start()
-
-    def reasons():
-        return {reason for keys in copies for reason in run(replica, "lookup", keys).reasons}
-
-    assert eventually(lambda: Reason.NODE_UNHEALTHY not in (r := reasons()) and r) == {
-        Reason.ABSENT
-    }
+    for keys in copies:
+        eventually(lambda keys=keys: all(run(replica, "lookup", keys).ok))
 
 
 @pytest.mark.slow
@@ -162,29 +160,16 @@ def test_an_executor_of_release_0_9_gets_no_expiring_block_to_copy(cluster):
         assert old.get(block_id(1), 4) == b"data"
 
 
-def test_offloads_with_one_deadline_or_one_expire_s_add_nothing_to_the_log(cluster):
+def test_offloads_with_one_deadline_or_one_expire_s_hit_and_add_nothing_to_the_log(cluster):
     """K486. Each takes another while to reach the node."""
     cluster.node("2MiB", "--data-dir", folder := quiet_folder(cluster))
-    prompt, log = Prompt(replica_of(cluster), 1, expire_s=86_400), folder / "kvpact.log"
-    before = len(LogFile(log).records)
-    for expire_s, entries in ((86_400, 0), (3600, 1)):
-        for turn in range(20):
-            assert set(prompt.offload(expire_s=expire_s - turn / 4).verdicts) == {Verdict.HIT}
-        assert len(LogFile(log).records) == before + entries
-
-
-def test_a_tenant_that_has_its_share_of_the_log_stops_no_other(cluster, tmp_path):
-    """K486."""
-    (tmp_path / "sitecustomize.py").write_text(
-        "from kvpact.protocol import expiries\nexpiries.MOST_PASSING = 20\n"
-    )
-    cluster.node(env={"PYTHONPATH": str(tmp_path)})
-    replica = replica_of(cluster, machines=1)
-    *taken, refused, other = [Prompt(replica, 1, tenant=t, expire_s=300) for t in "a" * 11 + "b"]
-    assert all(all(prompt.offload(expire_s=200).ok) for prompt in taken)
-    assert set(refused.offload(expire_s=0).reasons) == {Reason.STORE_FULL} and refused.hits()
-    assert all(taken[0].offload(expire_s=200).ok) and all(refused.offload(expire_s=300).ok)
-    assert all(other.offload(expire_s=0).ok) and not other.hits()
+    replica, log = replica_of(cluster), folder / "kvpact.log"
+    before, deadline_s = len(LogFile(log).records), time.monotonic() + 86_400
+    prompt = Prompt(replica, 1, expire_s=86_400)
+    for _ in range(20):
+        for expire_s in (86_400, deadline_s - time.monotonic()):
+            assert set(prompt.offload(expire_s=expire_s).verdicts) == {Verdict.HIT}
+    assert len(LogFile(log).records) == before
 
 
 @pytest.mark.slow
