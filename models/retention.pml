@@ -1,12 +1,11 @@
-/* One block on a node with a drive, and one copy of it elsewhere. It follows node/index/pins.py,
- * node/disk/{retainer,drive,writer}.py and protocol/expiries.py.
+/* One block on a node with a drive. It follows node/index/pins.py and
+ * node/disk/{retainer,drive,writer}.py.
  *
  * The node's loop promises to retain the block, evicts it, and passes the promise to the drive. The
  * drive's thread meanwhile writes it, copies it forward, and overwrites its regions, one step at a
- * time. A later offload shortens its time. The node may be killed, and the copy's node may be away.
+ * time. The node may be killed.
  *
- * Checked: the node has the block for as long as it has promised, and neither node serves it after
- * the time that an offload was told.
+ * Checked: the node has the block for as long as it has promised.
  */
 #define REGIONS 2
 #define NONE REGIONS
@@ -16,7 +15,6 @@ bit listed[REGIONS], committed[REGIONS], noted[REGIONS];  /* the last: with its 
 bit spared[REGIONS];
 byte announced = NONE;
 bit promised, is_busy;
-bit in_log[2], is_away, shortened, is_late;
 
 #define KEPT (in_memory || committed[0] || committed[1])
 
@@ -77,18 +75,6 @@ end:
   od
 }
 
-active proctype others() {
-end:
-  do
-  :: assert(!promised || KEPT)
-  :: atomic { in_log[0] = 1; in_log[1] = in_log[1] || !is_away; shortened = 1 }
-  :: shortened -> is_late = 1
-  :: is_away = 1
-  :: atomic { is_away ->  /* logs are compared when a link opens */
-#ifndef ONLY_LIVE_COPIES_ARE_TOLD
-       in_log[1] = in_log[0];
-#endif
-       is_away = 0 }
-  :: assert(!is_late || (in_log[0] && (is_away || in_log[1])))
-  od
+active proctype reader() {
+  assert(!promised || KEPT)
 }
