@@ -210,7 +210,9 @@ def _stored_prefix(operation):
     length, known_s = _stored_prefix(operation.basis) if operation.basis else (0, 0.0)
     if length < start:
         return length, known_s
-    return start + (*operation.first.ok, False).index(False), max(known_s, operation.first.ended_s)
+    done = operation.first.completion
+    are_there = [ok or why is Reason.OUTLASTS for ok, why in zip(done.ok, done.reasons, strict=True)]
+    return start + (*are_there, False).index(False), max(known_s, operation.first.ended_s)
 
 
 def _began_s(operation):

@@ -1,15 +1,13 @@
 """Retained blocks outlast floods and faults, and expired ones are never served."""
 
 from math import inf
-from unittest.mock import patch
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
-from kvpact.protocol import expiries
-from kvpact.protocol.revocations import Log
+from simulation.checks import showing
 from simulation.ending import AFTERSHOCK_S
 from simulation.faults import DURATIONS_S, Faults
-from simulation.network import FIRST_DATE_S
+from simulation.terms import TICK_S, Terms, least_life_s, life_s
 from simulation.world import Setup, running
 
 MEMORY_BLOCKS, FLOOD_BLOCKS = 60, 20
@@ -22,8 +20,6 @@ FAULTS = (
 )
 
 
-# So that entries leave the log while there are still faults and reads.
-@patch.multiple(expiries, ROUND_S=1, SKEW_S=0.02)
 def retention(clock, ranks):
     rng = clock.rng
     setup = Setup(min(ranks, 3), replicas=2, nodes=clock.draw("nodes", (1, 2)), durable=True)
@@ -54,15 +50,9 @@ def retention(clock, ranks):
             _read(world, chain)
         _judge(world)
         clock.run(clock.now + max(TIMES_S) + 5)
-        may_stay = ahead_s and setup.nodes > 1  # until the right date has reached them
         for stats in [node.stats() for node in world.nodes]:
             left = stats.retained_bytes + stats.disk_retained_bytes
             world.checks.require(not left, "bounded state", f"{left} bytes are retained for ever")
-        for saved in [Log(e) for node in world.nodes for e in node.back_up()[1].logs.values()]:
-            date_s = FIRST_DATE_S + clock.now
-            left = [until_s for until_s in saved.passing if until_s < date_s - 5 or not may_stay]
-            world.checks.require(not left, "bounded state", "expiries stay in a log")
-            world.history.counts["logs with a horizon"] += saved.horizon_s > 0
         return world.history
 
 
@@ -113,16 +103,18 @@ def _judge(world):
     """The calls were made one after another. A time counts from some moment during its call."""
     require, counts = world.checks.require, world.history.counts
     promised_s = {}  # by exact key
-    first_s = {}  # by stamp: one write has several exact keys
-    gone_s, may_go_s = {}, {}  # by stamp, and by key
+    gone_s, may_go_s = {}, {}  # by stamp
+    unreported_s = {}  # by hash: the earliest end of a write whose ranks all died first
+    terms = Terms(world.history)
     for operation in world.history.operations:
-        retain_s, expire_s = map(operation.terms.get, ("retain_s", "expire_s"))
-        if expire_s:  # even one that fails may shorten the time of a block
-            for key in map(hash_of, operation.keys):
-                soonest_s = operation.began_s + max(0.995 * expire_s - 0.01, 0)
-                may_go_s[key] = [*may_go_s.get(key, ()), soonest_s]
+        retain_s, expire_s = operation.terms.get("retain_s"), life_s(operation)
+        soonest_s = operation.began_s + max(least_life_s(expire_s) - TICK_S, 0)
         if not operation.first:
+            for name in map(hash_of, operation.keys):
+                unreported_s[name] = min(unreported_s.get(name, inf), soonest_s)
             continue
+        with showing(operation):
+            terms.check(operation)
         done = operation.first.completion
         ended = [call for call in operation.calls.values() if call.verdicts == done.verdicts]
         agreed = all(call.completion.retained == done.retained for call in ended)
@@ -133,15 +125,15 @@ def _judge(world):
                 is_late = operation.began_s > gone_s.get(stamp_of(exact), inf)
                 require(not is_late, "expired", f"{operation} hits an expired block", operation)
             counts["reads of expired blocks"] += operation.began_s > gone_s.get(stamp_of(key), inf)
-            stored_s, until_s = first_s.get(stamp_of(key), 0), promised_s.get(key, 0)
-            ends_s = [until_s, *[s for s in may_go_s.get(hash_of(key), ()) if s >= stored_s]]
-            if operation.ended_s < min(ends_s):
+            if operation.ended_s < min(promised_s.get(key, 0), may_go_s.get(stamp_of(key), inf)):
                 counts["reads of retained blocks"] += 1
                 require(reason is not Reason.ABSENT, "retained", f"{operation} misses", operation)
-            if exact:
-                first_s.setdefault(stamp_of(exact), operation.began_s)
+            if verdict is Verdict.STORED:
+                may_go_s[stamp_of(exact)] = soonest_s
+            elif exact:
+                may_go_s.setdefault(stamp_of(exact), unreported_s.get(hash_of(key), inf))
             if exact and is_retained:
                 promised_s[exact] = max(promised_s.get(exact, 0), operation.began_s + retain_s)
-            if exact and expire_s:
+            if exact:
                 stamp = stamp_of(exact)
                 gone_s[stamp] = min(gone_s.get(stamp, inf), operation.ended_s + expire_s)

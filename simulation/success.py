@@ -101,25 +101,17 @@ class Success:
         if reason is Reason.DEADLINE and operation.deadline_s is not None:
             waited_s = operation.first.ended_s - operation.began_s
             return waited_s >= operation.deadline_s - CLOCK_STEP_S or self._foreseen(operation)
+        if reason is Reason.OUTLASTS:  # an answer, which `terms.py` judges
+            return True
         if reason is None or operation.kind is not Kind.OFFLOAD:
             return reason in _ANSWERS
         if reason is Reason.RIVAL_WRITE:
             return self._rival_is_stuck(Write(operation, position), operation, set())
-        if reason is Reason.NODE_UNHEALTHY:
-            return self._shortens_in_a_fault(Write(operation, position))
         if reason in _OF_AN_ENDED_WRITE and self._may_have_ended(Write(operation, position)):
             return True
         return reason in (Reason.STORE_FULL, Reason.NO_SECOND_COPY) and (
             self._excuses.may_be_at_quota(operation, operation.ended_s)
             or self._overfills(operation)
-        )
-
-    def _shortens_in_a_fault(self, write):
-        """Every node must confirm an earlier time for a block that is stored already."""
-        offload, excuses = write.operation, self._excuses
-        nodes = {node.name for node in offload.replica.world.nodes}
-        return excuses.terms.may_shorten_a_hit(write) and excuses.fault_among(
-            offload.replica, nodes, offload.began_s, offload.ended_s
         )
 
     def _may_have_ended(self, write):

@@ -6,29 +6,40 @@ time may also be off by the greatest such lag."""
 from collections import defaultdict
 from math import inf
 
-from kvpact import Kind, Verdict
+from kvpact import Kind, Reason, Verdict
 from kvpact.keys.forms import hash_of, stamp_of
 from kvpact.node.index.pins import ROUNDING
-from kvpact.protocol.keeping import with_lead
 from simulation.checks import Violation
-from simulation.history import block_of
+from simulation.history import Write, block_of
 
 TICK_S = 0.01  # to which a drive rounds an expiry
+
+
+def least_life_s(expire_s):
+    """Promise 9 lets a block expire this early."""
+    return max(0.995 * expire_s, expire_s - 10)
+
+
+def life_s(call):
+    return inf if (expire_s := call.terms.get("expire_s")) is None else expire_s
 
 
 class Terms:
     def __init__(self, history):
         self._history, self._lag_s = history, history.clock_lag_s + TICK_S
-        self._expiring = defaultdict(list)  # offloads, by tenant and hash
+        self._writes = defaultdict(list)  # by tenant and hash
         self._gone_s = defaultdict(lambda: inf)  # by stamp
         # By stamp and `block_of`: the calls that have retained that write, or given it two copies.
         self._retainers, self._pairers = defaultdict(list), defaultdict(list)
         for operation in history.operations:
-            if operation.terms:
+            for position, key in enumerate(operation.keys):
+                if operation.kind is Kind.OFFLOAD and operation.calls:
+                    self._writes[operation.tenant, hash_of(key)].append(Write(operation, position))
+            if operation.terms and operation.first:
                 self._note(operation)
 
     def check(self, operation):
-        """None of its hits has expired or been erased."""
+        """None of its hits has expired or been erased, and what it says of their ends is true."""
         done, history = operation.first.completion, self._history
         for verdict, key in zip(done.verdicts, done.exact_keys, strict=True):
             if verdict is Verdict.HIT and (promise := self._ban(stamp_of(key), operation)):
@@ -36,41 +47,52 @@ class Terms:
         for stamp in filter(None, map(stamp_of, operation.keys)):
             if promise := self._ban(stamp, operation):
                 history.counts[f"reads of {promise} blocks"] += 1
+        if life_s(operation) < inf or Reason.OUTLASTS in done.reasons:
+            self._check_ends(operation)
+
+    def _check_ends(self, call):
+        done, history = call.first.completion, self._history
+        for key, exact_key, reason in zip(call.keys, done.exact_keys, done.reasons, strict=True):
+            if write := exact_key and history.named.get(stamp_of(exact_key)):
+                history.counts["ends judged"] += 1
+                if self._earliest_end_s(write) > call.first.ended_s + life_s(call):
+                    raise Violation("expired", f"{call} is ok, though {write} ends later")
+            elif reason is Reason.OUTLASTS:
+                history.counts["longer writes judged"] += 1
+                writes = self._writes[call.tenant, hash_of(key)]
+                if not any(self._may_outlast(write, call) for write in writes):
+                    raise Violation("outlasts", f"no write of {hash_of(key)} outlasts {call}")
+
+    def _may_outlast(self, write, call):
+        """A write with the call's own life never does, whichever of the two began first."""
+        return (
+            write.verdict in (None, Verdict.STORED)
+            and write.operation.began_s < call.first.ended_s
+            and life_s(write.operation) > life_s(call)
+            and self._latest_end_s(write) > call.began_s + life_s(call)
+        )
+
+    def _earliest_end_s(self, write):
+        return write.operation.began_s + least_life_s(life_s(write.operation)) - self._lag_s
+
+    def _latest_end_s(self, write):
+        """The slices of a call that nobody lived to report may arrive at any time."""
+        first = write.operation.first
+        return first.ended_s + life_s(write.operation) + self._lag_s if first else inf
 
     def may_have_ended(self, write, until_s):
-        """By an expiry or an erasure. Even an offload that fails may shorten a block's time."""
-        offload = write.operation
-        return self._meets_erasure(offload, until_s) or any(
-            other.began_s + with_lead(other.terms["expire_s"]) - self._lag_s < until_s
-            for other in self._expiring[offload.tenant, hash_of(write.key)]
-            if other.ended_s >= offload.began_s or not other.ok
-        )
-
-    def may_shorten_a_hit(self, write):
-        """Whether its block may be stored, and its tenant has given a longer life. No executor can
-        tell which blocks an absent node has."""
-        offload, name = write.operation, hash_of(write.key)
-        others = [
-            each
-            for each in self._history.operations
-            if each.kind is Kind.OFFLOAD and each.tenant == offload.tenant
-            if each is not offload and each.began_s < offload.ended_s
-        ]
-        return any(_life_s(each) > _life_s(offload) for each in others) and any(
-            hash_of(key) == name and _may_be_stored(each, position)
-            for each in others
-            if each.ended_s + _life_s(each) + self._lag_s > offload.began_s
-            for position, key in enumerate(each.keys)
-        )
+        """By its own expiry or by an erasure. No other call ends it."""
+        is_due = self._earliest_end_s(write) < until_s
+        return is_due or self._meets_erasure(write.operation, until_s)
 
     def expires_during(self, write):
         """Whether some write of its block may, while its offload is under way."""
         offload = write.operation
         return any(
-            other.began_s + with_lead(expire_s) - self._lag_s < offload.ended_s
-            and other.ended_s + expire_s + self._lag_s > offload.began_s
-            for other in self._expiring[offload.tenant, hash_of(write.key)]
-            for expire_s in [other.terms["expire_s"]]
+            other.verdict is not Verdict.HIT
+            and self._earliest_end_s(other) < offload.ended_s
+            and self._latest_end_s(other) > offload.began_s
+            for other in self._writes[offload.tenant, hash_of(write.key)]
         )
 
     def retained_blocks(self, from_s, to_s):
@@ -114,28 +136,13 @@ class Terms:
         return None
 
     def _note(self, operation):
-        if expire_s := operation.terms.get("expire_s"):
-            for key in operation.keys:
-                self._expiring[operation.tenant, hash_of(key)].append(operation)
-        if not operation.first:
-            return
         done = operation.first.completion
         for key, is_retained in zip(done.exact_keys, done.retained, strict=True):
             if not key:
                 continue
-            if expire_s:
-                gone_s = operation.first.ended_s + expire_s + self._lag_s
-                self._gone_s[stamp_of(key)] = min(self._gone_s[stamp_of(key)], gone_s)
+            gone_s = operation.first.ended_s + life_s(operation) + self._lag_s
+            self._gone_s[stamp_of(key)] = min(self._gone_s[stamp_of(key)], gone_s)
             if is_retained:
                 self._retainers[stamp_of(key), block_of(key)].append(operation)
             if operation.kind is Kind.OFFLOAD and operation.terms.get("copies") == 2:
                 self._pairers[stamp_of(key), block_of(key)].append(operation)
-
-
-def _life_s(offload):
-    return inf if (expire_s := offload.terms.get("expire_s")) is None else expire_s
-
-
-def _may_be_stored(offload, position):
-    verdicts = offload.first.completion.verdicts[position : position + 1] if offload.first else ()
-    return Verdict.FAILED not in verdicts

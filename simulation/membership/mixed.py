@@ -5,17 +5,16 @@ from dataclasses import dataclass
 from functools import partial
 from math import inf
 
-from kvpact import Verdict
+from kvpact import Reason, Verdict
 from kvpact.cluster.timing import RESTART_S
 from kvpact.keys.forms import hash_of, stamp_of
 from kvpact.keys.identity import tenant_id
-from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.revocations import erasure, quota
 from simulation.checks import Violation
 from simulation.membership import stories
 from simulation.membership.replica import SLOTS
 from simulation.membership.traffic import BLOCKS, Traffic, Written
-from simulation.terms import TICK_S
+from simulation.terms import TICK_S, least_life_s
 
 TENANTS, FLOODER = ("acme", "other", None), "flooder"
 LASTS_S, FOR_GOOD_S = 15.0, 3600.0
@@ -31,10 +30,15 @@ class _Terms:
     tenant: str | None
     began_s: float
     stored_s: float
+    life_s: float
     gone_s: float = inf
     is_retained: bool = False
     copies: int = 1
     paired_s: float = 0.0  # when the second was asked for
+
+    @property
+    def may_go_s(self):
+        return self.began_s + least_life_s(self.life_s) - TICK_S
 
 
 class TrafficWithTerms(Traffic):
@@ -43,10 +47,10 @@ class TrafficWithTerms(Traffic):
         self.erasures = []  # of acme: when each began, and when it was confirmed
         self._shares = [world.rng.choice((0, 0.3, 0.8)) for _ in range(3)]
         self._terms, self._retained = {}, 0  # by stamp
-        self._may_go_s = defaultdict(lambda: inf)  # by tenant and hash
+        self._offloads = defaultdict(list)  # by tenant and first hash: a `_Terms` for each
 
     def write(self, replica, kind, blocks=BLOCKS):
-        """A rival of the same tenant amends the earlier writes."""
+        """A rival of the same tenant may find the earlier writes, and asks for other terms."""
         world, clock, began_s = self._world, self._world.clock, self._world.clock.now
         tenant = replica.tenant = world.rng.choice(TENANTS)
         terms = replica.terms = self._draw_terms(blocks)
@@ -58,18 +62,21 @@ class TrafficWithTerms(Traffic):
             self._plain_keys.append(keys)
         elif kind == "chain" and (found := (yield "match", hashes)):
             keys = found.keys
-        could_go_s, expire_s = self._may_go_s[tenant, hashes[0]], terms.get("expire_s", inf)
-        for slot, (label, name) in enumerate(zip(labels, hashes, strict=True)):
+        expire_s, offloads = terms.get("expire_s", inf), self._offloads[tenant, hashes[0]]
+        for slot, label in enumerate(labels):
             replica.fill(slot, label)
-            self._may_go_s[tenant, name] = min(could_go_s, began_s + with_lead(expire_s))
+        offloads.append(offload := _Terms(tenant, began_s, inf, expire_s))
         done = yield "offload", keys, range(blocks)
+        offload.stored_s = clock.now if done else inf
         written = []
         for slot, key in enumerate(done.exact_keys if done else ()):
             if done.verdicts[slot] is Verdict.STORED:
                 written.append(Written(key, labels[slot]))
-                self._terms[stamp_of(key)] = _Terms(tenant, began_s, clock.now)
+                self._terms[stamp_of(key)] = _Terms(tenant, began_s, clock.now, expire_s)
             if own := key and self._terms.get(stamp_of(key)):
                 self._judge_hit(key, tenant, began_s)
+                if own.may_go_s > clock.now + expire_s:
+                    raise Violation("expired", f"an offload with {terms} is ok, though {own}")
                 own.gone_s = min(own.gone_s, clock.now + expire_s)
                 own.is_retained |= done.retained[slot]
                 if own.copies < terms.get("copies", 1):
@@ -78,10 +85,18 @@ class TrafficWithTerms(Traffic):
         world.counts["stored"] += len(written)
         if keys is not hashes and len(written) == blocks:
             self.chains.append((hashes, written))
-        may_fail = could_go_s < clock.now or self._meets_erasure(tenant, began_s)
-        if not (done and all(done.ok)) and world.was_calm_since(began_s) and not may_fail:
-            raise Violation("work", f"an offload with {terms} failed: {done and set(done.reasons)}")
-        return bool(done) and all(done.ok)
+        reasons = set(done.reasons) if done else set()
+        if Reason.OUTLASTS in reasons:
+            world.counts["outlasted"] += 1
+            if not any(_may_outlast(each, offload) for each in offloads):
+                raise Violation("outlasts", f"no write outlasts an offload with {terms}")
+        is_there = bool(done) and reasons <= {None, Reason.OUTLASTS}
+        may_fail = self._meets_erasure(tenant, began_s) or any(
+            each.may_go_s < clock.now and began_s < each.stored_s + each.life_s for each in offloads
+        )
+        if not is_there and world.was_calm_since(began_s) and not may_fail:
+            raise Violation("work", f"an offload with {terms} failed: {done and reasons}")
+        return is_there
 
     def flood(self, replica, until_s):
         replica.tenant = FLOODER
@@ -132,10 +147,15 @@ class TrafficWithTerms(Traffic):
         world, own = self._world, self._terms[stamp_of(key)]
         return (
             sum(at_s > own.paired_s for at_s in world.losses_s[stamp_of(key)]) >= own.copies
-            or self._may_go_s[own.tenant, hash_of(key)] < world.clock.now + TICK_S
+            or own.may_go_s < world.clock.now
             or self._meets_erasure(own.tenant, own.began_s)
             or (not own.is_retained and any(node.index.stats.evicted for node in world.nodes))
         )
+
+
+def _may_outlast(write, call):
+    is_longer = write.life_s > call.life_s
+    return is_longer and write.stored_s + write.life_s > call.began_s + call.life_s
 
 
 def with_terms(changes, world):
