@@ -211,7 +211,9 @@ def _stored_prefix(operation):
     if length < start:
         return length, known_s
     done = operation.first.completion
-    are_there = [ok or why is Reason.OUTLASTS for ok, why in zip(done.ok, done.reasons, strict=True)]
+    are_there = [
+        ok or why is Reason.OUTLASTS for ok, why in zip(done.ok, done.reasons, strict=True)
+    ]
     return start + (*are_there, False).index(False), max(known_s, operation.first.ended_s)
 
 

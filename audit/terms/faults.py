@@ -177,7 +177,7 @@ class Faults:
                         await asyncio.to_thread(rig.drives[node].power_on)
 
     async def restore(self, nodes, length, which=slice(3)):
-        """A node's files go back to before an erasure, and some shortened expiries."""
+        """A node's files go back to before an erasure."""
         rig, node = self.rig, self.rng.choice(nodes)
         backup, folders = (
             SCRATCH / f"backup-{node}",

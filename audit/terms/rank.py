@@ -53,7 +53,7 @@ class Rank:
     def __init__(self, slots, shard_bytes, **options):
         each = SHARDS // len(options["ranks"])
         shards = range(options["rank"] * each, (options["rank"] + 1) * each)
-        if each > 1:  # the previous release lacks the argument
+        if each > 1:
             options["shards"] = list(shards)
         self.parts = {
             s: slice(i * shard_bytes, (i + 1) * shard_bytes) for i, s in enumerate(shards)

@@ -16,6 +16,10 @@ def noticed(fault):
     return fault["t"] + (RECOVERY_S if fault["what"] in AILING else NOTICE_S)
 
 
+def life_of(op):
+    return op["terms"].get("expire_s", math.inf)
+
+
 class Record:
     def __init__(self, events):
         self.events = defaultdict(list)
@@ -44,6 +48,7 @@ class Record:
             self.erasures[erasure["words"][1]].append(erasure)
         self.capped = {each["words"][1]: int(each["words"][2]) for each in self.commands("quota")}
         upgrades = [each["end"] for each in self.commands("upgrade") if each["status"] == 0]
+        self.upgrading = min((each["t"] for each in self.commands("upgrade")), default=math.inf)
         self.upgraded = min(upgrades, default=math.inf) if self.setup["previous"] else 0
 
     def commands(self, word):
@@ -88,21 +93,30 @@ class Record:
     def expiry(self, tenant, block, name, before):
         """The latest time at which the write expires, by the calls that ended before then."""
         ends = (
-            op.first_done + op["terms"].get("expire_s", math.inf)
+            op.first_done + life_of(op)
             for op, _ in self.sightings[tenant, block].get(name, ())
             if op.first_done < before
         )
         return min(ends, default=math.inf)
 
+    def is_old(self, op):
+        return bool(self.setup["previous"]) and op["replica"] == OLD_REPLICA
+
+    def earliest_end(self, offload):
+        """Of the writes that it has stored."""
+        life_s = life_of(offload)  # docs/promises.md says how early they may go
+        return offload.began + max(0.995 * life_s, life_s - 10) - self.setup["skew_s"]
+
+    def shorteners(self, tenant, block, write):
+        """Only a replica of release 0.11 shortens, and only until the upgrade. Even a call that
+        failed may have had its effect."""
+        later = (op for op in self.offloads[tenant, block] if op.ended >= write.began)
+        return [op for op in later if self.is_old(op) and op.began < self.upgraded]
+
     def may_have_ended(self, tenant, block, write, t):
-        """By an expiry or an erasure. Even a call that failed may have had its effect."""
-        for op in self.offloads[tenant, block]:
-            expire_s = op["terms"].get("expire_s", math.inf)
-            least_s = (
-                max(0.995 * expire_s, expire_s - 10) - self.setup["skew_s"]
-            )  # docs/retention.md
-            if op.ended >= write.began and op.began + least_s < t:
-                return True
+        """By an expiry or an erasure."""
+        if any(self.earliest_end(op) < t for op in [write, *self.shorteners(tenant, block, write)]):
+            return True
         for erasure in self.erasures[tenant]:
             faults = self.faults_between(erasure["t"], erasure["end"]) if erasure["status"] else []
             heard = max([erasure["end"], *(fault["end"] + RECOVERY_S for fault in faults)])
@@ -136,16 +150,13 @@ class Record:
         past = [f for f in self.faults if f["nodes"] and since.began < f["t"] + 1 < read.ended + 1]
         if since is not write and any(fault["t"] < since.ended + SPREAD_S for fault in past):
             return None
-        is_old = self.setup["previous"] and read["replica"] == OLD_REPLICA
-        if is_old and "expire_s" in write["terms"]:  # docs/retention.md
-            return None
         # A quota can fill a tenant's share of the drives, and then only memory keeps the promise.
         on_disk = math.inf if tenant in self.capped else since.ended + ON_DISK_S
         losses = [f for f in past if f["loses"] == "all" or (f["loses"] and f["t"] < on_disk)]
         if not away and not losses:
             return why
         pairings = [op for op, _ in seen if op["terms"].get("copies") == 2]
-        if pairings and not is_old and self.spares_a_copy(pairings[0], read, away, losses):
+        if pairings and self.spares_a_copy(pairings[0], read, away, losses):
             return f"{why} with two copies"
         return None
 

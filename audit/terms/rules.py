@@ -6,7 +6,7 @@ from collections import Counter
 from audit.rank import DAMAGED
 from audit.record import RECOVERY_S, VERDICT_S
 from audit.rig import node_ip
-from audit.terms.record import Record, noticed
+from audit.terms.record import Record, life_of, noticed
 
 UNTRIMMED_BYTES = 2 << 20  # drives are brought back to a quota once a second
 EARLY_S = 0.025  # the grain of a wait
@@ -96,6 +96,40 @@ def served_expired(record):
                 yield op, f"block {at} had expired {op.began - ended:.2f} s before"
 
 
+def outlasted_wrongly(record):
+    """A call ends as `outlasts` only for a write with a longer life, which ends after its time."""
+    for op in record.ops.values():
+        if "outlasts" in op.reasons and op.verdicts:
+            blocks = zip(op["blocks"], op.verdicts, strict=True)
+            are_outlasted = [
+                any(may_outlast(record, write, block, op) for write in writes)
+                for block, verdict in blocks
+                if verdict in "fm"
+                for writes in [record.offloads[op["tenant"], block]]
+            ]
+            is_right = (all if op.reasons == {"outlasts"} else any)(are_outlasted)
+            yield op, not is_right and "no write outlasts it"
+
+
+def may_outlast(record, write, block, op):
+    return (
+        write.verdict(block) in "s"
+        and write.began < op.first_done
+        and life_of(write) > life_of(op)
+        and write.first_done + life_of(write) + record.setup["skew_s"] > op.began + life_of(op)
+    )
+
+
+def confirmed_wrongly(record):
+    """A call with an expiry is ok only for a write that ends by then."""
+    for op in record.ops.values():
+        for at, block, name in record.found(op) if life_of(op) < math.inf else ():
+            if write := record.writers.get((block, name)):
+                setters = [write, *record.shorteners(op["tenant"], block, write)]
+                is_longer = min(map(record.earliest_end, setters)) > op.first_done + life_of(op)
+                yield op, is_longer and f"block {at} is from write {write['op']}, which ends later"
+
+
 def lost_block(record):
     for op in record.ops.values():
         for at, verdict in enumerate(op.verdicts if op["kind"] in ("reload", "lookup") else ""):
@@ -150,17 +184,25 @@ def is_undisturbed(record, op):
 
 
 def has_failed(record, op):
-    """Other than by an erasure, a quota, its own expiry or an unfinished upgrade."""
+    """Other than by an erasure, a quota, a longer write or its own expiry."""
     if any(
         each["t"] < op.ended and op.began < each["end"] for each in record.erasures[op["tenant"]]
     ):
         return False
-    fair = {"absent"}
+    fair = {"absent", "outlasts"}
     if op["tenant"] in record.capped:
         fair.add("store_full")
-    if op.began < record.upgraded:
-        fair.add("unsupported")
-    if op.began + op["terms"].get("expire_s", math.inf) < op.ended:
+    if (
+        record.is_old(op)
+        and record.upgrading < op.ended
+        and any(
+            may_outlast(record, write, block, op)
+            for block in op["blocks"]
+            for write in record.offloads[op["tenant"], block]
+        )
+    ):
+        fair.add("store_full")  # release 0.11 does not know `outlasts`
+    if op.began + life_of(op) < op.ended:
         fair |= {"no_second_copy", "incomplete_write"}
     is_unexplained = "f" in op.verdicts and op.reasons <= {"absent"}
     return bool(op.reasons - fair) or is_unexplained or not op.verdicts
@@ -231,10 +273,11 @@ def raised(record):
         yield None, str(event)
 
 
-SAFETY = [wrong_bytes, invented, disagreed, served_erased, left_bytes, served_expired, over_quota]
+SAFETY = [wrong_bytes, invented, disagreed, served_erased, left_bytes, over_quota]
+EXPIRY = [served_expired, confirmed_wrongly, outlasted_wrongly]
 LOSSES = [lost_block, lost_prefix, not_repaired, evicted_majority]
 TIMED = [waited_wrongly, work_failed, not_stored_elsewhere, taken_for_sick]
-RULES = [*SAFETY, *LOSSES, *TIMED, legible, command_failed, raised]
+RULES = [*SAFETY, *EXPIRY, *LOSSES, *TIMED, legible, command_failed, raised]
 
 
 def check(events):

@@ -33,8 +33,8 @@ class Traffic:
             return None
         if tenant and not keys:
             terms["tenant"] = tenant
-        if replica is None or (rig.is_old(replica) and (terms or tenant)):
-            replica = self.some_replica(terms or tenant)
+        if replica is None:
+            replica = self.rng.randrange(len(MACHINES))
         call = {"op": op, "kind": kind, "blocks": blocks, "terms": terms, "patience_s": None}
         if replica == ASYNC_REPLICA and self.rng.random() < 0.1:  # its task is cancelled
             call["patience_s"] = self.rng.choice([0, 0.001, 0.003, 0.01])
@@ -53,10 +53,6 @@ class Traffic:
                         report |= {"keys": None, "exact_keys": None}
         del rig.listeners[op]
         return result
-
-    def some_replica(self, needs_terms):
-        able = [r for r in range(len(MACHINES)) if not (needs_terms and self.rig.is_old(r))]
-        return self.rng.choice(able)
 
     def new_blocks(self, count):
         first = next(self.prompts) * CHAIN
@@ -97,7 +93,7 @@ class Traffic:
         await self.request(tenant, blocks, terms)
 
     async def request(self, tenant, blocks, terms):
-        replica = self.some_replica(terms or tenant)
+        replica = self.rng.randrange(len(MACHINES))
         renewal = {"retain_s": terms["retain_s"]} if "retain_s" in terms else {}
         found = await self.call("match", tenant, blocks, None, replica, **renewal)
         if not found or not found.get("keys"):

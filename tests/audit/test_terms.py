@@ -4,6 +4,7 @@ import pytest
 
 from audit.rank import DAMAGED
 from audit.terms.rank import shard_of, write_in, writes_in_file
+from audit.terms.rig import OLD_REPLICA
 from audit.terms.rules import RULES, check
 
 BLOCK, NAME, WRITE, READ = 7, 70, 1, 2
@@ -12,9 +13,9 @@ BLOCK, NAME, WRITE, READ = 7, 70, 1, 2
 class Story:
     """A right record: a block is stored at 10 s, and read by its exact key at 100 s."""
 
-    def __init__(self, evicts=False, **terms):
+    def __init__(self, evicts=False, previous="", **terms):
         self.events = []
-        self.add("setup", 0, evicts=evicts, previous="", racks=3, sealed=False, skew_s=0)
+        self.add("setup", 0, evicts=evicts, previous=previous, racks=3, sealed=False, skew_s=0)
         self.write = self.call(WRITE, 10, "offload", "s", **terms)
         self.read = self.call(READ, 100, "reload", "h")
         self.add("closing", 1000)
@@ -23,16 +24,20 @@ class Story:
         self.events.append({"e": event, "t": t, **fields})
         return self.events[-1]
 
-    def call(self, op, t, kind, verdict, took_s=0.01, tenant="acme", **terms):
+    def call(self, op, t, kind, verdict, took_s=0.01, tenant="acme", replica=0, **terms):
         """Returns its two ranks' reports."""
         keys = {"blocks": [BLOCK], "asked": [NAME if kind == "reload" else None], "plain": False}
-        self.add("call", t, op=op, kind=kind, replica=0, tenant=tenant, terms=terms, **keys)
+        self.add("call", t, op=op, kind=kind, replica=replica, tenant=tenant, terms=terms, **keys)
         got = {"verdicts": verdict, "retained": ["retain_s" in terms], "writes": [[WRITE]]}
         got["names"] = [NAME if verdict in "sh" and kind != "peek" else None]
         got["reasons"] = {"m": ["absent"], "f": ["no_second_copy"]}.get(verdict, [])
         for rank in range(2):
             self.add("sent", t, op=op, rank=rank)
         return [self.add("done", t + took_s, op=op, rank=rank, **got) for rank in range(2)]
+
+    def outlasted(self, op, t, reason="outlasts", **more):
+        for report in self.call(op, t, "offload", "f", **more):
+            report["reasons"] = [reason]
 
     def erase(self, t, status=0, tenant="acme"):
         self.add("command", t, words=["erase", tenant], end=t + 1, status=status)
@@ -50,6 +55,11 @@ def leave_bytes(story):
     story.add("scan", 203, began=202, file="kvpact.disk", writes=[WRITE])
 
 
+def expire_before_the_read(story):
+    (write,) = [each for each in story.events if each["e"] == "call" and each["op"] == WRITE]
+    write["terms"]["expire_s"] = 89
+
+
 def exceed_quota(story):
     story.add("command", 1, words=["quota", "other", "5"], end=2, status=0)
     story.add("tenants", 50, tenants=[{"name": "other", "used_bytes": 6, "disk_bytes": 0}])
@@ -64,7 +74,9 @@ DOCTORED = [
     ("served_erased", lambda s: s.erase(50)),
     ("left_bytes", leave_bytes),
     ("legible", lambda s: s.add("scan", 50, began=49, file="kvpact.disk", writes=[])),
-    ("served_expired", lambda s: s.call(3, 50, "offload", "h", expire_s=49)),
+    ("served_expired", expire_before_the_read),
+    ("confirmed_wrongly", lambda s: s.call(3, 50, "offload", "h", expire_s=60)),
+    ("outlasted_wrongly", lambda s: s.outlasted(3, 5, expire_s=60)),
     ("over_quota", exceed_quota),
     ("lost_block", lambda s: s.call(3, 50, "reload", "m")),
     ("lost_prefix", lambda s: s.call(3, 50, "match", "m")),
@@ -123,6 +135,40 @@ def test_what_a_full_store_owes(terms, faults, is_owed):
     for fault in faults:
         story.fault(*fault)
     assert story.fired() == ({"lost_block"} if is_owed else set())
+
+
+@pytest.mark.parametrize(
+    ("first_s", "second_s", "is_right"),
+    [(None, 60, True), (300, 259, True), (300, 261, False), (300, 300, False)],
+)
+def test_only_a_write_that_ends_later_outlasts_a_call(first_s, second_s, is_right):
+    story = Story(**{"expire_s": first_s} if first_s else {})
+    story.outlasted(3, 50, expire_s=second_s)
+    assert story.fired() == (set() if is_right else {"outlasted_wrongly"})
+
+
+def test_another_calls_expiry_excuses_no_miss():
+    story = Story()
+    story.outlasted(3, 150, expire_s=0)
+    story.call(4, 200, "reload", "m")
+    assert story.fired() == {"lost_block"}
+
+
+def test_dates_that_agree_excuse_no_refusal():
+    story = Story()
+    story.outlasted(3, 50, "clock", expire_s=60)
+    assert story.fired() == {"work_failed"}
+
+
+@pytest.mark.parametrize(
+    ("upgraded_s", "expire_s", "fired"),
+    [(500, 60, set()), (500, 49, {"served_expired"}), (20, 60, {"confirmed_wrongly"})],
+)
+def test_an_old_replica_shortens_until_the_upgrade(upgraded_s, expire_s, fired):
+    story = Story(previous="python")
+    story.add("command", upgraded_s - 1, words=["upgrade"], end=upgraded_s, status=0)
+    story.call(3, 50, "offload", "h", replica=OLD_REPLICA, expire_s=expire_s)
+    assert story.fired() == fired
 
 
 def test_a_second_rack_may_go_after_a_repair():

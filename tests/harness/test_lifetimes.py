@@ -5,6 +5,7 @@ import json
 import pytest
 
 from kvpact.cli import main
+from kvpact.harness.history import tables as t
 
 
 def under_a_flood(story, **plan):
@@ -59,6 +60,15 @@ def test_a_block_is_owed_until_it_expires_and_is_not_served_afterwards(story, re
         story.node(at_s)
     written = story.offload(10, [1])
     story.reload(read_s, [1], written * hits, asked=written)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("cause", "broken"), [("outlasts", {"outlasted"}), ("store_full", set())])
+def test_no_fault_excuses_a_write_that_outlasts_its_own_life(story, cause, broken):
+    story.change_plan(expire_s=5)
+    story.fault("9 pause node:0 for=3")
+    story.offload(10, [1])
+    story.offload(11, [1], t.FAILED, cause=cause)
     assert story.broken() == broken
 
 

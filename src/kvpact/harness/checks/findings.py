@@ -53,6 +53,7 @@ RULES = {
     "retired": (5, "a block was served or stored after its generation had been retired"),
     "erased": (8, "a write was served after its tenant had been erased"),
     "expired": (9, "a write was served after its `expire_s`"),
+    "outlasted": (9, "an offload ended as `outlasts`, though all writes have the same `expire_s`"),
     "straddle": (5, "a verdict is positive although ranks named different generations"),
     "replica_stuck": (6, "a replica did not store again within 10 s of the healing"),
     "node_unused": (6, "a node got no write within 10 s of its healing"),

@@ -16,6 +16,10 @@ def check_expired(history: History, outcomes: Outcomes, findings: Findings) -> N
         gone_us = _of_write(outcomes, "first_report_us", NEVER_US) + round(expire_s * 1e6)
         is_late = outcomes.of_blocks("first_submit_us") > gone_us + findings.clock_skew_us
         findings.judge("expired", outcomes.blocks["verdict"] == t.HIT, is_late, outcomes.block_name)
+        causes = [number for number, name in enumerate(history.causes) if name == "outlasts"]
+        is_outlasted = np.isin(outcomes.blocks["cause"], causes)
+        offloaded = outcomes.of_blocks("kind") == t.OFFLOAD
+        findings.judge("outlasted", offloaded, is_outlasted, outcomes.block_name)
 
 
 def unexpired_until_us(history: History, outcomes: Outcomes) -> Array:
