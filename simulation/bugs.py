@@ -10,6 +10,7 @@ import time
 from array import array
 from contextlib import contextmanager
 from itertools import count
+from math import inf
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -51,10 +52,11 @@ from kvpact.node.index.index import Index
 from kvpact.node.index.published import Published
 from kvpact.node.link.gauges import Path
 from kvpact.node.link.turns import Turns
+from kvpact.node.serve.amendments import Amending
 from kvpact.node.serve.clients import Clients
 from kvpact.node.serve.logs import Logs
 from kvpact.node.volume.volume import NoVolume
-from kvpact.protocol import codes
+from kvpact.protocol import codes, keeping
 from kvpact.protocol.messages import PENDING
 from simulation.drive import Drive
 
@@ -510,6 +512,31 @@ def rank_brings_no_log():
 
 def rank_does_not_save_its_log():
     return _edit(LogExchange, "learn", "if self._copy:", "if False:")
+
+
+# Expiry.
+
+
+def longer_write_is_a_hit():
+    return _edit(Amending, "_find_outlasting", "> latest_s", "> inf")
+
+
+def write_outlasts_its_own_life():
+    """As if a call's time counted from long before it."""
+    return _edit(Amending, "_find_outlasting", "> latest_s", "> latest_s - 5")
+
+
+def later_call_ends_a_longer_write():
+    def drop(answer, amending, may_wait):
+        for block, stamp in sorted(amending._outlasting):
+            amending._index.published.drop([block], array("Q", [stamp]))
+        return answer(amending, may_wait)
+
+    return _wrap(Amending, "__call__", drop)
+
+
+def writes_end_early():
+    return patch.multiple(keeping, LEAD_SHARE=0.999, MOST_LEAD_S=inf)
 
 
 # The disk tier.

@@ -34,15 +34,15 @@ def offload(world, keys, tenant=None, **terms):
     return operation
 
 
-@pytest.mark.xfail(reason="K566", strict=True, raises=Violation)
-def test_a_hung_drive_fails_no_offload_that_shortens_an_expiry():
+def test_a_hung_drive_fails_no_offload_with_a_shorter_expiry():
+    """K566."""
     with running(Clock(0), Setup(ranks=1, drives=1)) as world:
         world.wait_healthy()
         keys = world.fresh_keys(1)
         assert world.finish(offload(world, keys, expire_s=600)).ok
         world.nodes[0].drives[0].hang(3)
-        shorter = world.finish(offload(world, keys, expire_s=60))
-        world.checks.require(shorter.ok, "work succeeds", shorter.first.completion)
+        shorter = world.finish(offload(world, keys + world.fresh_keys(1), expire_s=60))
+        assert shorter.first.completion.reasons == (Reason.OUTLASTS, None)
 
 
 def test_a_second_that_only_a_dead_rank_knew_of_hears_the_verdict():

@@ -5,7 +5,7 @@ from math import inf
 
 import pytest
 
-from kvpact import Kind, Verdict
+from kvpact import Kind, Reason, Verdict
 from kvpact.executor.operations.tasks import checksums
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol.revocations import erasure
@@ -71,16 +71,17 @@ def test_a_waiting_match_has_no_hit_that_was_retired_since_its_last_walk(shape):
 
 
 @shapes
-def test_an_earlier_expiry_counts_from_the_start_of_a_long_offload(shape):
+def test_an_expiry_counts_from_the_start_of_a_long_offload_and_spares_a_longer_write(shape):
     """K753."""
     with slow_store(shape) as world:
         old, new = world.fresh_keys(2), world.fresh_keys(40)
         assert call(world, Kind.OFFLOAD, old, expire_s=600).ok
         offload = call(world, Kind.OFFLOAD, old + new, expire_s=6)
-        assert offload.first.completion.verdicts == (Verdict.HIT,) * 2 + (Verdict.STORED,) * 40
+        assert offload.first.completion.verdicts == (Verdict.FAILED,) * 2 + (Verdict.STORED,) * 40
+        assert offload.first.completion.reasons[:2] == (Reason.OUTLASTS,) * 2
         assert call(world, Kind.LOOKUP, old + new).ok
         world.clock.run(offload.began_s + 6.1)
-        assert not any(call(world, Kind.LOOKUP, old + new).first.completion.ok)
+        assert call(world, Kind.LOOKUP, old + new).first.ok == (True,) * 2 + (False,) * 40
 
 
 @shapes

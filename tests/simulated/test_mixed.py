@@ -12,9 +12,8 @@ from kvpact.executor.transfer.seconds import Seconds
 from kvpact.node.eviction.policy import Policy
 from kvpact.node.index.index import Index
 from kvpact.node.serve.amendments import Amending
-from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.revocations import Log
-from simulation import membership
+from simulation import bugs, membership
 from simulation.bugs import _disable as disable
 from simulation.bugs import _edit as edit
 from simulation.membership.mixed import STORIES
@@ -37,7 +36,13 @@ BUGS = {
         "tenants", {"tenants": 2},
     ),
     "an erasure does nothing": (ERASES_NOTHING, "erased", {"erasures": 1}),
-    "a new expiry is ignored": (partial(disable, Expiries, "lapse"), "expired", {"expiring": 0.3}),
+    "a longer write is a hit": (bugs.longer_write_is_a_hit, "expired", {"expiring": 0.3}),
+    "a write outlasts its own life": (
+        bugs.write_outlasts_its_own_life, "outlasts", {"expiring": 0.9},
+    ),
+    "a call ends a longer write": (
+        bugs.later_call_ends_a_longer_write, "saved means readable", {"expiring": 0.3},
+    ),
     "a node forgets a hit that is evicted before it gets its time (K532)": (
         partial(patch.object, Index, "found_lately", lambda *_: []),
         "work succeeds", {"expiring": 0.5, "quota": 4, "replicas": 3, "delay_s": 0.02},
@@ -83,6 +88,14 @@ def test_the_promises_hold_in_a_map(story, seed):
 def test_a_planted_bug_is_caught(name):
     bug, promise, given = BUGS[name]
     assert_caught(bug, promise, partial(simulate, **PLAIN | given), 40)
+
+
+@pytest.mark.parametrize(
+    ("bug", "promise"),
+    [(bugs.longer_write_is_a_hit, "expired"), (bugs.write_outlasts_its_own_life, "outlasts")],
+)
+def test_a_planted_bug_is_caught_in_a_map(bug, promise):
+    assert_caught(bug, promise, partial(membership.simulate, story=STORIES["mixed_planned"]), 40)
 
 
 def test_default_seeds_run_the_features_and_leave_the_other_seeds_as_they_are():

@@ -10,10 +10,8 @@ from planted import assert_caught
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Entry
 from kvpact.node.index.pins import Pins
-from kvpact.node.serve import shortenings
 from kvpact.node.volume.ledger import Ledger
-from kvpact.protocol.dates import Dates
-from kvpact.protocol.expiries import Expiries, expiries
+from simulation import bugs
 from simulation.retention import retention
 from simulation.scenarios import simulate
 
@@ -35,22 +33,6 @@ BUGS = {
         "retained",
         CALM | {"fault_share": 1},
     ),
-    "an earlier time is ignored": (Expiries, "lapse", lambda *_: False, "expired", CALM),
-    "an entry leaves the log when its own time has come": (
-        shortenings,
-        "expiries",
-        lambda writes, at_s, _: expiries([w._replace(expires_s=at_s) for w in writes], at_s),
-        "expired",
-        CALM | {"drives": 1},
-    ),
-    "no entry leaves the log": (Dates, "due", lambda *_: [], "bounded state", CALM),
-    "an executor's date is enough for a horizon": (
-        Dates,
-        "note",
-        lambda dates, node, _, clock_s, note=Dates.note: note(dates, node, 3e9, clock_s),
-        "retained",
-        CALM | {"nodes": 2, "ahead_s": 10**6, "times_s": (2.0, 60.0)},
-    ),
     "a drive forgets the expiry": (
         Entry,
         "expires_s",
@@ -67,7 +49,7 @@ def test_the_promises_hold(first):
     runs = [simulate(seed, scenario=retention) for seed in range(first, first + 5)]
     counts = sum((run.counts for run in runs), Counter())
     assert counts["reads of retained blocks"] and counts["reads of expired blocks"]
-    assert counts["logs with a horizon"]
+    assert counts["ends judged"] and counts["longer writes judged"]
 
 
 @pytest.mark.parametrize("name", BUGS)
@@ -77,7 +59,13 @@ def test_a_planted_bug_is_caught(name):
     assert_caught(partial(patch.object, *change), promise, run, 300)
 
 
-def test_once_the_log_has_its_share_of_expiries_no_further_one_is_confirmed():
-    with patch.multiple("kvpact.protocol.expiries", MOST_PASSING=0, MOST_LASTING=0):
-        runs = (simulate(seed, scenario=retention, **CALM) for seed in range(100))
-        assert any(run.counts["failed: store_full"] for run in runs)
+@pytest.mark.parametrize(
+    ("bug", "promise"),
+    [
+        (bugs.longer_write_is_a_hit, "expired"),
+        (bugs.write_outlasts_its_own_life, "outlasts"),
+        (bugs.later_call_ends_a_longer_write, "retained"),
+    ],
+)
+def test_a_changed_or_misreported_end_is_caught(bug, promise):
+    assert_caught(bug, promise, partial(simulate, scenario=retention, **CALM), 300)

@@ -47,7 +47,7 @@ def test_a_deadline_ends_an_offload_of_two_copies_at_any_step(shape, slice_bytes
         for step, is_stored in product(range(1, 40), (False, True)):
             keys = world.fresh_keys(3)
             if is_stored:
-                assert call(world, Kind.OFFLOAD, keys, expire_s=600).ok
+                assert call(world, Kind.OFFLOAD, keys, expire_s=60).ok
             offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys)
             offload.terms, offload.deadline_s = {"copies": 2, "expire_s": 60}, 1e-4 * 1.15**step
             for rank in replica.ranks:

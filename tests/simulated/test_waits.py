@@ -94,14 +94,13 @@ def test_a_wait_is_no_sign_that_a_slow_link_holds_operations_up():
 
 @pytest.mark.parametrize("ending", ["deadline", "silence"])
 @pytest.mark.parametrize("expire_s", [0.4, 0.77])
-@pytest.mark.parametrize("is_shortened", [False, True])
-def test_a_wait_has_no_hit_that_has_expired_since_its_last_walk(is_shortened, expire_s, ending):
+def test_a_wait_has_no_hit_that_has_expired_since_its_last_walk(expire_s, ending):
     """K659."""
     with running(clock := Clock(0, given={"shape": "together"}), Setup(delay_s=0.0005)) as world:
         world.wait_healthy()
         replica, chain = world.replicas[0], tuple(world.fresh_keys(4))
         keys = call(world, Kind.MATCH, chain).first.completion.keys
-        assert call(world, Kind.OFFLOAD, keys[: 1 + is_shortened], expire_s=600).ok
+        assert call(world, Kind.OFFLOAD, keys[:1], expire_s=600).ok
         began_s = call(world, Kind.OFFLOAD, keys[1:2], expire_s=expire_s).began_s
         assert call(world, Kind.MATCH, chain).first.completion.leading_hits == 2
         left_s = began_s + 0.8 - clock.now
@@ -113,15 +112,16 @@ def test_a_wait_has_no_hit_that_has_expired_since_its_last_walk(is_shortened, ex
         assert hits == 1 if ending == "deadline" else hits < 2
 
 
-def test_a_busy_executors_wait_has_no_hit_that_was_ended_meanwhile():
+def test_a_busy_executors_wait_has_no_hit_that_has_expired_meanwhile():
     """K659."""
     with running(clock := Clock(0), Setup(ranks=1, delay_s=0.0005, slots=200)) as world:
         start_many(world, 300, 2.0)
         replica, chain = world.replicas[0], tuple(world.fresh_keys(4))
-        keys = world.store_chain(replica, chain[:2]).keys
+        keys = call(world, Kind.MATCH, chain).first.completion.keys
+        assert call(world, Kind.OFFLOAD, keys[:1]).ok
+        assert call(world, Kind.OFFLOAD, keys[1:2], expire_s=0.71).ok
         match = start_waiting(world, replica, chain, 5, 0.8)
         clock.run(clock.now + 0.68)
-        assert call(world, Kind.OFFLOAD, keys[1:], expire_s=0.03).ok
         assert world.finish(match).first.completion.leading_hits == 1
 
 
