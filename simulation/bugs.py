@@ -528,8 +528,11 @@ def write_outlasts_its_own_life():
 
 def later_call_ends_a_longer_write():
     def drop(answer, amending, may_wait):
+        published = amending._index.published
         for block, stamp in sorted(amending._outlasting):
-            amending._index.published.drop([block], array("Q", [stamp]))
+            published.drop([block], array("Q", [stamp]))
+            if published.below:
+                published.below.discard([block], [stamp])
         return answer(amending, may_wait)
 
     return _wrap(Amending, "__call__", drop)

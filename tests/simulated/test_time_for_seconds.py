@@ -44,10 +44,10 @@ def test_a_deadline_ends_an_offload_of_two_copies_at_any_step(shape, slice_bytes
     with running(Clock(0, given={"shape": shape}), setup) as world:
         world.wait_healthy()
         [replica], outcomes = world.replicas, set()
-        for step, is_stored in product(range(1, 40), (False, True)):
+        for step, stored_for_s in product(range(1, 40), (None, 60, 600)):
             keys = world.fresh_keys(3)
-            if is_stored:
-                assert call(world, Kind.OFFLOAD, keys, expire_s=60).ok
+            if stored_for_s:
+                assert call(world, Kind.OFFLOAD, keys, expire_s=stored_for_s).ok
             offload = world.history.new(replica, Kind.OFFLOAD, next(replica.ids), keys)
             offload.terms, offload.deadline_s = {"copies": 2, "expire_s": 60}, 1e-4 * 1.15**step
             for rank in replica.ranks:
