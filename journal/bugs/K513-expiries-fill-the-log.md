@@ -1,6 +1,12 @@
 # K513: An expiry for a block that had none stays in the log for good
 
-**Open.** No wrong answer comes of it. The rest of it was fixed with K486: [entries for blocks that had an expiry leave the log](../horizons.md).
+State: Fixed
+
+**How it ended.** [A write's expiry never changes](../fixed-expiries.md), so such a call ends as `outlasts` and adds nothing to the log. The test is in `tests/retention/test_fixed_expiries.py`.
+
+The rest of this page is about release 0.11.
+
+No wrong answer comes of it. The rest of it was fixed with K486: [entries for blocks that had an expiry leave the log](../horizons.md).
 
 **How it shows.** A tenant stores blocks without `expire_s`, and later offloads find them and give one. After 8,192 entries, or fewer if other tenants do the same,
 such offloads of that tenant fail as `store_full`, for good. A shared prompt that is stored without an expiry and then given 5 minutes, over and over, gets there in four weeks at most.

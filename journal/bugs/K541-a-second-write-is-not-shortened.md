@@ -1,6 +1,10 @@
 # K541: An expiry does not always reach another write of the block on a node that is away
 
-State: Open
+State: Withdrawn
+
+**How it ended.** The promise was withdrawn, and the bug was not fixed. [A write's expiry never changes](../fixed-expiries.md): the first write is still served until its own expiry, and no call claims otherwise.
+
+The rest of this page is about release 0.11.
 
 Found by an independent test of expiry. A prompt's node goes away, and an offload with an earlier `expire_s` stores it anew on another.
 The first node returned, and served the first write until that write's own expiry.

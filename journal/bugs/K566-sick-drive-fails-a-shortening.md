@@ -1,6 +1,10 @@
 # K566: On a fixed list, a sick drive fails an offload that shortens an expiry
 
-State: Open
+State: Fixed
+
+**How it ended.** [A write's expiry never changes](../fixed-expiries.md), so no call waits for a drive to save a time. The test is in `tests/retention/test_fixed_expiries.py`.
+
+The rest of this page is about release 0.11.
 
 **Found by** many seeds of the simulation. The offload ends as `node_unhealthy`.
 

@@ -1,6 +1,10 @@
 # K810: An unrelated node fails offloads that shorten nothing
 
-State: Open
+State: Fixed
+
+**How it ended.** [A write's expiry never changes](../fixed-expiries.md), so a call asks only the nodes of its own blocks. The test is in `tests/retention/test_fixed_expiries.py`.
+
+The rest of this page is about release 0.11.
 
 Found by an independent test of the fix of K627. With one node away, offloads that repeated their `expire_s` failed, and so did new blocks
 with a short deadline.

@@ -1,6 +1,10 @@
 # K863: Expiring offloads fail after all dates were far ahead
 
-State: Open
+State: Fixed
+
+**How it ended.** [A write's expiry never changes](../fixed-expiries.md). No horizon is made any more, and one that 0.11 has left spares new writes, so they need no entry. The test is in `tests/retention/test_fixed_expiries.py`.
+
+The rest of this page is about release 0.11.
 
 Found by a review of the manual, where it was the caveat X5. No wrong answer comes of it.
 

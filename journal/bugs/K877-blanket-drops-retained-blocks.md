@@ -1,6 +1,10 @@
 # K877: A node that misses too many earlier expiries drops blocks that none of them named
 
-State: Open
+State: Fixed
+
+**How it ended.** [A write's expiry never changes](../fixed-expiries.md), so no debt, bill or blanket is made. The test is in `tests/retention/test_fixed_expiries.py`. A blanket that 0.11 has left unpaid still costs its blocks.
+
+The rest of this page is about release 0.11.
 
 It was the price of the fix of [K541](K541-a-second-write-is-not-shortened.md), and was known when that was made. No wrong answer comes of it.
 

@@ -1,6 +1,10 @@
 # K938: A longer life that is first used behind a partition escapes a confirmed expiry
 
-State: Open
+State: Withdrawn
+
+**How it ended.** The promise was withdrawn, and the bug was not fixed. [A write's expiry never changes](../fixed-expiries.md): `hit` speaks only of the write that was found, and the one behind the partition keeps its 40 s.
+
+The rest of this page is about release 0.11.
 
 **Found by** the attempt on [K810](K810-unrelated-node-fails-offloads.md), in the simulation. It has not been shown on real processes.
 

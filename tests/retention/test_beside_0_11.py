@@ -54,11 +54,14 @@ class Caller:
     def store(self, *keys, **terms):
         assert set(self.call("offload", keys, **terms)) <= {"stored", "hit"}
 
+    def keys_of(self, chain):
+        return self._call("match", chain)[1]
+
     def store_placed(self, name, **terms):
-        """Returns its key. A plain key of that name is the same block, at another place."""
+        """Returns its key."""
 
         def attempt():
-            keys = self._call("match", [name])[1]
+            keys = self.keys_of([name])
             return self._call("offload", keys, **terms)[0] in (["stored"], ["hit"]) and keys
 
         return eventually(attempt, 60)
@@ -111,8 +114,11 @@ def test_an_old_replica_is_not_told_absent_while_a_longer_write_stays_elsewhere(
     if is_upgraded:
         assert fleet.command("upgrade").returncode == 0
     old = Caller(fleet, LAST)
-    assert old.call("lookup", [b"elsewhere"]) == ["absent"]
-    said = old.call("lookup", [b"elsewhere"], expire_s=300) + new.call("lookup", keys, expire_s=300)
+    in_another_chain = old.keys_of([b"another head", b"elsewhere"])[1:]
+    assert old.call("lookup", in_another_chain) == ["absent"]
+    said = old.call("lookup", in_another_chain, expire_s=300) + new.call(
+        "lookup", keys, expire_s=300
+    )
     assert said == (["store_full", "outlasts"] if is_upgraded else ["absent", "hit"])
 
 

@@ -55,10 +55,10 @@ def test_an_offload_stores_its_new_blocks_beside_those_that_outlast_it(shape):
         assert done.verdicts == (Verdict.FAILED,) * 4 + (Verdict.STORED,) * 2
         assert tuple(done.retained) == (False,) * 4 + (True,) * 2
         assert done.exact_keys[:4] == (None,) * 4
-        for seconds, leading_hits in ((9, 6), (1.5, 4), (88, 4), (2, 0)):
+        keys = first.exact_keys + done.exact_keys[4:]
+        for seconds, count in ((9, 6), (1.5, 4), (88, 4), (2, 0)):
             wait(world, seconds)
-            assert call(world, Kind.MATCH, chain).first.completion.leading_hits == leading_hits
-        assert not hits(world, first)
+            assert sum(call(world, Kind.RELOAD, keys).first.completion.ok) == count
 
 
 @pytest.mark.parametrize(("expire_s", "is_ok"), [(59.4, False), (59.6, True), (1000, True)])

@@ -72,7 +72,7 @@ def test_the_terms_outlast_a_restart(cluster, kept_in):
     restart(node)
     lasting.wait_out(3)
     assert (expiring.hits(), lasting.hits()) == (0, 4)
-    assert set(lasting.offload(expire_s=3).reasons) == {Reason.OUTLASTS}
+    assert set(run(replica, "lookup", lasting.keys, expire_s=3).reasons) == {Reason.OUTLASTS}
     flood(replica, 8)
     while kept_in == "drive" and node.stats().disk_bytes_written < 24 << 20:
         flood(replica, 1)
