@@ -23,8 +23,9 @@ from kvpact import Executor, HostPool, Namespace
 
 RELEASES = {"aed237f": 1, "d101ca9": 2, "10c6a28": 3, "3996df4": 4, "a72ce54": 5}  # and formats
 WITH_WITNESSES = list(RELEASES)
-RELEASES |= {"162b8f6": 6, "cb55796": 7, "451f76b": 8}
-WITH_DRIVES = ["cb55796", "451f76b"]  # their nodes of a list also have a drive each
+RELEASES |= {"162b8f6": 6, "cb55796": 7, "451f76b": 8, "1fe38c64": 9}
+# Their nodes of a list also have a drive each, of that format.
+WITH_DRIVES = {"cb55796": 1, "451f76b": 2, "1fe38c64": 3}
 ROLLED_BACK = "80f26a1"  # release 0.5
 FORMATS = RELEASES | {ROLLED_BACK: 5}
 HOST, CAPACITY = "127.77.3.1", "1MiB"
@@ -137,6 +138,14 @@ def _write(kind, folder):
                 for n in range(len(NODES)):  # one by one, so that ranges have different salts
                     start_node(n, python)
                     time.sleep(10 if kind == "etcd" else 1)
+            if FORMATS[sys.argv[1]] >= 9:  # which only a finished upgrade and new drives have
+                subprocess.run([*kvpact, "upgrade", "--store", store], check=True)
+                stop_nodes()
+                for drive in folder.glob("drive-*"):
+                    shutil.rmtree(drive)
+                for n in range(len(NODES)):
+                    start_node(n)
+                time.sleep(10)
             for sizes in LAYOUTS:
                 _store_blocks(store, sizes, "kept")
             _store_blocks(store, LAYOUTS[0], "retired")

@@ -9,7 +9,7 @@ import argparse
 import json
 import time
 
-from .rig import NEW, OLD, Fleet
+from .rig import LAST, NEW, Fleet
 
 CALM_S = 15
 
@@ -19,10 +19,12 @@ def main():
     parser.add_argument("--nodes", type=int, default=24)
     parser.add_argument("--gap", type=float, default=5, help="seconds between two restarts")
     parser.add_argument("--fixed-list", action="store_true", help="in place of etcd")
+    parser.add_argument("--expire-s", type=float, help="of all offloads")
     args = parser.parse_args()
+    terms = {"expire_s": args.expire_s}
     with Fleet() as fleet:
         fleet.found(args.nodes, in_etcd=not args.fixed_list)
-        replicas = {"old": fleet.chats(OLD, "old"), "new": fleet.chats(NEW, "new")}
+        replicas = {"old": fleet.chats(LAST, "old", terms), "new": fleet.chats(NEW, "new", terms)}
 
         def counts():
             return {name: chats.counts() for name, chats in replicas.items()}

@@ -1,9 +1,9 @@
 """A replica of two ranks that serves chats, checks every byte, and prints its counts when asked.
 
-    python chats.py STORE SEED RANK,RANK
+    python chats.py STORE SEED RANK,RANK TERMS
 
 It uses only the documented API and imports nothing beside it, so any release can run it. Replicas
-with one seed serve the same chats in the same order.
+with one seed serve the same chats in the same order. TERMS are its offloads' settings, as JSON.
 """
 
 import itertools
@@ -25,7 +25,8 @@ def contents(block_hash, rank):
 
 
 class Replica:
-    def __init__(self, store, addresses):
+    def __init__(self, store, addresses, terms):
+        self.terms = terms
         self.pools = [HostPool(TURNS * TURN_BLOCKS, SLICE_BYTES) for _ in range(2)]
         names = {"namespace": Namespace("upgrade", "bfloat16"), "generation": "weights"}
         self.ranks = [
@@ -37,9 +38,9 @@ class Replica:
         self.counts = Counter()
         self._ids = itertools.count()
 
-    def call(self, kind, *arguments):
+    def call(self, kind, *arguments, **terms):
         op_id = next(self._ids)
-        calls = [getattr(rank, kind)(op_id, *arguments) for rank in self.ranks]
+        calls = [getattr(rank, kind)(op_id, *arguments, **terms) for rank in self.ranks]
         first, second = (call.result(30) for call in calls)
         self.counts["disagreed"] += first.verdicts != second.verdicts
         return first
@@ -57,13 +58,15 @@ class Replica:
                     self.counts["wrong"] += pool[slot] != contents(block_hash, rank)
                 pool[slot][:] = bytes(SLICE_BYTES) if slot < hits else contents(block_hash, rank)
         if hits < len(hashes):
-            stored = self.call("offload", match.keys[hits:], range(hits, len(hashes))).ok
+            slots = range(hits, len(hashes))
+            stored = self.call("offload", match.keys[hits:], slots, **self.terms).ok
             hits += [*stored, False].index(False)
         return hits
 
 
-def main(store, seed, addresses):
-    replica, rng, numbers = Replica(store, addresses), random.Random(seed), itertools.count(CHATS)
+def main(store, seed, addresses, terms):
+    replica = Replica(store, addresses, json.loads(terms))
+    rng, numbers = random.Random(seed), itertools.count(CHATS)
     chats = [(number, 1, 0) for number in range(CHATS)]
     while True:
         if select.select([sys.stdin], [], [], GAP_S)[0]:

@@ -11,9 +11,10 @@ from tempfile import TemporaryDirectory
 
 from kvpact.harness.cluster import LocalStore, reserve_rank_ports
 
-# Releases 0.9 and 0.11, as scripts/install-previous builds them.
-OLD = str(Path(__file__).parents[2] / ".venv-previous/bin/python")
-LAST = str(Path(__file__).parents[2] / ".venv-0.11/bin/python")
+_VENVS = {"0.9": ".venv-previous", "0.10": ".venv-0.10", "0.11": ".venv-0.11"}
+# Their Pythons, as scripts/install-previous builds them.
+RELEASES = {name: str(Path(__file__).parents[2] / _VENVS[name] / "bin/python") for name in _VENVS}
+LAST = RELEASES["0.11"]
 NEW = sys.executable
 PATIENCE_S = 90
 
@@ -31,8 +32,9 @@ def wait_until(condition):
 class Chats:
     """A process that runs chats.py."""
 
-    def __init__(self, python, store, seed, addresses):
+    def __init__(self, python, store, seed, addresses, terms):
         command = [python, Path(__file__).with_name("chats.py"), store, seed, ",".join(addresses)]
+        command.append(json.dumps(terms))
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         self._process = subprocess.Popen(command, text=True, **pipes)
 
@@ -51,7 +53,7 @@ class Chats:
 
 
 class Fleet(LocalStore):
-    def found(self, nodes, in_etcd, disks=False, python=OLD):
+    def found(self, nodes, in_etcd, disks=False, python=LAST):
         self.root = root = Path(self.enter_context(TemporaryDirectory(dir="/dev/shm")))
         if in_etcd:
             self.add_etcd([self.address()], root)
@@ -61,16 +63,20 @@ class Fleet(LocalStore):
             node.command[0] = python
         self.start()
 
-    def chats(self, python, seed):
-        chats = Chats(python, self.url, seed, reserve_rank_ports(self, 2, 1))
+    def chats(self, python, seed, terms=None):
+        """`terms` are those of its offloads."""
+        chats = Chats(python, self.url, seed, reserve_rank_ports(self, 2, 1), terms or {})
         self.callback(chats.close)
         return chats
 
-    def restart(self, node, python):
-        """As an operator would: it returns once the node serves again."""
+    def stop(self, node):
         node.end_expected = True
         node.process.terminate()
         node.process.wait(PATIENCE_S)
+
+    def restart(self, node, python):
+        """As an operator would: it returns once the node serves again."""
+        self.stop(node)
         node.command[0] = python
         node.start()
         wait_until(lambda: not node.stats().obstacle)

@@ -7,7 +7,7 @@ import pytest
 from cluster import eventually
 from membership.blocks import real, stop, store_all
 
-from benchmarks.upgrade.rig import OLD
+from benchmarks.upgrade.rig import LAST
 from kvpact.cluster.map.registry import EDITORS, SMALL_STORE
 from kvpact.cluster.node.attendance import FEWEST_REGULARS
 
@@ -46,7 +46,7 @@ def test_the_operators_commands_work_on_nodes_that_are_only_polled(store, tmp_pa
 
 @real
 @pytest.mark.cores(3)
-@pytest.mark.skipif(not os.path.exists(OLD), reason="run scripts/install-previous first")
+@pytest.mark.skipif(not os.path.exists(LAST), reason="run scripts/install-previous first")
 def test_nodes_of_the_previous_release_can_be_its_editors_and_its_members(store, tmp_path):
     def restart(node, python):
         stop(node)
@@ -58,7 +58,7 @@ def test_nodes_of_the_previous_release_can_be_its_editors_and_its_members(store,
 
     count, admin = SMALL_STORE + 2, store.admin
     founder, *others = nodes = add_nodes(store, count, tmp_path)
-    founder.command[0] = str(OLD)  # so that every node can go back
+    founder.command[0] = str(LAST)  # so that every node can go back
     founder.start()
     admin.wait_even(1, 30)
     for node in others:
@@ -68,8 +68,8 @@ def test_nodes_of_the_previous_release_can_be_its_editors_and_its_members(store,
     by_address = {node.address: node for node in nodes}
     first = sorted(store.map.members, key=lambda member: member.name)[:EDITORS]
     for node in (editors := [by_address[member.address] for member in first]):
-        restart(node, OLD)
-    eventually(lambda: records() == count, 60)
+        restart(node, LAST)
+    eventually(lambda: records() <= 2 * FEWEST_REGULARS, 60)
     assert blocks.is_whole(replica)
     for node in editors:
         restart(node, sys.executable)

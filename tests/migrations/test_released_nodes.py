@@ -42,7 +42,8 @@ from kvpact.cluster.etcd.location import parse_location
 from kvpact.cluster.operator.admin import Admin
 from kvpact.keys.identity import digest
 from kvpact.migrations.node import upgrade
-from kvpact.node.volume.directory import FILES
+from kvpact.node.disk.layout import parse_label
+from kvpact.node.volume.directory import FILES, HEADER
 
 ALL_PLAIN, NO_PLAIN = [True] * len(PLAIN), [False] * len(PLAIN)
 PREFIX = b"/kvpact/old/"
@@ -370,3 +371,13 @@ def test_a_node_without_a_directory_keeps_its_retirements(unpack, cluster):
         cluster.add_node(CAPACITY, address=address).start()
     with old.replica(LAYOUTS[0], "retired") as replica:
         assert set(replica.offload(PLAIN, PLAIN, if_absent=True).reasons) == {Reason.RETIRED}
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_each_archive_is_of_its_formats(unpack, release):
+    old = unpack(release, "list")
+    header = json.loads((old.directories[0] / HEADER).read_text())
+    assert header["kvpact_data_version"] == FORMATS[release]
+    if release in WITH_DRIVES:
+        label = parse_label((old.folder / "drive-0/kvpact.disk").read_bytes())
+        assert label.version == WITH_DRIVES[release]

@@ -1,36 +1,24 @@
-"""Nodes and replicas of the previous releases and of this one, together and under load."""
+"""Nodes and replicas of the previous release and of this one, together and under load."""
 
 import json
-import os
 import shutil
 import subprocess
 import time
-from itertools import count
+from itertools import count, zip_longest
 
 import pytest
-from cluster import Cluster, eventually
+from cluster import eventually
 
-from benchmarks.upgrade.rig import LAST, NEW, OLD, Fleet
+from benchmarks.upgrade.rig import LAST, NEW, RELEASES
 from kvpact import Reason, Verdict
+from kvpact.node.volume.directory import BLOCKS
 from kvpact.protocol.revocations import upgrade_to
 from kvpact.protocol.version import LEVEL, RELEASE
 
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.skipif(not os.path.exists(OLD), reason="run scripts/install-previous first"),
-]
+pytestmark = pytest.mark.slow
 in_both = pytest.mark.parametrize("in_etcd", [False, pytest.param(True, marks=pytest.mark.etcd)])
+OLD = RELEASES["0.9"]
 BINDING_TERMS = [{"tenant": "acme"}, {"expire_s": 600}, {"copies": 2}]
-
-
-class MixedCluster(Fleet, Cluster):
-    together = True
-
-
-@pytest.fixture
-def fleet():
-    with MixedCluster() as fleet:
-        yield fleet
 
 
 def assert_sound(*replicas):
@@ -49,17 +37,17 @@ def assert_shares_the_chats(fleet, python, seed):
 
 @in_both
 @pytest.mark.cores(2)
-@pytest.mark.parametrize(("release", "python"), [("0.9", OLD), ("0.10", LAST)], ids=["0.9", "0.10"])
-def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch, release, python):
+@pytest.mark.parametrize("terms", [{}, {"expire_s": 3000}], ids=["lasting", "expiring"])
+def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch, terms):
     if in_etcd:
         monkeypatch.setenv("KVPACT_SECRET", "the same for both releases")
-    fleet.found(4, in_etcd, disks=True, python=python)
-    old, new = replicas = fleet.chats(python, "old"), fleet.chats(NEW, "new")
+    fleet.found(4, in_etcd, disks=True)
+    old, new = replicas = fleet.chats(LAST, "old", terms), fleet.chats(NEW, "new", terms)
     for chats in replicas:
         chats.serve(100)
     for node in fleet.nodes:
         refused = fleet.command("upgrade")
-        assert refused.returncode == 2 and f"still runs {release}" in refused.stderr
+        assert refused.returncode == 2 and "still runs 0.11" in refused.stderr
         fleet.restart(node, NEW)
         for chats in replicas:
             chats.serve(30)
@@ -69,7 +57,7 @@ def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch, release, 
         chats.serve(50)
     assert_sound(old, new)
     assert_shares_the_chats(fleet, NEW, "old")
-    assert_shares_the_chats(fleet, python, "new")
+    assert_shares_the_chats(fleet, LAST, "new")
 
 
 @in_both
@@ -104,7 +92,7 @@ def test_terms_hold_at_each_step_from_the_last_release_and_back(fleet, in_etcd):
 
     (node := fleet.nodes[0]).kill()
     back = subprocess.run([LAST, *node.command[1:]], capture_output=True, text=True, timeout=60)
-    assert back.returncode == 2 and "data format version 9" in back.stderr
+    assert back.returncode == 2 and "data format version 10" in back.stderr
 
 
 @in_both
@@ -115,24 +103,43 @@ def test_a_node_can_go_back_until_the_upgrade_is_finished(fleet, in_etcd):
     replica, keys = fleet.replica(2), [b"%d" % n for n in range(16)]
     for slot in range(16):
         replica.fill(slot, slot)
-    done = replica.run("offload", keys, range(16), retain_s=600)
-    assert all(done.ok) and not any(done.retained)
+    done = replica.run("offload", keys, range(16), retain_s=600, expire_s=3000)
+    assert all(done.ok) and all(done.retained)
     eventually(lambda: sum(node.stats().disk_blocks for node in fleet.nodes) == 16)
     assert "the upgrade is not finished" in fleet.command("status").stdout
 
     for node in fleet.nodes:
-        fleet.restart(node, OLD)
+        fleet.restart(node, LAST)
     eventually(lambda: sum(node.stats().disk_blocks for node in fleet.nodes) == 16)
     assert sum(node.stats().blocks for node in fleet.nodes) == 16
     reader = fleet.replica(2)
     assert all(reader.run("reload", done.exact_keys, range(16)).ok)
     assert all(reader.holds(slot, slot) for slot in range(16))
 
+    for number, node in enumerate(fleet.nodes):  # and from the drives alone
+        fleet.stop(node)
+        (fleet.root / f"node-{number}" / BLOCKS).unlink()
+        node.start()
+    reader = fleet.replica(2)
+    eventually(lambda: all(reader.run("reload", done.exact_keys, range(16)).ok), 60)
+    assert all(reader.holds(slot, slot) for slot in range(16))
+    assert sum(node.stats().disk_blocks for node in fleet.nodes) == 16
+
+
+def stopped_and_upgraded(fleet, nodes, in_etcd, *flags):
+    """A store of release 0.9, all of whose nodes then start with this one. `flags` are by node."""
+    fleet.found(nodes, in_etcd, python=OLD)
+    for node in fleet.nodes:
+        fleet.stop(node)
+    for node, more in zip_longest(fleet.nodes, flags, fillvalue=[]):
+        node.command = [NEW, *node.command[1:], *more]
+        node.start()
+    eventually(lambda: not any(node.stats().obstacle for node in fleet.nodes), 60)
+
 
 @in_both
 def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in_etcd):
-    fleet.found(2, in_etcd)
-    fleet.restart(fleet.nodes[0], NEW)
+    stopped_and_upgraded(fleet, 2, in_etcd)
     replica = fleet.replica(2, 32)
 
     def offload(terms):
@@ -142,11 +149,6 @@ def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in
     for terms in BINDING_TERMS:
         assert set(offload(terms).reasons) == {Reason.UNSUPPORTED}
     assert not any(node.stats().blocks or node.stats().staged_writes for node in fleet.nodes)
-    status = json.loads(fleet.command("status", "--json").stdout)
-    assert {node["release"] for node in status["nodes"]} == {"0.9", RELEASE}
-    assert "releases differ" in fleet.command("status").stdout
-
-    fleet.restart(fleet.nodes[1], NEW)
     assert fleet.command("upgrade").returncode == 0
     for terms in BINDING_TERMS:  # on a link that has been open all along, too
         eventually(lambda terms=terms: all(offload(terms).ok), 30)
@@ -154,7 +156,7 @@ def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in
 
     (node := fleet.nodes[0]).kill()
     back = subprocess.run([OLD, *node.command[1:]], capture_output=True, text=True, timeout=60)
-    assert back.returncode == 2 and "data format version 9" in back.stderr
+    assert back.returncode == 2 and "data format version 10" in back.stderr
     node.start()
     eventually(lambda: set(offload({"tenant": "acme"}).verdicts) == {Verdict.HIT}, 30)
     assert not node.stats().published
@@ -162,12 +164,9 @@ def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in
 
 @in_both
 def test_racks_count_only_once_the_upgrade_is_finished(fleet, in_etcd):
-    fleet.found(4, in_etcd)
-    for number, node in enumerate(fleet.nodes):
-        node.command += ["--rack", f"rack {number % 2}"]
-        fleet.restart(node, NEW)
+    stopped_and_upgraded(fleet, 4, in_etcd, *[["--rack", f"rack {n % 2}"] for n in range(4)])
     (chats := fleet.chats(NEW, "new")).serve(100)
-    assert_shares_the_chats(fleet, OLD, "new")
+    assert_shares_the_chats(fleet, LAST, "new")
     chats.close()
     replica, names = fleet.replica(1, 64), count()
 
@@ -204,11 +203,19 @@ def test_drives_alone_keep_a_listed_nodes_level(fleet, tmp_path, founder):
     assert retains_under(NEW)
 
 
+def test_status_shows_both_releases(fleet):
+    fleet.found(2, in_etcd=False)
+    fleet.restart(fleet.nodes[0], NEW)
+    status = json.loads(fleet.command("status", "--json", "--timeout", "60").stdout)
+    assert {node["release"] for node in status["nodes"]} == {"0.11.0", RELEASE}
+    assert "releases differ" in fleet.command("status", "--timeout", "60").stdout
+
+
 def test_status_counts_the_links_of_older_replicas(fleet):
     node = fleet.node()
     fleet.replica(2)
     assert "earlier release" not in fleet.command("status").stdout
-    (old := fleet.chats(OLD, "old")).serve(1)
+    (old := fleet.chats(LAST, "old")).serve(1)
     assert "replicas of an earlier release have 1 links" in fleet.command("status").stdout
     old.close()
     eventually(lambda: not node.stats().older_links)
@@ -218,7 +225,7 @@ def test_status_counts_the_links_of_older_replicas(fleet):
 @pytest.mark.cores(2)
 def test_blocks_are_handed_between_releases_both_ways(fleet):
     fleet.found(2, in_etcd=True)
-    replicas = fleet.chats(OLD, "old"), fleet.chats(NEW, "new")
+    replicas = fleet.chats(LAST, "old"), fleet.chats(NEW, "new")
     for chats in replicas:
         chats.serve(100)
     joiner = fleet.node("256MiB", "--data-dir", fleet.root / "joiner")

@@ -73,7 +73,7 @@ class OldExpiries:
         for drive in self._drives:
             drive.owe(self._own.entries, are_paid=False)
         self.learn(on_drives)
-        logs.pay = self._pay
+        logs.pay, logs.lacks_a_drive = self._pay, self._lacks_a_drive
 
     def learn(self, records: Iterable[Record]) -> None:
         """A drive's log may be all that is left of the own log."""
@@ -156,7 +156,6 @@ class OldExpiries:
             entries += self._ending(writes, end_of(origin))
         return entries
 
-    @property
     def _lacks_a_drive(self) -> bool:
         """One that has been left out of the node's flags may be given to it again."""
         listed = sum(drive.is_listed for drive in self._drives)
@@ -165,7 +164,7 @@ class OldExpiries:
     def _keep_for_drives(self, debts: list[bytes]) -> bool:
         """False if they cannot be saved, like the next two."""
         tier, own = self._node.tier, self._own
-        if not self._lacks_a_drive:
+        if not self._lacks_a_drive():
             if own.passing and tier and tier.has_saved(on_sick_drives=True):
                 self._keep([horizon(max(own.passing) + 1)])
             return True
@@ -181,7 +180,7 @@ class OldExpiries:
     def _mark_drives(self, blankets: list[Blanket]) -> bool:
         for drive in self._drives:
             drive.unmarked += blankets * drive.bay.is_indexed
-        if not (self._drives or self._lacks_a_drive):
+        if not (self._drives or self._lacks_a_drive()):
             return True
         return self._keep([blanket.entry(self._until()) for blanket in blankets])
 

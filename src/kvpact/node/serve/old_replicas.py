@@ -91,6 +91,7 @@ class OldReplicas:
                 longer.update(names_of([block]))
         tier = self._node.tier
         is_blind = self._node.is_reading_indexes or bool(tier and not tier.is_indexed)
+        is_blind |= self._logs.lacks_a_drive()
 
         def send(code: int, for_all: bool) -> None:
             outcome = bytes(code if for_all or name in longer else codes.ABSENT for name in names)
