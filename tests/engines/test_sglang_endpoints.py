@@ -52,7 +52,7 @@ class Server:
         write_model(folder)
         command = ["setpriv", "--pdeathsig", "TERM", sys.executable, "-m", "engines.sglang_server"]
         command += ["--model-path", folder, "--port", address.rpartition(":")[2], *OPTIONS.split()]
-        backend = json.dumps(rig.BACKEND | {"store": self.store.address})
+        backend = json.dumps(rig.BACKEND | {"store": self.store.address, "require_tenant": True})
         with log.open("w") as output:
             process = subprocess.Popen(
                 [*command, "--hicache-storage-backend-extra-config", backend],
@@ -71,7 +71,8 @@ class Server:
             return requests.get(f"{self._url}/v1/models", timeout=120).ok
 
     def post(self, path, **body):
-        requests.post(self._url + path, json=body, timeout=120).raise_for_status()
+        (reply := requests.post(self._url + path, json=body, timeout=120)).raise_for_status()
+        return reply.text
 
     def stored_pages(self):
         """SGLang flushes its own cache only once its backups are over."""
@@ -100,7 +101,7 @@ def server(tmp_path_factory):
     ids=["chat", "messages", "responses", "generate"],
 )
 def test_an_erasure_reaches_what_any_endpoint_has_stored(server, path, body):
-    server.post(path, model="tiny", custom_params=ACME, **body)
+    assert "kvpact_error" not in server.post(path, model="tiny", custom_params=ACME, **body)
     assert server.stored_pages()
     server.erase("acme")
 
@@ -116,5 +117,29 @@ def test_what_a_decode_server_has_computed_again_is_not_stored(server):
     retracted.sampling_params = rig.SamplingParams(custom_params=ACME)
     retracted.extra_key = None
     payload = rig.Req.build_rebootstrap_payload(retracted)
-    server.post("/generate", **json.loads(json.dumps(payload, default=lambda _: None)))
+    answer = server.post("/generate", **json.loads(json.dumps(payload, default=lambda _: None)))
+    assert "decode server" in answer and not server.stored_pages()
+
+
+@pytest.mark.parametrize("stream", [False, True])
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("/v1/chat/completions", CHAT),
+        ("/v1/messages", CHAT),
+        ("/generate", {"text": TEXT, "sampling_params": {"max_new_tokens": 2}}),
+    ],
+    ids=["chat", "messages", "generate"],
+)
+def test_a_misplaced_tenant_is_not_ignored(server, path, body, stream):
+    for fields in (ACME, {"vllm_xargs": ACME}):
+        answer = server.post(path, model="tiny", stream=stream, **body, **fields)
+        assert answer.count("kvpact_error") == 1 and "nothing reads" in answer
+    assert not server.stored_pages()
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_an_answer_tells_what_only_the_scheduler_knows(server, stream):
+    answer = server.post("/v1/chat/completions", model="tiny", stream=stream, **CHAT)
+    assert answer.count("kvpact_error") == 1 and "requires a kvpact_tenant" in answer
     assert not server.stored_pages()

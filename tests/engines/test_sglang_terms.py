@@ -10,6 +10,7 @@ import torch
 from cluster import eventually
 from engines import sglang_rig as rig
 from engines.floods import Flood
+from prometheus_client import REGISTRY
 from sglang.srt.managers.req_types import FINISH_LENGTH
 from sglang.srt.mem_cache.base_prefix_cache import EvictParams
 from sglang.srt.mem_cache.pool_host import mha
@@ -17,7 +18,7 @@ from sglang.srt.mem_cache.pool_host import mha
 from kvpact.adapters.sglang.amendments import MAX_OWED_PAGES, Amendments
 from kvpact.adapters.sglang.entrance import as_entered
 from kvpact.adapters.sglang.ranks import gather
-from kvpact.adapters.terms import EngineTerms, salt_for
+from kvpact.adapters.terms import OUTLASTED, EngineTerms, salt_for
 from kvpact.cli import main
 
 PAGES = 20
@@ -53,10 +54,16 @@ class Rank(rig.Rank):
             self.tree.insert(rig.InsertParams(key=key[:length], value=values[:length]))
         self._end(req, key)
         self._await_backups()
+        return req.kvpact_error
 
     def end(self, prompt, arguments):
         """A request ends, and the tree backs up none of its pages."""
-        self._end(*self._request(prompt, arguments, {}))
+        req, key = self._request(prompt, arguments, {})
+        self._end(req, key)
+        return req.kvpact_error
+
+    def counted(self, outcome):
+        return REGISTRY.get_sample_value("sglang:kvpact_requests_total", {"outcome": outcome}) or 0
 
     def _end(self, req, key):
         req.finished_reason = FINISH_LENGTH(1)
@@ -190,7 +197,7 @@ def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(server, store
     first = server()
     first.serve(1)
     for arguments in ({"kvpact_tenant": 7}, {"kvpact_retain_s": -1}, {"kvpact_tennant": "acme"}):
-        first.serve(2, arguments)
+        assert all(first.serve(2, arguments))
         assert found(first, 1, arguments) == found(first, 2, arguments) == found(first, 2) == COLD
     assert store.stats().blocks == PAGES
     first.serve(3, extra_key="kvpact:[")
@@ -248,50 +255,65 @@ def test_the_first_request_of_a_generation_retains_its_pages(server, store):
     eventually(lambda: store.stats().retained_bytes)
 
 
-def test_a_servers_expiry_reaches_the_pages_that_it_finds_stored(server, store):
+def test_older_pages_keep_their_time_and_new_ones_get_the_servers_expiry(server):
     lasting, hasty = server(), server(expire_s=0)
-    lasting.serve(1), lasting.serve(2, pages=3)
-    assert found(hasty, 1) == STORED
-    hasty.serve(2, pages=3)
-    eventually(lambda: not store.stats().blocks)
+    lasting.serve(1, pages=5)
+    assert found(hasty, 1) == (0, 5)
+    assert hasty.end(1, None) == [OUTLASTED] * 2  # by what its prefetch has found
+    hasty.serve(1)
+    assert found(server(), 1) == (0, 5)
+    assert hasty.serve(2) == [""] * 2
+    assert hasty.counted("outlasted") == [2, 0]
 
 
-def test_a_servers_expiry_reaches_pages_that_it_computes_and_does_not_back_up(server, store):
-    server().serve(1)
-    server(expire_s=0).end(1, None)
-    eventually(lambda: not store.stats().blocks)
+def test_a_backup_takes_pages_that_outlast_as_stored(server):
+    lasting, hasty = server(), server(expire_s=600)
+    lasting.backup([1], 5, "first")
+    assert hasty.backup([1], PAGES, "second") == [[PAGES]] * 2
+    assert [each["outlasts"] for each in hasty.reasons()] == [5, 5]  # so nothing was repeated
+    assert hasty.end(1, None) == [OUTLASTED] * 2
+    assert lasting.prefetch(1, PAGES, ["first", "second"])[0] == ["first"] * 5 + ["second"] * 15
 
 
-def test_a_servers_expiry_reaches_pages_behind_a_prefix_that_has_expired(server, store):
-    lasting, hasty = server(), server(expire_s=0)
+def test_only_a_shorter_expiry_is_outlasted(server):
+    server(expire_s=600).serve(1)
+    for expire_s, error in [(600, ""), (6000, ""), (60, OUTLASTED)]:
+        other = server(expire_s=expire_s)
+        assert (found(other, 1), other.end(1, None)) == (STORED, [error] * 2)
+
+
+def test_pages_no_longer_outlast_once_they_are_stored_anew(server, erase):
+    lasting, hasty = server(tenant="acme"), server(tenant="acme", expire_s=600)
     lasting.serve(1)
-    hasty.serve(1, pages=3)
-    eventually(lambda: store.stats().blocks == PAGES - 3)
-    hasty.serve(1)  # whose backup has plain keys
-    eventually(lambda: not store.stats().blocks)
+    assert (found(hasty, 1), hasty.end(1, None)) == (STORED, [OUTLASTED] * 2)
+    erase("acme")
+    assert (found(hasty, 1), hasty.serve(1)) == (COLD, [""] * 2)
 
 
-@pytest.mark.parametrize("terms", [{"expire_s": 0}, {"retain_s": 600}], ids=["expiry", "retention"])
-def test_a_requests_times_outlast_a_pause_of_the_store(server, store, terms):
+def test_a_server_can_require_a_tenant(server, store):
+    strict = server(require_tenant=True)
+    assert all("requires" in error for error in strict.serve(1))
+    assert (found(strict, 1), store.stats().blocks) == (COLD, 0)
+    assert strict.serve(1, ACME) == [""] * 2 and found(strict, 1, ACME) == LOCAL
+
+
+def test_a_retention_outlasts_a_pause_of_the_store(server, store):
     server().serve(1)
-    second = server(**terms)
+    second = server(retain_s=600)
     store.pause()
     eventually(lambda: found(second, 2) == COLD and all(second.lacks_its_store()))
     second.end(1, None)
     time.sleep(1)
     store.resume()
-    if "retain_s" in terms:
-        eventually(lambda: store.stats().retained_bytes, 30)
-    else:
-        eventually(lambda: not store.stats().blocks, 30)
+    eventually(lambda: store.stats().retained_bytes, 30)
 
 
 LONG_PROMPT = [f"{page:064x}" for page in range(1024)]
 
 
 def attempts_after(hits, caplog):
-    """At a request's expiry, until it is repeated or given up, after so many others have failed."""
-    terms, tried = EngineTerms(expire_s=3), Counter()
+    """At a retention, until it is repeated or given up, after so many others have failed."""
+    terms, tried = EngineTerms(retain_s=3), Counter()
     # Every attempt fails, as in a fault.
     amendments = Amendments(None, terms, lambda version: tried.update([version]))
     for turn in range(hits):
@@ -305,22 +327,16 @@ def attempts_after(hits, caplog):
     return tried["of the other"]
 
 
-def test_hits_of_one_prompt_leave_room_for_another_requests_expiry(caplog):
+def test_hits_of_one_prompt_leave_room_for_another_requests_retention(caplog):
     assert attempts_after(300, caplog) > 1
 
 
-def test_an_expiry_is_tried_however_many_have_failed(caplog):
+def test_a_retention_is_tried_however_many_have_failed(caplog):
     assert attempts_after(MAX_OWED_PAGES // len(LONG_PROMPT), caplog)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K924: the room has an end")
-def test_no_expiry_is_given_up_for_lack_of_room(caplog):
-    attempts_after(MAX_OWED_PAGES // len(LONG_PROMPT), caplog)
-    assert "given up" not in caplog.text
-
-
 def test_repeats_leave_the_scheduler_its_time():
-    terms, tried = EngineTerms(expire_s=3), []
+    terms, tried = EngineTerms(retain_s=3), []
     amendments, began = Amendments(None, terms, tried.append), time.monotonic()
     for turn in range(2000):
         amendments.add("version", LONG_PROMPT, terms, str(turn))

@@ -1,13 +1,12 @@
-"""A request's terms reach those of its blocks that were stored before it came."""
+"""A request's retention and copies reach those of its blocks that were stored before it came."""
 
 import threading
-import time
 from functools import partial
 from unittest import mock
 
 import pytest
 from cluster import eventually
-from engines.vllm_rig import BLOCK, SAMPLED
+from engines.vllm_rig import BLOCK
 from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 
@@ -19,51 +18,36 @@ from kvpact.protocol import codes
 PREFIX = 20 * BLOCK
 PROMPT = list(range(100, 100 + PREFIX + 5))
 START = PROMPT[: 10 * BLOCK + 1]
-AT_ONCE = {"kvpact_expire_s": 0}
+KEEP = {"kvpact_retain_s": 600}
 
 
-def test_a_consumer_gives_the_prompt_and_the_answer_their_expiry(start, store):
+def retains_all(store):
+    return (stats := store.stats()).retained_bytes == stats.used_bytes > 0
+
+
+def test_a_consumer_retains_the_prompt_and_the_answer(start, store):
     start().generate(PROMPT, new_tokens=3 * BLOCK)
     consumer = start(role="kv_consumer")
-    assert consumer.generate(PROMPT, new_tokens=3 * BLOCK, arguments=AT_ONCE) == PREFIX
-    start().generate(PROMPT)
-    assert start().generate([*PROMPT, *[SAMPLED] * 3 * BLOCK]) == PREFIX
+    consumer.generate(PROMPT, new_tokens=3 * BLOCK, arguments=KEEP)
+    eventually(lambda: consumer.step() or retains_all(store), 30)
 
 
-@pytest.mark.parametrize("arguments", [{"kvpact_expire_s": 0.3}, {"kvpact_expire_s": 600}, None])
-def test_a_servers_own_expiry_reaches_what_another_has_stored(start, arguments):
-    start().generate(PROMPT)
-    assert start(expire_s=0.3).generate(PROMPT, arguments=arguments) == PREFIX
-    time.sleep(0.3)
-    assert start().generate(PROMPT) == 0
-
-
-def test_a_servers_own_expiry_reaches_the_hits_that_a_request_did_not_wait_for(start):
-    start().generate(PROMPT)
-    producer = start(expire_s=0.3, role="kv_producer")
-    producer.generate([1, 2, 3])
-    with producer.replies_held():
-        producer.run(until=producer.add(PROMPT).is_finished)
-    producer.run()
-    time.sleep(0.3)
-    assert start().generate(PROMPT) == 0
-
-
-def test_an_expiry_is_not_shed_with_the_offloads(start):
-    engine = start()
-    engine.generate(PROMPT)
-    with mock.patch.object(engine.planner._operations, "sheds_offloads", lambda: True):
-        engine.generate(PROMPT, arguments=AT_ONCE)
-    assert start().generate(PROMPT) == 0
-
-
-def test_a_request_that_never_runs_still_gives_its_expiry(start):
-    engine = start()
-    engine.generate(PROMPT)
-    request = engine.add(PROMPT, arguments=AT_ONCE)
+def test_a_retention_that_is_due_before_the_first_step_waits_for_the_workers(start, store):
+    start(generation="second").generate(PROMPT)
+    engine = start(follow_weight_version=True)
+    engine.name_weights("second")
+    request = engine.add(PROMPT, arguments=KEEP)
     engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
-    engine.run()
-    assert start().generate(PROMPT) == 0
+    engine.generate([1, 2, 3])
+    eventually(lambda: engine.step() or retains_all(store), 30)
+
+
+def test_a_retention_is_repeated_for_blocks_that_were_out_of_reach(start, store):
+    engine, writer = start(role="kv_consumer"), start()
+    with mock.patch.object(Completion, "miss_cause", MissCause.LOST):
+        engine.generate(PROMPT, arguments=KEEP)
+    writer.generate(PROMPT)  # as if their node were back
+    eventually(lambda: engine.step() or retains_all(store), 30)
 
 
 def failing(kind, code, after=0):
@@ -76,13 +60,6 @@ def failing(kind, code, after=0):
         decide(calls, handle, verdict, *more)
 
     return mock.patch.object(OpenCalls, "_decide", fail)
-
-
-def test_the_blocks_of_a_partial_reload_get_the_expiry(start):
-    start().generate(PROMPT)
-    with failing(Kind.RELOAD, codes.ABSENT, after=10):
-        assert start().generate(PROMPT, arguments=AT_ONCE) == 10 * BLOCK
-    assert start().generate(PROMPT) == 0
 
 
 @pytest.mark.parametrize("copies", [1, 2])
@@ -103,23 +80,23 @@ def test_a_consumer_says_that_it_makes_no_second_copy(start):
 @pytest.mark.parametrize(
     "state", [PauseState.UNPAUSED, PauseState.PAUSED_ALL], ids=["idle", "paused"]
 )
-def test_an_engine_repeats_an_expiry_until_the_store_is_back(start, store, monkeypatch, state):
+def test_an_engine_repeats_a_retention_until_the_store_is_back(start, store, monkeypatch, state):
     monkeypatch.setattr("kvpact.adapters.vllm.planner.PAUSE_S", -1)
     engine, woken = start(deadline_margin_s=0.2), threading.Event()
     engine.connector.bind_alarm(woken.set)
     start().generate(PROMPT)
     store.pause()
-    engine.generate(PROMPT, arguments=AT_ONCE)
+    engine.generate(PROMPT, arguments=KEEP)
     engine.scheduler.set_pause_state(state)
     store.resume()
 
-    def is_gone():
+    def is_retained():
         if woken.is_set():
             woken.clear()
             engine.run()
-        return not store.stats().blocks
+        return retains_all(store)
 
-    eventually(is_gone, 30)
+    eventually(is_retained, 30)
 
 
 @pytest.fixture
@@ -132,11 +109,6 @@ def with_spares(start):
     engine.run()
     assert (start().generate(START), start().generate(START)) == (0, 10 * BLOCK)
     return start
-
-
-def test_an_expiry_reaches_spare_keys(with_spares, store):
-    with_spares().generate(PROMPT, arguments=AT_ONCE)
-    eventually(lambda: not store.stats().blocks)
 
 
 @pytest.mark.parametrize("giver", ["request", "server"])
@@ -181,24 +153,6 @@ def test_copies_are_made_once_the_blocks_node_is_back(cluster, start, store):
     eventually(lambda: engine.step() or min(node.stats().blocks for node in nodes) >= 10, 30)
 
 
-def test_on_valkey_an_expiry_is_repeated_for_blocks_that_were_out_of_reach(start, store):
-    with mock.patch("kvpact.adapters.vllm.planner.ValkeyStore", object, create=True):
-        engine, writer = start(role="kv_consumer"), start()
-    with mock.patch.object(Completion, "miss_cause", MissCause.LOST):
-        engine.generate(PROMPT, arguments=AT_ONCE)
-    writer.generate(PROMPT)  # as if their server were back
-    eventually(lambda: engine.step() or not store.stats().blocks)
-
-
-def test_a_servers_own_expiry_reaches_blocks_that_its_match_could_not(start, store):
-    with mock.patch("kvpact.adapters.vllm.planner.ValkeyStore", object):
-        engine, writer = start(expire_s=0, role="kv_consumer"), start()
-    with mock.patch.object(Completion, "miss_cause", MissCause.LOST):
-        engine.generate(PROMPT)
-    writer.generate(PROMPT)  # as if their server were back
-    eventually(lambda: engine.step() or not store.stats().blocks)
-
-
 def test_on_valkey_an_answer_says_that_there_is_no_second_copy(start):
     with mock.patch("kvpact.adapters.vllm.planner.ValkeyStore", object):
         engine = start()
@@ -207,31 +161,6 @@ def test_on_valkey_an_answer_says_that_there_is_no_second_copy(start):
         assert "second copy" in engine.answers["r0"]["kvpact_error"]
         engine.run()
     assert not read_back.called
-
-
-def test_a_repeat_leaves_newer_writes_of_confirmed_keys_alone(start):
-    engine, writer = start(role="kv_consumer"), start()
-    with failing(Kind.LOOKUP, codes.NODE_UNHEALTHY, after=10):
-        engine.generate(PROMPT, arguments=AT_ONCE)
-    writer.generate(PROMPT)
-
-    def reused_after_a_step():
-        engine.step()
-        engine.evict_local_blocks()
-        return engine.generate(PROMPT)
-
-    eventually(lambda: reused_after_a_step() < PREFIX)
-    assert reused_after_a_step() == 10 * BLOCK
-
-
-def test_an_expiry_that_is_owed_before_the_first_step_waits_for_the_workers(start):
-    start(generation="second").generate(PROMPT)
-    engine = start(follow_weight_version=True)
-    engine.name_weights("second")
-    request = engine.add(PROMPT, arguments=AT_ONCE)
-    engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
-    engine.generate([1, 2, 3])
-    assert start(generation="second").generate(PROMPT) == 0
 
 
 def test_a_servers_own_copies_reach_what_another_has_stored(cluster, start, store):

@@ -77,3 +77,13 @@ def test_pooling_keeps_its_tenant(tmp_path):
 def test_any_answer_tells_of_a_wrong_argument(server, path, body):
     reply = server.post(path, model="model", vllm_xargs={"kvpact_expire_s": "60"}, **body)
     assert reply.text.count("kvpact_error") == 1
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_misplaced_tenant_is_not_ignored(server, stream):
+    before = server.store.stats().published
+    reply = server.post(
+        "/v1/completions", model="model", prompt=f"2. {TEXT}", stream=stream, **ACME
+    )
+    server.wait_for_offloads()
+    assert (reply.text.count("kvpact_error"), server.store.stats().published) == (1, before)

@@ -1,5 +1,6 @@
 """A tenant, retention, expiry and copies, for a whole engine and for one request."""
 
+import contextvars
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -12,14 +13,16 @@ from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
 from PIL import Image
 from vllm import SamplingParams
+from vllm.entrypoints.openai.completion.protocol import CompletionRequest
 from vllm.entrypoints.scale_out.token_in_token_out.serving import ServingTokens
 from vllm.multimodal.parse import MultiModalDataParser
 from vllm.renderers import online_renderer
 from vllm.renderers.base import BaseRenderer
 from vllm.v1.engine.async_llm import AsyncLLM
 
-from kvpact.adapters.entrance import Visit, current_visit
-from kvpact.adapters.terms import EngineTerms, salt_for, terms_of_request
+from kvpact.adapters.entrance import Visit, current_visit, marked
+from kvpact.adapters.terms import MARK, ServerTerms, salt_for, terms_of_request
+from kvpact.adapters.vllm.entrance import _visit_without_http
 from kvpact.cli import main
 
 PREFIX = 20 * BLOCK
@@ -96,6 +99,7 @@ def test_blocks_that_the_store_has_no_room_to_retain_are_counted(cluster):
     assert engine.counts["offloaded"] == 40 > engine.counts["not_retained"] > 0
 
 
+@pytest.mark.parametrize("store_with", ["the engine", "a request"], indirect=True)
 def test_a_prompt_is_not_served_after_its_expiry(start, store_with):
     store_with(expire_s=0.5)
     time.sleep(0.5)
@@ -117,6 +121,8 @@ MISTAKES = [
     *({"kvpact_copies": copies} for copies in (0, 3, 1.5)),
     {"kvpact_expire_s": float("inf")},
     {"kvpact_tennant": "acme"},
+    {"KVPACT_TENANT": "acme"},
+    {"kvpact": {"tenant": "acme"}},
     {"kvpact_\ud800": 1},
     {"kv_transfer_params": ACME},
     {"kv_transfer_params": {"do_remote_prefill": "yes"}},
@@ -138,6 +144,36 @@ def test_a_request_with_a_wrong_value_is_served_and_shares_nothing(start, store)
     assert engine.generate(OTHER, arguments={"kv_transfer_params": too_many}) == 0
 
 
+@pytest.mark.parametrize("wrap", [dict, ORDERS["second"]], ids=["alone", "beside another"])
+def test_a_misplaced_tenant_shares_nothing(start, store, wrap):
+    engine = start(wrap=wrap)
+    for fields in (ACME, {"custom_params": ACME}, ACME):
+        request = during_visit(fields, partial(engine.add, PROMPT))
+        engine.run()
+        assert engine.reused[request.request_id] == store.stats().blocks == 0
+        assert "vllm_xargs" in engine.answers[request.request_id]["kvpact_error"]
+    assert engine.generate(PROMPT) == 0
+
+
+def test_a_handler_that_is_called_without_http_sees_a_misplaced_tenant():
+    def mistake():
+        _visit_without_http(mock.Mock(), None, CompletionRequest(prompt="hello", **ACME))
+        return marked(None, "vllm_xargs")[MARK]
+
+    assert "kvpact_tenant" in contextvars.copy_context().run(mistake)
+
+
+def test_a_server_can_require_a_tenant(start, store):
+    engine = start(require_tenant=True)
+    for number, arguments in enumerate([None, None, {"kvpact_retain_s": 5}]):
+        assert engine.generate(PROMPT, arguments=arguments) == store.stats().blocks == 0
+        assert "requires" in engine.answers[f"r{number}"]["kvpact_error"]
+    assert [engine.generate(PROMPT, arguments=ACME) for _ in range(2)] == [0, PREFIX]
+    own = start(require_tenant=True, tenant="acme")
+    own.generate(PROMPT)
+    assert not own.counts["bad_arguments"]
+
+
 def test_a_request_that_has_not_passed_the_entrance_shares_nothing(start, store):
     engine = start()
     with mock.patch("engines.vllm_rig.marked", lambda arguments, _: arguments):
@@ -145,12 +181,12 @@ def test_a_request_that_has_not_passed_the_entrance_shares_nothing(start, store)
     assert "entrance" in engine.answers["r0"]["kvpact_error"]
 
 
-def name_of_photo(arguments, colour="red", uuid="photo"):
+def name_of_photo(arguments, colour="red", uuid="photo", **fields):
     """vLLM asks in a thread. With no colour, the request has no data."""
     renderer = mock.MagicMock()
     renderer.config.ec_transfer_config = None
     data = {"image": [colour and Image.new("RGB", (4, 4), colour), Image.new("RGB", (4, 4))]}
-    token = current_visit.set(Visit({"vllm_xargs": arguments}))
+    token = current_visit.set(Visit({"vllm_xargs": arguments} | fields))
     with ThreadPoolExecutor() as pool:
         given = data, MultiModalDataParser().parse_mm_data(data), {"image": [uuid, None]}, ""
         named = pool.submit(BaseRenderer._process_mm_uuids, renderer, *given)
@@ -162,6 +198,7 @@ def name_of_photo(arguments, colour="red", uuid="photo"):
 
 def test_a_media_uuid_names_the_same_only_for_the_same_tenant():
     names = ["photo", *map(name_of_photo, (None, ACME, BOLT, {"kvpact_tennant": "acme"}))]
+    names += [name_of_photo(None, **ACME), name_of_photo(None, **BOLT)]  # which are misplaced
     assert len(set(names)) == len(names)
     assert name_of_photo(ACME | {"kvpact_retain_s": 5}) == name_of_photo(ACME)
 
@@ -228,7 +265,7 @@ def test_a_prefills_error_does_not_bar_its_decoder_from_the_store(start):
 def test_a_piece_of_streamed_input_passes_the_entrance():
     piece = mock.Mock(resumable=True, sampling_params=SamplingParams(extra_args=ACME))
     AsyncLLM._add_request(mock.Mock(), piece, None, None, 0, None).close()
-    assert terms_of_request(EngineTerms(), piece.sampling_params.extra_args).tenant == "acme"
+    assert terms_of_request(ServerTerms(), piece.sampling_params.extra_args).tenant == "acme"
 
 
 def test_a_server_that_would_not_load_the_plugin_is_refused(start, monkeypatch):

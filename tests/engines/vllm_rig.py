@@ -313,6 +313,7 @@ class Engine:
         self.weights = weights
         self.reused = {}  # by request: the tokens that it did not have to compute
         self.answers = {}  # by request: its `kv_transfer_params`
+        self.prefills = {}  # by request: vLLM's counts of its prompt's tokens
         self.operations = Counter()  # by kind
         self.counts = Counter()  # blocks, by the outcome that vLLM's metrics would show
         self.misses = Counter()  # requests, by cause
@@ -436,9 +437,9 @@ class Engine:
             tokens = scheduled.total_num_scheduled_tokens
         while len(self._in_flight) > self._open_steps * self.scheduler.has_requests():
             for client in self.scheduler.update_from_output(*self._in_flight.popleft()).values():
-                self.answers |= {
-                    each.request_id: each.kv_transfer_params for each in client.outputs
-                }
+                for each in client.outputs:
+                    self.answers[each.request_id] = each.kv_transfer_params
+                    self.prefills.setdefault(each.request_id, each.prefill_stats)
         return tokens
 
     def end_open_steps(self):

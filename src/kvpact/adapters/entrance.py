@@ -7,33 +7,36 @@ uses no cache: see `terms_of_request`.
 """
 
 import functools
-import json
 import threading
 from collections.abc import Awaitable, Callable, Mapping
 from contextvars import ContextVar
 from typing import Any
+from urllib.parse import parse_qsl
 
-import msgspec
 from starlette.routing import Router
 
-from kvpact.adapters.terms import MARK, PREFIX, EngineTerms, own_terms, terms_of_request
+from kvpact.adapters import strays
+from kvpact.adapters.answers import Answer, Message, Send
+from kvpact.adapters.terms import MARK, PREFIX, ServerTerms, own_terms, terms_of_request
 from kvpact.adapters.wrapping import wrap
 
-Message = dict[str, Any]  # of ASGI
-Send = Callable[[Message], Awaitable[None]]
+_OF_A_SCOPE = "path", "headers", "query_string"
 
 
 class Visit:
     """One request of a client."""
 
-    def __init__(self, fields: Mapping[str, Any] | None = None) -> None:
+    def __init__(
+        self, fields: Mapping[str, Any] | None = None, scope: Message | None = None
+    ) -> None:
         """`fields` are given if it has not come through the engine's own HTTP server."""
         self.is_http = fields is None
-        self.error = ""  # for its answer
+        self.answer = Answer()
         self._fields = fields
+        self._scope = {name: scope[name] for name in _OF_A_SCOPE if name in scope} if scope else {}
         self._parsing = threading.Lock()
         self._body: list[bytes] = []
-        self._has_unread_terms = False  # as in a form, or on a WebSocket
+        self._mentions = 0  # of kvpact, in a form or in one message of a WebSocket
 
     @property
     def fields(self) -> Mapping[str, Any]:
@@ -41,27 +44,47 @@ class Visit:
         with self._parsing:
             if self._fields is None:
                 body, self._body = b"".join(self._body), []
-                self._fields = _parse(body)
-                self._has_unread_terms |= not self._fields and PREFIX.encode() in body
+                if (fields := strays.parse(body)) is None:
+                    self._mentions += strays.count_mentions(body)
+                self._fields = fields or {}
             return self._fields
 
     def note_received(self, message: Message) -> None:
         if body := message.get("body"):
             self._body.append(body)
-        self._has_unread_terms |= PREFIX in (message.get("text") or "")
+        if text := message.get("text"):
+            mentions = strays.count_mentions(text.encode(errors="replace"))
+            self._mentions = max(self._mentions, mentions)
+
+    def unread(self, arguments: Mapping[str, Any], field: str) -> dict[strays.Path, Any]:
+        """Its fields for kvpact that are neither in `field` nor among the engine's `arguments`."""
+        has_batches = self._scope.get("path", "").endswith("/generate")
+        return strays.unread_in_body(self._own_fields, field, arguments, has_batches=has_batches)
 
     def add_terms(self, arguments: Mapping[str, Any], field: str) -> dict[str, Any]:
         """Raises ValueError. Only checked values are added, since the engine must encode them."""
         given = self.fields.get(field) or {}
         if not isinstance(given, dict):
             raise ValueError(f"{field} is not an object")
-        if self._has_unread_terms and not own_terms(arguments):
-            raise ValueError(f"this endpoint passes on no {PREFIX} arguments")
-        terms_of_request(EngineTerms(), given | {MARK: ""})
+        for path in self.unread(arguments, field):
+            raise _misplaced(path, field)
+        if self._mentions > len(own_terms(arguments)):
+            raise ValueError(f"this endpoint does not pass on all of its {PREFIX} arguments")
+        terms_of_request(ServerTerms(), given | {MARK: ""})
         terms = {PREFIX + name: value for name, value in own_terms(given).items()}
         if any(arguments.get(name, value) != value for name, value in terms.items()):
             raise ValueError(f"the request gives two values for one {PREFIX} argument")
         return {**terms, **arguments}
+
+    @functools.cached_property
+    def _own_fields(self) -> dict[strays.Path, Any]:
+        headers = self._scope.get("headers", ())
+        query = self._scope.get("query_string", b"").decode("latin-1")
+        outside = {
+            "header": {name.decode("latin-1"): value for name, value in headers},
+            "query": dict(parse_qsl(query, keep_blank_values=True)),
+        }
+        return strays.own_fields(outside) | strays.own_fields(self.fields)
 
 
 current_visit: ContextVar[Visit | None] = ContextVar("kvpact_visit", default=None)
@@ -74,14 +97,23 @@ def marked(arguments: Mapping[str, Any] | None, field: str) -> dict[str, Any]:
     """
     visit, arguments = current_visit.get(), arguments or {}
     try:
-        return {**(visit.add_terms(arguments, field) if visit else arguments), MARK: ""}
+        with_terms = visit.add_terms(arguments, field) if visit else arguments
+        for path in strays.unread_in_arguments(arguments):
+            raise _misplaced(path, field)
+        return {**with_terms, MARK: ""}
     except ValueError as mistake:
-        return {**arguments, MARK: str(mistake).encode(errors="replace").decode()}
+        return mistaken(arguments, str(mistake))
 
 
-def watch_http(
-    is_engine: Callable[[Any], bool], answer: Callable[[Visit, Send], Send] = lambda _, send: send
-) -> None:
+def mistaken(arguments: Mapping[str, Any], why: str) -> dict[str, Any]:
+    """With these the request uses no cache. Its answer says why."""
+    why = why.encode(errors="replace").decode()
+    if visit := current_visit.get():
+        visit.answer.note_error(why)
+    return {**arguments, MARK: why}
+
+
+def watch_http(is_engine: Callable[[Any], bool]) -> None:
     """Begin a visit for each request to an application that `is_engine`. That is at its router, so
     the body is as any middleware has left it."""
 
@@ -89,12 +121,11 @@ def watch_http(
         if scope["type"] == "lifespan" or MARK in scope or not is_engine(scope.get("app")):
             await method(router, scope, receive, send)
             return
-        scope[MARK] = visit = Visit()
+        scope[MARK] = visit = Visit(scope=scope)
+        receive = functools.partial(_receive, visit, receive)
         token = current_visit.set(visit)
         try:
-            await method(
-                router, scope, functools.partial(_receive, visit, receive), answer(visit, send)
-            )
+            await method(router, scope, receive, functools.partial(visit.answer.send, send))
         finally:
             current_visit.reset(token)
 
@@ -106,11 +137,9 @@ async def _receive(visit: Visit, receive: Callable[[], Awaitable[Message]]) -> M
     return message
 
 
-def _parse(body: bytes) -> dict[str, Any]:
-    for decode in (msgspec.json.decode, json.loads):  # the second is slower, and takes more
-        try:
-            fields = decode(body)
-        except (ValueError, msgspec.DecodeError, RecursionError):
-            continue
-        return fields if isinstance(fields, dict) else {}
-    return {}
+def _misplaced(path: strays.Path, field: str) -> ValueError:
+    where = ".".join(map(str, path))[-100:]
+    return ValueError(
+        f"nothing reads {where!r}. Give kvpact's arguments once, as in "
+        f'{{"{field}": {{"{PREFIX}tenant": ...}}}}'
+    )

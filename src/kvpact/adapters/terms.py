@@ -21,9 +21,12 @@ from kvpact.protocol.terms import MAX_COPIES, MAX_TERM_S
 PREFIX = "kvpact_"  # of these names in a request
 MARK = "kvpact"  # an argument that `entrance.py` adds: what is wrong with the terms, or ""
 SALT_PREFIX = "kvpact:"
-ANSWERS = {None, Reason.ABSENT, Reason.RETIRED}  # by which a lookup confirms its terms
+ANSWERS = {None, Reason.ABSENT, Reason.RETIRED, Reason.OUTLASTS}  # which no repeat would change
 OUT_OF_REACH = (MissCause.LOST, MissCause.NOT_READ)  # such a match may have missed stored blocks
 WARNING_GAP_S = 60.0
+OUTLASTED = (
+    "older blocks of this prompt outlast its expire_s: they were stored before, and keep their time"
+)
 _UNMARKED = "it did not pass the plugin `kvpact` at the server's entrance, so its terms are unknown"
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_TERM_S)]
@@ -45,6 +48,16 @@ class EngineTerms(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         return {name: getattr(self, name) for name in EngineTerms.__struct_fields__}
 
 
+class ServerTerms(EngineTerms, frozen=True, kw_only=True):
+    # A request without a tenant uses no cache. Off, since many servers have one customer. Turn it
+    # on if a gateway is to name a tenant for every request. See journal/unread-fields.md.
+    require_tenant: bool = False
+
+    @property
+    def needs_a_requests_tenant(self) -> bool:
+        return self.require_tenant and self.tenant is None
+
+
 def own_terms(arguments: Mapping[Any, object]) -> dict[str, object]:
     """A request's `kvpact_` arguments, without that prefix."""
     return {
@@ -54,10 +67,10 @@ def own_terms(arguments: Mapping[Any, object]) -> dict[str, object]:
     }
 
 
-def terms_of_request(server: EngineTerms, arguments: Mapping[Any, object]) -> EngineTerms:
+def terms_of_request(server: ServerTerms, arguments: Mapping[Any, object]) -> EngineTerms:
     """The server's terms, as the request's `kvpact_` arguments change them. Raises ValueError.
 
-    A request cannot get around its server's tenant, nor make a block outlast its server's expiry.
+    A request cannot get around its server's tenant, nor store a block for longer than its server.
     """
     if mistake := arguments.get(MARK, _UNMARKED):
         raise ValueError(mistake)
@@ -69,6 +82,8 @@ def terms_of_request(server: EngineTerms, arguments: Mapping[Any, object]) -> En
     except (msgspec.ValidationError, OverflowError) as cause:
         names = ", ".join(PREFIX + name for name in EngineTerms.__struct_fields__)
         raise ValueError(f"{cause!s:.200}. A request may give {names}") from None
+    if server.require_tenant and terms.tenant is None:
+        raise ValueError(f"this server requires a {PREFIX}tenant")
     if server.tenant not in (None, terms.tenant):
         raise ValueError("this server has a tenant, and the request names another")
     if server.expire_s is not None and (terms.expire_s or 0) > server.expire_s:
@@ -89,6 +104,11 @@ def read_salt(salt: str | None) -> list[Any]:
     if not (salt and salt.startswith(SALT_PREFIX)):
         return [None]
     return list(json.JSONDecoder().raw_decode(salt, len(SALT_PREFIX))[0])
+
+
+def present(offload: Completion) -> list[bool]:
+    """For each block, whether the store has it. One that outlasts the call's expiry is there."""
+    return [reason in (None, Reason.OUTLASTS) for reason in offload.reasons]
 
 
 class RareWarning:
@@ -113,7 +133,15 @@ class UnkeptTerms:
             "kvpact: blocks are not stored, because the store cannot keep their terms. Valkey "
             "makes no second copy, and upgraded nodes take no terms until `kvpact upgrade`",
         )
+        self._warn_of_dates = RareWarning(
+            logger,
+            "kvpact: blocks with an expiry are not stored, because this machine and the store's "
+            "nodes disagree on the date",
+        )
 
     def note(self, offload: Completion) -> None:
-        if not all(offload.ok) and Reason.UNSUPPORTED in offload.reasons:
+        reasons = () if all(offload.ok) else offload.reasons
+        if Reason.UNSUPPORTED in reasons:
             self._warn()
+        if Reason.CLOCK in reasons:
+            self._warn_of_dates()

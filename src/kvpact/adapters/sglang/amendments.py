@@ -1,4 +1,4 @@
-"""Gives a request's expiry and retention to those of its pages that are stored, once it has ended.
+"""Gives a request's retention to those of its pages that are stored, once it has ended.
 
 No request waits for these calls, so they have a thread of their own, and are repeated until the
 store has answered them. Ranks repeat the same calls, since they go by agreed verdicts and count
@@ -54,7 +54,6 @@ class _Amendment:
     name: str
     tenant: str | None
     retain_s: float | None
-    expire_s: float | None  # None once it is confirmed, since a repeat could end a newer write
     awaits_backups: bool
     attempts: int = 0
 
@@ -78,17 +77,17 @@ class Amendments:
         self._next_repeat_at = 0.0
         self._warn = RareWarning(
             logging.getLogger(__name__),
-            "kvpact: stored pages have not got a request's expiry or retention: %s",
+            "kvpact: stored pages have not got a request's retention: %s",
         )
         self._thread = threading.Thread(target=self._run, name="kvpact amendments", daemon=True)
         self._thread.start()
 
     def add(self, version: Version, pages: Sequence[str], terms: EngineTerms, name: str) -> None:
-        times = terms.retain_s, terms.expire_s
         awaits_backups = (terms.retain_s or 0) > self._by_backups_s
         parts = (pages[start : start + PIECE_PAGES] for start in range(0, len(pages), PIECE_PAGES))
         pieces = [_Piece(bytes.fromhex("".join(part)), len(part)) for part in parts]
-        self._new.put(_Amendment(version, pieces, name, terms.tenant, *times, awaits_backups))
+        wish = terms.tenant, terms.retain_s, awaits_backups
+        self._new.put(_Amendment(version, pieces, name, *wish))
 
     def close(self) -> None:
         self._new.put(None)
@@ -149,17 +148,11 @@ class Amendments:
             piece = keys_under(owed.version.fingerprint, packed.hashes())
             match = yield executor.match(None, piece, after=end, **options)
             # Pages that were written behind a lost prefix have plain keys, which no match reaches.
-            plain = yield executor.lookup(None, piece, expire_s=owed.expire_s, **options)
+            plain = yield executor.lookup(None, piece, **options)
             if not (end := match.end).placed:
                 return FAULT_GAPS_S
             is_answered &= match.miss_cause not in OUT_OF_REACH and {*plain.reasons} <= ANSWERS
             are_all_stored &= all(plain.ok[match.leading_hits :])
-            if owed.expire_s is not None:
-                placed = yield executor.lookup(
-                    None, match.keys, expire_s=owed.expire_s, label=label
-                )
-                is_answered &= {*placed.reasons} <= ANSWERS
         if not is_answered:
             return FAULT_GAPS_S
-        owed.expire_s = None
         return BACKUP_GAPS_S if owed.awaits_backups and not are_all_stored else ()

@@ -26,13 +26,14 @@ from kvpact.adapters.deadlines import ANSWER_S, Deadlines
 from kvpact.adapters.recipes import Publisher, SglangRecipe
 from kvpact.adapters.sglang import config, hooks, identity, pool, sizes
 from kvpact.adapters.sglang.amendments import Amendments
+from kvpact.adapters.sglang.outlasting import Outlasting
 from kvpact.adapters.sglang.pages import StoredPages, Stretch
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.terms import watch_requests
 from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.sglang.weights import Version
 from kvpact.adapters.startup import await_store, metrics_address
-from kvpact.adapters.terms import EngineTerms
+from kvpact.adapters.terms import EngineTerms, ServerTerms
 from kvpact.client.names import NameUsedError
 
 BACKUP_SWITCH_S = 2.0  # no request waits for a backup, so it may wait this long for a switch
@@ -59,10 +60,13 @@ class KvpactStorage(HiCacheStorage):
         hooks.configure_prefetches()
         hooks.name_attempts()
         self._terms = watch_requests()
-        self._terms.of_server = EngineTerms(**self._options.as_arguments())
+        self._terms.of_server = ServerTerms(
+            **self._options.as_arguments(), require_tenant=self._options.require_tenant
+        )
         self._deadlines = Deadlines(self._options.deadline_margin_s)
         self._publisher = Publisher(self._options.recipe_file, log)
         self._published: Version | None = None
+        self.outlasting = Outlasting()
         self._switching = threading.Lock()
         self._executor: Executor | None = None
         self._pool: HostPool | None = None
@@ -105,6 +109,7 @@ class KvpactStorage(HiCacheStorage):
             self._deadlines,
             mem_pool_host.page_size,
             lambda: self._weights.current,
+            self.outlasting,
         )
         switch_to = partial(self._switch_to, timeout_s=BACKUP_SWITCH_S)
         self._amendments = Amendments(self._executor, self._options, switch_to)

@@ -14,7 +14,7 @@ from sglang.srt.utils.network import NetworkAddress, get_local_ip_auto
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
 from kvpact.adapters.plugins import has_entered_sglang
 from kvpact.adapters.startup import Port
-from kvpact.adapters.terms import EngineTerms
+from kvpact.adapters.terms import ServerTerms
 
 # Weight updates are seen by wrapping SGLang's own methods. Another release may add one.
 SUPPORTED_RELEASE = "1.0"
@@ -24,7 +24,7 @@ SGLANG_KEYS = frozenset(
 )
 
 
-class StorageOptions(EngineTerms, frozen=True):
+class StorageOptions(ServerTerms, frozen=True):
     store: str
     host: str | None = None
     # Lets a router hash prompts as this server does. Off, since only you know where routers can

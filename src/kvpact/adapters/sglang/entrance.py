@@ -1,4 +1,5 @@
-"""Puts a client's terms on each request that SGLang tokenizes. See `adapters/entrance.py`."""
+"""Puts a client's terms on each request that SGLang tokenizes, and any `kvpact_error` in its
+answer. See `adapters/entrance.py`."""
 
 import functools
 import os
@@ -6,11 +7,11 @@ import sys
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from sglang.srt.managers.tokenizer_manager import TokenizerManager
+from sglang.srt.managers.tokenizer_manager import ReqState, TokenizerManager
 
-from kvpact.adapters.entrance import current_visit, marked, watch_http
-from kvpact.adapters.sglang.hooks import ARRIVAL
-from kvpact.adapters.terms import MARK, own_terms
+from kvpact.adapters.entrance import current_visit, marked, mistaken, watch_http
+from kvpact.adapters.sglang.hooks import ARRIVAL, ERROR
+from kvpact.adapters.terms import own_terms
 from kvpact.adapters.wrapping import wrap
 
 # `Req.build_rebootstrap_payload` gives all of these, and no text.
@@ -21,6 +22,8 @@ _OF_A_RECOMPUTE = {"input_ids", "rid", "bootstrap_room", "extra_key", "disagg_pr
 def watch_entrance() -> None:
     watch_http(_is_sglang)
     wrap(TokenizerManager, "_create_tokenized_object", _mark)
+    wrap(ReqState, "__init__", _create_state)
+    wrap(TokenizerManager, "update_request_meta_info", _note_error)
 
 
 def _is_sglang(app: object) -> bool:
@@ -34,10 +37,36 @@ def _mark(method: Callable[..., Any], *args: Any, **options: Any) -> Any:
     return request
 
 
+def _create_state(method: Callable[..., None], state: Any, *args: Any, **options: Any) -> None:
+    method(state, *args, **options)
+    state.kvpact_visit = current_visit.get()
+
+
+def _note_error(
+    method: Callable[..., None],
+    manager: Any,
+    meta_info: dict[str, Any],
+    state: Any,
+    of_batch: dict[str, list[Any]],
+    index: int,
+    *args: Any,
+    **options: Any,
+) -> None:
+    """SGLang would take it for a list with a value for each token."""
+    if ERROR in of_batch and (error := of_batch[ERROR][index]):
+        if state.kvpact_visit:
+            state.kvpact_visit.answer.note_error(error)
+        else:  # a program calls the engine itself
+            meta_info[ERROR] = error
+    others = {name: values for name, values in of_batch.items() if name != ERROR}
+    method(manager, meta_info, state, others, index, *args, **options)
+
+
 def as_entered(custom_params: Mapping[str, Any] | None) -> dict[str, Any]:
     arguments, visit = marked(custom_params, "custom_params"), current_visit.get()
     if visit and _is_recompute(visit.fields) and not own_terms(arguments):
-        arguments[MARK] = "a decode server has it computed again, and passes on no terms"
+        why = "a decode server has it computed again, and passes on no terms"
+        arguments = mistaken(arguments, why)
     return arguments | {ARRIVAL: os.urandom(8).hex()}
 
 

@@ -47,6 +47,7 @@ UPDATE_METHODS = (
 )
 READ_ONLY_CHECKS = ("checksum", "compare", "raw_checksum", "snapshot")
 ARRIVAL = "kvpact arrival"  # an argument that is drawn for each request at the server's entrance
+ERROR = "kvpact_error"  # among the scheduler's outputs, on its way to the entrance
 DRAIN_S = 10.0  # for SGLang to end its transfers, once the backend has answered them
 
 log = logging.getLogger(__name__)

@@ -21,10 +21,11 @@ from kvpact.adapters.deadlines import Deadlines
 from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.prospects import TOO_SLOW, Prospects
 from kvpact.adapters.sglang.counts import count_miss
+from kvpact.adapters.sglang.outlasting import Outlasting
 from kvpact.adapters.sglang.waits import Waits, left_s
 from kvpact.adapters.sglang.weights import Version
-from kvpact.adapters.terms import EngineTerms, UnkeptTerms
-from kvpact.keys.forms import is_placed
+from kvpact.adapters.terms import OUT_OF_REACH, EngineTerms, UnkeptTerms, present
+from kvpact.keys.forms import inexact, is_placed
 from kvpact.sizes import MAX_KEYS
 
 MAX_REQUESTS = 256  # whose pages have been found and not yet read
@@ -55,7 +56,9 @@ class StoredPages:
         deadlines: Deadlines,
         page_tokens: int,
         current: Callable[[], Version | None],
+        outlasting: Outlasting,
     ) -> None:
+        self._outlasting = outlasting
         self._current = current
         self._deadlines = deadlines
         self._prospects = Prospects(deadlines)
@@ -74,6 +77,10 @@ class StoredPages:
         began_at = time.monotonic()
         since = queued_at if queued_at < self._slow_until else began_at
         keys, cause = self._find(stretch, f"count {attempt}", since + deadline_s)
+        if stretch.terms.expire_s is not None:
+            self._check_ends(stretch, keys, f"ends {attempt}", since + deadline_s)
+            if cause not in OUT_OF_REACH:
+                self._outlasting.forget(stretch.pages[len(keys) :])
         unit, now = self._page_tokens, time.monotonic()
         if now >= min(since + deadline_s, began_at + self._deadlines.for_match(0)):
             self._slow_until = now
@@ -98,8 +105,7 @@ class StoredPages:
         self._prospects.note_start(len(slots) * self._page_tokens, began_at)
         ok: list[bool] = []
         reloads: list[Completion] = []
-        placed = bisect_left(keys, True, key=lambda key: not is_placed(key))  # which come first
-        for part in (keys[:placed], keys[placed:]):  # the two kinds cannot share a call
+        for part in _by_kind(keys):
             if part and all(ok):
                 into = slots[len(ok) : len(ok) + len(part)]
                 read = self._executor.reload(
@@ -108,10 +114,6 @@ class StoredPages:
                 ok += (done := self._waits.for_read(read, due_at)).ok
                 reloads.append(done)
                 is_late = not {Reason.DEADLINE, Reason.OVERLOADED}.isdisjoint(done.reasons)
-                if (expire_s := stretch.terms.expire_s) is not None:
-                    self._waits.leave(
-                        self._executor.lookup(None, part, expire_s=expire_s, label=f"end {label}")
-                    )
         now = time.monotonic()
         self._prospects.note_end(sum(ok) * self._page_tokens, now - began_at, is_late, now)
         for done in reloads if stretch.terms.copies > 1 else ():
@@ -127,7 +129,7 @@ class StoredPages:
         if (placement := self._place(stretch, label, None)) is None:
             return [False] * len(slots)
         keys, hits, _ = placement
-        # Another server may have stored the hits on other terms.
+        # The offload tells whether the hits outlast the expiry, and gives them their second copies.
         first = hits if stretch.terms.expire_s is None and stretch.terms.copies == 1 else 0
         if first == len(slots):
             return [True] * hits
@@ -136,7 +138,23 @@ class StoredPages:
             None, keys[first:], slots[first:], if_absent=True, label=label, **options
         )
         self._unkept_terms.note(done := self._await_write(offload, stretch))
-        return [True] * hits + list(done.ok)[hits - first :]
+        if stretch.terms.expire_s is not None:
+            self._outlasting.note(stretch.pages[first:], done)
+        return [True] * hits + present(done)[hits - first :]
+
+    def _check_ends(
+        self, stretch: Stretch, found: Sequence[bytes], label: str, due_at: float
+    ) -> None:
+        """Learn which of the pages that were found outlast the expiry. This changes none."""
+        start, terms = 0, stretch.terms
+        look_up = partial(self._executor.lookup, None, tenant=terms.tenant, expire_s=terms.expire_s)
+        for of_one_kind in _by_kind(found):
+            for at in range(0, len(of_one_kind), MAX_KEYS):
+                keys = list(map(inexact, of_one_kind[at : at + MAX_KEYS]))
+                lookup = look_up(keys, label=label, deadline_s=left_s(due_at))
+                if done := self._waits.for_query(lookup, due_at):
+                    self._outlasting.note(stretch.pages[start : start + len(keys)], done)
+                start += len(keys)
 
     def _make_copies(self, stretch: Stretch, read: Completion, label: str, due_at: float) -> None:
         """SGLang never backs up a page that it has reloaded, and may reuse its slot after the read.
@@ -193,6 +211,12 @@ class StoredPages:
         if hits < skipped:
             return _Placement(hashes[skipped:], 0, cause)
         return _Placement(keys[skipped:], hits - skipped, cause)
+
+
+def _by_kind(keys: Sequence[bytes]) -> tuple[Sequence[bytes], Sequence[bytes]]:
+    """The placed keys, which come first, and the plain ones. The two cannot share a call."""
+    placed = bisect_left(keys, True, key=lambda key: not is_placed(key))
+    return keys[:placed], keys[placed:]
 
 
 def _hashes(version: Version, pages: Sequence[str]) -> list[bytes]:

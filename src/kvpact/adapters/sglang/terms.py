@@ -4,9 +4,9 @@ SGLang backs up the nodes of its tree, and no requests. So what every backup of 
 which is the tenant, the expiry and the copies, is written into the request's `extra_key`. SGLang
 keeps that with each node, and shares a page only among requests that have the same.
 
-A retention and an expiry must also reach the pages that SGLang does not back up again. So they are
-calls of their own, made when the request ends. A retention must not part pages, so it is no part of
-that key. It goes with the next backup of each of its pages.
+A retention must also reach the pages that SGLang does not back up again. So it takes calls of its
+own, made when the request ends. It must not part pages, so it is no part of that key. It goes with
+the next backup of each of its pages.
 
 An erasure and an expiry count from a page's backup. So pages with a tenant or an expiry are backed
 up when a request brings them, under `write_back` too, and never when SGLang evicts them.
@@ -22,16 +22,21 @@ from typing import Any
 import msgspec
 from sglang.srt.disaggregation.kv_events import _is_bidir_extra_key
 from sglang.srt.managers.req import Req
+from sglang.srt.managers.scheduler_components.output_streamer import SchedulerOutputStreamer
 from sglang.srt.mem_cache.buffer_mode.pipeline import BufferModePipeline
 from sglang.srt.mem_cache.hybrid_cache import hybrid_cache_controller
 from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 from sglang.srt.mem_cache.utils import get_storage_hash_str
+from sglang.srt.runtime_context import get_parallel
 
-from kvpact.adapters.sglang.hooks import ARRIVAL, name_of, watch_weights
+from kvpact.adapters.sglang.counts import count_request
+from kvpact.adapters.sglang.hooks import ARRIVAL, ERROR, name_of, watch_weights
 from kvpact.adapters.terms import (
+    OUTLASTED,
     EngineTerms,
     RareWarning,
+    ServerTerms,
     own_terms,
     read_salt,
     salt_for,
@@ -56,7 +61,21 @@ def watch_requests() -> "RequestTerms":
     wrap(BufferModePipeline, "finish_backup_ack", terms.back_up_buffer)
     wrap(hybrid_cache_controller.StorageOperation, "__init__", terms.create_operation)
     wrap(hybrid_cache_controller, "_storage_trace_extra", terms.describe_operation)
+    SchedulerOutputStreamer.has_additional_customized_info = True
+    wrap(SchedulerOutputStreamer, "build_additional_customized_info", _add_errors)
     return terms
+
+
+def _add_errors(method: Callable[[Any, Any], Any], streamer: Any, reqs: list[Any]) -> Any:
+    errors = [req.kvpact_error for req in reqs]
+    return method(streamer, reqs) | ({ERROR: errors} if any(errors) else {})
+
+
+def _tell(req: Any, outcome: str, error: str) -> None:
+    """It goes with each of the request's outputs from now on."""
+    req.kvpact_error = error
+    if get_parallel().attn_tp_group.rank_in_group == 0:
+        count_request(outcome)
 
 
 def _has_own_pages(terms: EngineTerms, server: EngineTerms, named: Container[str]) -> bool:
@@ -69,7 +88,7 @@ class RequestTerms:
     """`of_pages` is for the storage threads, and the rest runs on the scheduler's."""
 
     def __init__(self) -> None:
-        self.of_server = EngineTerms()  # set by each backend that is attached
+        self.of_server = ServerTerms()  # set by each backend that is attached
         self._backing_up: str | None = None  # the key of the node that SGLang is at
         self._is_evicting = False
         self._weights = watch_weights().weights
@@ -98,7 +117,7 @@ class RequestTerms:
             dict(zip(("rid", "text", "tokens", "sampling_params"), args, strict=False)) | options
         )
         arguments = getattr(given["sampling_params"], "custom_params", None) or {}
-        server = self.of_server
+        server, error = self.of_server, ""
         try:
             terms = terms_of_request(server, arguments)
             more: list[object] = [terms.expire_s, terms.copies]
@@ -108,28 +127,37 @@ class RequestTerms:
                 more = []
             key = salt_for(terms.tenant, options.get("extra_key"), *more)
         except ValueError as mistake:
-            self._warn(given["rid"], mistake)
+            self._warn(given["rid"], error := str(mistake))
             terms, key = EngineTerms(), salt_for(None, os.urandom(16).hex(), _MISTAKEN)
         method(req, *args, **options | {"extra_key": key})
         req.kvpact_terms, req.kvpact_arrival = terms, arguments.get(ARRIVAL, "")
-        req.kvpact_generation = self._weights.number
+        req.kvpact_generation, req.kvpact_error = self._weights.number, ""
+        if error:
+            _tell(req, "bad_arguments", error)
 
     def enter_tree(self, method: Callable[..., None], cache: Any, req: Any, **options: Any) -> None:
         self._spans_switch = req.kvpact_generation != self._weights.number
         method(cache, req, **options)
         self._spans_switch = False
         backend = cache.cache_controller and cache.cache_controller.storage_backend
+        if not hasattr(backend, "amend"):
+            return
         retain_s = req.kvpact_terms.retain_s or 0
         is_own = retain_s > (self.of_server.retain_s or 0)
-        has_times = retain_s or req.kvpact_terms.expire_s is not None
-        if (is_own or (has_times and req.finished())) and hasattr(backend, "amend"):
-            tokens = req.full_untruncated_fill_ids[: options["up_to"]]
-            key = RadixKey.from_req(req, tokens, is_bigram=cache.tree_core.is_eagle)
-            if key := key.page_aligned(cache.page_size):
-                pages = get_storage_hash_str(key, None, page_size=cache.page_size)
-                self._wish(pages if is_own else [], retain_s)
-                if req.finished():
-                    backend.amend(pages, req.kvpact_terms, name_of(req))
+        retains_now = retain_s and req.finished()
+        has_expiry = req.kvpact_terms.expire_s is not None
+        may_be_outlasted = has_expiry and backend.outlasting and not req.kvpact_error
+        if not (is_own or retains_now or may_be_outlasted):
+            return
+        tokens = req.full_untruncated_fill_ids[: options["up_to"]]
+        key = RadixKey.from_req(req, tokens, is_bigram=cache.tree_core.is_eagle)
+        if key := key.page_aligned(cache.page_size):
+            pages = get_storage_hash_str(key, None, page_size=cache.page_size)
+            self._wish(pages if is_own else [], retain_s)
+            if retains_now:
+                backend.amend(pages, req.kvpact_terms, name_of(req))
+            if may_be_outlasted and backend.outlasting.has_any(pages):
+                _tell(req, "outlasted", OUTLASTED)
 
     def _wish(self, pages: list[str], retain_s: float) -> None:
         for page in pages:

@@ -35,14 +35,9 @@ class Waits:
         try:
             return query.result(max(due_at - time.monotonic(), 0) + ANSWER_S)
         except TimeoutError:
-            self.leave(query)
+            with self._lock:
+                self._given_up.append(query)
             return None
-
-    def leave(self, query: Submission) -> None:
-        """Nobody waits for it, and its verdict is dropped."""
-        self._drop_late_verdicts()
-        with self._lock:
-            self._given_up.append(query)
 
     def for_read(self, read: Submission, due_at: float) -> Completion:
         """SGLang reuses the pages as soon as this returns, and a frozen executor would write to

@@ -25,14 +25,9 @@ class WorkerAmends:
         return done.submission in self._open
 
     def begin(self, amend: Amend) -> None:
-        terms = amend.terms
+        terms, label = amend.terms, str(amend.op_id)
         lookup = self._executor.lookup(
-            None,
-            amend.keys,
-            tenant=terms.tenant,
-            retain_s=terms.retain_s,
-            expire_s=terms.expire_s,
-            label=str(amend.op_id),
+            None, amend.keys, tenant=terms.tenant, retain_s=terms.retain_s, label=label
         )
         self._await(lookup, amend, list(range(len(amend.keys))), [])
 

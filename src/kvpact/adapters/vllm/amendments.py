@@ -1,17 +1,16 @@
-"""Gives a request's terms to those of its blocks that are stored already.
+"""Gives a request's retention and copies to those of its blocks that are stored, once it has ended.
 
-A time takes no bytes, slot or role: a match finds the keys, and lookups carry the times to them and
-to their spare keys. An amendment outlives its request, and is repeated until the store confirms it.
-A repeat names only the unconfirmed keys, since the others may have newer writes by then. It needs
-no step of the engine, so it goes on during a pause.
+A retention takes no bytes, slot or role: a match finds the keys, and lookups carry it to them and
+to their spare keys. An amendment outlives its request, and is repeated for a while, until the store
+confirms it. A repeat names only the unconfirmed keys. It needs no step of the engine, so it goes on
+during a pause.
 """
 
 import logging
-import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Generator, Mapping
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
@@ -20,7 +19,7 @@ from vllm.v1.request import Request
 
 from kvpact.adapters.fingerprint import keys_under
 from kvpact.adapters.terms import OUT_OF_REACH, EngineTerms, RareWarning
-from kvpact.adapters.vllm.chains import Chains, spare_of
+from kvpact.adapters.vllm.chains import spare_of
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import Generation, Outcome
 from kvpact.adapters.vllm.operations import OpenOperations
@@ -30,12 +29,10 @@ from kvpact.sizes import MAX_KEYS
 
 PIECE_BLOCKS = MAX_KEYS // 4
 MAX_OPEN_BLOCKS = 3 * PIECE_BLOCKS  # so the lookups of reloads find room in the executor's queue
-MAX_WAITING_BLOCKS = 1 << 18  # for a first attempt, and as many for another
+MAX_WAITING_BLOCKS = 1 << 17  # for a first attempt, and as many for another
 RETRY_GAP_S = 1.0
 LOOK_S = 0.05  # between looks at outcomes for which the engine makes no step
-BRIEF_RETRIES_S = 60.0  # for all but a request's own expiry
-
-UNCONFIRMED = "the store has not confirmed kvpact_expire_s for the blocks that it had already"
+RETRIES_S = 60.0
 
 _Calls = Generator[Callable[..., None], Outcome, bool]
 
@@ -58,12 +55,8 @@ class _Queue:
         self.amendments: deque[_Amendment] = deque()
         self._blocks = 0
 
-    def has_room(self, amendment: _Amendment) -> bool:
-        """Half of it is kept for the requests' own expiries."""
-        return self._blocks < MAX_WAITING_BLOCKS // (1 if amendment.until == math.inf else 2)
-
     def add(self, amendment: _Amendment) -> bool:
-        if has_room := self.has_room(amendment):
+        if has_room := self._blocks < MAX_WAITING_BLOCKS:
             self.amendments.append(amendment)
             self._blocks += len(amendment.hashes)
         return has_room
@@ -74,66 +67,26 @@ class _Queue:
 
 
 class Amendments:
-    def __init__(
-        self,
-        layout: ChainLayout,
-        chains: Chains,
-        weights: Weights,
-        operations: OpenOperations,
-        *,
-        keeps_debts: bool,
-    ) -> None:
-        """A store that `keeps_debts` takes an expiry by name, for nodes that are away too."""
-        self._keeps_debts = keeps_debts
+    def __init__(self, layout: ChainLayout, weights: Weights, operations: OpenOperations) -> None:
         self.wake_engine: Callable[[], None] = lambda: None  # from any thread
         self._layout = layout
-        self._chains = chains
         self._weights = weights
         self._operations = operations
-        self._unstarted: dict[str, tuple[Request, Order]] = {}  # requests with an expiry
-        self._of_running: dict[str, _Amendment] = {}
         self._new, self._failed = _Queue(), _Queue()
         self._without_slots: deque[Callable[[Outcome], None]] = deque()
         self._room = MAX_OPEN_BLOCKS
         self._retry_at = self._alarm_at = 0.0
         self._warn = RareWarning(
             logging.getLogger("vllm.kvpact"),
-            "kvpact: stored blocks have not got a request's expiry or retention: %s",
+            "kvpact: stored blocks have not got a request's retention or copies: %s",
         )
 
-    def arrive(self, request: Request, order: Order) -> None:
-        if order.terms.expire_s is not None and not order.mistake:
-            self._unstarted[request.request_id] = request, order
-
-    def note_step(self, scheduled_tokens: Mapping[str, int]) -> None:
-        """A prompt's time begins when it runs, or it might expire before its own reload."""
-        for request_id in self._unstarted.keys() & scheduled_tokens.keys():
-            request, order = self._unstarted.pop(request_id)
-            blocks = self._layout.hashed_blocks(request)
-            if "expire_s" in order.named:
-                self._of_running[request_id] = self._owe(request, order, blocks)
-            elif chain := self._chains.get(request_id):  # its offloads see to the other blocks
-                are_hits_known = chain.end is not None and not (chain.matching or chain.given_up)
-                are_hits_known &= chain.miss_cause not in OUT_OF_REACH
-                self._owe(request, order, chain.hits if are_hits_known else blocks)
-
-    def finish(self, request: Request, order: Order, *, copies: bool) -> str:
-        """Covers the answer too, and a request that never ran. Returns what to tell its client."""
-        self._unstarted.pop(request.request_id, None)
-        first = self._of_running.pop(request.request_id, None)
-        blocks = self._layout.hashed_blocks(request)
+    def finish(self, request: Request, order: Order, *, copies: bool) -> None:
+        """Covers the answer too, and a request that never ran."""
         if copies:  # by itself, since it may have to wait for slots
-            self._owe(request, order, blocks, copies=True)
-        if order.named.isdisjoint(("expire_s", "retain_s")):
-            return ""
-        last = self._owe(request, order, blocks)
-        in_doubt = last.has_failed or (first or last).has_failed or not self._failed.has_room(last)
-        return UNCONFIRMED if in_doubt and "expire_s" in order.named else ""
-
-    def doubt_of(self, request_id: str) -> str:
-        """What to tell the client of a running request, should it end now."""
-        first = self._of_running.get(request_id)
-        return UNCONFIRMED if first and first.has_failed else ""
+            self._add(request, order, copies=True)
+        if "retain_s" in order.named:
+            self._add(request, order, copies=False)
 
     def advance(self, *, may_step: bool) -> None:
         """With `may_step`, a first attempt keeps the engine from being idle."""
@@ -154,16 +107,13 @@ class Amendments:
         if is_owed and not self._operations.need_steps():
             self._come_back()
 
-    def _owe(self, request: Request, order: Order, blocks: int, copies: bool = False) -> _Amendment:
-        is_lasting = "expire_s" in order.named and not copies
-        until = math.inf if is_lasting else time.monotonic() + BRIEF_RETRIES_S
-        weights, hashes = self._weights, self._layout.hashes(request, 0, blocks)
+    def _add(self, request: Request, order: Order, *, copies: bool) -> None:
+        weights, until = self._weights, time.monotonic() + RETRIES_S
+        hashes = self._layout.hashes(request, 0, self._layout.hashed_blocks(request))
         fingerprint = weights.fingerprint if weights.have_been_read else b""
-        owed = _Amendment(hashes, order.terms, weights.generation.name, fingerprint, until, copies)
-        if blocks and not self._new.add(owed):
-            owed.has_failed = True
+        new = _Amendment(hashes, order.terms, weights.generation.name, fingerprint, until, copies)
+        if hashes and not self._new.add(new):
             self._warn("too many are waiting")
-        return owed
 
     def _next_queue(self) -> _Queue | None:
         if self._operations.stalled or not self._weights.have_been_read:
@@ -184,9 +134,7 @@ class Amendments:
                 return False
             has_window = self._layout.has_window
             placed = {(at, False): key for at, key in enumerate(found.keys, start)}
-            # Behind a node that is away, keys name other places.
-            goes_by_name = self._keeps_debts and terms.expire_s is not None and not amendment.copies
-            if found.miss_cause in OUT_OF_REACH and not goes_by_name:
+            if found.miss_cause in OUT_OF_REACH:  # behind such a node, keys name other places
                 placed, is_confirmed = dict(islice(placed.items(), found.blocks)), False
             spares = {
                 (at, True): spare_of(each) for at, each in enumerate(piece, start) if has_window(at)

@@ -12,6 +12,8 @@ import time
 from collections import Counter
 from dataclasses import dataclass, field
 
+from vllm.v1.request import Request
+
 from kvpact.adapters.prospects import Prospects
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.hooks import WaitingRequests
@@ -127,8 +129,17 @@ class AwaitedReloads:
             if not goes_on and self._waiting.start_again(request):
                 del self._parked[request_id]
 
+    def note_start(self, request: Request) -> None:
+        """vLLM has counted the whole reload as `cached_tokens` when it ordered it. A request that
+        kept nothing is counted anew by vLLM itself, and one that was preempted not at all."""
+        was_parked = self._parked.pop(request.request_id, None)
+        stats, kept = request.prefill_stats, request.num_computed_tokens
+        if was_parked and stats and kept and not request.num_preemptions:
+            local = min(stats.num_local_cached_tokens, kept)
+            stats.set(request.num_prompt_tokens, local, kept - local)
+
     def forget(self, request_id: str) -> None:
-        """The request runs, or has ended. A reload that is open ends with the next plan."""
+        """The request has ended. A reload that is open ends with the next plan."""
         self._parked.pop(request_id, None)
 
     def _ask(

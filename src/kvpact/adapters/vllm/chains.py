@@ -14,9 +14,9 @@ from vllm.v1.request import Request
 
 from kvpact import ChainEnd
 from kvpact.adapters.fingerprint import keys_under
-from kvpact.adapters.terms import EngineTerms, RareWarning
+from kvpact.adapters.terms import RareWarning
 from kvpact.adapters.vllm.layout import ChainLayout
-from kvpact.adapters.vllm.messages import Generation, Outcome
+from kvpact.adapters.vllm.messages import EndCheck, Generation, Outcome
 from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.orders import Order, Orders
 from kvpact.adapters.vllm.pace import Pace
@@ -50,6 +50,7 @@ class Chain:
     end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
     miss_cause: str | None = None  # why it gave no more
+    is_outlasted: bool | None = None  # whether stored blocks outlast its expiry, if that is known
     is_skipped: bool = False  # some of its hits are not worth reloading
     filled: int = 0  # leading blocks that vLLM has filled, or fills in a planned step
     offloaded: int = 0  # leading blocks that need no offload any more
@@ -107,6 +108,7 @@ class Chains:
         order = self._orders.of(request)
         chain = Chain(request, order, weights.version, weights.generation, request.num_preemptions)
         if old is not None:
+            chain.is_outlasted = old.is_outlasted
             switched = old.admitted and old.generation != chain.generation
             chain.given_up = chain.spans_switch = old.spans_switch or switched
         self._by_request[request.request_id] = chain
@@ -175,6 +177,9 @@ class Chains:
         has_room = stop - start <= self._operations.wait_room
         wait_s = max(chain.wait_until - time.monotonic(), 0) if has_room else 0
         deadline_s = wait_s + self._pace.for_match(self._layout.tokens_in(chain.to_match))
+        ends = None
+        if (expire_s := chain.order.terms.expire_s) is not None:
+            ends = EndCheck(expire_s, self._spare_keys(chain, start, stop), self._pace.for_match(0))
         self._operations.match(
             chain.generation,
             self._hashes(chain, start, stop),
@@ -183,10 +188,14 @@ class Chains:
             partial(self._note_match, chain),
             deadline_s=None if chain.admitted else deadline_s,
             wait_s=wait_s or None,
+            ends=ends,
         )
 
     def _note_match(self, chain: Chain, outcome: Outcome) -> None:
         chain.miss_cause = outcome.miss_cause
+        is_in_doubt = chain.keys and chain.is_outlasted is None  # for an earlier part of the chain
+        if outcome.is_outlasted or not (chain.is_outlasted or is_in_doubt):
+            chain.is_outlasted = outcome.is_outlasted
         if outcome.end is None:  # no keys, so offloads would leave a gap that nothing fills
             chain.given_up, chain.matching = True, False
             return
@@ -205,11 +214,13 @@ class Chains:
 
     def _retain_spares(self, chain: Chain, start: int, stop: int) -> None:
         """A match retains only the fillers that stand for them."""
-        if (terms := chain.order.match_terms).retain_s:
-            positions = filter(self._layout.has_window, range(start, stop))
-            if keys := [self.spare_key(chain, position) for position in positions]:
-                retention = EngineTerms(tenant=terms.tenant, retain_s=terms.retain_s)
-                self._operations.amend(chain.generation, keys, retention, lambda _: None)
+        terms = chain.order.match_terms
+        if terms.retain_s and (keys := self._spare_keys(chain, start, stop)):
+            self._operations.amend(chain.generation, keys, terms, lambda _: None)
+
+    def _spare_keys(self, chain: Chain, start: int, stop: int) -> list[bytes]:
+        positions = filter(self._layout.has_window, range(start, stop))
+        return [self.spare_key(chain, position) for position in positions]
 
     def _hashes(self, chain: Chain, start: int, stop: int) -> list[bytes]:
         return keys_under(

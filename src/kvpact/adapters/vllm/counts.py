@@ -21,7 +21,7 @@ def miss(cause: str) -> str:
 
 OUTCOMES = {
     "blocks": ("reloaded", "late", "lost", "offloaded", "dropped", "not_retained"),
-    "requests": ("prefill_hit", "prefill_missed", "bad_arguments"),
+    "requests": ("prefill_hit", "prefill_missed", "bad_arguments", "outlasted"),
     "misses": tuple(map(miss, (*MissCause, TOO_SLOW))),
 }
 _COUNTED = {outcome: what for what, outcomes in OUTCOMES.items() for outcome in outcomes}

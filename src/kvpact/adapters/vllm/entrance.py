@@ -2,8 +2,6 @@
 answer. See `adapters/entrance.py`."""
 
 import functools
-import json
-import re
 from collections.abc import Callable
 from typing import Any
 
@@ -13,16 +11,15 @@ from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.input_processor import InputProcessor
 from vllm.v1.engine.output_processor import RequestOutputCollector
 
-from kvpact.adapters.entrance import Message, Send, Visit, current_visit, marked, watch_http
+from kvpact.adapters.entrance import Visit, current_visit, marked, watch_http
 from kvpact.adapters.wrapping import wrap
 
 _FIELD = "vllm_xargs"
-_EVENT = re.compile(rb"(?m)(?<=^data: )\{.*\}$")
 
 
 @functools.cache
 def watch_entrance() -> None:
-    watch_http(lambda app: hasattr(getattr(app, "state", None), "engine_client"), _telling_errors)
+    watch_http(lambda app: hasattr(getattr(app, "state", None), "engine_client"))
     # Every request gets its id here, before the copies for `n` are made.
     wrap(InputProcessor, "assign_request_id", _give_id)
     InputProcessor.assign_request_id = staticmethod(InputProcessor.assign_request_id)
@@ -41,8 +38,8 @@ def _handlers_in(module: object) -> list[type]:
 def _visit_without_http(method: Callable[..., Any], handler: Any, request: Any) -> Any:
     """`vllm run-batch` and other servers call the endpoints' handlers themselves."""
     if not ((visit := current_visit.get()) and visit.is_http):
-        fields = {name: getattr(request, name, None) for name in (_FIELD, "cache_salt")}
-        current_visit.set(Visit(fields))
+        unknown = getattr(request, "model_extra", None) or {}
+        current_visit.set(Visit(vars(request) | unknown))
     return method(handler, request)
 
 
@@ -81,35 +78,5 @@ def _create_collector(
 def _note_error(method: Callable[[Any, Any], None], collector: Any, output: Any) -> None:
     params, visit = getattr(output, "kv_transfer_params", None), collector.kvpact_visit
     if params and visit and any(each.finished() for each in output.outputs):
-        visit.error = params.get("kvpact_error") or visit.error
+        visit.answer.note_error(params.get("kvpact_error", ""))
     method(collector, output)
-
-
-def _telling_errors(visit: Visit, send: Send) -> Send:
-    """vLLM leaves `kv_transfer_params` out of streams, and of some other answers."""
-    start: Message | None = None
-
-    def with_error(text: bytes) -> bytes:
-        if not isinstance(answer := json.loads(text), dict):
-            return text
-        params = answer.get("kv_transfer_params") or {}
-        answer["kv_transfer_params"], visit.error = params | {"kvpact_error": visit.error}, ""
-        return json.dumps(answer).encode()
-
-    async def tell(message: Message) -> None:
-        nonlocal start
-        if visit.error and (b"content-type", b"application/json") in message.get("headers", ()):
-            start = message  # which has the length
-            return
-        if start:
-            if not message.get("more_body"):
-                message["body"] = with_error(message["body"])
-                others = [each for each in start["headers"] if each[0] != b"content-length"]
-                start["headers"] = [*others, (b"content-length", b"%d" % len(message["body"]))]
-            await send(start)
-            start = None
-        elif visit.error and "body" in message:
-            message["body"] = _EVENT.sub(lambda event: with_error(event[0]), message["body"], 1)
-        await send(message)
-
-    return tell

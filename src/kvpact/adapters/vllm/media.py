@@ -108,9 +108,13 @@ def _give_features_owners(
 
 
 def _owner(arguments: Mapping[str, object]) -> dict[str, object]:
-    """A misspelled name for the tenant counts too."""
-    given = visit.fields.get("vllm_xargs") if (visit := current_visit.get()) else None
-    terms = own_terms(given if isinstance(given, dict) else {}) | own_terms(arguments)
+    """A misspelled or misplaced name for the tenant counts too."""
+    terms = own_terms(arguments)
+    if visit := current_visit.get():
+        given = visit.fields.get("vllm_xargs")
+        terms = own_terms(given if isinstance(given, dict) else {}) | terms
+        unread = visit.unread(arguments, "vllm_xargs")
+        terms |= {repr(path): repr(value) for path, value in unread.items()}
     return {name: value for name, value in terms.items() if name not in _OF_BLOCKS}
 
 

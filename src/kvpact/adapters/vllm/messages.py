@@ -28,6 +28,14 @@ class Generation(NamedTuple):
     name: str
 
 
+class EndCheck(Struct):
+    """Has a match learn whether any stored block of its chain outlasts `expire_s`."""
+
+    expire_s: float
+    spare_keys: Sequence[bytes]
+    deadline_s: float  # from the end of the match, whose outcome waits for this
+
+
 class Match(Struct, tag=True):
     op_id: int
     generation: Generation
@@ -38,10 +46,11 @@ class Match(Struct, tag=True):
     tenant: str | None = None
     retain_s: float | None = None
     wait_s: float | None = None
+    ends: EndCheck | None = None
 
 
 class Amend(Struct, tag=True):
-    """A lookup that gives its hits the times of `terms`."""
+    """A lookup that gives its hits the retention of `terms`."""
 
     op_id: int
     generation: Generation
@@ -107,6 +116,7 @@ class Outcome(Struct, tag=True):
     end: ChainEnd | None = None
     not_retained: int = 0  # of `blocks`, although that was asked for. Likewise only from rank 0
     miss_cause: str | None = None  # of a match
+    is_outlasted: bool | None = None  # the answer to its `EndCheck`, if the store gave one
     took_s: float = 0.0  # a reload, with its wait for the pool
     unconfirmed: Sequence[int] | None = None  # which of an `Amend`'s keys. None stands for all
 

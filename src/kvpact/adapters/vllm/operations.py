@@ -19,6 +19,7 @@ from kvpact.adapters.vllm.messages import (
     DROPPED,
     Amend,
     Doubt,
+    EndCheck,
     Generation,
     Match,
     Outcome,
@@ -128,11 +129,13 @@ class OpenOperations:
         *,
         deadline_s: float | None = None,
         wait_s: float | None = None,
+        ends: EndCheck | None = None,
         needs_steps: bool = True,
     ) -> None:
         """It leaves at once. `on_answer` is called once, when the outcome holds for every rank."""
         match = Match(self._take_ids(1), generation, hashes, after, deadline_s, self.reported_step)
         match.tenant, match.retain_s, match.wait_s = terms.tenant, terms.retain_s, wait_s
+        match.ends = ends
         self._add_room(match, -len(hashes))
         self._add(match, len(hashes), on_answer).needs_steps = needs_steps
         self._line.send(match)

@@ -11,7 +11,6 @@ from vllm.v1.request import Request
 
 from kvpact.adapters.terms import (
     MARK,
-    PREFIX,
     EngineTerms,
     RareWarning,
     own_terms,
@@ -99,11 +98,12 @@ class Orders:
         return order
 
     def _read(self, request: Request) -> Order:
-        sampling, usual = request.sampling_params, self._usual.terms
+        sampling = request.sampling_params
         arguments = sampling.extra_args if sampling else request.pooling_params.extra_kwargs
-        if arguments == {MARK: ""} or request.abort_immediately:  # the latter is no client's
+        is_usual = arguments == {MARK: ""} and not self._settings.needs_a_requests_tenant
+        if is_usual or request.abort_immediately:  # the latter is no client's
             return self._usual
-        terms = terms_of_request(usual, arguments or {})
+        terms = terms_of_request(self._settings, arguments or {})
         named = frozenset(own_terms(arguments))
         if (transfer := self._read_transfer(request.kv_transfer_params)) is None:
             return Order(terms, named)
@@ -119,13 +119,7 @@ class Orders:
         )
 
     def _read_transfer(self, params: Any) -> TransferParams | None:
-        if not isinstance(params, dict):
-            return None
-        # A proxy passes on the error of a prefill with the rest.
-        for name in map(str, params.keys() - TransferParams.__struct_fields__ - {"kvpact_error"}):
-            if name.startswith(PREFIX):
-                raise ValueError(f"kv_transfer_params has {name!r:.100}. Terms go in vllm_xargs")
-        if not self._alone:
+        if not (isinstance(params, dict) and self._alone):
             return None
         try:
             transfer = msgspec.convert(params, TransferParams)

@@ -19,6 +19,7 @@ from vllm.v1.request import Request
 from kvpact import MissCause
 from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.prospects import TOO_SLOW, Prospects
+from kvpact.adapters.terms import OUTLASTED
 from kvpact.adapters.vllm.amendments import Amendments
 from kvpact.adapters.vllm.awaited import AwaitedReloads
 from kvpact.adapters.vllm.chains import Chain, Chains
@@ -29,7 +30,7 @@ from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
-from kvpact.adapters.vllm.orders import Order, Orders
+from kvpact.adapters.vllm.orders import Orders
 from kvpact.adapters.vllm.pace import Pace
 from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.remote import RemotePrefills, goes_to_decoder
@@ -41,6 +42,7 @@ from kvpact.adapters.wrapping import wrap
 from kvpact.store_option.locator import ValkeyStore, parse_store
 
 PAUSE_S = 2.0  # for this much of a pause, finished requests' blocks are still offloaded
+_ENDS_UNKNOWN = "the store has not said whether older blocks of this prompt outlast kvpact_expire_s"
 
 
 class Planner:
@@ -74,15 +76,14 @@ class Planner:
             layout, weights, self._operations, self._pace, self._orders, reads=self._reads
         )
         self._remote = RemotePrefills(layout, self._chains, settings.prefill_retain_s, self.counts)
-        on_valkey = isinstance(parse_store(settings.store), ValkeyStore)
         self._why_no_copies = ""
         if not self._writes:
             self._why_no_copies = "a kv_consumer writes nothing, so it makes no second copy"
-        elif on_valkey:
+        elif isinstance(parse_store(settings.store), ValkeyStore):
             self._why_no_copies = "Valkey makes no second copy, so nothing is stored"
-        self.amendments = Amendments(
-            layout, self._chains, weights, self._operations, keeps_debts=not on_valkey
-        )
+        self.amendments = Amendments(layout, weights, self._operations)
+        self._has_expiry = settings.expire_s is not None
+        self._last_errors: dict[str, str] = {}  # of requests that have just ended
         self._prefill_wait_s = settings.prefill_wait_s
         self._offloads = OffloadPlanner(layout, self._chains, self._operations, self.counts)
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
@@ -113,7 +114,6 @@ class Planner:
         order = self._orders.arrive(request)
         self.counts["bad_arguments"] += bool(order.mistake)
         self._remote.arrive(request, order)
-        self.amendments.arrive(request, order)
         self.inputs.arrive(request)
         if self._operations.stalled:  # the engine may have slept through the end of that
             self._operations.collect()
@@ -162,12 +162,14 @@ class Planner:
             return 0
         chain.local = layout.blocks_in(local_tokens)
         self._chains.start_matching(chain)
-        if not self._reads or local_tokens % layout.period_tokens:
-            return 0
+        may_reload = self._reads and not local_tokens % layout.period_tokens
         reloadable = layout.blocks_in(request.num_tokens - 1)  # one token is always computed
-        wanted = min(reloadable, chain.to_match) - chain.local
-        if wanted > 0 and self._is_worth_waiting(chain, layout.tokens_in(wanted)):
+        wanted = max(min(reloadable, chain.to_match) - chain.local, 0) if may_reload else 0
+        has_expiry = chain.order.terms.expire_s is not None  # its answer depends on the match
+        if (wanted or has_expiry) and self._is_worth_waiting(chain, layout.tokens_in(wanted)):
             return None
+        if not may_reload:
+            return 0
         tokens = stored = max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
         if not chain.order.receives:
             tokens = self._prospects.worth_reloading(stored, layout.period_tokens, time.monotonic())
@@ -178,7 +180,7 @@ class Planner:
         """vLLM has given the request blocks, and waits for `reload_tokens` to arrive in them."""
         self._resting.wake(request.request_id)  # it may have been preempted
         self._unmatched.pop(request.request_id, None)
-        self._reloads.forget(request.request_id)
+        self._reloads.note_start(request)
         self._provenance.note_admission(request, reload_tokens)
         chain = self._chains.get(request.request_id)
         if chain is None or chain.admitted:
@@ -212,7 +214,6 @@ class Planner:
         self._reloads.plan(plan)
         self._remote.plan(scheduled_tokens)
         self._note_pause(computing=bool(scheduled_tokens))
-        self.amendments.note_step(scheduled_tokens)
         self.amendments.advance(may_step=not self._has_paused_long())
         usable = not (self._weights.mixed or self._has_paused_long())
         self._offloads.plan_tails(usable=usable, held=True)  # first, since decoders wait for them
@@ -244,6 +245,8 @@ class Planner:
         """Whether it keeps its blocks until `take_released` names it, and the `kv_transfer_params`
         of its answer."""
         request_id, order = request.request_id, self._orders.of(request)
+        if error := self._error_of(request_id):
+            self._last_errors[request_id] = error
         self._orders.forget(request_id)
         self._unmatched.pop(request_id, None)
         self._remote.forget(request_id)
@@ -253,23 +256,34 @@ class Planner:
         self.inputs.forget(request_id)
         chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
         held = chain is not None and self._offloads.note_finished(chain, hold=sends)
-        copies = order.copies_hits and not self._why_no_copies
-        doubt = self.amendments.finish(request, order, copies=copies)
-        params = self._remote.params_for_decoder(chain) if sends else {}
-        return held, (params | self._error_params(order, doubt)) or None
+        self.counts["outlasted"] += bool(chain and chain.is_outlasted)
+        self.amendments.finish(request, order, copies=order.copies_hits and not self._why_no_copies)
+        return held, self._remote.params_for_decoder(chain) if sends else None
 
     def _tell_errors(self, method: Callable[..., Any], *args: Any, **options: Any) -> Any:
         """With every output, since the API server may end a request by itself, at a stop string."""
         by_client = method(*args, **options)
         for output in (each for client in by_client.values() for each in client.outputs):
-            if order := self._orders.unusual(output.request_id):
-                error = self._error_params(order, self.amendments.doubt_of(output.request_id))
-                output.kv_transfer_params = output.kv_transfer_params or error or None
+            request_id = output.request_id
+            if error := self._last_errors.get(request_id) or self._error_of(request_id):
+                params = output.kv_transfer_params or {}
+                output.kv_transfer_params = params | {"kvpact_error": error}
+        self._last_errors.clear()
         return by_client
 
-    def _error_params(self, order: Order, doubt: str) -> dict[str, Any]:
-        error = doubt or order.mistake or (self._why_no_copies if order.copies_hits else "")
-        return {"kvpact_error": error} if error and self._alone else {}
+    def _error_of(self, request_id: str) -> str:
+        """What to tell the client of a request, should it end now."""
+        order = self._orders.unusual(request_id)
+        if order is None and not self._has_expiry:
+            return ""
+        errors = [order.mistake, self._why_no_copies * order.copies_hits] if order else []
+        if (chain := self._chains.get(request_id)) and chain.is_outlasted:
+            errors.append(OUTLASTED)
+        elif chain and chain.is_outlasted is None and "expire_s" in chain.order.named:
+            request = chain.request
+            if self._layout.filled_blocks(request, request.num_prompt_tokens):
+                errors.append(_ENDS_UNKNOWN)
+        return ". ".join(filter(None, errors))
 
     def _note_pause(self, *, computing: bool) -> None:
         """A pause ends only once the connector has no work, and tails may be the whole cache. The

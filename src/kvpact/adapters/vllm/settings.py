@@ -9,7 +9,7 @@ from vllm.config import VllmConfig
 
 from kvpact.adapters.deadlines import DEFAULT_MARGIN_S, Margin
 from kvpact.adapters.startup import Port
-from kvpact.adapters.terms import EngineTerms
+from kvpact.adapters.terms import ServerTerms
 from kvpact.sizes import parse_size
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\S")]
@@ -18,7 +18,7 @@ _EXAMPLE = '{"store": "HOST:PORT,HOST:PORT", "generation": "a-name-for-these-wei
 _DRAFTLESS_SPECULATION = ("ngram", "ngram_gpu", "suffix")
 
 
-class Settings(EngineTerms, frozen=True):
+class Settings(ServerTerms, frozen=True):
     """What `kv_connector_extra_config` may hold. docs/vllm.md describes each field."""
 
     store: Name

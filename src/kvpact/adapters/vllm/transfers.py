@@ -12,8 +12,9 @@ import torch
 import zmq
 
 from kvpact import Completion, Executor, Kind, Pressure, Submission
-from kvpact.adapters.terms import UnkeptTerms
+from kvpact.adapters.terms import UnkeptTerms, present
 from kvpact.adapters.vllm.amending import WorkerAmends
+from kvpact.adapters.vllm.end_checks import WorkerEndChecks
 from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.line import WorkerEnd
 from kvpact.adapters.vllm.messages import (
@@ -61,6 +62,7 @@ class WorkerTransfers:
         self._declined: deque[int] = deque()
         self._retaining: set[int] = set()  # the open calls that have a `retain_s`
         self._amends = WorkerAmends(executor, self._line.send)
+        self._end_checks = WorkerEndChecks(executor, self._line.send)
         self._unkept_terms = UnkeptTerms(logger)
         self._closing = False
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
@@ -146,6 +148,8 @@ class WorkerTransfers:
             deadline_s=match.deadline_s,
         )
         self._note_submission(submission, match.retain_s)
+        if submission.accepted:
+            self._end_checks.note_match(match)
 
     def _amend(self, amend: Amend) -> None:
         if self._enter(amend.generation):
@@ -199,6 +203,8 @@ class WorkerTransfers:
     def _complete(self, done: Completion) -> None:
         if self._amends.owns(done):
             return self._amends.go_on(done)
+        if self._end_checks.owns(done):
+            return self._end_checks.note_lookup(done)
         if done.kind is Kind.RELOAD:
             return self.reloads.note_completion(done)
         if done.kind is Kind.LOOKUP:
@@ -206,7 +212,7 @@ class WorkerTransfers:
         assert done.op_id is not None
         outcome = Outcome(done.op_id, retry_after_s=done.retry_after_s)
         if done.kind is Kind.OFFLOAD:
-            outcome.blocks = sum(done.ok)
+            outcome.blocks = sum(present(done))
             self._unkept_terms.note(done)
         elif done.end.placed and self._executor.rank == 0:
             outcome = Outcome(done.op_id, done.leading_hits, keys=done.keys, end=done.end)
@@ -216,4 +222,6 @@ class WorkerTransfers:
         if done.op_id in self._retaining:
             self._retaining.remove(done.op_id)
             outcome.not_retained = sum(done.ok) - sum(done.retained)
-        self._line.send(outcome)
+        if done.kind is Kind.MATCH:
+            return self._end_checks.answer_match(done, outcome)
+        return self._line.send(outcome)
