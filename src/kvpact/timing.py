@@ -16,6 +16,12 @@ SWEEP_S: Final = 1.0
 """Any process looks this often for what it should forget."""
 WIPE_PAUSE_S: Final = 0.001
 """Between two steps in which a node overwrites erased bytes, so that its requests go first."""
+EXPIRED_WIPE_S: Final = 2700.0
+"""So long after a write's timer has ended, its bytes are overwritten. That leaves a quarter of the
+promised hour for the work."""
+EXPIRED_GRACE_S: Final = 1800.0
+"""A drive overwrites no bytes that have expired more lately, so one whose ring comes round by then
+writes nothing for them."""
 MAX_STEP_S: Final = 0.25
 """A loop's clock moves no further in one turn, so a process's own pause times nothing out."""
 

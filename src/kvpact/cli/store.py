@@ -300,6 +300,8 @@ def run(arguments: argparse.Namespace) -> None:
     )
     node.erasures.buffers.append(loop.inbox)
     if directory:
+        if has_header:
+            index.arena.note_expiry(node.clock())  # as in `Erasures`
         node.level.mark_with(directory.mark_level)
         node.erasures.sync = partial(run_once, "sync", loop.call_from_thread, directory.sync_blocks)
         node.erasures.synced_bytes = lambda: directory.checked_bytes

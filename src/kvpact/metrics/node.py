@@ -107,6 +107,11 @@ class NodeMetrics(Collector):
             ("handing_over", "1 while it gives blocks to their new owners.", handing_over),
             ("revocations", "Entries in force of the log of revocations.", len(revoked.entries)),
             ("unwiped_revocations", "Those whose bytes are yet to be overwritten.", stats.unwiped),
+            (
+                "unwiped_expiry_seconds",
+                "Since the first expiry whose bytes may be left.",
+                node.erasures.expired_for_s,
+            ),
         ):
             yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
         rack = GaugeMetricFamily("kvpact_node_rack", "1, labelled with --rack.", labels=["rack"])

@@ -24,7 +24,7 @@ from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
 from kvpact.node.disk.retries import Retries
 from kvpact.node.disk.ring import Ring
 from kvpact.node.disk.seam import Device, Port, Record
-from kvpact.node.disk.wipe import DriveWipe
+from kvpact.node.disk.wipe import DriveWipe, ExpiryWipe
 from kvpact.node.index.pins import MOST_SHARE
 from kvpact.node.memory.arena import Numbers
 from kvpact.protocol.keeping import Keeping
@@ -128,6 +128,7 @@ class Bay:
         self.wiped = 0  # of the log's `erasing` entries
         self._revoked = revoked
         self._wipe: tuple[DriveWipe, int] | None = None  # with the entries that it covers
+        self._expiry_wipe: ExpiryWipe | None = None  # once it is open
         self._has_just_wiped = False  # so it is the turn of a write
         self._port, self._learn, self._stats = port, learn, stats
         self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
@@ -214,6 +215,11 @@ class Bay:
     @property
     def _is_log_held(self) -> bool:
         return self.past is not None and self.past.holds_the_log
+
+    @property
+    def first_expiry_s(self) -> float:
+        """Of the writes whose bytes it may still have."""
+        return self._expiry_wipe.first_expiry_s if self._expiry_wipe else inf
 
     @property
     def wipe_progress(self) -> int:
@@ -310,11 +316,12 @@ class Bay:
         # The log comes first, or a reboot could list blocks that have been zeroed.
         is_due = self.wiped < len(self._revoked.erasing) and not self.lacks_records
         is_due &= not (self.drive and self.drive.unread)  # whose blocks it could not tell apart
-        if is_due and self.takes_blocks and not self.is_writing:
+        is_expiry_due = bool(self._expiry_wipe and self._expiry_wipe.is_due(self._clock()))
+        if (is_due or is_expiry_due) and self.takes_blocks and not self.is_writing:
             if self._has_just_wiped:
                 self._has_just_wiped = False
                 return True
-            self._wipe_some()
+            (self._wipe_some if is_due else self._wipe_expired)()
         return self._applying is not None
 
     def report(self) -> None:
@@ -453,6 +460,7 @@ class Bay:
             self.drive.spared, label = self.index.retaining, self.label
             if self.past:
                 self.past.opened(outcome[2])
+            self._expiry_wipe = ExpiryWipe(self.drive, self._clock())
             self.drive.listed = self.index.entries_in
             if self.drive.unread:
                 self._retries.begin(self._now)
@@ -486,6 +494,13 @@ class Bay:
             len(log.erasing),
         )
         self._run(self._writes, wipe.step, stepped)
+
+    def _wipe_expired(self) -> None:
+        def stepped(_: object) -> None:
+            self._has_just_wiped = True
+
+        assert self._expiry_wipe
+        self._run(self._writes, partial(self._expiry_wipe.step, self._clock()), stepped)
 
     def _save_log(self, device: Device) -> None:
         def saved(records: list[Record], error: Exception | None) -> None:

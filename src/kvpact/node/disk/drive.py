@@ -22,6 +22,7 @@ from functools import partial
 from mmap import MAP_PRIVATE, mmap
 
 from kvpact.node.disk import layout
+from kvpact.node.disk.expired_cells import ExpiredCells
 from kvpact.node.disk.layout import (
     ENTRY,
     PAGE_BYTES,
@@ -84,6 +85,7 @@ class Drive:
         self.spared: Container[Region] = ()
         self.listed: Callable[[Region], bytes] = lambda _: b""  # a region's entries, by the index
         self.unread: dict[int, range] = {}  # by a header's cell: those that its region may have
+        self.expiries = ExpiredCells()
         self._notes = b""  # that the start found, and that may be for the blocks of those
         self._earlier_bytes = 0
         self._device, self._tell = device, tell
@@ -97,6 +99,7 @@ class Drive:
         self._entries = 0  # that it has, without headings
         self._summary = b""  # of those that are committed
         self._pending: list[bytes] = []  # the summaries of the others, one for each write
+        self.had_bytes = device.size() > 0  # of which no entry need tell
         self.label = self._take_over(new, keeps_blocks)
         self.cell_entries = max(
             self.label.cell_bytes // BYTES_AN_ENTRY, LEAST_ENTRIES // self.label.cells, 1
@@ -106,6 +109,10 @@ class Drive:
     @property
     def lifetime_bytes(self) -> int:
         return self._earlier_bytes + self.written_bytes
+
+    @property
+    def newest(self) -> Region:
+        return self._last
 
     @property
     def awaits_commit(self) -> bool:
@@ -308,12 +315,13 @@ class Drive:
             for (entry, data), (_, trailer, _), room in zip(placed, blocks, trailers, strict=False):
                 packed = layout.pack_trailer(self.label, entry, trailer, data)
                 room[: len(packed)] = packed
+            entries = b"".join([ENTRY.pack(*entry) for entry, _ in reversed(placed)])
+            self.expiries.note(self._last, layout.first_expiry_s(entries))
             self._end = end  # first, so that a bad sector is not tried again
             self._write(self.label.cell_at(self._last.first) + first, buffers)
             self._pending.append(layout.summary_of(entry for entry, _ in placed))
             self._entries += len(placed)
-            entries = [ENTRY.pack(*entry) for entry, _ in placed]
-            self._tell(Change(self._last, b"".join(reversed(entries))))
+            self._tell(Change(self._last, entries))
         return len(placed)
 
     def _take_over(self, label: Label, keeps_blocks: bool) -> Label:
@@ -380,6 +388,7 @@ class Drive:
             log.warning("region %d of %s is damaged", region.number, self._device.name)
         else:
             self._committed[region], self._summaries[region] = end, header[1:3]
+            self.expiries.note(region, layout.first_expiry_s(entries))
             self._tell(Change(region, entries, notes=notes, committed_s=header.wear.saved_s))
         return len(entries) // ENTRY.size
 

@@ -60,6 +60,7 @@ WRITE = struct.Struct("<16sQ")  # what an entry begins with
 HOLDING = struct.Struct("<24x16s16sQ2x12sI32x")  # its generation, identity, size, tenant and era
 _AMENDED_BYTES = *range(82, 86), *range(90, 94)  # where its pair and its retention lie
 _EXTENT = struct.Struct("<56xQB29xI")  # a stored entry's size, ranks and sector
+_EXPIRY = struct.Struct("<86xI24x")
 _SIZE = struct.Struct("<56xQ50x")
 _LABEL = struct.Struct("<8sI16sQQQ")  # MAGIC and VERSION come first, in every version
 _HEADER = struct.Struct("<QIIIQQdd")  # as `Header`, but with the number of entries for their bytes
@@ -196,6 +197,12 @@ class Trailer(NamedTuple):
 def any_amended(entries: bytes) -> bool:
     """Whether any of these packed entries has a retention or a pair."""
     return any(entries[at :: ENTRY.size].strip(b"\0") for at in _AMENDED_BYTES)
+
+
+def first_expiry_s(entries: bytes) -> float:
+    """Of these packed entries, rounded down."""
+    second = min(_EXPIRY.iter_unpack(entries), default=(NEVER,))[0]
+    return inf if second == NEVER else second
 
 
 def notes_in(entries: bytes) -> bytes:

@@ -176,6 +176,7 @@ class Reader:
             return False
         if not self.published.evictor.make_room_to_read(fetch.size_bytes, index.clock_s):
             return False
+        index.arena.note_expiry(min([entry.expires_s for entry in entries]))
         starts = array("Q")
         for size, same in groupby([entry.size for entry in entries]):
             starts += index.arena.take(len(list(same)), size)

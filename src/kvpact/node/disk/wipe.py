@@ -1,4 +1,4 @@
-"""Overwrites erased and retired bytes on a drive. Every call may block, as those of `Drive` do.
+"""Overwrites erased, retired and expired bytes on a drive. Every call may block.
 
 Such bytes may also lie where no entry says so: past the end of a region that has been reused, in
 blocks that a crash kept from their commit, or under an earlier label. So a *wipe* zeroes all of the
@@ -9,18 +9,26 @@ has passed stays clean.
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
+from itertools import chain
+from math import inf
 
 from kvpact.node.disk.drive import Drive
-from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES, Entry, round_up
+from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES, Entry, Region, round_up
+from kvpact.timing import EXPIRED_GRACE_S, EXPIRED_WIPE_S
 
 STEP_BYTES = 16 << 20
 CALL_BYTES = 1 << 20  # at most
 LEAST_COST_BYTES = 128 << 10  # what a shorter call counts for
+REST_S = 60.0  # between two wipes for expiries
 
 
 class DriveWipe:
-    def __init__(self, drive: Drive, erases: Callable[[Entry], bool]) -> None:
+    def __init__(
+        self, drive: Drive, erases: Callable[[Entry], bool], cells: Container[int] | None = None
+    ) -> None:
+        """It passes over the regions that have none of these `cells`, if any are given."""
+        self._cells = cells
         self.at = drive.label.cell_at(0)  # all before this is clean
         self._drive, self._label, self._erases = drive, drive.label, erases
         self._gaps = deque[tuple[int, int]]()  # the starts and stops that are left of one region
@@ -40,6 +48,9 @@ class DriveWipe:
         while (cell := (self.at - label.cell_at(0)) // label.cell_bytes) < label.cells:
             if cost_bytes >= STEP_BYTES:
                 return False
+            if not self._gaps and self._cells is not None and cell not in self._cells:
+                self.at = label.cell_at(cell + 1)
+                continue
             if not self._gaps or self._version != self._drive.version_at(cell):
                 self._gaps, self._version = self._gaps_at(cell), self._drive.version_at(cell)
             start, stop = self._gaps[0]
@@ -55,8 +66,9 @@ class DriveWipe:
         """The last is empty, and lies at the region's end."""
         region, packed, summary_bytes = self._drive.entries_at(cell)
         first, end = self._label.cell_at(region.first), self._label.cell_at(region.stop)
-        entries = map(Entry._make, ENTRY.iter_unpack(packed))
-        kept = sorted((e.sector * SECTOR_BYTES, e.end) for e in entries if not self._erases(e))
+        entries = [e for e in map(Entry._make, ENTRY.iter_unpack(packed)) if not self._erases(e)]
+        self._drive.expiries.note(region, min([e.expires_s for e in entries], default=inf))
+        kept = sorted((entry.sector * SECTOR_BYTES, entry.end) for entry in entries)
         kept.append((end - first - round_up(summary_bytes, PAGE_BYTES), end - first))
         gaps, at = deque[tuple[int, int]](), self.at
         for start, stop in kept:
@@ -65,3 +77,41 @@ class DriveWipe:
             at = max(at, first + stop)
         gaps.append((end, end))
         return gaps
+
+
+class ExpiryWipe:
+    """The wipes of one drive for its expired bytes. The loop calls all but `step`."""
+
+    def __init__(self, drive: Drive, clock_s: float) -> None:
+        self._drive, self._next_s = drive, -inf
+        self._newest = drive.newest  # when the last wipe began
+        self._cells: set[int] = set()  # until a wipe of them has succeeded
+        self._since_s = inf  # their first expiry
+        self._wipe: DriveWipe | None = None
+        if drive.had_bytes:
+            drive.expiries.note(Region(0, 0, drive.label.cells), clock_s)
+
+    @property
+    def first_expiry_s(self) -> float:
+        return min(self._drive.expiries.first_s, self._since_s)
+
+    def is_due(self, clock_s: float) -> bool:
+        return clock_s >= max(self.first_expiry_s + EXPIRED_WIPE_S, self._next_s)
+
+    def step(self, clock_s: float) -> None:
+        """As `DriveWipe.step`. After a failure it begins again, as a sync may have failed."""
+        drive, by_s = self._drive, clock_s - EXPIRED_GRACE_S
+        if not (wipe := self._wipe):
+            self._since_s = self.first_expiry_s
+            # The blocks of a list that is unread could not be told apart.
+            later = {*chain(*drive.unread.values())}
+            if drive.newest != self._newest:  # a busy drive will have filled it by the next wipe
+                _, first, stop = self._newest = drive.newest
+                later.update(range(first, stop))
+            self._cells |= drive.expiries.take(by_s, later)
+            wipe = DriveWipe(drive, lambda entry: entry.expires_s <= by_s, self._cells)
+        self._wipe, self._next_s = None, clock_s + REST_S
+        if wipe.step():
+            self._cells, self._since_s = set(), inf
+        else:
+            self._wipe, self._next_s = wipe, -inf

@@ -64,6 +64,7 @@ class Room:
             count = 1
         if staging.offload.terms and not (count := self._within_quota(staging, count, now)):
             return None
+        self._arena.note_expiry(origin.expires_s)
         lengths = ALL_PLAIN
         if sizes is None:
             starts, sizes = array("Q"), ALL_PLAIN
@@ -87,6 +88,7 @@ class Room:
     ) -> bool:
         """Give the shares room of their own. Writes for which there is none are split off. False if
         that is so for all."""
+        self._arena.note_expiry(staging.origin.expires_s)
         by_block, each = zip(*[share.lengths for share in shares], strict=True), len(shares)
         lengths = footprints(chain.from_iterable(by_block))
         if not (end := len(starts := self._take_each(staging, lengths, each, now, clock_s))):

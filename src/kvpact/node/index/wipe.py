@@ -1,4 +1,4 @@
-"""Overwrites erased and retired bytes in a node's memory. Pure: no I/O and no clock.
+"""Overwrites erased, retired and expired bytes in a node's memory. Pure: no I/O and no clock.
 
 Such bytes may lie wherever a block once lay: in free room, in the room of a write that has not all
 arrived, or in the rest of another block's last grain. Nothing records where. So a *wipe* goes on
@@ -7,13 +7,14 @@ until it has seen each grain of the arena in one of two states:
 - It is free. The wipe zeroes it.
 - It belongs to a complete write that is not erased. The wipe zeroes what the slices leave of it.
 
-No erased byte can come to a grain after that, since no erased write is given room any more. Until
-an erasure comes, this costs the node nothing.
+No erased byte can come to a grain after that, since no erased write is given room any more. An
+expiring write may be, or may have yet to end. So the arena notes those, for a later wipe.
 """
 
 from array import array
 from collections.abc import Iterator
 from itertools import chain
+from math import inf
 
 from kvpact.node.index.index import Index
 from kvpact.node.memory._native import Space
@@ -37,7 +38,7 @@ class MemoryWipe:
 
     def steps(self) -> Iterator[float]:
         """After each, the seconds until the next."""
-        rest_s = TICK_S
+        rest_s, self._arena.first_expiry_s = TICK_S, inf
         while left_bytes := self.left_bytes:
             yield from self._around_writes()
             yield from self._in_gaps()
@@ -58,6 +59,7 @@ class MemoryWipe:
             for segment in segments:
                 if segment.published and not published.revoked.erases(segment.origin):
                     self._unseen.wipe_around(self._memory, self._extents(segment))
+                    self._arena.note_expiry(segment.origin.expires_s)
                 if (blocks := blocks + segment.count + BLOCKS_A_SEGMENT) >= STEP_BLOCKS:
                     blocks = 0
                     yield WIPE_PAUSE_S

@@ -13,6 +13,7 @@ from array import array
 from collections.abc import Iterable
 from functools import lru_cache
 from itertools import accumulate, chain
+from math import inf
 from typing import TypeAlias
 
 from kvpact.node.memory._native import Space, cut
@@ -47,8 +48,13 @@ class Arena:
         self.capacity_bytes = self.space.free_bytes
         # The blocks in several extents, by start. Each extent is two numbers: a start and a length.
         self.scattered: dict[int, Numbers] = {}
+        self.first_expiry_s = inf  # of the writes whose bytes may lie in it, listed or not
         self.spills = 0  # how often room was freed that may hold an erased tenant's late bytes
         self._taken_bytes = 0
+
+    def note_expiry(self, expires_s: float) -> None:
+        """Of a write that has room here, or is about to."""
+        self.first_expiry_s = min(self.first_expiry_s, expires_s)
 
     @property
     def free_bytes(self) -> int:

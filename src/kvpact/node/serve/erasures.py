@@ -1,8 +1,11 @@
-"""Has a node's erased and retired bytes overwritten, and tells an operator how far that has got.
+"""Has a node's erased, retired and expired bytes overwritten, and tells how far that has got.
 
 The log alone keeps such blocks from being served. A wipe of memory and of each drive follows, and
 covers the entries that the node knew when it began. No wipe is recorded as done: a node that starts
 makes one for its whole log. So a crash halfway, or files from a backup, need no further rule.
+
+Expired bytes go by the same wipes, EXPIRED_WIPE_S after the first of them has ended. Files that
+the node has found may have any, so those count as having ended at its start.
 """
 
 import logging
@@ -13,7 +16,7 @@ from kvpact.node.index.wipe import MemoryWipe
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.serve.context import Context
 from kvpact.protocol.queries import AskWiped, Wiped
-from kvpact.timing import SWEEP_S, TICK_S
+from kvpact.timing import EXPIRED_WIPE_S, SWEEP_S, TICK_S
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +38,14 @@ class Erasures:
         self._steps: Iterator[float] | None = None
         self._due_s = -inf
         self._trouble = ""
+        self._wiping_s = inf  # the first expiry that the wipe of memory is for, until it succeeds
+
+    @property
+    def expired_for_s(self) -> float:
+        """Since the first expiry whose bytes may be left."""
+        index, tier = self._node.index, self._node.tier
+        on_drives_s = [bay.first_expiry_s for bay in tier.bays] if tier else []
+        return max(index.clock_s - min(index.arena.first_expiry_s, self._wiping_s, *on_drives_s), 0)
 
     @property
     def unwiped(self) -> int:
@@ -44,7 +55,11 @@ class Erasures:
 
     def turn(self, now: float) -> float:
         """Returns how long the node may then sleep."""
-        if self._wiped == len(self._erasing) and self._spills == self._node.index.arena.spills:
+        index = self._node.index
+        if index.arena.first_expiry_s + EXPIRED_WIPE_S <= index.clock_s:
+            self._wiping_s = min(self._wiping_s, index.arena.first_expiry_s)
+        is_clean = self._wiped == len(self._erasing) and self._spills == index.arena.spills
+        if is_clean and self._wiping_s == inf:
             return inf
         if now >= self._due_s:
             self._steps = steps = self._steps or self._wipe_memory()
@@ -68,8 +83,10 @@ class Erasures:
 
     def _wipe_memory(self) -> Iterator[float]:
         index, entries = self._node.index, len(self._erasing)
-        spills = index.arena.spills
-        if not index.is_blank:
+        spills, self._wiping_s = index.arena.spills, min(self._wiping_s, index.arena.first_expiry_s)
+        if index.is_blank:
+            index.arena.first_expiry_s = inf
+        else:
             self._wipe = MemoryWipe(index, self._node.region.view)
             yield from self._wipe.steps()
         for buffer in self.buffers:
@@ -80,8 +97,8 @@ class Erasures:
             yield TICK_S
         self._trouble = f"it cannot sync its blocks: {outcome[0]}" if outcome[0] else ""
         if self._trouble:
-            log.error("an erasure is not confirmed: %s", self._trouble)
+            log.error("it cannot overwrite erased or expired bytes: %s", self._trouble)
             yield SWEEP_S
         else:
-            self._wiped, self._spills = entries, spills
+            self._wiped, self._spills, self._wiping_s = entries, spills, inf
         self._wipe = self._steps = None
