@@ -81,6 +81,6 @@ class Fleet(LocalStore):
         node.start()
         wait_until(lambda: not node.stats().obstacle)
 
-    def command(self, *words):
-        command = [NEW, "-m", "kvpact", *words, "--store", self.url]
+    def command(self, *words, python=NEW):
+        command = [python, "-m", "kvpact", *words, "--store", self.url]
         return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)

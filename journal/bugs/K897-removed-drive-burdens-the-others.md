@@ -25,3 +25,5 @@ Those debts are then folded into one blanket, which the present drives save firs
 
 **Cost.** A drive that this release has never opened or counted is a backup, as in [K919](K919-drive-returns-after-a-stand-in.md). If 0.10 has rewritten all of it since a drain, that drain no longer happens to empty it.
 A new drive still pays if the node has had one that it could never open, since the two cannot be told apart. An operator has no way to give a drive up.
+
+**Since release 0.12** the fix of the second case is gone with its tests, as nodes no longer go back to 0.10. See [the journal](../stores-of-0.11.md).

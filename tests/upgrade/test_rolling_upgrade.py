@@ -39,9 +39,13 @@ def assert_shares_the_chats(fleet, python, seed):
 @pytest.mark.cores(2)
 @pytest.mark.parametrize("terms", [{}, {"expire_s": 3000}], ids=["lasting", "expiring"])
 def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch, terms):
+    """A store of 0.11 has the formats of 0.10 until its own upgrade is finished. Each sort of store
+    is rolled from both states."""
     if in_etcd:
         monkeypatch.setenv("KVPACT_SECRET", "the same for both releases")
     fleet.found(4, in_etcd, disks=True)
+    if bool(terms) == in_etcd:
+        assert fleet.command("upgrade", python=LAST).returncode == 0
     old, new = replicas = fleet.chats(LAST, "old", terms), fleet.chats(NEW, "new", terms)
     for chats in replicas:
         chats.serve(100)
