@@ -15,6 +15,7 @@ from membership.blocks import stop
 from raw import GENERATION, RawClient, block_id, get_request
 from searching import SECRET, files_with_secret, hits, kvpact, names, write
 
+from kvpact.cli.survey import Survey
 from kvpact.harness.cluster.drive import Drive, Sickness
 from kvpact.keys.identity import tenant_id
 from kvpact.node.disk import wipe
@@ -28,7 +29,8 @@ from kvpact.protocol.terms import Terms
 pytestmark = pytest.mark.slow
 
 
-def test_a_data_directory_that_was_once_full_is_wiped(cluster, tmp_path, own_network):
+@pytest.mark.parametrize("restarts", [False, True], ids=["still detached", "restarted"])
+def test_a_data_directory_that_was_once_full_is_wiped(cluster, tmp_path, own_network, restarts):
     node = cluster.add_node("4MiB", "--data-dir", tmp_path)
     mounted = f'mount -t tmpfs -o size=12m tmpfs {tmp_path} && exec "$@"'
     node.command[:0] = ["unshare", "-rm", "sh", "-c", mounted, "sh"]
@@ -37,7 +39,11 @@ def test_a_data_directory_that_was_once_full_is_wiped(cluster, tmp_path, own_net
     write(replica, "acme", names(8))
     subprocess.run(f"fallocate -d {BLOCKS} && cat /dev/zero >filler", shell=True, cwd=data)
     assert not all(replica.run("offload", names(64), [1] * 64).ok)
-    (data / "filler").unlink()
+    filler = data / "filler"
+    os.truncate(filler, 0 if restarts else filler.stat().st_size - (3 << 20))  # 4 MiB restart it
+    if restarts:
+        eventually(lambda: Survey(node.address, 60).look().well, 60)
+    assert node.stats().detached != restarts
     assert files_with_secret(data)
     assert kvpact("erase", "acme", "--yes", "--store", cluster.store).returncode == 0
     assert not files_with_secret(data)
