@@ -1,6 +1,6 @@
 # K853: a node that was out of a list during an erasure serves the blocks once it is back
 
-State: Open
+State: Fixed
 
 Found by an independent test of the operator's tools. A spare had stood in under another list, and the first list then returned.
 
@@ -21,3 +21,8 @@ A node that returns although it was given up is [K867](K867-forgotten-node-misse
 
 Argument: Replicas use `a,b`. Then `a` loses its files, others use `a,c`, and a tenant is erased there. Or `a,c` is a new store. The command and all that it reaches are the same in both runs, and to refuse both is to refuse every ban of every list.
 Later replicas use `a,b`. In one run `c` was a spare, and in another `a` was lent to another store, whose bans must not reach `b`. To obey them in both was K890.
+
+## How it ended
+
+The argument is about deleting. Hiding is right in both of its runs, so [a list's nodes now hide what another list's bans name](../foreign-bans.md), and the guess about "most nodes" is gone.
+The test is in tests/tenants/test_foreign_bans.py. If no node with the ban is in reach, or it has been emptied, what is left is [K6](K6-retirements-missed-or-forgotten.md).

@@ -13,3 +13,7 @@ Found by an independent test of the fix of K844. 60 of 60 retained chains of the
 **Cost.** Going back to a list that has less in common needs the ban again.
 
 The test was seen to fail when a ban enters every list's log: 0 of 43 blocks hit.
+
+## How it ended
+
+A ban now enters only the logs of lists whose nodes the command names all. Other lists [hide its blocks](../foreign-bans.md) until the lent node is emptied, and lose none. The test is in tests/tenants/test_foreign_bans.py.

@@ -16,3 +16,7 @@ At first it also told that node that it owed it none. An independent test showed
 
 Nodes that have left do not know it, so two of them still refill each other, and one may be refilled by a node that has forgotten its lists. That is [K867](K867-forgotten-node-misses-bans.md).
 The manual now says to keep them stopped until they return.
+
+## How it ended
+
+That fix is deleted, with its cost. The node is refilled, and [hides the erased blocks](../foreign-bans.md) when it returns. `--gone` names it if it runs and has blocks.

@@ -29,6 +29,7 @@ from kvpact.protocol.messages import (
     Revoke,
     Serial,
 )
+from kvpact.protocol.notices import notice, short
 from kvpact.protocol.revocations import (
     PAGE_ENTRIES,
     Log,
@@ -201,8 +202,11 @@ def test_a_long_log_is_read_in_pages_and_new_entries_reach_only_its_own_ranks(cl
     assert [entry for page in told for entry in split_entries(page.entries)] == entries
     own.send(AskLog(2, Log(entries).sum))
     assert own.receive(LogPage) == LogPage(2, Log(entries).sum, len(entries), b"", ANY)
-    foreign.send(AskLog(3, bytes(16)))
-    assert foreign.receive(LogPage) == LogPage(3, Log().sum, 0, b"", ANY)
+    notices = [notice(short(ONE), entry) for entry in entries]
+    told = [foreign.receive(LogPage) for _ in range(2)]
+    assert [entry for page in told for entry in split_entries(page.entries)] == notices
+    foreign.send(AskLog(3, Log(notices).sum))
+    assert foreign.receive(LogPage) == LogPage(3, Log(notices).sum, len(notices), b"", ANY)
 
 
 @pytest.mark.parametrize(("greeting", "entries"), [(b"", retirement(OLD)), (ONE, b"cut short")])

@@ -7,14 +7,13 @@ from kvpact.cluster.map.shares import Draft, first_map
 from kvpact.cluster.map.storemap import Volume
 from kvpact.cluster.node.layout import Mapped
 from kvpact.node.copy.pairs import Pairs
-from kvpact.protocol.copies import AskOwed
 from kvpact.protocol.messages import Answer
 
 RACKS = {f"n{number}": f"rack{number // 16}" for number in range(192)}
 
 
 class Node:
-    def __init__(self, current, *has_left):
+    def __init__(self, current):
         self._chores = []
         copier = SimpleNamespace(
             shelf=SimpleNamespace(losses=0, damaged=0, returns=0, has_lost_more=lambda _: False),
@@ -23,7 +22,7 @@ class Node:
             chores=SimpleNamespace(start=self._chores.append),
         )
         link = SimpleNamespace(opened=None, takes_parcels=True, ask=lambda question: None)
-        self.pairs = Pairs(copier, bytes(16), self._layout(current), lambda _: link, *has_left)
+        self.pairs = Pairs(copier, bytes(16), self._layout(current), lambda _: link)
         self._chores.clear()
         self.follow(current)
 
@@ -68,21 +67,3 @@ def test_only_ranges_with_a_new_owner_or_a_new_source_send_walks_on():
     assert len(node.lacking()) < len(node.keys) / 3
     node.hear_that_nothing_is_owed()
     assert not node.lacking()
-
-
-def test_a_node_that_has_left_is_told_what_it_is_owed():
-    """K942. Or on its return it would answer a plain miss for blocks that have a copy."""
-    current = first_map([Volume(name, name, 1 << 30, True) for name in RACKS], Random(0), RACKS)
-    node = Node(current, lambda _: True)
-    pairs, key = node.pairs, min(node.keys)
-    [partner] = set(pairs.layout.keepers(key, ())) - {"n0"}
-
-    def owes():
-        pairs.owes(ask := AskOwed(0, partner, bytes(16), 0))  # a new process leads to a scan
-        pairs._scanned = pairs._state
-        return pairs.owes(ask)
-
-    assert not owes()
-    [route] = pairs._sort([key.to_bytes(16, "little")], [1], pairs._pair)
-    pairs._line(route)
-    assert owes()

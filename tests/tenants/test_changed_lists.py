@@ -1,22 +1,25 @@
 """Commands and tenants on a fixed list that has grown, or has had a node replaced."""
 
 import shutil
-import time
+from unittest.mock import patch
 
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
 from disk.nodes import disk_flags, quiet_folder
 from membership.blocks import stop
+from msgspec import msgpack
 from searching import hits, names, write
 
 from kvpact.cli import main
 from kvpact.cli.revoking import ask_about
 from kvpact.keys.identity import tenant_id
+from kvpact.net.query import ask_nodes
 from kvpact.node.serve.lists import TAKING_BACK_S, Lists
-from kvpact.protocol.revocations import store_id
+from kvpact.protocol.messages import AskLog, LogPage
+from kvpact.protocol.notices import Notices
+from kvpact.protocol.revocations import split_entries, store_id
 from kvpact.store_option.locator import parse_store
-from kvpact.timing import SWEEP_S
 
 ACME = tenant_id("acme")
 COMMANDS = ["erase acme --yes", "retire g1 --force", "quota acme 0", "upgrade"]
@@ -28,6 +31,17 @@ def listed(*nodes):
 
 def run(command, *nodes):
     return main([*command.split(), "--store", listed(*nodes)])
+
+
+def id_of(store):
+    return store_id(",".join(parse_store(store).nodes))
+
+
+def hides(node, store):
+    """Whether notices of foreign bans stand in its log of that list."""
+    with patch("kvpact.net.query._decode", msgpack.Decoder(LogPage).decode):  # no tool asks this
+        (page,) = ask_nodes([node.address], AskLog(1, b"\xff" * 16), None, 30, id_of(store))
+    return isinstance(page, LogPage) and bool(Notices(split_entries(page.entries)).standing)
 
 
 def used(cluster, *nodes):
@@ -119,7 +133,7 @@ def test_a_replaced_lists_blocks_are_not_short_of_copies(cluster):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_erased", [False, True])
-def test_a_node_that_has_left_is_refilled_only_once_it_is_back(cluster, is_erased):
+def test_a_node_that_has_left_and_was_refilled_serves_nothing_erased(cluster, is_erased):
     """K942."""
     kept, out, spare = (cluster.node() for _ in range(3))
     earlier = cluster.replica(1, store=listed(kept, out))
@@ -129,32 +143,35 @@ def test_a_node_that_has_left_is_refilled_only_once_it_is_back(cluster, is_erase
     later, _ = used(cluster, kept, spare)
     eventually(lambda: run("quota other 1MiB", kept, spare) == 0, 30)  # so the list is replaced
     out.start()
-    time.sleep(5 * SWEEP_S)  # in each of which it is called
-    assert not out.stats().blocks
+    eventually(lambda: out.stats().blocks == 16, 60)
     if is_erased:
         assert run(f"{COMMANDS[0]} --gone", kept, spare) == 0
     later.close()
     replica = cluster.replica(1, store=listed(kept, out))
     if is_erased:
+        eventually(lambda: hides(out, listed(kept, out)), 60)
         assert not hits(replica, keys)
     else:
-        eventually(lambda: hits(replica, keys) == 16 == out.stats().blocks, 30)
+        eventually(lambda: hits(replica, keys) == 16, 30)
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="K952", strict=True, raises=pytest.fail.Exception)
-def test_an_idle_store_is_repaired_after_a_visit_by_another_list(cluster):
-    kept, emptied, other = (cluster.node() for _ in range(3))
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_idle_store_is_repaired_after_a_visit_by_another_list(cluster, restarts):
+    """K952."""
+    kept = cluster.node("4MiB", "--data-dir", quiet_folder(cluster))
+    emptied, other = cluster.node(), cluster.node()
     replica = cluster.replica(1, store=listed(kept, emptied))
     write(replica, "acme", names(16), copies=2)
     replica.close(), emptied.kill()
     eventually(lambda: kept.stats().short_blocks, 30)
     visitor, _ = used(cluster, kept, other)
     eventually(lambda: run("quota other 1MiB", kept, other) == 0, 30)  # so that it is the later
-    visitor.close(), emptied.start()
-    time.sleep(5 * SWEEP_S)
-    if emptied.stats().blocks < 16:
-        pytest.fail("it is not refilled")
+    visitor.close()
+    if restarts:
+        stop(kept), kept.start()
+    emptied.start()
+    eventually(lambda: emptied.stats().blocks == 16, 60)
 
 
 @pytest.mark.slow
@@ -244,21 +261,6 @@ def test_a_node_that_was_out_of_the_list_erases_once_it_is_back(cluster, tmp_pat
     assert out.stats().blocks
     replica = cluster.replica(1, store=listed(*kept, out))
     assert not any(replica.run("lookup", keys, tenant="acme").ok)
-
-
-@pytest.mark.slow
-def test_a_lent_node_takes_no_ban_home(cluster, tmp_path):
-    """K890."""
-    *own, lent, foreign = (cluster.node() for _ in range(4))
-    keys = [b"%d" % n for n in range(64)]
-    replica = cluster.replica(1, 64, store=listed(*own, lent))
-    replica.run("offload", keys, range(64), tenant="acme")
-    replica.close()
-    held = sum(node.stats().blocks for node in own)
-    used(cluster, lent, foreign)
-    from_afar(tmp_path, listed(lent, foreign), *COMMANDS[0].split(), "--gone")
-    replica = cluster.replica(1, store=listed(*own, lent))
-    assert sum(replica.run("lookup", keys, tenant="acme").ok) == held > 0
 
 
 @pytest.mark.slow

@@ -2,9 +2,9 @@
 
 from collections.abc import Collection, Sequence
 
-from kvpact.cli.arguments import UnconfirmedError
+from kvpact.cli.arguments import UnconfirmedError, say
 from kvpact.net.query import ask_nodes
-from kvpact.protocol.queries import AskWiped, Wiped
+from kvpact.protocol.queries import AskStats, AskWiped, NodeStats, Wiped
 from kvpact.store_option.locator import FixedStore, Store
 
 
@@ -28,6 +28,17 @@ def check_whole(
 def check_gone(store: Store, is_given: bool) -> None:
     if is_given and not isinstance(store, FixedStore):
         raise ValueError("--gone is for a fixed list; a store in etcd has `kvpact drain --gone`")
+
+
+def warn_of_running(given_up: Collection[str]) -> None:
+    """It is no error, since they may be those of another store that has lent this one a node."""
+    nodes = sorted(given_up)
+    for node, stats in zip(nodes, ask_nodes(nodes, AskStats(0)), strict=True):
+        if isinstance(stats, NodeStats) and (stats.blocks or stats.disk_blocks):
+            say(
+                f"kvpact: {node} still runs, and has blocks that this ban does not reach. Unless "
+                "it is another store's, stop it and destroy its files"
+            )
 
 
 def check_none_left_out(left_out: Collection[Sequence[str]], flags: str = "") -> None:

@@ -5,7 +5,7 @@ from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from kvpact.backends.placement import FixedList
-from kvpact.cli.lists import check_whole
+from kvpact.cli.lists import check_whole, warn_of_running
 from kvpact.cluster.map.storemap import names
 from kvpact.cluster.operator.admin import Admin, described
 from kvpact.cluster.operator.confirmations import who_must_confirm
@@ -100,7 +100,12 @@ def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[Conne
 
 def _add_in_list(store: FixedStore, entry: bytes, gives_up: bool) -> Outcome:
     outcome = Outcome(store_id(FixedList(store.nodes).scope), [], [])
-    check_whole(store, outcome.store_id, entry, store.nodes)  # so that a slip changes nothing
+    # First, so that a slip changes nothing.
+    before = check_whole(store, outcome.store_id, entry, store.nodes)
+    if gives_up:
+        warn_of_running(
+            {node for each in before.values() for some in each.left_out for node in some}
+        )
     answers = ask_nodes(store.nodes, Revoke(1, entry), None, TIMEOUT_S, outcome.store_id)
     for node, answer in zip(store.nodes, answers, strict=True):
         if isinstance(answer, ConnectionError):

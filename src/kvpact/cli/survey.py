@@ -6,9 +6,11 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct, structs
 
+from kvpact.backends.placement import FixedList
 from kvpact.net.query import ask_nodes
 from kvpact.protocol.messages import WITHOUT_ETCD
 from kvpact.protocol.queries import HIT_RATIOS, AskStats, NodeStats
+from kvpact.protocol.revocations import store_id
 from kvpact.protocol.version import LEVEL
 from kvpact.store_option.locator import EtcdStore, FixedStore, parse_store
 
@@ -23,6 +25,10 @@ RATED = (
 )
 SILENT = "silent"  # in etcd. Its answer, or the lack of one, gives a member its health
 SLOW_SHARE = 0.2  # a node that has lately been stalled for this share of the time is slow
+FOREIGN_BANS = (
+    "it has bans from another list, so blocks on other nodes miss. If they are this store's, "
+    "repeat them with this --store. If not, empty the node; see docs/weights.md"
+)
 
 
 class NodeStatus(Struct):
@@ -72,12 +78,18 @@ class Survey:
     def look(self) -> StoreStatus:
         members = self._members = self._find_members()
         addresses = [node.address for node in members.nodes if node.health != "evicted"]
-        replies = ask_nodes(addresses, AskStats(0), None, self._timeout_s, self._store_id)
+        listed = (
+            store_id(FixedList(addresses).scope) if isinstance(self._store, FixedStore) else b""
+        )
+        replies = ask_nodes(addresses, AskStats(0, listed), None, self._timeout_s, self._store_id)
         outcomes = dict(zip(addresses, replies, strict=True))
         # Not by the level in force, which an emptied node only presumes.
         is_upgraded_list = isinstance(self._store, FixedStore) and any(
             isinstance(stats, NodeStats) and stats.level_of_files >= LEVEL for stats in replies
         )
+        culprits = {
+            node for each in replies if isinstance(each, NodeStats) for node in each.foreign_bans_on
+        }
         nodes = []
         for node in members.nodes:
             outcome = None if node.health == "evicted" else outcomes.get(node.address)
@@ -89,6 +101,10 @@ class Survey:
             elif outcome and not node.cause:
                 cause = str(outcome).removeprefix(f"{node.address}: ")
                 node = structs.replace(node, health="down", cause=cause)
+            if node.address in culprits:
+                health = "degraded" if node.health == "ok" else node.health
+                cause = "; ".join(filter(None, [node.cause, FOREIGN_BANS]))
+                node = structs.replace(node, health=health, cause=cause)
             nodes.append(node)
         self._earlier = {a: o for a, o in outcomes.items() if isinstance(o, NodeStats)}
         hit_ratios = _hit_ratios(self._earlier.values())
@@ -173,6 +189,7 @@ def _measured(node: NodeStatus, stats: NodeStats, earlier: NodeStats | None) -> 
     fill = stats.used_bytes / stats.capacity_bytes
     counters = structs.asdict(stats)
     disk_trouble = counters.pop("disk_trouble")
+    del counters["foreign_bans_on"]
     if obstacle := counters.pop("obstacle"):
         health = "isolated" if obstacle.startswith(WITHOUT_ETCD) else "waiting"
         node = structs.replace(node, health=health, cause=obstacle)

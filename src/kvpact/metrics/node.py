@@ -47,6 +47,10 @@ _COUNTERS = {
     "outlasted": ("outlasting_blocks", "Blocks found to end later than a call's `expire_s`."),
     "retentions": ("retentions", "Blocks retained or renewed, each time that was asked for."),
     "retentions_refused": ("refused_retentions", "Blocks that could not be retained."),
+    "hidden_by_foreign_bans": (
+        "hidden_by_foreign_bans",
+        "Times that it passed over blocks for a ban from another fixed list.",
+    ),
     "shed_walks": ("shed_walks", "Matches' questions that it was too far behind to answer."),
     "trials": ("trials", "Times that the node has timed its link for a replica."),
     "failed_trials": ("failed_trials", "Trials in which its link was too slow."),

@@ -17,6 +17,7 @@ MAX_COMPARED_IDENTITIES = 16  # whose layouts' parts one answer holds
 
 class AskStats(Tagged, tag=8):
     id: int
+    store_id: bytes = b""  # of the fixed list that `foreign_bans_on` is to be about
 
 
 class AskIdentities(Tagged, tag=19):
@@ -183,6 +184,8 @@ class NodeStats(Struct, tag=11, array_like=True):
     level_of_files: int = OLDEST_LEVEL  # releases of lower ones refuse them
     detached: int = 0  # 1 once it has let go of its data directory, as in `detaching.py`
     outlasted: int = 0  # blocks that a call found, and that end later than its `expire_s`
+    hidden_by_foreign_bans: int = 0  # how often a request has passed over writes for such a ban
+    foreign_bans_on: tuple[str, ...] = ()  # the nodes whose bans those were
 
 
 HIT_RATIOS = {

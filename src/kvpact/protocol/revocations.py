@@ -36,6 +36,7 @@ PAIRS = 10  # no subject; a number stands for some tenants
 LIFE, CENSUS = 20, 21  # for replicas of release 0.11; see `node/serve/old_replicas.py`
 ERA = 30  # as an erasure, but it only begins the era, and leaves earlier writes alone
 # 40 is in `backends/valkey/blankets.py`.
+# 50 to 56 are in `notices.py`.
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 EVERY_TENANT = bytes(TENANT_BYTES)  # in an ERA
 PAGE_ENTRIES = 2048  # in one message

@@ -20,6 +20,7 @@ from typing import NamedTuple, Protocol
 from kvpact.backends.base import NodeClient
 from kvpact.executor.transfer.vouching import Vouching
 from kvpact.protocol.messages import LogPage, Offload
+from kvpact.protocol.notices import has_witness
 from kvpact.protocol.revocations import (
     MAX_ENTRIES,
     PAGE_ENTRIES,
@@ -81,6 +82,9 @@ class LogExchange:
         self._comparing: set[str] = set()
         self._read: dict[str, int] = {}  # how many of its entries, if it has been brought ours
         self._waits: dict[str, _Wait] = {}
+        # A node may contradict a witness entry, and does so before it answers. New links wait for
+        # those answers, each until its time.
+        self._unanswered_s: dict[int, float] = {}
 
     def is_informed(self, node: str) -> bool:
         return node in self._read and node not in self._waits
@@ -108,7 +112,9 @@ class LogExchange:
 
     def tick(self) -> None:
         now = self._now()
-        for node, wait in list(self._waits.items()):
+        if self._unanswered_s:
+            self._unanswered_s = {n: at_s for n, at_s in self._unanswered_s.items() if at_s >= now}
+        for node, wait in [] if self._unanswered_s else list(self._waits.items()):
             is_over = node in self._read and all(now > each for each in wait.until_s.values())
             if is_over and self._waits.get(node) is wait:
                 del self._waits[node]
@@ -209,4 +215,11 @@ class LogExchange:
 
     def _bring(self, node: str, entries: list[bytes]) -> None:
         for at in range(0, len(entries), PAGE_ENTRIES):
-            self._clients[node].revoke(b"".join(entries[at : at + PAGE_ENTRIES]), lambda: None)
+            page, serial = entries[at : at + PAGE_ENTRIES], next(self._serials)
+            if self._waits and has_witness(page):
+                self._unanswered_s[serial] = self._now() + NODE_SILENCE_S
+            self._clients[node].revoke(b"".join(page), partial(self._answered, serial))
+
+    def _answered(self, serial: int) -> None:
+        if self._unanswered_s.pop(serial, None) is not None:
+            self.tick()

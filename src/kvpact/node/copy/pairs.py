@@ -76,16 +76,10 @@ class _Line:
 
 class Pairs:
     def __init__(
-        self,
-        copier: Copier,
-        store_id: bytes,
-        layout: Layout,
-        reach: Callable[[str], Sender],
-        has_left: Callable[[str], bool] = lambda _: False,
+        self, copier: Copier, store_id: bytes, layout: Layout, reach: Callable[[str], Sender]
     ) -> None:
-        """`reach` gives the link to a node. One that `has_left` is given nothing until it is back,
-        since it would hear of no ban."""
-        self.layout, self._has_left = layout, has_left
+        """`reach` gives the link to a node."""
+        self.layout = layout
         self._copier, self._shelf, self._loop = copier, copier.shelf, copier.loop
         self._pair, self._reach = pair_of(store_id, is_placed=True), reach
         self._lines: dict[_Route, _Line] = {}
@@ -170,7 +164,7 @@ class Pairs:
     def outlets(self) -> Outlets:
         if self._scanned != self._state:
             return [()]
-        return [route.takers for route in self._open_routes() if route.is_stray]
+        return [route.takers for route in list(self._lines) if route.is_stray]
 
     @property
     def short_blocks(self) -> int:
@@ -223,12 +217,6 @@ class Pairs:
         return is_behind or any(ask.address in r.takers for r in self._lines if not r.is_news)
 
     # Giving.
-
-    def _is_open(self, route: _Route) -> bool:
-        return not any(map(self._has_left, route.takers))
-
-    def _open_routes(self) -> list[_Route]:
-        return list(filter(self._is_open, list(self._lines)))
 
     @property
     def _state(self) -> object:
@@ -301,9 +289,6 @@ class Pairs:
         while self._scanned is None and not route.is_news:  # or the best would not go first
             yield BRIEF_WAIT_S / 4
         while self._lines.get(route) is line:
-            if not self._is_open(route):
-                yield SWEEP_S / 2
-                continue
             batch, left = line.take(), list[Write]()
             if not line.count:
                 del self._lines[route]

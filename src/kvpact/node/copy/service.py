@@ -61,8 +61,7 @@ class Copying:
         if store not in self._pairs and store in self.layouts and self._log.has_pairs:
             self.copier.shelf.watch(self._used, self._changed)
             reach = partial(self._reach, store, is_urgent=False)
-            has_left = partial(self._has_left, store)
-            self._pairs[store] = Pairs(self.copier, store, self.layouts[store], reach, has_left)
+            self._pairs[store] = Pairs(self.copier, store, self.layouts[store], reach)
             self.copier.moves.sources.append(self._pairs[store].outlets)
         return self._pairs.get(store)
 
@@ -151,12 +150,6 @@ class Copying:
                 self._stand_ins.setdefault(tag, {})[store, copy.address] = None
                 if len(self._stand_ins) > MAX_ORDERS:
                     self._stand_ins.popitem(last=False)
-
-    def _has_left(self, store: bytes, address: str) -> bool:
-        """Whether only replaced lists name that node of this store."""
-        return store in self.replaced and not any(
-            address in self.layouts[other].nodes for other in self.layouts.keys() - self.replaced
-        )
 
     def _all_pairs(self) -> list[Pairs]:
         return list(filter(None, map(self.pairs_of, self.layouts)))

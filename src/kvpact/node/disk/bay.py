@@ -524,8 +524,20 @@ class Spot(NamedTuple):
         return self.entry.stamp
 
     @property
+    def generation(self) -> bytes:
+        return self.entry.generation
+
+    @property
+    def identity(self) -> bytes:
+        return self.entry.identity
+
+    @property
     def tenant(self) -> bytes:
         return self.entry.tenant
+
+    @property
+    def era(self) -> int:
+        return self.entry.era
 
     @property
     def is_fork(self) -> bool:

@@ -9,14 +9,11 @@ from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.revocations import Write
 
 
-class OnDisk(Protocol):
+class OnDisk(Write, Protocol):
     """One write of a block."""
 
     @property
     def stamp(self) -> int: ...
-
-    @property
-    def tenant(self) -> bytes: ...
 
     @property
     def is_fork(self) -> bool: ...
@@ -25,7 +22,7 @@ class OnDisk(Protocol):
     def keeping(self) -> Keeping: ...
 
 
-class Recorded(OnDisk, Write, Protocol):
+class Recorded(OnDisk, Protocol):
     """With what tells whether it is revoked."""
 
 

@@ -16,7 +16,7 @@ from kvpact.protocol import codes
 from kvpact.protocol.expiries import Outlasting
 from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.messages import Offload, Part
-from kvpact.protocol.revocations import Log
+from kvpact.protocol.revocations import Log, Write
 from kvpact.protocol.stamps import stamps_from
 
 STAGING_POSITIONS = 4  # what an offload counts for by itself
@@ -65,6 +65,7 @@ class Staging(Struct, eq=False, gc=False):
     abstained: int = 0  # ranks that will never report its verdict, as bits
     senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use
     sees: Callable[[int], bool] | None = None  # by their stamps: the writes that may be its hits
+    hides: Callable[[Write], bool] | None = None  # the writes that may not
     closed: bool = False
 
     def answer(self, positions: list[int], code: int) -> None:

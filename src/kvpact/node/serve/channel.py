@@ -11,6 +11,7 @@ from kvpact.net.links import Link
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.node.link.turns import Transfer, Turns
 from kvpact.node.memory._native import is_detached
+from kvpact.node.memory.arena import Numbers
 from kvpact.node.serve.clients import Client
 from kvpact.node.serve.context import Attempt, Context, Waiter
 from kvpact.protocol import codes
@@ -39,6 +40,18 @@ class Channel(Client):
     def sees_old_blocks(self) -> bool:
         """See `quarantine.py`."""
         return self.level <= TERMS_LEVEL or not self.node.quarantine.holds_for(self.store_id)
+
+    def shown(self, blocks: list[bytes], wanted: "Numbers | None" = None) -> list[bytes]:
+        """With an id that no block has, at the same place, for each that a foreign ban hides."""
+        if not (hides := self.node.foreign_bans.hides(self.store_id)):
+            return blocks
+        index, shown = self.node.index, list(blocks)
+        hidden = [at for at, write in index.published.only_on_disk(blocks, wanted) if hides(write)]
+        for at, segment, start, stop in index.find(blocks, index.order, wanted)[1]:
+            hidden += range(at, at + stop - start) if hides(segment.origin) else ()
+        for at in hidden:
+            shown[at] = blocks[at][:-1] + bytes([blocks[at][-1] ^ 1])
+        return shown
 
     @abstractmethod
     def withdraw(self, request_id: int) -> None:

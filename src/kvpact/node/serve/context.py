@@ -15,6 +15,7 @@ from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.link.turns import Turns
 from kvpact.node.serve.clients import Client, Clients
+from kvpact.node.serve.foreign_bans import ForeignBans
 from kvpact.node.serve.lists import Lists
 from kvpact.node.serve.member import Member
 from kvpact.node.serve.quarantine import Quarantine
@@ -53,13 +54,19 @@ class Context:
     copying: Copying  # set once the node has its disks
 
     def __init__(
-        self, network: Network, region: Region, index: Index, clock: Callable[[], float]
+        self,
+        network: Network,
+        region: Region,
+        index: Index,
+        clock: Callable[[], float],
+        lists: Lists,
+        foreign_bans: ForeignBans,
     ) -> None:
         self.loop, self.clock = network.loop, clock
         self.region, self.index = region, index
         self.member: Member | None = None
         self.tier: Tier | None = None
-        self.clients, self.lists = Clients(), Lists()
+        self.clients, self.lists, self.foreign_bans = Clients(), lists, foreign_bans
         self.quarantine = Quarantine(index)
         self.twins = Twins()
         self.inbound = Turns(OFFLOAD_STRETCH)

@@ -47,17 +47,19 @@ class Lists:
         """The stores by which replicas have called."""
         return [store for store, each in self._lists.items() if each.used_s]
 
-    def akin_to(self, nodes: Sequence[str]) -> list[bytes]:
-        """Those of them of whose addresses this list has most. The rest may be other stores, which
-        have only lent it this node."""
-        lists = {store: {*self.nodes_of(store)} for store in self.used}
-        return [store for store, own in lists.items() if 2 * len(own & {*nodes}) > len(own)]
+    def within(self, nodes: Sequence[str]) -> list[bytes]:
+        """Those of them that have no other nodes than these."""
+        return [store for store in self.used if set() < {*self.nodes_of(store)} <= {*nodes}]
 
     def nodes_of(self, store: bytes) -> list[str]:
         return self._lists[store].nodes if store in self._lists else []
 
     def own_address(self, store: bytes) -> str:
         return self._lists[store].own if store in self._lists else ""
+
+    def position_in(self, store: bytes) -> int | None:
+        nodes, own = self.nodes_of(store), self.own_address(store)
+        return nodes.index(own) if own in nodes else None
 
     def note_use(self, stores: Collection[bytes], clock_s: float) -> None:
         """Of all the executors that are connected."""
@@ -106,12 +108,11 @@ class Lists:
         return {old for old in self._lists for new in self._lists if self.is_replaced(old, new)}
 
     def rosters(self) -> dict[bytes, Roster]:
-        """Of those that are known, and not replaced."""
-        replaced = self.replaced
+        """Of those that are known, and not given up. A replaced one may only be idle."""
         return {
-            store: Roster(0, each.nodes, each.nodes.index(each.own))
+            store: Roster(0, each.nodes, own)
             for store, each in self._lists.items()
-            if each.own in each.nodes and store not in replaced
+            if (own := self.position_in(store)) is not None and not each.is_given_up
         }
 
     def is_replaced(self, store: bytes, by: bytes) -> bool:

@@ -2,7 +2,8 @@
 
 A node tells a caller only of that caller's store, so no entry spreads to another. A node in a map
 obeys only its own store's log. A listed node obeys all that it has: a list is a new store whenever
-it is changed or spelled differently, and that must bring no revoked block back.
+it is changed or spelled differently, and that must bring no revoked block back. `foreign_bans.py`
+has what the list's other nodes then do.
 
 An entry counts as saved only once every drive has it, since a drive may be all that is left of the
 node after a reboot. A node in a map need not wait for a sick one: it merges its store's log before
@@ -25,6 +26,7 @@ from kvpact.node.volume.volume import Volume
 from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import horizon_of, needed
 from kvpact.protocol.messages import AskLog, LogPage
+from kvpact.protocol.notices import BANS, urgent_among
 from kvpact.protocol.revocations import MAX_ENTRIES, PAGE_ENTRIES, Log, level_after
 
 # Saved records may have these in place of a store's id. They are for `migrations/expiries.py`.
@@ -84,11 +86,10 @@ class Logs:
     def share_with_address(self, saved: SavedLogs) -> None:
         self._of_address, self._left_here = saved, saved.logs
 
-    def for_new_caller(self, store_id: bytes) -> Log:
-        """Only a caller shows that the node is in the list that an earlier one was in."""
+    def take_over(self, store_id: bytes) -> None:
+        """For a new caller. Only that shows that the node is in an earlier one's list."""
         if left := self._left_here.pop(store_id, None):
             self.add(store_id, left)
-        return self.of(store_id)
 
     @property
     def awaits_drives(self) -> bool:
@@ -142,8 +143,9 @@ class Logs:
             log.error("refusing a revocation: the log has its %d entries", MAX_ENTRIES)
             return False
         self._index.revoke(new)
-        if bans := self._index.published.revoked.erasing.keys() & new:
+        if bans := [entry for entry in new if entry[0] in BANS]:
             self._unsaved_bans.setdefault(store_id, set()).update(bans)
+        self._count_as_saved(store_id, urgent_among(new))
         try:
             self._volume.append_log(store_id, new)
             self.level.rise(level_after(new))
@@ -166,11 +168,17 @@ class Logs:
         """Whether a retirement or an erasure is in force that `of` lacks."""
         return bool(self._unsaved_bans.get(store_id))
 
+    def stores_with(self, ban: bytes) -> list[bytes]:
+        """Saved or not."""
+        saved = [store for store in self.stores if ban in self.of(store)]
+        return saved + [store for store, bans in self._unsaved_bans.items() if ban in bans]
+
     def are_in_force(self, entries: list[bytes]) -> bool:
         return not self._index.published.revoked.lacks(entries)
 
-    def _count_as_saved(self, store_id: bytes, new: list[bytes]) -> None:
-        (own := self.of(store_id)).merge(new)
+    def _count_as_saved(self, store_id: bytes, entries: list[bytes]) -> None:
+        if not (new := (own := self.of(store_id)).merge(entries)):
+            return
         self._by_store[store_id] = own
         self._unsaved_bans.get(store_id, set()).difference_update(new)
         for at in range(0, len(new), PAGE_ENTRIES):

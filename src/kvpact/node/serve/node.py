@@ -20,11 +20,12 @@ from kvpact.node.memory._native import is_detached
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.entrusted import Entrusted
 from kvpact.node.serve.erasures import Erasures
+from kvpact.node.serve.foreign_bans import ForeignBans
 from kvpact.node.serve.fork_points import ForkPoints
 from kvpact.node.serve.identities import Uses
-from kvpact.node.serve.inheritance import inherited
 from kvpact.node.serve.inventories import Inventories
 from kvpact.node.serve.level import Level
+from kvpact.node.serve.lists import Lists
 from kvpact.node.serve.logs import Logs
 from kvpact.node.serve.member import Member
 from kvpact.node.serve.old_replicas import OldReplicas
@@ -43,6 +44,7 @@ from kvpact.protocol.messages import (
     NodeGreeting,
 )
 from kvpact.protocol.queries import NodeStats
+from kvpact.protocol.revocations import split_entries
 from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, RELEASE
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 
@@ -103,9 +105,11 @@ class Node:
         self.logs = Logs(index, self._volume, store_id, self._announce, self.level)
         index.clock_s = self.clock()  # so that a long log's expiries lapse before it serves
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
-        self.context = Context(network, region, index, self.clock)
+        self.uses, lists = Uses(), Lists()
+        foreign_bans = ForeignBans(self._volume.id, index, self.logs, lists, self.uses)
+        self.context = Context(network, region, index, self.clock, lists, foreign_bans)
         self.trials = Trials(clock, self.stalls, index.stats)
-        self.erasures, self.uses = Erasures(self.context), Uses()
+        self.erasures = Erasures(self.context)
         self.logs.implied = self.uses.retirements
         self._inventories = Inventories(self.context)
         self.fork_points = ForkPoints(self.context, self._inventories.note_mark)
@@ -274,16 +278,15 @@ class Node:
             return Refusal(OF_ANOTHER_STORE, final=False)
         if not self.context.clients.make_room(self.loop.now):
             return Refusal("it has no descriptor left; raise its `ulimit -n`", final=False)
-        own_log, lists = self.logs.for_new_caller(store_id), self.context.lists
-        if executor and len(lists.used) > 1 and not lists.lacks(store_id):
-            # Tenants may have been erased by another list since this one was last used.
-            self.logs.add(store_id, inherited(self.index.published.revoked, own_log, []))
+        self.logs.take_over(store_id)
+        if executor:
+            self.context.foreign_bans.tell(store_id)
         log_sum = self.logs.of(store_id).sum
         unasked_bytes = self.context.inbound.unasked_bytes
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
         own.rack, own.date_s = self.rack, self.clock()
-        own.lacks_list = not member and lists.lacks(store_id)
+        own.lacks_list = not member and self.context.lists.lacks(store_id)
         quarantine = self.context.quarantine
         own.whole_since_s, own.born_s = quarantine.whole_since_s(store_id), quarantine.born_s
         return msgpack.encode(own)
@@ -301,6 +304,8 @@ class Node:
         self.context.settled = True  # a write that others wait for may have gone
         for client in self.context.clients.ranks_of(store_id):
             client.link.send(msgpack.encode(page))
+        entries, in_use = split_entries(page.entries), self.context.clients.stores
+        self.context.foreign_bans.note_entries(store_id, entries, in_use)
 
     def _coming_bytes(self) -> int:
         """At most how much room the turns that are in flight, or granted next, will take."""

@@ -14,7 +14,7 @@ from kvpact.node.link.turns import Rank, Transfer, Turn
 from kvpact.node.memory._native import is_detached
 from kvpact.node.memory.arena import GRAIN_BYTES, Numbers
 from kvpact.node.memory.extents import lies_within, rank_bits
-from kvpact.node.memory.segment import NO_IDENTITY
+from kvpact.node.memory.segment import NO_IDENTITY, Origin
 from kvpact.node.serve.batches import unpack_batch, unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.node.serve.frames import arrival_extents
@@ -155,9 +155,13 @@ class Offloads:
             return codes.STORE_FULL
         if use and use.key[0] == offload.generation:
             identity = use.key[1]
+        hides = self._node.foreign_bans.hides(self._channel.store_id)
+        if hides and hides(Origin(offload.generation, identity, 0, 0, 0.0)):
+            return codes.RETIRED
         staging = self._index.begin(offload, self._node.loop.now, identity)
         if isinstance(staging, int):
             return staging
+        staging.hides = hides
         if not self._channel.sees_old_blocks:
             self._node.quarantine.note_offload(offload)
             staging.sees = self._node.quarantine.is_new

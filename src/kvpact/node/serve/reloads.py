@@ -104,7 +104,7 @@ class Reloads:
             refusal = Reach(walk.id, nothing, map_version=node.map_version, jammed=True)
             return self._channel.send(refusal)
         node.outbound.give_way(node.loop.now)
-        blocks, order = unpack_ids(walk.blocks), index.order
+        blocks, order = self._channel.shown(unpack_ids(walk.blocks)), index.order
         if len(walk.successors) != SUCCESSOR_BYTES * len(blocks):
             raise ProtocolError("a walk that does not add up")
         held, tags = index.holdings(blocks, order, node.inbound.jobs)
@@ -225,7 +225,7 @@ class Reloads:
         self._channel.attempt(VerdictWait(self._channel, attempt, writers))
 
     def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
-        blocks = unpack_ids(walk.blocks)
+        blocks = self._channel.shown(unpack_ids(walk.blocks))
         if may_wait and self._index.awaited(blocks, order):
             return False
         reach.held, reach.pending = self._index.holdings(blocks, order, ())[0], []
@@ -243,6 +243,7 @@ class Reloads:
 
     def _look_up(self, lookup: Lookup, order: int, may_wait: bool) -> bool:
         blocks, wanted = _asked(lookup)
+        blocks = self._channel.shown(blocks, wanted)
         outcome, stamps = self._index.look_up(blocks, order, wanted)
         if may_wait and codes.RIVAL_WRITE in outcome:
             return False
@@ -346,6 +347,7 @@ class Reloads:
         if self._channel.link.closed:  # an echo has found it broken, and nobody would end the loan
             return False
         index, (blocks, wanted) = self._index, _asked(get, turn)
+        blocks = self._channel.shown(blocks, wanted)
         if self._may_make_copies(get):
             blocks = self._without_expiring(blocks, wanted, order)
         outcome, stamps, stretches = self._find(blocks, wanted, order)

@@ -55,6 +55,7 @@ from kvpact.protocol.messages import (
     Watch,
     Withdraw,
 )
+from kvpact.protocol.notices import BANS
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped, NodeStats, Wiped
 from kvpact.protocol.relays import Entrust, Forks
 from kvpact.protocol.requests import decode_request
@@ -243,6 +244,7 @@ class Session(Channel):
             logs, new = self._desk.logs, self.store_id
             old = list(map(logs.of, self.node.lists.succeeded_by(new, logs.stores)))
             logs.add(new, inherited(self.node.index.published.revoked, logs.of(new), old))
+            self.node.foreign_bans.note_list(new)
 
     def _about_the_log(self, request: Revoke | AskLog | Vouch) -> None:
         if not self.store_id:
@@ -279,7 +281,7 @@ class Session(Channel):
 
     def _report_wipe(self, request: AskWiped) -> Wiped:
         """A command's list need be no replica's, and ranks pass on only their own list's log. So a
-        ban to which the node does not object enters the logs of all akin lists."""
+        ban to which the node does not object enters the logs of all lists that it covers."""
         wiped, logs, lists = self._desk.erasures.report(request), self._desk.logs, self.node.lists
         self.node.note_lists()
         wiped.knows_no_list = not lists.used
@@ -291,8 +293,8 @@ class Session(Channel):
         wiped.left_out = tuple(lists.left_out(self.store_id, request.nodes).values())
         if request.nodes and request.entry in logs.of(self.store_id):
             lists.note_command(self.store_id, request.nodes)
-            if request.entry in logs.of(self.store_id).erasing:
-                for store_id in lists.akin_to(request.nodes):
+            if request.entry[0] in BANS:
+                for store_id in lists.within(request.nodes):
                     logs.add(store_id, [request.entry])
         return wiped
 
@@ -302,7 +304,7 @@ class Session(Channel):
             case Identify():
                 self.use = desk.uses.named(request)
                 if self.store_id:
-                    desk.logs.add(self.store_id, self.use.retirements(index.published.revoked))
+                    node.foreign_bans.note_identity(self.store_id, self.use)
             case Doubt():
                 node.quarantine.doubt(self.store_id, request.born_s)
             case AskWiped():
@@ -319,7 +321,9 @@ class Session(Channel):
             case Trial():
                 desk.trials.ask(self, request)
             case AskStats():
-                self.send(desk.stats())
+                stats = desk.stats()
+                stats.foreign_bans_on = node.foreign_bans.culprits(request.store_id)
+                self.send(stats)
             case AskIdentities():
                 uses = [client.use for client in node.clients if client.use]
                 holdings = node.tier.holdings() if node.tier else index.published.holdings
