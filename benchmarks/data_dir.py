@@ -48,6 +48,9 @@ def session_of(index):
         loop=SimpleNamespace(now=0.0),
         rng=random.Random(),
         date=time.time,
+        clock=time.monotonic,
+        raw_clock=time.monotonic,
+        machine=bytes,
         accept=lambda listener, purpose, admit, opened, addresses: opened_by.append(opened),
     )
     opened_by = []

@@ -18,8 +18,6 @@ def absences(clock, ranks):
     setup.drives = clock.draw("drives", (1, 2))
     with running(clock, setup) as world:
         lives = Lives(world)
-        for node in world.nodes:
-            node.keep_clock()
         world.wait_healthy()
         for _ in range(3):
             chains = [world.fresh_keys(rng.randint(1, 6)) for _ in range(5)]

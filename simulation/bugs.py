@@ -518,12 +518,14 @@ def rank_does_not_save_its_log():
 
 
 def longer_write_is_a_hit():
-    return _edit(Amending, "_find_outlasting", "> latest_s", "> inf")
+    return _edit(Amending, "_find_outlasting", "self._wanted.expires_s", "1e99")
 
 
 def write_outlasts_its_own_life():
     """As if a call's time counted from long before it."""
-    return _edit(Amending, "_find_outlasting", "> latest_s", "> latest_s - 5")
+    return _edit(
+        Amending, "_find_outlasting", "self._wanted.expires_s", "self._wanted.expires_s - 5"
+    )
 
 
 def later_call_ends_a_longer_write():

@@ -205,6 +205,9 @@ class Endpoint:
     def raw_clock(self):
         return self.clock() - self.network.slewed_s[self.loop.host]
 
+    def machine(self):
+        return self.loop.host.encode()
+
     def date(self):
         return FIRST_DATE_S + self._thawed_s() + self.network.ahead_s[self.loop.host]
 

@@ -6,9 +6,9 @@ from functools import partial
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.index.index import Index
 from kvpact.node.serve.node import Node
-from kvpact.node.volume.dates import Dates
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
 from kvpact.node.volume.notes import FORKS, VERDICTS
+from kvpact.node.volume.timer import Timer
 from kvpact.node.volume.volume import NoVolume
 from kvpact.timing import HEARTBEAT_S
 from simulation.drive import Drive, disks_of
@@ -19,15 +19,14 @@ LEDGER_CELLS = 1 << 14
 NOTICED_S = 1.5  # by when a node has acted on the end of a retention
 
 
-class _Notes(dict):
+class Notes(dict):
     def read_note(self, name):
         return self.get(name, b"")
 
-    try_to_write = dict.__setitem__
+    try_to_write = write_soon = dict.__setitem__
 
-
-class _Dates(Dates):
-    save_later = Dates.save
+    def flush(self):
+        pass
 
 
 class NodeHost:
@@ -43,7 +42,7 @@ class NodeHost:
         self._frame_cost_s = 0.0
         self._ledger = None
         self.rack = ""
-        self._notes, self._dates, self._boots = _Notes(), None, 1
+        self._notes, self._boots = Notes(), 1
         self._volume = NoVolume(network.clock.rng.randbytes(ID_BYTES))
         if durable:
             sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
@@ -59,8 +58,8 @@ class NodeHost:
             if not self.drives:
                 self._volume.id = network.rng.randbytes(ID_BYTES)
         kept = {"volume": self._volume, "disks": disks_of(self.drives, self._volume.id, process)}
-        if self._dates:
-            kept["date"] = self.keep_clock(network).clock
+        if self._ledger or self.drives:
+            kept["timer"] = Timer(network, self._notes, str(self._boots))
         self._endpoint = network
         self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
         self._node.rack = self.rack
@@ -70,18 +69,8 @@ class NodeHost:
         process.turn, process.frame_cost_s = partial(self._turn, network), self._frame_cost_s
         process.rouse()
 
-    def keep_clock(self, network=None):
-        """From now on its clock outlasts its process, and does not start at the date."""
-        network = network or self._endpoint
-        boot = str(self._boots)
-        self._dates = _Dates(network.date, network.clock, self._notes, boot, network.raw_clock)
-        self._dates.save()
-        return self._dates
-
     def _turn(self, network):
         """With what the real node's main loop measures."""
-        if self._dates:
-            self._dates.follow()
         self._node.stalls.look(network.clock(), HEARTBEAT_S)
         self._node.trials.wanted_cores = float(self.process.wants_more_cpu)
         self._node.context.has_read(everything=not self.process.has_unread)

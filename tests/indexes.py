@@ -2,6 +2,7 @@
 
 from array import array
 from itertools import count
+from math import inf
 
 from kvpact.node.index.index import Index
 from kvpact.node.memory.segment import NO_IDENTITY, Origin
@@ -67,10 +68,12 @@ def complete(
     identity=NO_IDENTITY,
     terms=None,
     stamps=(),
+    date_s=inf,
 ):
-    """Send a one-rank offload, with `stamps` for a copy. Returns its tag, and a code a block."""
+    """Send a one-rank offload, with `stamps` for a copy. Returns its tag, and a code a block.
+    With no store date, its writes are as release 0.11 made them."""
     offload = Offload(next(_tags).to_bytes(7) + bytes(9), generation, len(blocks), 1, size, terms)
-    staging, outcome = index.begin(offload, now, identity), b""
+    staging, outcome = index.begin(offload, now, identity, date_s), b""
     for at in range(0, len(blocks), MAX_BATCH_BLOCKS):
         batch = blocks[at : at + MAX_BATCH_BLOCKS]
         positions, own = list(range(at, at + len(batch))), array("Q", stamps[at : at + len(batch)])

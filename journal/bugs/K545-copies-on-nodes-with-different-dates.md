@@ -1,6 +1,11 @@
 # K545: Copies on nodes whose dates differ go by one node's date
 
-State: Open
+State: Fixed
+
+**How it ended.** [Only a timer deletes, and a date only hides](../timer-and-store-date.md). A copy takes along the time that is left on the giver's timer, and the store date of its end. Neither node's own date matters. The tests are in `tests/simulated/test_dates.py` and `tests/store/test_copier.py`.
+The parts about earlier times and debts went with [shortening](../fixed-expiries.md).
+
+The rest of this page is about release 0.11.
 
 Before any fix, with clocks up to 50 s apart, `audit.terms --skew-s 50` saw 228 late hits in 9,785 operations, the latest by 49 s.
 And 17 offloads failed as `no_second_copy`, most of them with an `expire_s` under that difference.

@@ -1,5 +1,10 @@
 # K638: after a corrected date, a restart revives expired blocks
-State: Open
+State: Fixed
+
+**How it ended.** [Only a timer deletes, and a date only hides](../timer-and-store-date.md). The node no longer guesses how long a reboot took. The store date hides what ended meanwhile, whichever executor calls. The tests are in `tests/simulated/test_dates.py` and `tests/retention/test_stepped_dates.py`.
+If most machines' dates are behind, and by less than the reboot took, a block is still served late by that much. The argument below covers that.
+
+The rest of this page is about release 0.11.
 
 Found by an independent test of scenarios from public reports. A node started 8 hours ahead, and NTP set the date. After a restart all its expired blocks hit. So did those of a node that restarted with its date behind (X1).
 

@@ -10,3 +10,5 @@ Found by an independent test of the fix of K638.
 **Test.** tests/retention/test_stepped_dates.py.
 
 **Cost.** A reboot that lasts just as long as the lead cannot be told from that, and blocks then last too long.
+
+**Since 0.12** [no date and no executor moves a node's timer](../timer-and-store-date.md), so this fix has gone. `tests/simulated/test_dates.py` and `tests/retention/test_timer.py` check the new rule.

@@ -1,6 +1,10 @@
 # K898: a reboot with an earlier date drops all blocks that have an expiry
 
-State: Open
+State: Fixed
+
+**How it ended.** [Only a timer deletes, and a date only hides](../timer-and-store-date.md). Nothing is withheld or dropped after a reboot. The other machines' dates say which blocks have ended, and the rest hit at once. The tests are in `tests/simulated/test_dates.py` and `tests/retention/test_stepped_dates.py`.
+
+The rest of this page is about release 0.11.
 
 An independent test of K638's fix found it. With the date 30 s behind, 8 of 8 retained blocks with a year to live were gone. Promise 9 lets a block end only 10 s early.
 

@@ -13,3 +13,5 @@ After another reboot, with the right date, the clock was 40 s ahead for good. 20
 
 **Cost.** If the date is still behind and the second reboot is longer than that, the node needs an executor to time it, as it did for the first. That is K638.
 The note has one more field.
+
+**Since 0.12** [no date and no executor moves a node's timer](../timer-and-store-date.md), so this fix has gone. `tests/simulated/test_dates.py` and `tests/retention/test_timer.py` check the new rule.

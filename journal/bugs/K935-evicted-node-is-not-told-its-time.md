@@ -12,3 +12,5 @@ On a fixed list, each check of the address now renews that time.
 **Test.** `tests/membership/test_timed_reboots.py`, and `test_an_old_link_times_a_reboot_as_well_as_a_new_one` in `tests/simulated/test_bills.py`. Both were seen to fail without the fix.
 
 **Cost.** An executor keeps a few hundred bytes more for each node that it has ever heard.
+
+**Since 0.12** [no date and no executor moves a node's timer](../timer-and-store-date.md), so this fix has gone. `tests/simulated/test_dates.py` and `tests/retention/test_timer.py` check the new rule.

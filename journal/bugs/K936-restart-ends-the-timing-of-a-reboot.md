@@ -11,3 +11,5 @@ State: Fixed
 **Test.** `tests/retention/test_stepped_dates.py`, which was seen to fail without the fix.
 
 **Cost.** None beyond [K934](K934-timed-reboot-counts-twice.md)'s field.
+
+**Since 0.12** [no date and no executor moves a node's timer](../timer-and-store-date.md), so this fix has gone. `tests/simulated/test_dates.py` and `tests/retention/test_timer.py` check the new rule.

@@ -13,3 +13,5 @@ A clock can now be moved too far only if the node's was slewed back since it was
 **Test.** `tests/simulated/test_bills.py`, whose three cases were seen to fail without the fix.
 
 **Cost.** An executor tells less than the whole absence if its date is behind the node's clock, or if its machine was suspended. That is K638.
+
+**Since 0.12** [no date and no executor moves a node's timer](../timer-and-store-date.md), so this fix has gone. `tests/simulated/test_dates.py` and `tests/retention/test_timer.py` check the new rule.

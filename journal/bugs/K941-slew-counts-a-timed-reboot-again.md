@@ -12,3 +12,5 @@ NTP then slewed the date right. 20 of 20 retained blocks missed 12 s before thei
 **Test.** `tests/simulated/test_bills.py`, which was seen to fail without the fix.
 
 **Cost.** Two more readings of a clock at each look at the date, and one more field in the note. If the machine is suspended while its date is still behind, that passes for a slew, and K638 returns.
+
+**Since 0.12** [no date and no executor moves a node's timer](../timer-and-store-date.md), so this fix has gone. `tests/simulated/test_dates.py` and `tests/retention/test_timer.py` check the new rule.

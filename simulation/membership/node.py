@@ -15,10 +15,12 @@ from kvpact.keys.identity import ID_BYTES
 from kvpact.node.index.index import Index
 from kvpact.node.serve import node as shipped
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
+from kvpact.node.volume.timer import Timer
 from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol.revocations import store_id
 from simulation.drive import disks_of
 from simulation.network import Endpoint, Listener, address_of
+from simulation.node import Notes
 from simulation.process import Process, new_region
 
 NAME = "store"
@@ -34,7 +36,7 @@ class Directory:
     """All that outlives a process."""
 
     def __init__(self, rng, capacity_bytes, drives=()):
-        self.drives = drives
+        self.drives, self.notes, self.boots = drives, Notes(), 1
         self.volume, self.packed_map = NoVolume(rng.randbytes(ID_BYTES)), b""
         sizes = capacity_bytes, LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
         self.files = [new_region(size) for size in sizes]
@@ -42,6 +44,7 @@ class Directory:
 
     def lose_power(self):
         """All but its drives was in memory."""
+        self.boots += 1
         self.volume, self.packed_map = NoVolume(self.volume.id), b""
         self.files = [new_region(len(file.view)) for file in self.files]
         for drive in self.drives:
@@ -52,7 +55,7 @@ class Directory:
         other.volume, other.packed_map = deepcopy(self.volume), self.packed_map
         for target, source in zip(other.files, self.files, strict=True):
             target.view[:] = source.view
-        other.stamps = set(self.stamps)
+        other.stamps, other.notes, other.boots = set(self.stamps), Notes(self.notes), self.boots
         return other
 
 
@@ -90,9 +93,9 @@ class Node:
             rack=self.rack,
         )
         disks = disks_of(directory.drives, volume.id, self.process) if directory else None
-        self.node = shipped.Node(
-            network, self._listener, region, self.index, network.clock, (), volume, STORE_ID, disks
-        )
+        timer = directory and Timer(network, directory.notes, f"{host} {directory.boots}")
+        parts = self._listener, region, self.index, network.clock, (), volume, STORE_ID, disks
+        self.node = shipped.Node(network, *parts, timer=timer)
         self.node.rack = self.rack
         copying = self.node.copying
         saved = directory.packed_map if directory else world.cached_maps.get(host, b"")

@@ -7,12 +7,20 @@ import resource
 import struct
 import time
 from contextlib import suppress
+from pathlib import Path
+
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 _MFD_CLOEXEC, _F_GET_SEALS = 1, 1034
 _FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_NOCOW_FL = 0x80086601, 0x40086602, 0x800000
 _TIMER = struct.Struct("4l")  # a struct itimerspec: the interval, and then the first expiry
 
 _libc = ctypes.CDLL(None, use_errno=True)
+
+
+def boot_id() -> str:
+    """The same for all processes and containers of a machine, until it reboots."""
+    return BOOT_ID.read_text()
 
 
 def memfd_create(name: str) -> int:

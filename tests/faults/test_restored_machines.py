@@ -222,9 +222,19 @@ def test_copies_of_withheld_blocks_are_withheld_too(cluster, tmp_path, is_banned
     eventually(lambda: not restored.stats().blocks if is_banned else hits(reader, keys) >= held)
 
 
+def test_a_timer_that_is_behind_vouches_for_no_earlier_time():
+    """The node was put back to a backup, note and all, and its log is whole only from now on."""
+    node, mounts = Mock(), Mock(seals=set(), are_all_read=True)
+    node.timer.with_date = lambda: (9000.0, 100.0)
+    node.context.quarantine = quarantine = Quarantine(Index(1 << 20))
+    resume(node, Notes([]), None, mounts, had_files=True, level=0)
+    assert quarantine.whole_since_s(b"any store") == 9000
+
+
 def test_a_node_whose_drive_has_not_answered_may_be_of_any_age():
     """K900: that drive may have been restored, and it has the only note."""
-    node, mounts = Mock(clock=time.time), Mock(seals=set(), are_all_read=False)
+    node, mounts = Mock(), Mock(seals=set(), are_all_read=False)
+    node.timer.with_date = lambda: (time.time(), time.time())
     node.context.quarantine = quarantine = Quarantine(Index(1 << 20))
     resume(node, Notes([]), None, mounts, had_files=False, level=0)
     assert quarantine.holds_for(b"any store")

@@ -81,7 +81,7 @@ def test_a_horizon_from_a_wrong_clock_ends_what_its_entries_may_have_ended():
     )
     rig.index.revoke([past(passing([1], 1000))])
     assert not any(rig.has(list(ended), ended.values())) and all(rig.has(list(spared)))
-    assert all(rig.has(list(rig.store(run_of(rng, 2), terms=terms))))
+    assert all(rig.has(list(rig.store(run_of(rng, 2), terms=terms, date_s=0.0))))
 
 
 def test_an_entry_is_never_made_behind_the_horizon():

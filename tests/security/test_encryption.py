@@ -5,9 +5,12 @@ from urllib.request import urlopen
 
 import pytest
 from cluster import NAMESPACE, eventually, slice_of, together_and_apart
+from disk.nodes import quiet_folder
+from membership.blocks import stop
 from proxy import Proxy
+from retention.prompts import Prompt, replica_of, run
 
-from kvpact import Catalog, Executor, HostPool, Reason, ReplicaError
+from kvpact import Catalog, Executor, HostPool, Reason, ReplicaError, Verdict
 from kvpact.cli import main
 from kvpact.keys.keyring import VARIABLE, parse_keyring
 
@@ -73,6 +76,32 @@ def test_a_reader_with_a_wrong_key_or_none_misses_and_destroys_nothing(cluster, 
     writer, reader = stored(cluster, OLD, 2), cluster.replica(2, 4, SIZE, encryption_keys=keys)
     assert reason(reader) is reason(reader) is expected
     assert reason(writer) is None
+
+
+def test_a_block_whose_key_was_removed_can_be_stored_again(cluster):
+    """K861."""
+    old, new = stored(cluster, OLD), stored(cluster, NEW)
+    assert [reason(each) for each in (new, old, new, old)] == [None] * 4
+    for each in (old, new):  # so neither makes the other write it again
+        assert each.run("offload", [b"a"], [0], if_absent=True).verdicts == (Verdict.HIT,)
+    assert (stats := cluster.nodes[0].stats()).blocks == 2 and stats.hidden_by_key
+
+
+@pytest.mark.slow
+def test_each_reader_finds_the_write_of_its_key_on_a_drive_and_in_a_copy(cluster):
+    flags = "--disk", quiet_folder(cluster), "--disk-capacity", "16MiB"
+    nodes, prompts = [cluster.node("8MiB", *flags), cluster.node("8MiB")], []
+    for keys in (OLD, NEW):
+        prompts.append(prompt := Prompt(replica_of(cluster, encryption_keys=keys), 8, number=861))
+        eventually(lambda p=prompt: all(p.offload(copies=2).ok), 30)
+    assert prompts[0].stored.exact_keys != prompts[1].stored.exact_keys
+    assert [prompt.hits() for prompt in prompts] == [8, 8]
+    eventually(lambda: nodes[0].stats().disk_blocks == 16, 30)
+    for node in reversed(nodes):
+        stop(node)
+    nodes[0].start()
+    for prompt in prompts * 2:
+        eventually(lambda p=prompt: all(run(p.replica, "reload", p.keys, range(8)).ok), 30)
 
 
 @pytest.mark.parametrize("offset", [0, 8, 100], ids=["key id", "salt", "ciphertext"])

@@ -17,6 +17,7 @@ from kvpact.net.links import Refusal
 from kvpact.net.proofs import Challenge, Hello, Proof
 from kvpact.node.serve.clients import MAX_BACKLOG_BYTES
 from kvpact.protocol import codes
+from kvpact.protocol.clocks import Filter
 from kvpact.protocol.messages import (
     PURPOSE,
     Answer,
@@ -110,6 +111,7 @@ def test_requests_that_mean_nothing(cluster, seed):
         generation=lambda: rng.choice(generations),
         ranks=lambda: rng.choice([1, 1, 2]),
         part=lambda: nonsense_part(rng, rng.choice([1, 600, 40_000])),
+        filter=lambda: rng.choice([None, Filter(rng.choice([0.0, 1e12]), 0.0, None, (1, 2))]),
         most_slices=lambda: rng.choice([1, 3]),
         patience_s=lambda: rng.choice([0.0, 1.0]),
         width=lambda: rng.choice([1.0, 4.0]),

@@ -166,7 +166,7 @@ class Side:
     def _hear(self, wire, other):
         if wire.far is None:
             wire.far, process = FarEnd(other), other.ends.process
-            greeting = NodeGreeting(process, process, level=other.speaks, date_s=other.shelf.date_s)
+            greeting = NodeGreeting(process, process, level=other.speaks)
             wire.opened(wire, msgpack.encode(greeting))
         elif wire.far.side is not other:  # which has restarted
             return wire.handler.on_close("connection reset")

@@ -49,26 +49,38 @@ def test_a_copy_has_its_writes_terms_and_is_erased_and_expires_with_it():
     (giver, taker), rng = pair(), Random(0)
     erased, expiring = run_of(rng, 2), run_of(rng, 2)
     store(giver.index, erased, terms=Terms(TENANT))
-    stamps = store(giver.index, expiring, terms=Terms(retain_s=50, expire_s=90))
+    stamps = store(giver.index, expiring, terms=Terms(retain_s=50, expire_s=90), date_s=700)
     taker.date = giver.date = 10
     giver.give(taker)
     assert all(held(taker.index, erased))
-    assert keepings(taker, expiring, stamps) == [Keeping(with_lead(90), 50)] * 2
+    assert (
+        keepings(taker, expiring, stamps)
+        == [Keeping(with_lead(90), 50, 0, 700 + with_lead(90))] * 2
+    )
     revoke(taker.index, erasure(TENANT, 1))
     taker.index.clock_s = 91
     assert not any(held(taker.index, erased + expiring))
 
 
+@pytest.mark.parametrize("ahead_s", [5000, -5000])
+@pytest.mark.parametrize("date_s", [700, inf], ids=["new", "of release 0.11"])
+def test_a_copy_keeps_its_time_and_its_date_whatever_the_takers_timer_shows(date_s, ahead_s):
+    """K545 and K583."""
+    (giver, taker), blocks = pair(), run_of(Random(0), 2)
+    giver.index.clock_s, giver.index.published.old_lead_s = 9000, 8300
+    stamps = store(giver.index, blocks, terms=Terms(expire_s=10_000), date_s=date_s)
+    giver.date, taker.date = 9010, 9010 + ahead_s
+    giver.give(taker)
+    assert keepings(taker, blocks, stamps) == [Keeping(18_990 + ahead_s, date_s=10_690)] * 2
+
+
 @pytest.mark.parametrize("how", ["erased", "expired"])
-def test_a_block_that_has_ended_at_the_taker_does_not_return(how):
+def test_a_block_that_has_ended_does_not_return(how):
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
     store(giver.index, blocks, terms=Terms(TENANT, expire_s=90))
     if how == "erased":
         revoke(taker.index, erasure(TENANT, 1))
     else:
-        taker.date = 91
-        giver.give(taker)
-        assert all(held(giver.index, blocks)), "the taker's date may be wrong"
         giver.date = giver.index.clock_s = 91
         giver.index.tidy()
     giver.give(taker)

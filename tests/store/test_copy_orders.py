@@ -33,11 +33,11 @@ def order(side, other, blocks, stamps, **how):
 
 def test_a_hot_copy_expires_with_its_original_and_is_not_retained():
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
-    stamps = store(giver.index, blocks, terms=Terms(retain_s=50, expire_s=90))
+    stamps = store(giver.index, blocks, terms=Terms(retain_s=50, expire_s=90), date_s=700)
     order(giver, taker, blocks, stamps, place=0)
     assert (
         keepings(taker, [bytes(4) + block[4:] for block in blocks], stamps)
-        == [Keeping(with_lead(90))] * 2
+        == [Keeping(with_lead(90), date_s=700 + with_lead(90))] * 2
     )
 
 

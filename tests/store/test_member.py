@@ -33,7 +33,8 @@ class Host:
     map_version, obstacle = 7, ""
 
     def __init__(self):
-        network = SimpleNamespace(loop=SimpleNamespace(now=0.0), rng=Random(0), date=lambda: 0.0)
+        network = SimpleNamespace(loop=SimpleNamespace(now=0.0), rng=Random(0), machine=bytes)
+        network.date = network.clock = network.raw_clock = lambda: 0.0
         network.accept = lambda _, __, admit, opened, ___: vars(self).update(
             admit=admit, opened=opened
         )

@@ -240,7 +240,8 @@ def test_a_node_grants_no_turn_for_a_large_block_until_it_has_made_most_of_the_r
     network = SimpleNamespace(
         loop=SimpleNamespace(now=0.0, flush=lambda: None),
         rng=random.Random(0),
-        date=lambda: 0.0,
+        **dict.fromkeys(("date", "clock", "raw_clock"), lambda: 0.0),
+        machine=bytes,
         accept=lambda listener, purpose, admit, on_open, addresses: opened.append(on_open),
     )
     link = SimpleNamespace(queued_bytes=0, flush=lambda: None)

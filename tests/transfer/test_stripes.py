@@ -67,6 +67,7 @@ class Link:
 
 class Rig:
     date = clock = raw_clock = staticmethod(lambda: 0.0)
+    machine = bytes
 
     def __init__(self, slice_bytes=LARGE):
         self.links, self.listener, self.slice_bytes = [], Mock(), slice_bytes

@@ -8,12 +8,14 @@ Everything is called on the loop's thread, and the listener is never called back
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Protocol
 
 from msgspec import Struct
 
 from kvpact.backends.placement import Maps
 from kvpact.backends.serials import Serials
+from kvpact.backends.store_date import StoreDate
 from kvpact.backends.task import Batch, Task
 from kvpact.health.pace import SlowFrames
 from kvpact.keys.chains import Groups
@@ -88,6 +90,11 @@ class Context:
     slow_frames: SlowFrames
     log: Log = field(default_factory=Log)  # the executor's copy
     key_ids: bytes = b""  # as `Keyring.ids`, if its slices are encrypted
+
+    @cached_property
+    def store_date(self) -> StoreDate:
+        """For kvpact's own nodes. Valkey goes by its own clock."""
+        return StoreDate(self.network.machine(), self.network.date, self.network.clock)
 
 
 class NodeClient(Protocol):

@@ -169,7 +169,6 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.serve.node import Node
     from kvpact.node.serve.resuming import resume
     from kvpact.node.volume.cached_volume import CachedVolume
-    from kvpact.node.volume.dates import Dates
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
     from kvpact.node.volume.notes import (
@@ -185,6 +184,7 @@ def run(arguments: argparse.Namespace) -> None:
     )
     from kvpact.node.volume.saved_logs import SavedLogs
     from kvpact.node.volume.sites import Site
+    from kvpact.node.volume.timer import Timer, name_of_uptime
     from kvpact.node.volume.volume import NO_ID, NoVolume, Volume, only_id
     from kvpact.protocol.revocations import store_id
     from kvpact.protocol.version import LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
@@ -271,8 +271,7 @@ def run(arguments: argparse.Namespace) -> None:
     if saved_id == NO_ID:
         notes.try_to_write(GUESS, volume.id)
     disks = disk_options and Disks(saved_id, *disk_options, mounts.ports, mounts.records, version)
-    dates = Dates(network.date, network.clock, notes, raw_uptime=network.raw_clock)
-    network.date = dates.clock
+    timer = Timer(network, notes, name_of_uptime())
     node = Node(
         network,
         listener,
@@ -284,10 +283,8 @@ def run(arguments: argparse.Namespace) -> None:
         own_store,
         disks,
         level,
-        date=dates.clock,
+        timer,
     )
-    dates.follow()
-    dates.save()
     OldExpiries(node.context, node.logs, volume, mounts.records, notes.read_note(DRIVES))
     node.rack = rack
     saved_logs = volume.saved_logs if isinstance(volume, DataDirectory | CachedVolume) else None
@@ -332,7 +329,6 @@ def run(arguments: argparse.Namespace) -> None:
         is_ending = signals or (agent and agent.member.has_left)
         if is_ending or (detacher and detacher.has_room_again):
             node.stop()
-        dates.follow()
         sleep_s = node.turn()
         # Only blocks in files outlive the process, so only they are worth waiting for.
         if node.stopped if data_dir or disks else node.stopping:
@@ -341,7 +337,7 @@ def run(arguments: argparse.Namespace) -> None:
         node.stalls.look(network.clock())
     if agent:
         agent.leave()
-    dates.save()
+    timer.save()
     notes.flush()
     logs.drain()
     signal.signal(signal.SIGTERM, lambda *_: os._exit(0))

@@ -45,6 +45,9 @@ _COUNTERS = {
     "evicted_for_quota": ("evicted_for_quota_blocks", "Those of tenants at their quotas."),
     "lapsed": ("lapsed_blocks", "Blocks dropped from memory since their `expire_s` was over."),
     "outlasted": ("outlasting_blocks", "Blocks found to end later than a call's `expire_s`."),
+    "hidden_by_date": ("hidden_by_date_blocks", "Blocks that missed by the store's date alone."),
+    "hidden_by_key": ("hidden_by_key_blocks", "Blocks passed over for a caller without their key."),
+    "refused_for_clock": ("refused_for_clock", "Expiring offloads' requests with a date in doubt."),
     "retentions": ("retentions", "Blocks retained or renewed, each time that was asked for."),
     "retentions_refused": ("refused_retentions", "Blocks that could not be retained."),
     "hidden_by_foreign_bans": (
@@ -116,6 +119,7 @@ class NodeMetrics(Collector):
                 "Since the first expiry whose bytes may be left.",
                 node.erasures.expired_for_s,
             ),
+            ("date_ahead_seconds", "Its machine's date less the store's.", stats.date_ahead_s),
         ):
             yield GaugeMetricFamily(f"kvpact_node_{name}", about, value)
         rack = GaugeMetricFamily("kvpact_node_rack", "1, labelled with --rack.", labels=["rack"])

@@ -127,6 +127,9 @@ class Network(Protocol):
     def raw_clock(self) -> float:
         """Seconds on a clock whose pace NTP leaves alone. A slew of the date changes `clock`'s."""
 
+    def machine(self) -> bytes:
+        """A name that all processes give which share those clocks."""
+
     def date(self) -> float:
         """Unix time. Machines may disagree on it."""
 

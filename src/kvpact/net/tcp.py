@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from random import Random
 
+from kvpact.linux import boot_id
 from kvpact.net.acceptor import Acceptor
 from kvpact.net.address import aliases, parse_addresses
 from kvpact.net.dial import Dial
@@ -24,6 +25,10 @@ class TcpNetwork(Endpoint):
         self.clock = partial(time.clock_gettime, time.CLOCK_BOOTTIME)
         self.raw_clock = partial(time.clock_gettime, time.CLOCK_MONOTONIC_RAW)
         self.date = time.time
+        self._machine = boot_id().encode()
+
+    def machine(self) -> bytes:
+        return self._machine
 
     def dial(
         self,

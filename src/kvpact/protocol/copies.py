@@ -52,6 +52,7 @@ class Piece(Plain):
     tenant: Annotated[bytes, Meta(max_length=12)] = b""
     era: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0
     keeping: Amendment | None = None
+    key_id: Annotated[int, Meta(ge=0)] = 0  # as in `Origin`
 
 
 class Wish(Plain):

@@ -36,6 +36,7 @@ class Outlasting(NamedTuple):
     stamp: int
     tenant: bytes = b""
     expires_s: float = inf
+    date_s: float = inf
 
 
 class End(NamedTuple):
@@ -76,7 +77,7 @@ def needed_for(expires_s: float, horizon_s: int) -> int:
 def expiries(writes: Iterable[Outlasting], time_s: float, horizon_s: int = 0) -> list[bytes]:
     """The entries by which these writes expire at that Unix time, in a log with that horizon."""
     windows: dict[tuple[int, bytes, int], int] = {}
-    for stamp, tenant, expires_s in writes:
+    for stamp, tenant, expires_s, _ in writes:
         key = needed_for(expires_s, horizon_s), tenant, stamp - stamp % WINDOW_STAMPS
         windows[key] = windows.get(key, 0) | 1 << stamp % WINDOW_STAMPS
     time_ms = max(int(time_s * 1000), 0).to_bytes(6, "little")

@@ -8,7 +8,6 @@ from math import inf
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 
 from kvpact.protocol import codes
 
@@ -28,7 +27,7 @@ def with_lead(expire_s: float) -> float:
 
 
 class Keeping(NamedTuple):
-    """As a node has them. Times are Unix times, by its own clock."""
+    """As a node has them. All times but the date are on its timer."""
 
     expires_s: float = inf  # the write is never served after this
     retained_s: float = 0.0  # and not evicted before this
@@ -43,8 +42,8 @@ class Keeping(NamedTuple):
         retain_s = max(self.retained_s - clock_s, 0.0)
         if self.expires_s == inf:
             return Amendment(retain_s, pair=self.pair)
-        expire_s, expires_s = max(self.expires_s - clock_s, 0.0), max(self.expires_s, 0.0)
-        return Amendment(retain_s, expire_s, self.pair, expires_s)
+        expire_s, date_s = max(self.expires_s - clock_s, 0.0), min(max(self.date_s, 0.0), _MOST_S)
+        return Amendment(retain_s, expire_s, self.pair, date_s, is_dated=self.date_s < inf)
 
 
 class Amendment(Struct, array_like=True, frozen=True, gc=False):
@@ -57,15 +56,12 @@ class Amendment(Struct, array_like=True, frozen=True, gc=False):
     expires_s: _Seconds | None = None
     age_s: _Seconds = 0.0  # of the call
     is_readers: bool = False  # so no write in doubt is the call's own
-
-    def for_clock(self, lead_s: float) -> "Amendment":
-        """For a node whose date is so far ahead of the sender's."""
-        if self.expires_s is None:
-            return self
-        return replace(self, expires_s=min(max(self.expires_s + lead_s, 0.0), _MOST_S))
+    is_dated: bool = False  # so `expires_s` is a store date
 
     def on_arrival(self, clock_s: float) -> Keeping:
-        expires_s = inf if self.expire_s is None else clock_s + self.expire_s
-        if self.expires_s is not None:
+        expires_s, date_s = inf if self.expire_s is None else clock_s + self.expire_s, inf
+        if self.expires_s is not None and self.is_dated:
+            date_s = self.expires_s
+        elif self.expires_s is not None:  # from a node of 0.11, whose clock stood for the date
             expires_s = min(expires_s, self.expires_s)
-        return Keeping(expires_s, self.retain_s and clock_s + self.retain_s, self.pair)
+        return Keeping(expires_s, self.retain_s and clock_s + self.retain_s, self.pair, date_s)

@@ -12,6 +12,7 @@ from msgspec import Meta, Struct, msgpack
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.keys.layout_parts import MAX_PACKED_BYTES
+from kvpact.protocol.clocks import Clocks, Filter, Time
 from kvpact.protocol.keeping import Amendment
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES
 from kvpact.protocol.terms import Tenant, Terms
@@ -127,10 +128,11 @@ class NodeGreeting(Plain):
     level: int = OLDEST_LEVEL  # the highest that it speaks
     level_in_force: int = OLDEST_LEVEL
     rack: str = ""
-    date_s: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None  # Unix time, by its clock
+    date_s: Annotated[float, Meta(ge=-1e12, le=1e12)] | None = None  # its timer, for release 0.11
     lacks_list: bool = False  # so it asks the caller for a `Roster`
     whole_since_s: float = 0.0  # its log; see `vouching.py`
     born_s: float = 0.0  # it withholds its old blocks until its log is whole since then
+    clocks: Clocks | None = None  # from ENDS_LEVEL on
 
 
 class Tagged(Plain, tag=True):
@@ -155,6 +157,7 @@ class Put(Tagged, tag=0):
     start: int = 0  # among the slices that were asked for; the answer repeats it
     stamps: Stamps = b""  # only for copies, which keep those of their originals
     earlier: Places = b""  # in a long chain: the places that lead up to the offload, in order
+    filter: Filter | None = None  # without one, the node goes by its own date
 
 
 class Ask(Tagged, tag=22):
@@ -204,6 +207,7 @@ class Claim(Tagged, tag=1):
     ticket: Ticket = TICKETS
     earlier: Places = b""  # as in `Put`
     beside_rivals: bool = False  # they may be waiting for it, so it writes without waiting for them
+    filter: Filter | None = None
 
 
 class Lookup(Tagged, tag=26):
@@ -212,6 +216,7 @@ class Lookup(Tagged, tag=26):
     patient: bool  # wait a little for the verdict on a block's complete write
     wanted: Stamps = b""  # as in `Get`
     amendment: Amendment | None = None  # of those writes. A HIT may then be RETAINED
+    filter: Filter | None = None
 
 
 class Get(Tagged, tag=2):
@@ -226,6 +231,7 @@ class Get(Tagged, tag=2):
     counts: bool = False  # one rank of a replica sets this, and its reload counts as a use
     awaited_bytes: int = 0  # of the link's earlier gets
     wanted: Stamps = b""  # for each block the one write that will do, or 0 for any
+    filter: Filter | None = None
 
 
 class Settle(Tagged, tag=3):
@@ -264,6 +270,21 @@ class Drop(Tagged, tag=5):
 
 class Ping(Tagged, tag=6):
     id: int
+
+
+class AskClocks(Tagged, tag=90):
+    """The answer is `ClockNews`. From ENDS_LEVEL on."""
+
+    id: int
+    asked_s: Time  # the sender's uptime, which the answer repeats
+
+
+class ClockNews(Tagged, tag=91):
+    """It also comes unasked, if the executor seems to be wrong about the node's clocks. The
+    executor cannot tell how old that one is, and so asks."""
+
+    clocks: Clocks
+    asked_s: Time | None = None
 
 
 class Trial(Tagged, tag=63):
@@ -353,6 +374,7 @@ class Walk(Tagged, tag=12):
     # For each, a few bytes that stand for the chain's next block, wherever it is. Zeros if none.
     successors: Annotated[bytes, Meta(max_length=MAX_WALK_BLOCKS * SUCCESSOR_BYTES)]
     terms: Terms | None = None
+    filter: Filter | None = None
 
 
 class Mark(Tagged, tag=29):

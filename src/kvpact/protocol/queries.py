@@ -183,6 +183,10 @@ class NodeStats(Struct, tag=11, array_like=True):
     short_blocks: int = 0  # that it holds, and whose other copy is missing or not yet confirmed
     level_of_files: int = OLDEST_LEVEL  # releases of lower ones refuse them
     detached: int = 0  # 1 once it has let go of its data directory, as in `detaching.py`
+    hidden_by_date: int = 0  # blocks that a request passed over, though their timer had not ended
+    hidden_by_key: int = 0  # or since its sender lacks their encryption key
+    refused_for_clock: int = 0  # requests of expiring offloads
+    date_ahead_s: float = 0.0  # of the store date, as an executor last gave that
     outlasted: int = 0  # blocks that a call found, and that end later than its `expire_s`
     hidden_by_foreign_bans: int = 0  # how often a request has passed over writes for such a ban
     foreign_bans_on: tuple[str, ...] = ()  # the nodes whose bans those were

@@ -8,6 +8,7 @@ from kvpact.protocol.copies import AskOwed, Check, Copy, Hand, Load, Parcel, Ros
 from kvpact.protocol.messages import (
     Abstain,
     Ask,
+    AskClocks,
     AskLog,
     AskMap,
     Claim,
@@ -38,7 +39,7 @@ from kvpact.protocol.vouching import Doubt, Vouch
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
-NodeRequest = Ping | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
+NodeRequest = Ping | AskClocks | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
 LogRequest = Revoke | AskLog | Vouch | Doubt | Shorten | Expire | Itemize
 TenantRequest = AskWiped | AskTenants
 CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed | Forks | Entrust

@@ -14,9 +14,9 @@ _ALLOWED = {
     CLAIM: _FAILED + bytes((codes.STAGED, codes.HIT)),
     PUT: _FAILED + bytes((codes.STAGED, codes.STORED, codes.HIT)),
     OFFER: _FAILED + bytes((codes.STAGED, codes.STORED, codes.HIT)),
-    GET: _NEGATIVE + bytes((codes.HIT,)),
+    GET: _NEGATIVE + bytes((codes.HIT, codes.WRONG_KEY)),
     COPY: _NEGATIVE + bytes((codes.HIT, codes.UNSUPPORTED)),
-    LOOKUP: _NEGATIVE + bytes((codes.HIT, codes.OUTLASTS)),
+    LOOKUP: _NEGATIVE + bytes((codes.HIT, codes.OUTLASTS, codes.CLOCK)),
 }
 
 

@@ -66,6 +66,7 @@ class NativeBackend:
     def tick(self) -> None:
         if self.maps:
             self.maps.tick()
+        self._context.store_date.tick()
         now = self._context.network.loop.now
         for client in [client for client, due_s in self._ticking.items() if due_s <= now]:
             if client in self._ticking:

@@ -26,7 +26,9 @@ from kvpact.protocol.messages import (
     MAX_MESSAGE_BYTES,
     Abstain,
     Answer,
+    AskClocks,
     AskLog,
+    ClockNews,
     Finding,
     Hold,
     LogPage,
@@ -62,7 +64,7 @@ class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
         self.untold_list: Sequence[str] = ()  # of a fixed list, until the node has been sent it
         self._context, self._occupants, self._ticking = context, occupants, ticking
         self._checks_address = checks_address
-        self._rack = ""
+        self._rack, self._process = "", b""
         self._address_check: AddressCheck | None = None
         self._stripes = Stripes(self, introduction, context, process=b"")
         self._progress = 0
@@ -111,6 +113,8 @@ class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
 
     def close(self) -> None:
         self._ticking.pop(self, None)
+        if self._link:
+            self._store_date.unlink(self.node)
         if self._address_check:
             self._address_check.close()
             self._address_check = None
@@ -261,6 +265,9 @@ class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
         self.log_sum, process = greeting.log_sum, greeting.process
         self.whole_since_s, self.born_s = greeting.whole_since_s, greeting.born_s
         self._stripes = Stripes(self, self._introduction, self._context, process)
+        self._process = process
+        if greeting.clocks:
+            self._told_clocks(ClockNews(greeting.clocks, self._dialled_s))
         if self._checks_address:
             moved = partial(self._listener.moved, self.node)
             self._address_check = AddressCheck(self._network, self.node, process, moved)
@@ -272,6 +279,16 @@ class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
         if self._occupants.is_surprise(self.node, greeting.volume):
             self._listener.replaced(self.node)
         self._listener.answered(self.node)
+
+    def _told_clocks(self, news: ClockNews) -> None:
+        if news.asked_s is None:
+            return self.tell(AskClocks(0, self._network.clock()))
+        self._store_date.hear(self.node, self._process, news.clocks, news.asked_s, self._ask_clocks)
+
+    def _ask_clocks(self) -> None:
+        """On a link that may have been idle for long."""
+        self.tell(AskClocks(0, self._network.clock()))
+        self._listener.written_to(self.node)
 
     def _note_level(self) -> None:
         """A rack counts only once an upgrade is finished, since 0.9 does not find runs in racks."""

@@ -21,6 +21,7 @@ from kvpact.backends.task import CLAIM, GET, OFFER, PUT, WALK, Batch
 from kvpact.net.links import Attempt, Link, ProtocolError, Refusal
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.protocol import codes
+from kvpact.protocol.clocks import Filter
 from kvpact.protocol.messages import (
     ANNOUNCEMENT_ID,
     MAX_MESSAGE_BYTES,
@@ -28,6 +29,7 @@ from kvpact.protocol.messages import (
     SUCCESSOR_BYTES,
     Answer,
     Busy,
+    ClockNews,
     Echo,
     Filler,
     Finding,
@@ -67,6 +69,7 @@ _decode = msgpack.Decoder(
     | Filler
     | Tried
     | Inventory
+    | ClockNews
     | Unsupported
 ).decode
 _decode_greeting = msgpack.Decoder(NodeGreeting).decode
@@ -82,6 +85,8 @@ class NodeLink(ABC):
         self.put_bytes = self.get_bytes = 0  # of batches that are open, or still on the link
         self._network, self._listener = context.network, context.listener
         self._introduction = introduction
+        self._store_date, self._key_ids = context.store_date, tuple(array("Q", context.key_ids))
+        self._dialled_s = 0.0  # the uptime then
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
         self._identity: Identify | None = None  # the last one sent
@@ -117,6 +122,10 @@ class NodeLink(ABC):
     def _note_level(self) -> None:  # noqa: B027 - nothing to a stripe
         """`level_in_force` has risen."""
 
+    def _told_clocks(self, news: ClockNews) -> None:
+        """Only the node's first link asks for them."""
+        self._store_date.ask(self.node)
+
     @abstractmethod
     def _failed(self, refusal: Refusal) -> None:
         """It could not be opened, or has broken."""
@@ -125,6 +134,8 @@ class NodeLink(ABC):
 
     def dial(self) -> None:
         """It may be called again while an attempt is under way."""
+        if not self._attempts:
+            self._dialled_s = self._network.clock()
         attempts = self._attempts
         if not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
             opened = partial(self._opened, len(attempts))
@@ -233,7 +244,7 @@ class NodeLink(ABC):
             self.tell(task.identity)
         now = self._network.loop.now
         if step is GET:
-            self.tell(requests.get(request_id, batch, now, self.get_bytes))
+            self.tell(requests.get(request_id, batch, now, self.get_bytes, self._filter()))
             self.get_bytes += requests.size_bytes(batch)
         elif step is PUT or step is OFFER:
             if step is OFFER or self.takes_unasked(batch):
@@ -243,7 +254,7 @@ class NodeLink(ABC):
                 self.tell(requests.ask(request_id, batch, now))
             self.put_bytes += requests.size_bytes(batch)
         else:
-            self.tell(requests.question(request_id, batch, now))
+            self.tell(requests.question(request_id, batch, now, self._filter()))
 
     def withdraw(self, batch: Batch) -> None:
         """The kernel may still read slices that it was lent. That is harmless: this executor will
@@ -263,9 +274,14 @@ class NodeLink(ABC):
             self._link.discard_slices()
         self._forget(batch, on_link=True)
 
+    def _filter(self) -> Filter:
+        (own := self._store_date.filter_for(self.node)).key_ids = self._key_ids
+        return own
+
     def _put(self, request_id: int, batch: Batch, start: int, blocks: int) -> None:
         assert self._link
         put, payload = requests.put(request_id, batch, start, blocks)
+        put.filter = self._filter()
         self._link.send(_encode(put), payload)
         if blocks > 1:
             self._frames_s[request_id, start] = self._network.loop.now
@@ -315,6 +331,9 @@ class NodeLink(ABC):
         elif isinstance(reply, Inventory):
             self._unprompted = True
             self._watches.hear(reply, self._network.loop.now)
+        elif isinstance(reply, ClockNews):
+            self._unprompted |= reply.asked_s is None
+            self._told_clocks(reply)
         elif isinstance(reply, Working):
             self._reported_bytes = reply.received
             if reply.put:

@@ -10,6 +10,7 @@ from kvpact.backends.task import COPY, GET, WALK, Batch, Task
 from kvpact.keys.chains import PLACES
 from kvpact.keys.identity import ID_BYTES
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.protocol.clocks import Filter
 from kvpact.protocol.copies import Copy
 from kvpact.protocol.messages import (
     MAX_BATCH_BLOCKS,
@@ -49,17 +50,19 @@ def most_blocks(task: Task) -> int:
     return max(1, min(frame_bytes // pools.block_bytes, by_count, MAX_BATCH_BLOCKS))
 
 
-def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim | Copy:
+def question(
+    request_id: int, batch: Batch, now: float, accepted: Filter
+) -> Walk | Lookup | Claim | Copy:
     task, positions = batch.task, batch.positions
     blocks = task.ids_at(positions)
     if batch.step is WALK:
-        return Walk(request_id, blocks, task.chain, task.terms)
+        return Walk(request_id, blocks, task.chain, task.terms, accepted)
     if task.offload is None:
         wanted, amendment = _wanted(task, positions), task.terms.amendment if task.terms else None
         if amendment:
             age_s = max(now - task.called_s, 0.0)
             amendment = replace(amendment, age_s=age_s, is_readers=not task.amends_offload)
-        return Lookup(request_id, blocks, task.progress.patient, wanted, amendment)
+        return Lookup(request_id, blocks, task.progress.patient, wanted, amendment, accepted)
     if batch.step is COPY:
         stamps = array("Q", pick(task.stamps, positions)).tobytes()
         return Copy(
@@ -67,16 +70,18 @@ def question(request_id: int, batch: Batch, now: float) -> Walk | Lookup | Claim
         )
     patience_s = max(task.progress.patient_until_s + OVERDUE_S - now, 0.0)
     where = task.offload, _packed(positions), blocks
-    return Claim(request_id, *where, patience_s, _ticket(batch), task.chain, batch.beside_rivals)
+    claim = Claim(request_id, *where, patience_s, _ticket(batch), task.chain, batch.beside_rivals)
+    claim.filter = accepted
+    return claim
 
 
-def get(request_id: int, batch: Batch, now: float, awaited_bytes: int) -> Get:
+def get(request_id: int, batch: Batch, now: float, awaited_bytes: int, accepted: Filter) -> Get:
     task, positions = batch.task, batch.positions
     assert task.slices
     pools = task.slices.pools
     what = _job(batch, now), pools.part, task.ids_at(positions), most_blocks(task)
     how = task.progress.patient, pools.counts, awaited_bytes
-    return Get(request_id, *what, *how, _wanted(task, positions))
+    return Get(request_id, *what, *how, _wanted(task, positions), accepted)
 
 
 def ask(request_id: int, batch: Batch, now: float) -> Ask:

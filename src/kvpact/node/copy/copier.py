@@ -173,10 +173,6 @@ class Copier:
             (reply := Pending()).end()
             return reply
         for piece in lot.pieces:
-            # Only a running offload's date is sure to be of this clock. One that has been set back
-            # since would give expired blocks a new life on other nodes.
-            if to.lead_s and to.is_urgent and piece.unsettled and piece.keeping:
-                piece.keeping = piece.keeping.for_clock(to.lead_s)
             if manner.place is not None:
                 move_to(manner.place, piece)
         born_s = self.doubt_about(n for piece in lot.pieces for n in array("Q", piece.stamps))

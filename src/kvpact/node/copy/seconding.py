@@ -35,7 +35,7 @@ class Seconding:
             self._objections.update(self._shelf.unretainable(list(paired)))
             wanted = {write: terms.pair for write, terms in paired.items() if self.allows(write)}
             for link, own in pairs.other_keepers(wanted):
-                new = [write for write in own if paired[write].retained_s <= self._shelf.date_s]
+                new = [write for write in own if paired[write].retained_s <= self._shelf.clock_s]
                 self._objections.update(new)
                 if link:
                     self.awaited += 1

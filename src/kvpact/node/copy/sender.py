@@ -61,8 +61,6 @@ class Sender:
         self.address, self.is_urgent = address, is_urgent
         self.opened = Pending()  # with the node's greeting, or None
         self.is_closed = False
-        self.lead_s = 0.0  # of that node's date over this one's, at least; 0 if they seem to agree
-        self._dialled_s = ends.shelf.date_s
         self.introduction: Struct | None = None  # is sent as soon as it opens
         self._ends, self._loop = ends, ends.network.loop
         self._turns, self._rank = ends.outbound.turns(is_urgent), Rank()
@@ -179,9 +177,6 @@ class Sender:
             return self.close()
         if said.process == self._ends.process and not self.is_urgent:  # it would confirm itself
             return self.close()
-        if said.date_s is not None:
-            date_s = self._ends.shelf.date_s
-            self.lead_s = 0.0 if self._dialled_s <= said.date_s <= date_s else said.date_s - date_s
         if self.introduction and said.level >= TERMS_LEVEL:
             self.tell(self.introduction)
         self.opened.end(said)

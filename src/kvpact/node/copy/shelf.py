@@ -86,7 +86,7 @@ class Shelf:
         self.capacity_bytes, self.tenants = index.arena.capacity_bytes, index.published.tenants
 
     @property
-    def date_s(self) -> float:
+    def clock_s(self) -> float:
         return self._clock()
 
     @property
@@ -366,6 +366,8 @@ class Shelf:
             *(piece.generation, piece.identity, piece.block_bytes, ranks),
             *(index.clock_s - piece.age_s, piece.tenant, piece.era),
             *(keeping.pair, keeping.expires_s),
+            date_s=keeping.date_s,
+            key_id=piece.key_id,
         )
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
         if (retained_s := keeping.retained_s) and not is_last_copy:
@@ -454,7 +456,7 @@ class Shelf:
                 writes.retained_s *= count >= len(writes.ids)
 
     def _refusal(self, piece: Piece) -> int:
-        """This node's date or size is no reason to delete another's copy, but a quota is."""
+        """This node's size is no reason to delete another's copy, but a quota is."""
         if has_terms(piece) and self._level() < TERMS_LEVEL:
             return codes.UNSUPPORTED
         clock_s = self._index.clock_s
@@ -497,7 +499,9 @@ class Shelf:
         ]
 
     def _on_wire(self, keeping: Keeping) -> Amendment | None:
-        return None if keeping == Keeping() else keeping.to_wire(self._clock())
+        if keeping == Keeping():
+            return None
+        return keeping._replace(date_s=self._published.date_of(keeping, ())).to_wire(self._clock())
 
     def _find(self, writes: Sequence[Write]) -> list[Stretch]:
         index, (blocks, stamps) = self._index, _apart(writes)
@@ -547,7 +551,8 @@ class Shelf:
         doubt = self._index.doubt_about(segment, start, stop)
         ends_s = self._published.expiries.of(segment.stamps[start])
         if self._published.revoked.horizon_s < ends_s < inf and not doubt:
-            keeping = Keeping(min(ends_s, keeping.expires_s)).amended(keeping)
+            date_s = self._published.date_of(keeping, [segment.stamps[start]])
+            keeping = Keeping(min(ends_s, keeping.expires_s), date_s=date_s).amended(keeping)
         if not (terms := self._on_wire(keeping)) and ends_s < inf:
             terms = Amendment()  # the log has its expiry, which release 0.9 would not obey
         return Piece(
@@ -564,6 +569,7 @@ class Shelf:
             tenant=origin.tenant,
             era=origin.era,
             keeping=terms,
+            key_id=origin.key_id,
         )
 
 

@@ -540,6 +540,18 @@ class Spot(NamedTuple):
         return self.entry.era
 
     @property
+    def expires_s(self) -> float:
+        return self.entry.expires_s
+
+    @property
+    def date_s(self) -> float:
+        return self.entry.date_s
+
+    @property
+    def key_id(self) -> int:
+        return self.entry.key_id
+
+    @property
     def is_fork(self) -> bool:
         return self.entry.is_fork
 

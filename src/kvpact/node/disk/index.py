@@ -328,8 +328,10 @@ class DriveIndex:
     def _is_revoked(self, entry: Entry) -> bool:
         """Or expired."""
         log = self._revoked
-        if entry.expiry_second != NEVER and entry.expires_s <= max(self._clock(), log.horizon_s):
-            return True
+        if entry.expiry_second != NEVER:
+            horizon_s = log.horizon_s if entry.date_s == inf else 0  # only for writes of 0.11
+            if entry.expires_s <= max(self._clock(), horizon_s):
+                return True
         if log.erasing and log.erases(entry):
             return True
         return log.has_withdrawals and log.is_withdrawn(entry.stamp)

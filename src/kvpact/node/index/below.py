@@ -3,13 +3,13 @@
 from collections.abc import Iterator
 from typing import Protocol
 
+from kvpact.node.index.hiding import Described
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
 from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.revocations import Write
 
 
-class OnDisk(Write, Protocol):
+class OnDisk(Described, Protocol):
     """One write of a block."""
 
     @property

@@ -133,13 +133,11 @@ class Claims:
 
     def stamps(self, staging: Staging, blocks: list[bytes]) -> list[int]:
         """Of each block's latest published write, if the offload may see that."""
-        stamps, hides = [0] * len(blocks), staging.hides  # no write has stamp 0
-        for at, segment, start, stop in self._published.stretches(blocks):
-            if not (hides and hides(segment.origin)):
-                stamps[at : at + stop - start] = segment.stamps[start:stop]
-        for at, write in self._published.only_on_disk(blocks):
-            if not (hides and hides(write)):
-                stamps[at] = write.stamp
+        stamps = [0] * len(blocks)  # no write has stamp 0
+        for at, segment, start, stop in self._published.shown(blocks, None, staging.hiding):
+            stamps[at : at + stop - start] = segment.stamps[start:stop]
+        for at, write in self._published.only_on_disk(blocks, None, staging.hiding):
+            stamps[at] = write.stamp
         return [stamp * sees(stamp) for stamp in stamps] if (sees := staging.sees) else stamps
 
     def _decide_each(

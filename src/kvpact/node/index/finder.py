@@ -11,6 +11,7 @@ from itertools import chain, compress
 from operator import itemgetter
 
 from kvpact.node.index.claims import Claims
+from kvpact.node.index.hiding import Hiding
 from kvpact.node.index.listing import Stretch, stamps_in
 from kvpact.node.index.orphans import Orphans
 from kvpact.node.index.published import Published
@@ -55,12 +56,16 @@ class Finder:
         return list(dict.fromkeys(found))
 
     def find(
-        self, blocks: list[bytes], order: int, wanted: "Numbers | None" = None
+        self,
+        blocks: list[bytes],
+        order: int,
+        wanted: "Numbers | None" = None,
+        hiding: Hiding | None = None,
     ) -> tuple[bytes, list[Stretch]]:
         """For a reader that arrived when `self.order` was `order`: a code a block, and the hits.
         `wanted` has for each the stamp of the one write that will do, or 0 for any."""
         published, in_doubt = self.published, self._in_doubt
-        found = published.exactly(blocks, wanted) if wanted else list(published.stretches(blocks))
+        found = published.shown(blocks, wanted, hiding)
         if len(found) == 1 and found[0][3] - found[0][2] == len(blocks):
             return _HIT * len(blocks), found
         outcome = bytearray(_ABSENT * len(blocks))
@@ -75,19 +80,25 @@ class Finder:
                     if any(self._is_awaited(writes, order) for writes in in_doubt[block]):
                         outcome[at] = codes.RIVAL_WRITE
                 elif segment := self._in_doubt_with(block, wanted[at], segments):
+                    if hiding and hiding.hides(block, segment.origin, wanted[at]):
+                        continue
                     start, outcome[at] = segment.ids.index(block), codes.HIT
                     found.append((at, segment, start, start + 1))
             found.sort(key=itemgetter(0))
         return bytes(outcome), found
 
     def look_up(
-        self, blocks: list[bytes], order: int, wanted: "Numbers | None" = None
+        self,
+        blocks: list[bytes],
+        order: int,
+        wanted: "Numbers | None" = None,
+        hiding: Hiding | None = None,
     ) -> tuple[bytes, Numbers]:
         """As `find`, but blocks on disks are hits too, and it gives each one's stamp, or 0."""
-        found, stretches = self.find(blocks, order, wanted)
+        found, stretches = self.find(blocks, order, wanted, hiding)
         outcome, stamps = bytearray(found), stamps_in(stretches, len(blocks))
         if found.count(codes.HIT) < len(blocks):
-            for at, write in self.published.only_on_disk(blocks, wanted):
+            for at, write in self.published.only_on_disk(blocks, wanted, hiding):
                 outcome[at], stamps[at] = codes.HIT, write.stamp
         return bytes(outcome), stamps
 
@@ -95,25 +106,30 @@ class Finder:
         """False only if every read of these would miss."""
         return not self._claims.none_written(blocks)
 
-    def awaited(self, blocks: list[bytes], order: int) -> list[Staging]:
+    def awaited(
+        self, blocks: list[bytes], order: int, hiding: Hiding | None = None
+    ) -> list[Staging]:
         """The offloads whose verdicts may turn a miss of that reader's into a hit."""
         if not (doubted := list(self._in_doubt.keys() & blocks)):
             return []
-        held = self.published.has(doubted, array("Q", [0]) * len(doubted))
-        missing = [block for block, is_held in zip(doubted, held, strict=True) if not is_held]
+        missing = [doubted[at] for gap in self.published.gaps(doubted, None, hiding) for at in gap]
         doubts = {writes for block in missing for writes in self._in_doubt[block]}
         tags = sorted({writes.tag for writes in doubts if self._is_awaited(writes, order)})
         return [self._stagings[tag] for tag in tags]
 
     def holdings(
-        self, blocks: list[bytes], order: int, arriving: Container[bytes]
+        self,
+        blocks: list[bytes],
+        order: int,
+        arriving: Container[bytes],
+        hiding: Hiding | None = None,
     ) -> tuple[bytes, set[bytes]]:
         """As `Reach.held`, and the tags of all offloads that are writing these blocks. One that is
         still `arriving` cannot have been agreed, so its blocks are not PENDING."""
         if self._claims.all_unknown(blocks):  # as in at least one of a run's two homes
             return bytes(len(blocks)), set()
         in_doubt = self._in_doubt
-        held = self.look_up(blocks, order)[0].translate(_HOLDINGS)
+        held = self.look_up(blocks, order, None, hiding)[0].translate(_HOLDINGS)
         tags = {rival.offload.tag for rival in self._claims.writers(blocks)}
         tags = {tag for tag in tags if tag in self._stagings}
         if PENDING in held and any(tag in arriving for tag in tags):

@@ -79,7 +79,7 @@ class Index(Finder):
 
     @property
     def clock_s(self) -> float:
-        """The owner keeps this at the time on a clock that outlasts pauses and restarts. Every
+        """The owner keeps this at the time on its timer, which outlasts pauses and restarts. Every
         `now`, in contrast, stands still while the node does, so that a pause fails no offload."""
         return self.published.clock_s
 
@@ -153,8 +153,16 @@ class Index(Finder):
 
     # Writing
 
-    def begin(self, offload: Offload, now: float, identity: bytes = NO_IDENTITY) -> Staging | int:
-        """The offload's record, or the code that all its blocks get."""
+    def begin(
+        self,
+        offload: Offload,
+        now: float,
+        identity: bytes = NO_IDENTITY,
+        date_s: float | None = inf,
+        key_id: int = 0,
+    ) -> Staging | int:
+        """The offload's record, or the code that all its blocks get. `date_s` is the store date,
+        or None if that is in doubt."""
         log = self.published.revoked
         if staging := self._stagings.get(offload.tag) or self._orphans.by_tag.get(offload.tag):
             if staging.offload != offload:
@@ -167,7 +175,11 @@ class Index(Finder):
         if self._too_many_open(now):
             return codes.STORE_FULL
         if staging is None:
-            origin = origin_of(offload, identity, self.clock_s, log)
+            if date_s is None and offload.terms and offload.terms.expire_s is not None:
+                self.stats.refused_for_clock += 1
+                return codes.CLOCK
+            date_s = inf if date_s is None else date_s
+            origin = origin_of(offload, identity, self.clock_s, log, date_s, key_id)
             if offload.terms and log.erases(origin):  # a copy of an erased write
                 return codes.INCOMPLETE_WRITE
             self.published.tenants.note_name(offload.terms)

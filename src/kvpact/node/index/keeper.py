@@ -105,12 +105,13 @@ class Keeper:
             if block in wanted
         }
         writes = [
-            Outlasting(stamp, origin.tenant, origin.expires_s)
+            Outlasting(stamp, origin.tenant, origin.expires_s, origin.date_s)
             for stamp, origin in origins.items()
             if origin.written_s <= begun_by_s
         ]
         below = published.below
         for on_disk in below.lasting_writes(blocks, begun_by_s) if below else ():
             if on_disk.keeping.expires_s > expires_s and on_disk.stamp not in origins:
-                writes.append(Outlasting(on_disk.stamp, on_disk.tenant, on_disk.keeping.expires_s))
+                ends_s = on_disk.expires_s, on_disk.date_s
+                writes.append(Outlasting(on_disk.stamp, on_disk.tenant, *ends_s))
         return writes

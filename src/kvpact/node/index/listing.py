@@ -12,7 +12,7 @@ from array import array
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
-from itertools import compress, groupby
+from itertools import compress, groupby, islice
 from math import inf
 from operator import attrgetter, itemgetter
 
@@ -24,6 +24,7 @@ from kvpact.node.index.below import Below, OnDisk
 from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHARE
 from kvpact.node.index.damage import Damage
 from kvpact.node.index.evictor import TURN_WORK, Evictor
+from kvpact.node.index.hiding import NO_WRITE, Ending, Hiding
 from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
 from kvpact.node.memory._native import IdTable, locate, untrack
@@ -76,6 +77,14 @@ def _place(block: bytes) -> bytes:
     return block[:PLACE_BYTES].ljust(ID_BYTES)
 
 
+def _shown_on_disk(below: Below, block: bytes, hiding: Hiding) -> Iterator[OnDisk]:
+    for write in below.all_writes([block]):
+        if not hiding.code_for(write, (write.stamp,)):
+            yield from (
+                each for _, each in below.find([block], array("Q", [write.stamp]), range(1))
+            )
+
+
 class Listing:
     def __init__(self, arena: Arena, stats: NodeStats, persistence: Persistence | None) -> None:
         capacity_bytes = arena.capacity_bytes
@@ -83,6 +92,7 @@ class Listing:
         self.revoked = Log()  # all that is in force on the node
         self.expiries = Expiries(self.revoked)
         self.clock_s = 0.0  # as in `Index`
+        self.old_lead_s = 0.0  # as in `Timer`
         self.departures = Departures(capacity_bytes)
         self.damage = Damage()
         self.loans = Loans(arena)
@@ -188,31 +198,53 @@ class Listing:
             found.sort(key=itemgetter(0))
         return found
 
+    def shown(
+        self, blocks: list[bytes], stamps: "Numbers | None", hiding: Hiding | None
+    ) -> list[Stretch]:
+        """As `exactly`, but a stamp of 0 stands for the block's latest write that is not hidden."""
+        found = self.exactly(blocks, stamps) if stamps else list(self.stretches(blocks))
+        if not hiding or not any(hiding.code_for(s.origin, s.stamps) for _, s, _, _ in found):
+            return found
+        chosen = array("Q", [NO_WRITE]) * len(blocks)
+        for first, segment, start, stop in found:
+            for at, stamp in enumerate(segment.stamps[start:stop], first):
+                if not hiding.hides(blocks[at], segment.origin, stamp):
+                    chosen[at] = stamp
+                elif not (stamps and stamps[at]):
+                    chosen[at] = self._earlier_write(blocks[at], hiding)
+        return self.exactly(blocks, chosen)
+
     def all_with(self, blocks: list[bytes]) -> Iterable[Segment]:
         """The segments with any write of any of these."""
         latest = [segment for _, segment, _, _ in self.stretches(blocks)]
         others = [each for block in blocks for each in self._superseded.get(block, {}).values()]
         return dict.fromkeys(latest + others)
 
-    def gaps(self, blocks: list[bytes], stamps: "Numbers | None" = None) -> list[range]:
+    def gaps(
+        self, blocks: list[bytes], stamps: "Numbers | None" = None, hiding: Hiding | None = None
+    ) -> list[range]:
         """Where those of these writes are that are not in memory."""
         gaps, end = [], 0
-        for at, _, start, stop in (
-            self.exactly(blocks, stamps) if stamps else self.stretches(blocks)
-        ):
+        for at, _, start, stop in self.shown(blocks, stamps, hiding):
             gaps.append(range(end, at))
             end = at + stop - start
         return list(filter(None, [*gaps, range(end, len(blocks))]))
 
     def only_on_disk(
-        self, blocks: list[bytes], stamps: "Numbers | None" = None
+        self, blocks: list[bytes], stamps: "Numbers | None" = None, hiding: Hiding | None = None
     ) -> list[tuple[int, OnDisk]]:
         """As `Below.find`."""
         if not (below := self.below):
             return []
-        return [
-            each for gap in self.gaps(blocks, stamps) for each in below.find(blocks, stamps, gap)
-        ]
+        found = []
+        for gap in self.gaps(blocks, stamps, hiding):
+            for at, write in below.find(blocks, stamps, gap):
+                if not (hiding and hiding.hides(blocks[at], write, write.stamp)):
+                    found.append((at, write))
+                elif not (stamps and stamps[at]):
+                    others = _shown_on_disk(below, blocks[at], hiding)
+                    found += [(at, other) for other in islice(others, 1)]
+        return found
 
     def has(self, blocks: list[bytes], stamps: Numbers) -> list[bool]:
         """For each of these writes."""
@@ -260,8 +292,18 @@ class Listing:
         return any_due
 
     def ends_s(self, origin: Origin) -> float:
-        """A write's own expiry, unless the horizon has revoked it."""
-        return origin.expires_s if origin.expires_s > self.revoked.horizon_s else -inf
+        """A write's own expiry, unless it is of release 0.11 and the horizon has revoked it."""
+        is_revoked = origin.expires_s <= self.revoked.horizon_s and origin.date_s == inf
+        return -inf if is_revoked else origin.expires_s
+
+    def date_of(self, write: Ending, stamps: Iterable[int]) -> float:
+        """The store date at which the first of these writes of one offload ends.
+
+        Release 0.11 gave its writes none, and may have given any write an earlier end."""
+        ends_s, date_s = write.expires_s, write.date_s
+        if self.expiries.count:
+            ends_s = min([ends_s, *map(self.expiries.of, stamps)])
+        return ends_s - self.old_lead_s if date_s == inf else date_s - (write.expires_s - ends_s)
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""
@@ -286,6 +328,15 @@ class Listing:
                 last_used_at = max([segment.used_at for segment in run])
                 chain += [segment for segment in run if segment.used_at == last_used_at]
         return sorted(chain, key=attrgetter("published_at")) if len(starts) > 1 else chain
+
+    def _earlier_write(self, block: bytes, hiding: Hiding) -> int:
+        """The stamp of its latest superseded write that is not hidden."""
+        shown = [
+            (segment.origin.written_s, stamp)
+            for stamp, segment in self._superseded.get(block, {}).items()
+            if not hiding.code_for(segment.origin, (stamp,))
+        ]
+        return max(shown)[1] if shown else NO_WRITE
 
     def _any_superseded(self, blocks: list[bytes]) -> bool:
         return bool(self._superseded) and not self._superseded.keys().isdisjoint(blocks)

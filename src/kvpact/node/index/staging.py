@@ -9,6 +9,7 @@ from typing import Any
 from msgspec import Struct, field
 
 from kvpact.node.eviction.ranking import depth_at
+from kvpact.node.index.hiding import Hiding
 from kvpact.node.index.writes import Writes
 from kvpact.node.memory.arena import Numbers, footprint
 from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Origin, Segment, common_length
@@ -16,7 +17,7 @@ from kvpact.protocol import codes
 from kvpact.protocol.expiries import Outlasting
 from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.messages import Offload, Part
-from kvpact.protocol.revocations import Log, Write
+from kvpact.protocol.revocations import Log
 from kvpact.protocol.stamps import stamps_from
 
 STAGING_POSITIONS = 4  # what an offload counts for by itself
@@ -25,13 +26,18 @@ Abstentions = list[tuple[bytes, int]]
 """Offloads' tags, each with its `Staging.abstained`."""
 
 
-def origin_of(offload: Offload, identity: bytes, clock_s: float, log: Log) -> Origin:
+def origin_of(
+    offload: Offload, identity: bytes, clock_s: float, log: Log, date_s: float, key_id: int
+) -> Origin:
+    """`date_s` is the store date now."""
     plain = offload.generation, identity, offload.block_bytes, offload.ranks, clock_s
     if not (terms := offload.terms):
-        return Origin(*plain)
-    expires_s = inf if terms.expire_s is None else clock_s + with_lead(terms.expire_s)
+        return Origin(*plain, key_id=key_id)
+    life_s = inf if terms.expire_s is None else with_lead(terms.expire_s)
     era = max(log.live_eras(terms.tenant)) if terms.era is None else terms.era
-    return Origin(*plain, terms.tenant, era, offload.pair, expires_s)
+    return Origin(
+        *plain, terms.tenant, era, offload.pair, clock_s + life_s, date_s + life_s, key_id
+    )
 
 
 class Staging(Struct, eq=False, gc=False):
@@ -65,7 +71,7 @@ class Staging(Struct, eq=False, gc=False):
     abstained: int = 0  # ranks that will never report its verdict, as bits
     senders: dict[int, Any] = field(default_factory=dict)  # each rank's link, for the node's use
     sees: Callable[[int], bool] | None = None  # by their stamps: the writes that may be its hits
-    hides: Callable[[Write], bool] | None = None  # the writes that may not
+    hiding: Hiding | None = None  # of its latest request
     closed: bool = False
 
     def answer(self, positions: list[int], code: int) -> None:

@@ -6,14 +6,15 @@ and left as it is. So a call that repeats an `expire_s` is never refused.
 
 from array import array
 from itertools import compress
-from math import inf
 
 from kvpact.net.links import ProtocolError
 from kvpact.node.copy.seconding import Seconding
+from kvpact.node.index.hiding import Ending
 from kvpact.node.index.pins import retained_until
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
 from kvpact.protocol import codes
+from kvpact.protocol.clocks import Filter
 from kvpact.protocol.keeping import RETAINED_HIT, Amendment, Keeping
 from kvpact.protocol.messages import Answer, Lookup
 from kvpact.timing import RECOVERY_S, SYNC_WAIT_S
@@ -26,7 +27,7 @@ class Amending:
         self, channel: Channel, lookup: Lookup, amendment: Amendment, refusal: int = codes.OUTLASTS
     ) -> None:
         """`refusal` is the code for a write that ends later than the amendment asks."""
-        self._channel, self._id, self._refusal = channel, lookup.id, refusal
+        self._channel, self._id = channel, lookup.id
         self._index, self._asked_s = channel.node.index, channel.node.loop.now
         self._blocks = unpack_ids(lookup.blocks)
         if not (stamps := unpack_stamps(lookup.wanted, len(self._blocks))) or 0 in stamps:
@@ -39,7 +40,8 @@ class Amending:
         self._is_readers = amendment.is_readers
         self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
         self._writes, copying = list(zip(self._blocks, stamps, strict=True)), channel.node.copying
-        self._outlasting = set() if amendment.expire_s is None else self._find_outlasting()
+        expires = amendment.expire_s is not None
+        self._outlasting = self._find_outlasting(lookup.filter, refusal) if expires else {}
         pairs = copying.pairs_of(channel.store_id) if self._until_s else None
         amended = [write for write in self._writes if write not in self._outlasting]
         self._seconding = Seconding(copying.copier, pairs, amended, self._until_s, self._wake)
@@ -66,9 +68,10 @@ class Amending:
                 for at, code in enumerate(outcome)
             )
         if self._outlasting:
-            pairs = zip(outcome, self._writes, strict=True)
-            outcome = bytes(self._refusal if w in self._outlasting else code for code, w in pairs)
-            self._index.stats.outlasted += outcome.count(self._refusal)
+            outcome = bytes(map(self._outlasting.get, self._writes, outcome))
+            refusals = [*map(self._outlasting.get, self._writes)]
+            self._index.stats.outlasted += sum(c not in (None, codes.CLOCK) for c in refusals)
+            self._index.stats.refused_for_clock += codes.CLOCK in refusals
         if self._until_s:
             self._index.stats.retentions += outcome.count(RETAINED_HIT)
             self._index.stats.retentions_refused += outcome.count(codes.HIT)
@@ -84,24 +87,34 @@ class Amending:
     def _wake(self) -> None:
         self._channel.node.settled = True
 
-    def _find_outlasting(self) -> set[tuple[bytes, int]]:
-        ends_s = self._ends_s()
+    def _find_outlasting(
+        self, accepted: Filter | None, refusal: int
+    ) -> dict[tuple[bytes, int], int]:
+        """Each with its code."""
+        ends, dates, latest_s = self._ends(), self._channel.node.dates, self._wanted.expires_s
         # A hit of the offload that has gone since stays a hit, as with no expiry.
         pairs = zip(self._stamps, self._found, strict=True)
-        self._found = bytes(codes.HIT if stamp in ends_s else code for stamp, code in pairs)
-        latest_s = self._wanted.expires_s
-        return {write for write in self._writes if ends_s.get(write[1], -inf) > latest_s}
+        self._found = bytes(codes.HIT if stamp in ends else code for stamp, code in pairs)
+        found = {}
+        for block, stamp in self._writes:
+            if stamp in ends and dates.timer_at_end_s(ends[stamp], stamp, None) > latest_s:
+                # The timer is behind after a reboot, so the date may still end it in time.
+                if dates.timer_at_end_s(ends[stamp], stamp, accepted) > latest_s:
+                    found[block, stamp] = refusal
+                elif accepted and not accepted.is_sure:
+                    found[block, stamp] = codes.CLOCK
+        return found
 
-    def _ends_s(self) -> dict[int, float]:
+    def _ends(self) -> dict[int, Ending]:
         """By stamp, of the writes that are here, or that an open offload has found here."""
-        index, own_s = self._index, dict[int, float]()
+        index, ends = self._index, dict[int, Ending]()
         keepings = index.keeper.keepings(self._blocks, self._stamps)
         for stamp, code, held in zip(self._stamps, self._found, keepings, strict=True):
             if code == codes.HIT:
-                own_s[stamp] = held.expires_s if held else inf
-        if gone := set(self._stamps) - own_s.keys():
-            own_s |= {write.stamp: write.expires_s for write in index.found_lately(gone)}
-        return {each: min(own_s[each], index.published.expiries.of(each)) for each in own_s}
+                ends[stamp] = held or Keeping()
+        if gone := set(self._stamps) - ends.keys():
+            ends |= {write.stamp: write for write in index.found_lately(gone)}
+        return ends
 
     def _code(self, found: int, held: Keeping | None, is_new: bool) -> int:
         """An offload's own write got its room when it became complete. Its verdict renews it."""

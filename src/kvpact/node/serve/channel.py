@@ -3,18 +3,20 @@
 from abc import abstractmethod
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from math import inf
 
 from msgspec import Struct, msgpack
 
 from kvpact.net.links import Link
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
+from kvpact.node.index.hiding import Hiding
 from kvpact.node.link.turns import Transfer, Turns
 from kvpact.node.memory._native import is_detached
-from kvpact.node.memory.arena import Numbers
 from kvpact.node.serve.clients import Client
 from kvpact.node.serve.context import Attempt, Context, Waiter
 from kvpact.protocol import codes
+from kvpact.protocol.clocks import Filter
 from kvpact.protocol.messages import MAX_OPEN_REQUESTS, Answer, Echo, Job, Shed
 from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.timing import LONGEST_WAIT_S, VERDICT_WAIT_S
@@ -41,17 +43,11 @@ class Channel(Client):
         """See `quarantine.py`."""
         return self.level <= TERMS_LEVEL or not self.node.quarantine.holds_for(self.store_id)
 
-    def shown(self, blocks: list[bytes], wanted: "Numbers | None" = None) -> list[bytes]:
-        """With an id that no block has, at the same place, for each that a foreign ban hides."""
-        if not (hides := self.node.foreign_bans.hides(self.store_id)):
-            return blocks
-        index, shown = self.node.index, list(blocks)
-        hidden = [at for at, write in index.published.only_on_disk(blocks, wanted) if hides(write)]
-        for at, segment, start, stop in index.find(blocks, index.order, wanted)[1]:
-            hidden += range(at, at + stop - start) if hides(segment.origin) else ()
-        for at in hidden:
-            shown[at] = blocks[at][:-1] + bytes([blocks[at][-1] ^ 1])
-        return shown
+    def hiding(self, accepted: Filter | None) -> Hiding:
+        """What a request with that filter passes over."""
+        assert accepted, "the session gives each request one"
+        has_ended = partial(self.node.dates.may_have_ended, accepted)
+        return Hiding(has_ended, accepted.key_ids, self.node.foreign_bans.hides(self.store_id))
 
     @abstractmethod
     def withdraw(self, request_id: int) -> None:

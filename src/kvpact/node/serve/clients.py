@@ -5,6 +5,7 @@ import logging
 from abc import ABC, abstractmethod
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
+from math import inf
 
 from kvpact.linux import descriptor_limit
 from kvpact.net.links import Link
@@ -29,6 +30,8 @@ class Client(ABC):
         self.use: Use | None = None  # once it has named an identity
         self.asked_s: float | None = None  # when it last sent a request
         self.waiting = 0  # its requests that wait for a verdict
+        self.told_clocks_s = -inf  # when it was last sent a `ClockNews` unasked
+        self.wrong_since_s = inf  # all its requests since have misjudged the node's timer
 
     @abstractmethod
     def backlog_bytes(self) -> int:

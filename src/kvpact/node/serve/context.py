@@ -15,11 +15,13 @@ from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.link.turns import Turns
 from kvpact.node.serve.clients import Client, Clients
+from kvpact.node.serve.dates import Dates
 from kvpact.node.serve.foreign_bans import ForeignBans
 from kvpact.node.serve.lists import Lists
 from kvpact.node.serve.member import Member
 from kvpact.node.serve.quarantine import Quarantine
 from kvpact.node.serve.twins import Twins
+from kvpact.node.volume.timer import Timer
 from kvpact.protocol.messages import Busy
 from kvpact.timing import OVERDUE_S
 
@@ -58,15 +60,16 @@ class Context:
         network: Network,
         region: Region,
         index: Index,
-        clock: Callable[[], float],
+        timer: Timer,
         lists: Lists,
         foreign_bans: ForeignBans,
     ) -> None:
-        self.loop, self.clock = network.loop, clock
+        self.loop, self.clock = network.loop, timer.now
         self.region, self.index = region, index
         self.member: Member | None = None
         self.tier: Tier | None = None
         self.clients, self.lists, self.foreign_bans = Clients(), lists, foreign_bans
+        self.dates = Dates(timer, network.machine(), index, self.clients)
         self.quarantine = Quarantine(index)
         self.twins = Twins()
         self.inbound = Turns(OFFLOAD_STRETCH)

@@ -32,6 +32,8 @@ from kvpact.node.serve.old_replicas import OldReplicas
 from kvpact.node.serve.session import Desk, Session
 from kvpact.node.serve.stalls import Stalls
 from kvpact.node.serve.trials import Trials
+from kvpact.node.volume.notes import Notes
+from kvpact.node.volume.timer import Timer
 from kvpact.node.volume.volume import NoVolume, Volume
 from kvpact.protocol.messages import (
     FROM_EXECUTOR,
@@ -86,14 +88,14 @@ class Node:
         store_id: bytes = b"",
         disks: Disks | None = None,
         level: int = LEVEL,
-        date: Callable[[], float] | None = None,
+        timer: Timer | None = None,
     ) -> None:
         """`clock` goes on through pauses of the process, unlike the loop's.
         `store_id` is for a node in a map, which serves no other store. Call `join` next.
-        `level` is in force until its log or its map names a higher one."""
-        lead_s = network.date() - clock()
-        # It begins at the date, so that the times of writes outlast a reboot.
-        self.clock: Callable[[], float] = date or (lambda: clock() + lead_s)
+        `level` is in force until its log or its map names a higher one.
+        `timer` is for a node that keeps blocks through a restart."""
+        self.timer = timer or Timer(network, Notes([]), "")
+        self.clock, index.published.old_lead_s = self.timer.now, self.timer.old_lead_s
         self.loop, self.region, self.index = network.loop, region, index
         self._process = network.rng.randbytes(ID_BYTES)
         self._volume = volume or NoVolume(self._process)
@@ -107,7 +109,7 @@ class Node:
         self.stalls = Stalls(clock())  # kept up by whoever runs the loop
         self.uses, lists = Uses(), Lists()
         foreign_bans = ForeignBans(self._volume.id, index, self.logs, lists, self.uses)
-        self.context = Context(network, region, index, self.clock, lists, foreign_bans)
+        self.context = Context(network, region, index, self.timer, lists, foreign_bans)
         self.trials = Trials(clock, self.stalls, index.stats)
         self.erasures = Erasures(self.context)
         self.logs.implied = self.uses.retirements
@@ -196,6 +198,7 @@ class Node:
             self._volume.date_files()
         if tick:
             self._tick_s = now + TICK_S
+            context.dates.turn()
             self._report_progress(now)
             self.trials.tick()
             self.fork_points.follow()
@@ -286,6 +289,7 @@ class Node:
         own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
         own.rack, own.date_s = self.rack, self.clock()
+        own.clocks = self.context.dates.clocks()
         own.lacks_list = not member and self.context.lists.lacks(store_id)
         quarantine = self.context.quarantine
         own.whole_since_s, own.born_s = quarantine.whole_since_s(store_id), quarantine.born_s

@@ -158,10 +158,13 @@ class Offloads:
         hides = self._node.foreign_bans.hides(self._channel.store_id)
         if hides and hides(Origin(offload.generation, identity, 0, 0, 0.0)):
             return codes.RETIRED
-        staging = self._index.begin(offload, self._node.loop.now, identity)
+        accepted = request.filter
+        assert accepted
+        date_s, key_id = self._node.dates.date_for_write_s(accepted), (*accepted.key_ids, 0)[0]
+        staging = self._index.begin(offload, self._node.loop.now, identity, date_s, key_id)
         if isinstance(staging, int):
             return staging
-        staging.hides = hides
+        staging.hiding = self._channel.hiding(accepted)
         if not self._channel.sees_old_blocks:
             self._node.quarantine.note_offload(offload)
             staging.sees = self._node.quarantine.is_new

@@ -14,6 +14,7 @@ from math import inf
 from msgspec import DecodeError, Struct, msgpack
 
 from kvpact.node.disk.tier import Tier
+from kvpact.node.index.hiding import Hiding
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
@@ -32,11 +33,17 @@ log = logging.getLogger(__name__)
 
 
 class Wholeness(Struct):
-    """Since when a node's logs are whole."""
+    """Since what date a node's logs are whole."""
 
     own_s: float = ALWAYS  # by its own knowledge
     vouched_s: dict[bytes, float] = {}  # by store
-    overlap_s: float = 0.0  # by which older writes' times may lie after `own_s`
+    overlap_s: float = 0.0  # by which older writes' times may lie after `timer_s`
+    timer_behind_s: float = 0.0  # of `own_s`, then
+
+    @property
+    def timer_s(self) -> float:
+        """What the node's timer showed at `own_s`. Writes' times are on that."""
+        return self.own_s - self.timer_behind_s
 
 
 class Quarantine:
@@ -111,15 +118,15 @@ class Quarantine:
     def note_offload(self, offload: Offload) -> None:
         self._note([first := first_stamp(offload.tag), first + offload.count - 1])
 
-    def hide_from(self, read: Walk | Lookup | Get) -> None:
+    def hide_from(self, read: Walk | Lookup | Get, hiding: Hiding | None) -> None:
         """Gives it an id that no block has, at the same place, for each that is withheld."""
         if isinstance(read, Lookup) and read.amendment:  # which reads nothing
             return
         blocks, index = unpack_ids(read.blocks), self._index
         wanted = None if isinstance(read, Walk) else unpack_stamps(read.wanted, len(blocks))
-        if self._whole.own_s < self._unnoted_until_s:
+        if self._whole.timer_s < self._unnoted_until_s:
             self._note_by_time(blocks, wanted)
-        shown, (outcome, stamps) = list(blocks), index.look_up(blocks, index.order, wanted)
+        shown, (outcome, stamps) = list(blocks), index.look_up(blocks, index.order, wanted, hiding)
         for at, (code, stamp) in enumerate(zip(outcome, stamps, strict=True)):
             # A `Get` is answered later, when a starting drive may have listed more.
             may_be_old = code == codes.HIT or (code == codes.ABSENT and isinstance(read, Get))
@@ -144,13 +151,13 @@ class Quarantine:
 
     def _note_added(self, segment: Segment) -> None:
         """A copy from another node may be old too."""
-        if segment.origin.written_s >= self._whole.own_s:
+        if segment.origin.written_s >= self._whole.timer_s:
             self._note(segment.stamps)
 
     def _note_by_time(self, blocks: list[bytes], wanted: "Numbers | None") -> None:
         """A drive knows the times only of what this process gave it."""
         index, until_s = self._index, self._unnoted_until_s
-        since_s = self._whole.own_s + self._whole.overlap_s
+        since_s = self._whole.timer_s + self._whole.overlap_s
         writes = [
             (segment.origin.written_s, stamp)
             for _, segment, start, stop in index.find(blocks, index.order, wanted)[1]

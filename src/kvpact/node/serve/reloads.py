@@ -11,6 +11,7 @@ from kvpact.keys.identity import ID_BYTES
 from kvpact.net.links import ProtocolError
 from kvpact.net.transfer import ZERO_COPY_BYTES, Payload
 from kvpact.node.index.causes import causes_of
+from kvpact.node.index.hiding import Hiding
 from kvpact.node.index.listing import Loan, Stretch, stamps_in
 from kvpact.node.index.peeks import peek
 from kvpact.node.link.turns import Rank, Transfer, Turn
@@ -104,10 +105,12 @@ class Reloads:
             refusal = Reach(walk.id, nothing, map_version=node.map_version, jammed=True)
             return self._channel.send(refusal)
         node.outbound.give_way(node.loop.now)
-        blocks, order = self._channel.shown(unpack_ids(walk.blocks)), index.order
+        blocks, order = unpack_ids(walk.blocks), index.order
         if len(walk.successors) != SUCCESSOR_BYTES * len(blocks):
             raise ProtocolError("a walk that does not add up")
-        held, tags = index.holdings(blocks, order, node.inbound.jobs)
+        hiding = self._hiding(walk)
+        held, tags = index.holdings(blocks, order, node.inbound.jobs, hiding)
+        stamps = self._held_stamps(blocks, order, hiding) if hiding.hidden else None
         if walk.terms and walk.terms.is_peek:
             reach = peek(index.published, blocks, held)
         else:
@@ -115,7 +118,10 @@ class Reloads:
             reach = published.walk(blocks, held, walk.successors, now, published.clock_s)
             if reach.forks:
                 self._inventories.note_reach(reach, blocks)
-        reach.causes = causes_of(index, blocks, held, bool(tags)) if 0 in held else None
+        if stamps is not None:  # the latest writes are not those that it is to read
+            reach.stamps = stamps
+            node.dates.count(hiding)
+        reach.causes = causes_of(index, blocks, held, bool(tags), hiding) if 0 in held else None
         reach.id, reach.map_version = walk.id, node.map_version
         tenant = walk.terms.tenant if walk.terms else b""
         reach.offload_wait_s = node.offload_wait_s(tenant)
@@ -218,55 +224,79 @@ class Reloads:
 
     def _await_verdicts(self, read: Walk | Lookup | Get, order: int, attempt: Attempt) -> None:
         def writers() -> list[Channel]:
-            awaited = self._index.awaited(_open_to_any(read), order)
+            awaited = self._index.awaited(_open_to_any(read), order, self._hiding(read))
             alive = [each for each in awaited if self._node.loop.now - each.heard_s < SUSPECT_S]
             return [sender for staging in alive for sender in staging.senders.values()]
 
         self._channel.attempt(VerdictWait(self._channel, attempt, writers))
 
     def _walk_again(self, walk: Walk, reach: Reach, order: int, may_wait: bool) -> bool:
-        blocks = self._channel.shown(unpack_ids(walk.blocks))
-        if may_wait and self._index.awaited(blocks, order):
+        blocks, hiding = unpack_ids(walk.blocks), self._hiding(walk)
+        if may_wait and self._index.awaited(blocks, order, hiding):
             return False
-        reach.held, reach.pending = self._index.holdings(blocks, order, ())[0], []
-        reach.stamps = array("Q", filter(None, self._index.look_up(blocks, order)[1])).tobytes()
+        reach.held, reach.pending = self._index.holdings(blocks, order, (), hiding)[0], []
+        reach.stamps = self._held_stamps(blocks, order, hiding)
         reach.map_version = self._node.map_version
         self._send_reach(walk, blocks, reach)
         return True
 
+    def _hiding(self, read: Walk | Lookup | Get) -> Hiding:
+        return self._channel.hiding(read.filter)
+
+    def _held_stamps(self, blocks: list[bytes], order: int, hiding: Hiding) -> bytes:
+        stamps = self._index.look_up(blocks, order, None, hiding)[1]
+        return array("Q", filter(None, stamps)).tobytes()
+
     def _send_reach(self, walk: Walk, blocks: list[bytes], reach: Reach) -> None:
         if walk.terms and walk.terms.wait_s and (stamps := array("Q", reach.stamps)):
             index, held = self._index, list(compress(blocks, map(HELD[0].__eq__, reach.held)))
-            own_s = [each.expires_s for each in index.keeper.keepings(held, stamps) if each]
-            reach.lasts_s = min([*own_s, *map(index.published.expiries.of, stamps)]) - index.clock_s
+            ends_s = [
+                self._node.dates.timer_at_end_s(own, stamp, walk.filter)
+                for own, stamp in zip(index.keeper.keepings(held, stamps), stamps, strict=True)
+                if own
+            ]
+            reach.lasts_s = min(ends_s, default=inf) - index.clock_s
         self._channel.send(reach)
 
     def _look_up(self, lookup: Lookup, order: int, may_wait: bool) -> bool:
-        blocks, wanted = _asked(lookup)
-        blocks = self._channel.shown(blocks, wanted)
-        outcome, stamps = self._index.look_up(blocks, order, wanted)
+        (blocks, wanted), hiding = _asked(lookup), self._hiding(lookup)
+        outcome, stamps = self._index.look_up(blocks, order, wanted, hiding)
         if may_wait and codes.RIVAL_WRITE in outcome:
             return False
         answer = Answer(lookup.id, self._with_moves(blocks, outcome), stamps.tobytes())
-        answer.cause = self._cause(blocks, wanted, outcome)
+        answer.cause = self._cause(blocks, wanted, outcome, hiding)
+        self._node.dates.count(hiding)
         self._channel.answer(answer)
         return True
 
-    def _cause(self, blocks: list[bytes], wanted: "Numbers | None", outcome: bytes) -> int:
+    def _cause(
+        self, blocks: list[bytes], wanted: "Numbers | None", outcome: bytes, hiding: Hiding
+    ) -> int:
         """An exact key proves that its write was stored once."""
         at = len(outcome) - len(outcome.lstrip(codes.whole(codes.HIT)))
         if at == len(outcome):
             return 0
         unknown = details.LOST if wanted and wanted[at] else details.NEVER_STORED
-        return max(causes_of(self._index, blocks[at : at + 1], b"\0"), default=unknown)
+        return max(
+            causes_of(self._index, blocks[at : at + 1], b"\0", True, hiding), default=unknown
+        )
 
     def _find(
-        self, blocks: list[bytes], wanted: "Numbers | None", order: int
+        self, blocks: list[bytes], wanted: "Numbers | None", order: int, hiding: Hiding
     ) -> tuple[bytes, bytes, list[Stretch]]:
         """The codes and stamps of an answer, and where its hits are."""
-        outcome, stretches = self._index.find(blocks, order, wanted)
+        outcome, stretches = self._index.find(blocks, order, wanted, hiding)
         stamps = stamps_in(stretches, len(blocks)).tobytes()
-        return self._with_moves(blocks, outcome), stamps, stretches
+        outcome = self._with_moves(blocks, outcome)
+        if codes.WRONG_KEY in (hidden := hiding.hidden).values():
+            pairs = zip(blocks, outcome, strict=True)
+            outcome = bytes(
+                codes.WRONG_KEY
+                if (code, hidden.get(b)) == (codes.ABSENT, codes.WRONG_KEY)
+                else code
+                for b, code in pairs
+            )
+        return outcome, stamps, stretches
 
     def _without_expiring(
         self, blocks: list[bytes], wanted: "Numbers | None", order: int
@@ -292,9 +322,10 @@ class Reloads:
         index = self._index
         if self._channel.link.closed:  # as in `_answer`
             return True
-        if may_wait and index.awaited(_open_to_any(get), order):
+        if may_wait and index.awaited(_open_to_any(get), order, self._hiding(get)):
             return False
         if below := index.published.below:
+            self._choose_writes(get, order)
             stream = below.stream(*_asked(get), is_use=True)
             paged = PagedGet(self._channel, get, stream, partial(self._serve, order=order))
             self._paged[get.id] = paged, get
@@ -303,6 +334,14 @@ class Reloads:
         else:
             self._serve(get, order)
         return True
+
+    def _choose_writes(self, get: Get, order: int) -> None:
+        """A drive would bring each block's latest write, which may be hidden."""
+        (blocks, wanted), hiding = _asked(get), self._hiding(get)
+        if not (wanted and all(wanted)):
+            stamps = self._index.look_up(blocks, order, wanted, hiding)[1]
+            if hiding.hidden:
+                get.wanted = array("Q", map(max, stamps, wanted or stamps)).tobytes()
 
     def _paging(self, get: Get) -> PagedGet | None:
         return self._paged[get.id][0] if get.id in self._paged else None
@@ -347,12 +386,12 @@ class Reloads:
         if self._channel.link.closed:  # an echo has found it broken, and nobody would end the loan
             return False
         index, (blocks, wanted) = self._index, _asked(get, turn)
-        blocks = self._channel.shown(blocks, wanted)
         if self._may_make_copies(get):
             blocks = self._without_expiring(blocks, wanted, order)
-        outcome, stamps, stretches = self._find(blocks, wanted, order)
+        hiding = self._hiding(get)
+        outcome, stamps, stretches = self._find(blocks, wanted, order, hiding)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
-        answer.cause = self._cause(blocks, wanted, outcome)
+        answer.cause = self._cause(blocks, wanted, outcome, hiding)
         if paged := self._paging(get):
             answer.start += paged.first
         payload = self._slices(get.part, stretches) if stretches else None
@@ -369,6 +408,7 @@ class Reloads:
             index.stats.bytes_out += payload.size
         if get.counts:
             hits = outcome.count(codes.HIT)
+            self._node.dates.count(hiding)
             index.stats.hits += hits
             index.stats.misses += len(outcome) - hits
             for _, segment, start, stop in stretches:

@@ -1,6 +1,5 @@
 """What a starting node knows of its past and of how whole its log is, from its files."""
 
-import time
 from contextlib import suppress
 from functools import partial
 
@@ -9,9 +8,9 @@ from msgspec import DecodeError, Struct, json
 from kvpact.node.disk.mounts import Mounts
 from kvpact.node.serve.node import Node
 from kvpact.node.serve.quarantine import Wholeness
-from kvpact.node.volume.dates import LEAST_STEP_S, NOTES_APART_S
 from kvpact.node.volume.notes import BORN, NEW, Notes
 from kvpact.node.volume.saved_logs import SavedLogs
+from kvpact.node.volume.timer import NOTES_APART_S
 from kvpact.protocol.vouching import ALWAYS
 
 
@@ -27,8 +26,10 @@ def resume(
     are whole, and a store must not lose its hits by an upgrade. `level` is as in `_Birth`."""
     had_files = had_files or bool(logs and logs.has_seal) or bool(mounts.seals - {None})
     had_files |= not mounts.are_all_read
-    quarantine, whole = node.context.quarantine, Wholeness(clock_s := node.clock())
-    birth = _Birth(ALWAYS if had_files else clock_s, level)
+    # Other nodes compare these times with theirs, and the timer leaves out every reboot.
+    date_s, clock_s = node.timer.with_date()
+    quarantine, whole = node.context.quarantine, Wholeness(max(date_s, clock_s))
+    birth = _Birth(ALWAYS if had_files else whole.own_s, level)
 
     def save(whole: Wholeness) -> None:
         notes.try_to_write(BORN, json.encode(_Birth(quarantine.born_s, birth.level)))
@@ -39,8 +40,9 @@ def resume(
     with suppress(DecodeError, ValueError):
         note = json.decode(notes.read_note(BORN), type=_Birth | tuple[float, str, Wholeness])
         birth = note if isinstance(note, _Birth) else _Birth(note[0])
-        whole.own_s = max(clock_s, birth.born_s + 1e-3)  # the date may have been set back
-        whole.overlap_s = NOTES_APART_S * (clock_s > time.time() + LEAST_STEP_S)
+        whole.own_s = max(whole.own_s, birth.born_s + 1e-3)  # the date may have been set back
+        whole.overlap_s = NOTES_APART_S * node.timer.has_gone_back
+    whole.timer_behind_s = whole.own_s - clock_s
     # A new container has only the drives.
     seals = {logs.sealed} if logs and not logs.is_new else mounts.seals
     if len(seals) == 1:

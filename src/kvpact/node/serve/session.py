@@ -34,8 +34,10 @@ from kvpact.protocol.messages import (
     Abstain,
     Answer,
     Ask,
+    AskClocks,
     AskLog,
     Claim,
+    ClockNews,
     Drop,
     Echo,
     Get,
@@ -100,8 +102,10 @@ class Session(Channel):
         if now - self._charged_s > SWEEP_S:  # often enough to tell the idlest client
             self._charged_s = now
             node.clients.note_use(self)
+        if isinstance(request, Walk | Put | Get | Claim | Lookup):
+            request.filter = node.dates.note(self, request.filter)
         if not self.sees_old_blocks and isinstance(request, Walk | Get | Lookup):
-            node.quarantine.hide_from(request)
+            node.quarantine.hide_from(request, self.hiding(request.filter))
         match request:  # the most frequent first
             case Walk():
                 self._begin_use()
@@ -318,6 +322,8 @@ class Session(Channel):
                 self.attempt(partial(desk.entrusted.confirm, self, request, is_kept))
             case AskTenants():
                 self.send(report_tenants(request, node))
+            case AskClocks():
+                self.send(ClockNews(node.dates.clocks(), request.asked_s))
             case Trial():
                 desk.trials.ask(self, request)
             case AskStats():

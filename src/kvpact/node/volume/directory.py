@@ -49,9 +49,10 @@ from kvpact.node.volume.ledger import (
     first_cells,
     ledger_bytes,
 )
-from kvpact.node.volume.notes import GUESS
+from kvpact.node.volume.notes import CLOCK, GUESS
 from kvpact.node.volume.resizing import resize
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
+from kvpact.node.volume.timer import noted_s
 from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
 from kvpact.protocol.version import LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
@@ -308,11 +309,17 @@ class DataDirectory(ExitStack):
                     f"space; make room, or remove {LEDGER} to drop all blocks",
                 )
             with new_ledger(folder, new_bytes, *_drafts(new_bytes)) as new:
-                resize(blocks, old, new, new_bytes, time.time())
+                resize(blocks, old, new, new_bytes, self._timer_s())
             header.capacity_bytes = self._capacity_bytes
             header.save(folder)
             self._finish_resizing(new_bytes)
         self.use_huge_pages(old_bytes + -old_bytes % HUGE_PAGE_BYTES)
+
+    def _timer_s(self) -> float:
+        """As far as the node's timer is known to have come."""
+        with suppress(OSError):
+            return noted_s(self.read_note(CLOCK)) or time.time()
+        return time.time()
 
     def _finish_resizing(self, capacity_bytes: int) -> None:
         """To the header's capacity, if that has been begun."""

@@ -21,7 +21,7 @@ _Held = tuple[Doubt | None, Segment]
 
 
 def resize(
-    blocks: memoryview, old: Ledger, new: Ledger, capacity_bytes: int, date_s: float
+    blocks: memoryview, old: Ledger, new: Ledger, capacity_bytes: int, timer_s: float
 ) -> None:
     """Fills the `new` ledger. If it raises Unproven or ValueError, it has changed nothing."""
     arena, end = Arena(len(blocks)), Arena(capacity_bytes).capacity_bytes
@@ -29,7 +29,7 @@ def resize(
 
     def worth(each: _Held) -> tuple[bool, float]:
         _, segment = each
-        return segment.retained_s > date_s and not segment.is_passed_on, segment.origin.written_s
+        return segment.retained_s > timer_s and not segment.is_passed_on, segment.origin.written_s
 
     least_bytes = int(sum([each[1].total_bytes for each in held if worth(each)[0]]) / MOST_SHARE)
     if end < min(arena.capacity_bytes, least_bytes):

@@ -16,7 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from kvpact.keys.identity import ID_BYTES, digest
-from kvpact.node.volume.dates import BOOT_ID
+from kvpact.linux import boot_id
 from kvpact.notes import cache_path
 from kvpact.protocol.horizons import add_records, horizon_of
 from kvpact.protocol.revocations import ENTRY
@@ -67,7 +67,7 @@ class LogFile:
 
     def _mark(self, content: bytes) -> bytes:
         status = self.path.stat()
-        about = f"{BOOT_ID.read_text()} {status.st_ino} {status.st_ctime_ns}"
+        about = f"{boot_id()} {status.st_ino} {status.st_ctime_ns}"
         return digest(about, content).hex().encode()
 
     def add(self, records: Iterable[tuple[bytes, bytes]]) -> None:

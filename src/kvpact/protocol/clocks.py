@@ -1,0 +1,54 @@
+"""What executors and nodes tell each other of the time. Pure: no I/O and no clock of its own.
+
+A write that expires has two ends, and is served only before both. One is on its node's *timer*,
+which may fall behind but never runs ahead, and so may delete it. The other is a *store date*, which
+most machines agree on. They may all be wrong, so a date only hides a write.
+"""
+
+from collections.abc import Callable
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from kvpact.keys.keyring import MAX_RING_KEYS
+
+MOST_SPREAD_S = 1.0  # between the two middle dates. With more, the store date is in doubt
+MOST_ERROR_S = 0.25  # in what an executor knows of a node's clocks. With more, it asks again
+INSTANT_S = 0.01  # two readings that are so close count as one moment
+MOST_READINGS = 8
+UNKNOWN_SPREAD_S = 1e12
+
+Time = Annotated[float, Meta(ge=-1e12, le=1e12)]
+
+
+class Clocks(Struct, array_like=True, frozen=True, gc=False):
+    """A node's, at one moment."""
+
+    machine: Annotated[bytes, Meta(max_length=64)]
+    date_s: Time
+    timer_s: Time
+
+
+class Filter(Struct, array_like=True, gc=False):
+    """Which writes the sender of a request accepts. The node passes over all others."""
+
+    date_s: Time  # the store date: the later of the two middle ones
+    spread_s: Annotated[float, Meta(ge=0, le=UNKNOWN_SPREAD_S)] = 0.0  # down to the earlier one
+    # The most that the node's timer can have shown then. If it shows more, so much time has passed
+    # unseen: the request was held up, or its sender's machine stood still.
+    timer_s: Time | None = None
+    # Of its encryption keys. It writes with the first.
+    key_ids: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_RING_KEYS)] = ()
+
+    @property
+    def is_sure(self) -> bool:
+        return self.spread_s <= MOST_SPREAD_S
+
+
+def read_together(date: Callable[[], float], uptime: Callable[[], float]) -> tuple[float, float]:
+    """A pause of the process between the two must not look like a step of the date."""
+    for _ in range(MOST_READINGS):
+        before_s, date_s, uptime_s = uptime(), date(), uptime()
+        if uptime_s - before_s < INSTANT_S:
+            break
+    return date_s, uptime_s
