@@ -1,11 +1,14 @@
 """One machine's wrong date or frozen clock serves no block late, and destroys none early."""
 
+from unittest.mock import patch
+
 import pytest
 from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Kind, MissCause, Reason, Verdict
 from kvpact.timing import RECOVERY_S
 from simulation.faults import Faults
+from simulation.network import Endpoint
 from simulation.retention import _call as call
 
 HOUR_S, LONG_S = 3600, 3000
@@ -195,3 +198,26 @@ def test_a_slew_of_the_date_takes_no_time():
             world.network.slew(node.host, 0.1)
             wait(world, 0.1)
         assert all_hits(world, stored) == [4]
+
+
+def hits_after_a_shared_machine_stood_still(after_s):
+    """The reader's ranks and the block's node are on it."""
+    with store_of(3) as world:
+        node, reader, faults = world.nodes[0], world.replicas[1], Faults(world)
+        own = Endpoint.machine
+        shared = {reader.ranks[0].host.encode(): node.host.encode()}
+        with patch.object(Endpoint, "machine", lambda each: shared.get(own(each), own(each))):
+            for rank in reader.ranks:
+                faults.strike("crash_now", rank, 0)
+            wait(world, RECOVERY_S)
+            stored = store_for(world, node, 10, LONG_S)
+            wait(world, 5)
+            # To that machine, it is as if all other clocks had leapt ahead.
+            for other in (*world.nodes[1:], world.replicas[0].ranks[0]):
+                world.network.frozen_s[other.host] -= 20
+            wait(world, after_s)
+            return all_hits(world, stored)
+
+
+def test_a_machine_with_a_rank_and_a_node_learns_that_it_has_stood_still():
+    assert hits_after_a_shared_machine_stood_still(2.1) == [0, 4]
