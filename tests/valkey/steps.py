@@ -45,6 +45,16 @@ def found(replica, keys, *labels):
     return {None if why else label_in(slot) for slot, why in enumerate(eventually(attempt, 10), 1)}
 
 
+def count_hits(replica, keys):
+    """Once the store answers."""
+
+    def answered():
+        done = replica.run("lookup", keys)
+        return set(done.reasons) <= {None, "absent"} and done
+
+    return sum(eventually(answered, 60).ok)
+
+
 def evict(store):
     for server in store:
         server.ask("FLUSHALL")
@@ -76,6 +86,10 @@ def complete(server, key, ticket, generation="g"):
 def publish(server, key, ticket):
     assert complete(server, key, ticket) == codes.STORED
     assert step(server, "publish", key, ticket)[0] == codes.STAGED
+
+
+def log_length(server):
+    return call(server, "read_log", "", 0)[0]
 
 
 def is_block(key):

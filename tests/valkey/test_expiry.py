@@ -1,39 +1,77 @@
 """`expire_s` holds on Valkey, and `retained` admits that Valkey promises nothing."""
 
-import time
-
 import pytest
+from cluster import eventually
 from retention.prompts import Prompt, replica_of, run, share
 
-from kvpact import Verdict
+from kvpact import Reason, Verdict
+from tests.valkey.steps import count_hits, log_length
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 WITH_TWO_HOMES = -1  # on two servers, half of all prompts have only one, and so get no copy
 
 
-def test_the_earlier_expiry_holds_and_nothing_is_retained(cluster, start):
+def test_a_write_keeps_its_own_expiry_and_nothing_is_retained(cluster, start):
     replica = replica_of(cluster, store=(store := start()).url)
-    early, late = Prompt(replica, expire_s=2, retain_s=300), Prompt(replica, expire_s=300)
-    lasting = Prompt(replica, expire_s=300)
-    assert not any(early.stored.retained) and not any(late.match(retain_s=300).retained)
-    assert set(early.offload(expire_s=300).verdicts) == {Verdict.HIT}
-    assert all(late.offload(plain := late.hashes, if_absent=True).ok)
-    assert set(late.offload(plain, if_absent=True, expire_s=2).verdicts) == {Verdict.HIT}
-    assert late.hits() == 4 and set(late.offload(expire_s=2).verdicts) == {Verdict.HIT}
-    late.wait_out(2)
-    assert (early.hits(), late.hits(), lasting.hits()) == (0, 0, 4)
-    assert not any(run(replica, "lookup", plain).ok) and len(store.held()) == 4
-    assert set(late.offload().verdicts) == {Verdict.STORED}
+    lasting = Prompt(replica, expire_s=300, retain_s=300)
+    assert not any(lasting.stored.retained) and not any(lasting.match(retain_s=300).retained)
+    early = Prompt(replica, expire_s=2)
+    assert all(early.offload(plain := early.hashes, if_absent=True, expire_s=2).ok)
+    ended_s = early.ended_s
+    renewed = early.offload(expire_s=300)  # which stores it anew if the machine has stalled
+    early.ended_s = ended_s
+    early.wait_out(2)
+    assert not count_hits(replica, [*early.stored.exact_keys, *plain]) and lasting.hits() == 4
+    assert len(store.held()) == 4 + renewed.verdicts.count(Verdict.STORED)
+    assert all(early.offload().ok) and early.match().leading_hits == 4
 
 
-def test_a_later_offload_ends_the_copies_of_a_shared_prompt_too(cluster, start):
+@pytest.mark.parametrize("machines", [1, 2])
+@pytest.mark.parametrize("life_s", [None, 3600])
+def test_a_call_that_finds_a_longer_write_changes_nothing(cluster, start, machines, life_s):
+    store = (server,) = start()
+    prompt = Prompt(
+        replica := replica_of(cluster, store=store.url, machines=machines), expire_s=life_s
+    )
+
+    def state():
+        return [(server.ask("PEXPIRETIME", k), server.ask("HGET", k, "expires")) for k in held]
+
+    held = [key for _, key in store.held()]
+    before, longer = state(), (Reason.OUTLASTS,) * 4
+    for expire_s in 0, 3000:
+        assert prompt.offload(expire_s=expire_s).reasons == longer
+        assert run(replica, "lookup", prompt.keys, expire_s=expire_s).reasons == longer
+    keys = run(replica, "match", [*prompt.hashes, b"new"]).keys
+    done = run(replica, "offload", keys, range(5), expire_s=300)
+    assert done.reasons == (*longer, None) and done.verdicts[4] is Verdict.STORED
+    assert run(replica, "lookup", keys, expire_s=300).reasons == (*longer, None)
+    assert all(prompt.offload(expire_s=life_s).ok)
+    assert state() == before and prompt.hits() == 4 and not log_length(server)
+
+
+def test_a_later_offload_ends_no_copy_of_a_shared_prompt(cluster, start):
     replica = replica_of(cluster, store=start(2).url)
     copies = share(prompt := Prompt(replica, number=WITH_TWO_HOMES))
-    assert set(prompt.offload(expire_s=300).verdicts) == {Verdict.HIT}
-    assert all(all(run(replica, "lookup", keys).ok) for keys in copies)
-    assert set(prompt.offload(expire_s=1).verdicts) == {Verdict.HIT}
-    prompt.wait_out(1)
-    assert not any(any(run(replica, "lookup", keys).ok) for keys in copies)
+    assert set(prompt.offload(expire_s=0).reasons) == {Reason.OUTLASTS}
+    assert all(count_hits(replica, keys) == 4 for keys in copies)
+
+
+def test_an_expiry_needs_no_other_server_and_ends_none_of_its_blocks(cluster, start):
+    """K877 and K883: nothing is owed to a server that is away."""
+    replica = replica_of(cluster, store=(store := start(3)).url)
+    prompts = [Prompt(replica, 1, number, expire_s=3600) for number in range(24)]
+    store[1].pause()
+    reachable = [prompt for prompt in prompts if prompt.match().leading_hits]
+    assert 0 < len(reachable) < len(prompts)
+    for prompt in reachable:
+        eventually(lambda p=prompt: all(p.offload(expire_s=3600).ok))
+        eventually(lambda p=prompt: p.offload(expire_s=0).reasons == (Reason.OUTLASTS,))
+    for prompt in prompts:
+        prompt.offload(prompt.match().keys, expire_s=0)
+    store[1].resume()
+    assert count_hits(replica, [prompt.stored.exact_keys[0] for prompt in prompts]) == len(prompts)
+    assert not any(map(log_length, store))
 
 
 def test_a_shared_prompt_that_expires_leaves_no_copy(cluster, start):
@@ -45,15 +83,3 @@ def test_a_shared_prompt_that_expires_leaves_no_copy(cluster, start):
         prompt.wait_out(chats / 20)
     prompt.wait_out(3)
     assert not store.held()
-
-
-def test_an_earlier_expiry_counts_from_the_start_of_a_long_offload(cluster, start):
-    store = (server,) = start()
-    prompt = Prompt(replica := replica_of(cluster, store=store.url, machines=2, peer_timeout_s=30))
-    keys = replica.run("match", [*prompt.hashes, b"new"]).keys
-    server.ask("CLIENT", "PAUSE", 600)
-    began_s = time.monotonic()
-    assert all(replica.run("offload", keys, range(5), expire_s=10).ok)
-    elapsed_ms = 1000 * (time.monotonic() - began_s)
-    lives_ms = sorted(server.ask("PTTL", key) for _, key in store.held())
-    assert max(lives_ms[:4]) + elapsed_ms < 10_300

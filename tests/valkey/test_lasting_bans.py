@@ -1,15 +1,17 @@
 """An expiry or a ban holds through Valkey's own files, moves and other releases' libraries."""
 
 import time
+from pathlib import Path
 from threading import Event
 
 import pytest
 from cluster import eventually
 from retention.prompts import Prompt, replica_of, run
 
-from kvpact import Catalog, Verdict
+from kvpact import Catalog
 from kvpact.backends.valkey import retire
 from kvpact.backends.valkey.jobs import Revoke
+from kvpact.backends.valkey.lasting import make_lasting
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import parse_location
@@ -17,30 +19,15 @@ from kvpact.cli import main
 from kvpact.keys.identity import generation_id, tenant_id
 from kvpact.net.loop import Loop
 from kvpact.protocol.revocations import retirement
-from tests.valkey.steps import AT_ONCE, call, name, only_block, replicated, restart
+from tests.valkey.steps import AT_ONCE, call, log_length, name, only_block, replicated, restart
 from tests.valkey.test_resharding import Move
+from tests.valkey.test_saved_log import link_to
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 
 
 def erase(store):
     return main(["erase", "acme", "--store", store.url, "--yes"])
-
-
-@pytest.mark.parametrize("has_second_write", [False, True])
-def test_a_restart_from_a_snapshot_undoes_no_earlier_expiry(cluster, start, has_second_write):
-    store = (server,) = start()
-    prompt = Prompt(replica_of(cluster, store=store.url), 1, expire_s=86_400)
-    if has_second_write:
-        _, key = only_block(store)
-        server.ask("RENAME", key, key + (stamp := server.ask("HGET", key, "stamp")))
-        assert prompt.offload(expire_s=86_400).verdicts == (Verdict.STORED,)
-        server.ask("HSET", key, "spare", stamp)
-    server.ask("SAVE")
-    assert prompt.offload(expire_s=1).verdicts == (Verdict.HIT,)
-    prompt.wait_out(1)
-    restart(server)
-    assert prompt.hits() == 0
 
 
 def test_repeating_an_expiry_or_counting_down_takes_no_entry(cluster, start):
@@ -50,7 +37,7 @@ def test_repeating_an_expiry_or_counting_down_takes_no_entry(cluster, start):
     for _ in range(5):
         assert all(prompt.offload(expire_s=3600).ok)
         assert all(prompt.offload(expire_s=end_s - time.monotonic()).ok)
-    assert call(server, "read_log", "", 0)[0] == 2  # the tenant's life, and the census
+    assert log_length(server) == 0
 
 
 def test_a_restored_key_does_not_outlive_its_expiry(cluster, start):
@@ -61,12 +48,6 @@ def test_a_restored_key_does_not_outlive_its_expiry(cluster, start):
     for dump in dumps:
         server.ask("RESTORE", *dump)
     assert len(dumps) == 4 and prompt.hits() == 0
-
-
-def test_two_executors_can_both_end_a_block_at_once(cluster, start):
-    prompt = Prompt(replica_of(cluster, store=start().url, machines=2))
-    assert set(prompt.offload(expire_s=0).verdicts) == {Verdict.HIT}
-    assert prompt.hits() == 0
 
 
 @pytest.mark.parametrize("appends", ["no", "yes"])
@@ -263,3 +244,24 @@ def test_a_full_server_without_config_is_swept_to_make_room(cluster, start):
     server.ask("FUNCTION", "FLUSH")
     server.ask("HIDDEN", "SET", "maxmemory", "12mb")
     assert erase(store) == 0 and not store.held()
+
+
+def test_the_sync_that_is_due_every_second_is_awaited_whatever_waitaof_says(start):
+    """K917."""
+    (server,) = start(1, "--appendonly", "yes")
+
+    def syncs():
+        """The thread that does them falls asleep after each."""
+        states = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")]
+        (state,) = [each for each in states if "bio_aof" in each]
+        return int(state.partition("\nvoluntary_ctxt_switches:")[2].split()[0])
+
+    with link_to(server) as link:
+        pid = link.info("server")["process_id"]
+        before = syncs()
+        link.write_something()
+        eventually(lambda: syncs() > before)
+        time.sleep(0.1)
+        before = syncs()
+        make_lasting(link)
+        eventually(lambda: syncs() > before, 0.4)

@@ -14,12 +14,9 @@ from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.library import FUNCTION
 from kvpact.backends.valkey.location import TAGS_VARIABLE, parse_location
 from kvpact.backends.valkey.server import Server
-from kvpact.backends.valkey.tags import TAGS_REQUIRED
 from kvpact.cli import main
-from kvpact.executor.transfer.log_file import LogFile
 from kvpact.harness.cluster import reserve_port
 from kvpact.net.address import split_address
-from tests.valkey.steps import KEYS
 
 pytestmark = pytest.mark.valkey
 OLD, NEW = (f"prod:{digit * 64}" for digit in "12")
@@ -84,13 +81,9 @@ def test_where_tags_are_required_a_forger_gains_nothing_by_removing_one(
 
 
 @together_and_apart
-@pytest.mark.parametrize("mode", ["auto", "optional"])
-def test_replicas_with_any_secret_or_none_share_blocks(cluster, start, monkeypatch, mode):
-    """In a store of release 0.9, or by the setting. Without a secret, slices are as 0.9's."""
-    monkeypatch.setenv(TAGS_VARIABLE, mode)
-    url, secrets = (store := start()).url, ["", "one", "other"]
-    if mode == "auto":
-        connect_as_0_9(store)
+def test_with_optional_tags_replicas_with_any_secret_share_blocks(cluster, start, monkeypatch):
+    monkeypatch.setenv(TAGS_VARIABLE, "optional")
+    url, secrets = start().url, ["", "one", "other"]
     keys = [b"by " + secret.encode() for secret in secrets]
     replicas = [
         stored(cluster, url, 2, keys=[key], secret=secret)
@@ -113,43 +106,24 @@ def test_with_a_secret_alone_a_forger_gains_nothing_by_removing_a_tag(cluster, s
         connect_as_0_9(store)
         store[0].ask("FUNCTION", "DELETE", FUNCTION)
         eventually(lambda: reason(replica) is None, 30)
-        assert store[0].ask("FUNCTION", "LIST", "LIBRARYNAME", "kvpact_untagged")
     server, key = forge(store)
     server.ask("HDEL", key, "a00")
     assert reason(replica) is Reason.CHECKSUM
 
 
-def test_blocks_of_0_9_hit_until_the_upgrade_is_finished(cluster, start):
-    early = cluster.replica(1, 4, SIZE, store=(store := start()).url, secret="secret")
-    connect_as_0_9(store)
-    stored(cluster, store.url, keys=[b"a", b"b"], secret="")
-    assert reason(early) is None
-    store[0].ask("FUNCTION", "DELETE", LIBRARY_OF_0_9)
-    assert reason(cluster.replica(1, 4, SIZE, store=store.url, secret="secret")) is None
-    assert main(["upgrade", "--store", store.url]) == 0
-    assert reason(cluster.replica(1, 4, SIZE, store=store.url, secret="secret")) is Reason.CHECKSUM
-    store[0].ask("FUNCTION", "DELETE", FUNCTION)  # so that it opens a new link
-    eventually(lambda: reason(early, b"b") is Reason.CHECKSUM, 30)
-
-
-@pytest.mark.parametrize("reader", ["the writer", "on its machine", "on a new machine"])
-def test_a_new_store_cannot_be_passed_off_as_one_of_0_9(
-    cluster, start, monkeypatch, tmp_path, reader
+@pytest.mark.parametrize("mode", ["", "auto"])
+def test_a_forger_gains_nothing_by_feigning_release_0_9_to_a_new_machine(
+    cluster, start, monkeypatch, tmp_path, mode
 ):
     """K550."""
-    replica = stored(cluster, (store := start()).url, secret="secret")
-    eventually(lambda: TAGS_REQUIRED in LogFile(store.url).load())
-    if reader != "the writer":
-        replica.close()
-    if reader == "on its machine":
-        store[0].ask("FUNCTION", "FLUSH")
-    elif reader == "on a new machine":
-        monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    monkeypatch.setenv(TAGS_VARIABLE, mode)
+    stored(cluster, (store := start()).url, secret="secret").close()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))
+    store[0].ask("FUNCTION", "FLUSH")
     connect_as_0_9(store)
     server, key = forge(store)
     server.ask("HDEL", key, "a00")
-    if reader != "the writer":
-        replica = cluster.replica(1, 4, SIZE, store=store.url, secret="secret")
+    replica = cluster.replica(1, 4, SIZE, store=store.url, secret="secret")
     assert reason(replica) is Reason.CHECKSUM
 
 
@@ -201,19 +175,6 @@ def test_a_router_finds_blocks_of_any_secret(cluster, start):
     assert all(replica.run("offload", replica.run("match", [b"a"]).keys, [0]).ok)
     with Catalog(url, replica.ranks[0].identity, secret="old") as catalog:
         eventually(lambda: catalog.peek([b"a"]).leading_hits, 5)
-
-
-def test_an_empty_server_does_not_speak_for_one_that_is_away(cluster, start):
-    store = start(2)
-    connect_as_0_9(store[1:])
-    stored(cluster, store.url, keys=KEYS, secret="")
-    store[1].pause()
-    early = cluster.replica(1, 4, SIZE, store=store.url, secret="secret", ready=False)
-    eventually(lambda: early.ranks[0].stats().ready and early.run("lookup", KEYS))
-    early.close()
-    store[1].resume()
-    replica = cluster.replica(1, 4, SIZE, store=store.url, secret="secret")
-    assert {reason(replica, key) for key in KEYS} == {None}
 
 
 def test_encrypted_blocks_need_no_tag(cluster, start):

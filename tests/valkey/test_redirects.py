@@ -5,8 +5,7 @@ from cluster import agreed, eventually
 from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason, Verdict
-from tests.valkey.steps import KEYS, call, found, migrate, only_block
-from tests.valkey.test_every_write import log_length
+from tests.valkey.steps import KEYS, found, migrate, only_block
 from tests.valkey.test_resharding import Move
 
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -52,14 +51,13 @@ def test_new_blocks_are_stored_on_their_new_owner(cluster, store, machines, targ
     assert found(replica, KEYS, "moved") == found(replica, done.exact_keys, "moved") == {"moved"}
 
 
-def test_an_earlier_expiry_is_confirmed_by_the_new_owners(cluster, store):
+def test_an_expiry_is_checked_by_the_new_owner(cluster, store):
     replica = linked(replica_of(cluster, store=store.url), 3)
     prompts = (Prompt(replica, 1, number, expire_s=300) for number in range(100))
-    prompt = next(each for each in prompts if store[1].ask("DBSIZE"))
-    eventually(lambda: len({*map(log_length, store)}) == 1)
-    eventually(lambda: not any(call(server, "unsaved") for server in store))
+    prompt = next(each for each in prompts if store[2].ask("DBSIZE"))
     migrate_unseen(store[2], store[0], store)
-    assert prompt.offload(expire_s=0).verdicts == (Verdict.HIT,) and not prompt.hits()
+    assert prompt.offload(expire_s=0).reasons == (Reason.OUTLASTS,) and prompt.hits()
+    assert prompt.offload(expire_s=300).verdicts == (Verdict.HIT,)
 
 
 def test_an_offload_does_not_wait_for_a_move_that_is_stuck(cluster, store):

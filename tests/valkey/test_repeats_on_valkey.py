@@ -20,10 +20,10 @@ def test_one_offload_stores_a_key_up_to_64_times(cluster, start, machines):
 def test_the_servers_work_does_not_grow_with_the_square_of_the_repeats(cluster, start):
     (server,) = store = start()
     replica, keys = cluster.replica(1, 64, 64, store=store.url), [b"same"] * 64
-    assert replica.run("offload", [b"first"], [0], expire_s=3600).ok[0]  # names are now indexed
     before = server.calls("exists")
     assert all(replica.run("offload", keys, range(64), expire_s=3600).ok)
     assert server.calls("exists") - before < 16 * 64
     before = server.calls("hmget")
-    assert all(replica.run("offload", keys, range(64), expire_s=60, if_absent=True).ok)
+    done = replica.run("offload", keys, range(64), expire_s=60, if_absent=True)
+    assert set(done.reasons) == {Reason.OUTLASTS}
     assert server.calls("hmget") - before < 32 * 64

@@ -10,8 +10,7 @@ from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.server import Server
 from kvpact.protocol.revocations import withdrawal
-from tests.valkey.steps import restart
-from tests.valkey.test_every_write import log_length
+from tests.valkey.steps import log_length, restart
 
 pytestmark = pytest.mark.valkey
 

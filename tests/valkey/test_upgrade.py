@@ -16,7 +16,7 @@ from cluster import eventually
 
 from kvpact import Reason, Verdict
 from kvpact.backends.valkey.keys import key_in_slot, slot_of_key
-from kvpact.backends.valkey.location import parse_location
+from kvpact.backends.valkey.location import TAGS_VARIABLE, parse_location
 from kvpact.backends.valkey.retire import retire
 from kvpact.keys.forms import hash_of
 from kvpact.keys.identity import generation_id
@@ -137,6 +137,22 @@ def test_a_snapshot_of_release_0_8_or_later_opens_whole(start, version, join, re
     straggler = join(store, generation="old")
     assert not any(straggler.run("lookup", RETIRED).ok)
     assert set(straggler.run("offload", RETIRED, [0] * 8).reasons) == {Reason.RETIRED}
+
+
+@pytest.mark.parametrize("release", ["0.7", "0.9"])
+def test_with_a_secret_untagged_blocks_stay_and_open_whole_by_the_setting(
+    start, restored, version, join, monkeypatch, release
+):
+    """K550."""
+    if version < 9:
+        pytest.skip("the snapshots are of Valkey 9")
+    if release in released.WRITE_ONCE:
+        released.restore(store := start(), release)
+    else:
+        store = restored(release, running=True)
+    assert not any(join(store, secret="secret").run("reload", KEPT, range(len(KEPT))).ok)
+    monkeypatch.setenv(TAGS_VARIABLE, "optional")
+    assert_whole(join(store, secret="secret"))
 
 
 @pytest.mark.parametrize("servers", released.SERVERS)

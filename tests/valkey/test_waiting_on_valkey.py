@@ -4,11 +4,8 @@ from functools import partial
 import pytest
 from waits import WaitingMatches
 
-from kvpact.backends.valkey import log
-from kvpact.backends.valkey.blankets import names_for
 from kvpact.backends.valkey.keys import key_in_slot
-from kvpact.protocol.debts import Blanket, Debt
-from kvpact.protocol.expiries import Outlasting, expiries
+from tests.valkey.entries import blanket, debt, enter, expiries
 from tests.valkey.steps import call, publish
 
 pytestmark = pytest.mark.valkey
@@ -24,11 +21,9 @@ class TestOnValkey(WaitingMatches):
 
 
 ENDS = {
-    "expiry": lambda _, at_s: expiries([Outlasting(1, b"")], at_s),
-    "debt": lambda name, at_s: [Debt(name, time.time() + 1, at_s).entry(b"", 0)],
-    "blanket": lambda _, at_s: [
-        Blanket(bytes(5), *names_for([(0, 9)], []), time.time(), at_s).entry(0)
-    ],
+    "expiry": lambda _, at_s: expiries([1], at_s),
+    "debt": lambda name, at_s: [debt(name, time.time() + 1, at_s)],
+    "blanket": lambda _, at_s: [blanket(b"", (0, 9), time.time(), at_s)],
 }
 
 
@@ -38,6 +33,6 @@ def test_a_timed_walk_counts_a_time_that_only_the_log_has(start, kind):
     (server,), key = start(), key_in_slot(0, b"0" * 32)
     server.connect()
     publish(server, key, 1)
-    call(server, "revoke", log.with_sums(ENDS[kind](bytes(8), time.time() + 600)))
+    enter(server, *ENDS[kind](bytes(8), time.time() + 600))
     stamps = call(server, "walk", key, "go", "timed")[0]
     assert int(stamps[:16], 16) == 1 and 500_000 < int(stamps[16:], 16) <= 601_000
