@@ -137,6 +137,11 @@ def test_helm_finds_no_fault_and_the_chart_is_of_this_release(tmp_path):
         ({"secret": {}}, "set either"),
         ({"secret": {"value": "a", "existing": "b"}}, "set either"),
         ({"disks": {"count": 0}}, "outlasts its pod"),
+        ({"trustedNetwork": "false"}, "trustedNetwork"),  # K959
+        ({"etcdTls": {"secret": "t", "clientCertificate": "false"}}, "clientCertificate"),
+        ({"etcdTLS": {"secret": "t"}}, "etcdTLS"),  # which would leave TLS off
+        ({"etcdTls": {"name": "t"}}, "name"),
+        ({"disks": {"count": "two"}}, "count"),  # which would be 0
     ],
 )
 def test_the_chart_says_what_it_lacks(tmp_path, mistake, advice):

@@ -1,4 +1,4 @@
-"""K389: with a secret, a link to Valkey or etcd beyond loopback needs TLS or a trusted network."""
+"""K389, K958: a link to Valkey or etcd beyond loopback needs TLS or a trusted network."""
 
 import ctypes
 import subprocess
@@ -6,20 +6,16 @@ from pathlib import Path
 
 import pytest
 from cluster import eventually
-from msgspec.structs import replace
 
 from kvpact import ReplicaError
+from kvpact.backends.valkey.location import TAGS_VARIABLE
 from kvpact.cli import main
-from kvpact.cluster.etcd.client import Client
+from kvpact.cluster.etcd.client import Client, EtcdError
 from kvpact.cluster.etcd.location import parse_location
 from kvpact.cluster.etcd.store import Etcd
-from kvpact.cluster.map.registry import MAP, Change
-from kvpact.cluster.map.storemap import encode_map, unpack_map
 from kvpact.net.exposure import VARIABLE
-from kvpact.protocol.version import TERMS_LEVEL
 from tests.valkey.conftest import binary, start  # noqa: F401
-from tests.valkey.steps import restart
-from tests.valkey.test_protection import reason, stored
+from tests.valkey.test_protection import OLD, reason, stored
 
 # ruff: noqa: F811
 pytestmark = pytest.mark.slow
@@ -50,34 +46,39 @@ def valkey(start):
 
 
 @pytest.mark.valkey
-def test_a_new_valkey_store_needs_tls_or_a_trusted_network(cluster, valkey, monkeypatch, capsys):
+@pytest.mark.parametrize("secret", ["secret", ""])
+@pytest.mark.parametrize("shows_0_10", [False, True])
+def test_valkey_needs_tls_or_a_trusted_network(
+    cluster, valkey, monkeypatch, capsys, secret, shows_0_10
+):
+    """Nothing is sent to it, not even the password."""
+    monkeypatch.setenv("KVPACT_SECRET", secret)
+    monkeypatch.setenv(TAGS_VARIABLE, "optional")
+    if shows_0_10:
+        code = f"#!lua name={LIBRARY_OF_0_10}\nredis.register_function('old', function() end)"
+        valkey[0].ask("FUNCTION", "LOAD", code)
+    valkey[0].ask("ACL", "SETUSER", "ranks", "on", ">word", "~*", "+@all")
+    url = valkey.url.replace("//", "//ranks:word@")
     with pytest.raises(ReplicaError, match=VARIABLE):
-        cluster.replica(1, store=valkey.url)
-    assert main(["erase", "acme", "--yes", "--store", valkey.url]) != 0
-    assert VARIABLE in capsys.readouterr().err and not valkey[0].calls("fcall")
-    assert reason(stored(cluster, valkey.url, secret="")) is None
+        cluster.replica(1, store=url)
+    for command in ["erase", "acme", "--yes"], ["upgrade"]:
+        assert main([*command, "--store", url]) != 0 and VARIABLE in capsys.readouterr().err
+    assert not (valkey[0].calls("auth") or valkey[0].calls("fcall"))
     monkeypatch.setenv(VARIABLE, "1")
-    assert reason(stored(cluster, valkey.url)) is None
+    assert reason(stored(cluster, url)) is None and valkey[0].calls("auth")
 
 
 @pytest.mark.valkey
-def test_a_valkey_store_of_0_10_needs_neither_until_its_upgrade(
-    cluster, valkey, monkeypatch, capsys, tmp_path
+def test_slices_from_another_machine_are_checked_unless_the_operator_says_not(
+    cluster, valkey, monkeypatch
 ):
-    code = f"#!lua name={LIBRARY_OF_0_10}\nredis.register_function('old', function() end)"
-    valkey[0].ask("FUNCTION", "LOAD", code)
+    monkeypatch.setenv(VARIABLE, "1")
+    with pytest.raises(ReplicaError, match="KVPACT_SECRET"):
+        cluster.replica(1, store=valkey.url, secret="")
     assert reason(stored(cluster, valkey.url)) is None
-    restart(valkey[0])  # which loses the library
-    assert main(["upgrade", "--store", valkey.url]) != 0 and VARIABLE in capsys.readouterr().err
-    assert reason(running := stored(cluster, valkey.url)) is None
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "new"))  # K886
-    assert reason(stored(cluster, valkey.url, keys=[b"b"])) is None
-    with monkeypatch.context() as trusting:
-        trusting.setenv(VARIABLE, "1")
-        assert main(["upgrade", "--store", valkey.url]) == 0
-    with pytest.raises(ReplicaError, match=VARIABLE):
-        cluster.replica(1, store=valkey.url)
-    assert reason(running) is None
+    assert reason(stored(cluster, valkey.url, secret="", encryption_keys=OLD)) is None
+    monkeypatch.setenv(TAGS_VARIABLE, "optional")
+    assert reason(stored(cluster, valkey.url, keys=[b"b"], secret=""), b"b") is None
 
 
 @pytest.fixture
@@ -95,32 +96,21 @@ def assert_refused(cluster, url, monkeypatch, cache):
 
 
 @pytest.mark.etcd
-def test_a_new_store_in_etcd_needs_tls_or_a_trusted_network(cluster, url, monkeypatch, tmp_path):
+@pytest.mark.parametrize("secret", ["secret", ""])
+def test_etcd_needs_tls_or_a_trusted_network(cluster, url, monkeypatch, tmp_path, capsys, secret):
+    monkeypatch.setenv("KVPACT_SECRET", secret)
     node = cluster.node("8MiB", "--join", url)
     eventually(lambda: VARIABLE in repr(node.stats()))
     location = parse_location(url)
     etcd = Etcd(Client(location), location.name)
-    assert not etcd.recent_map()
-    cluster.node("8MiB", "--join", url, env={VARIABLE: "1"})
-    eventually(etcd.recent_map)
-    assert_refused(cluster, url, monkeypatch, tmp_path / "new")
-    monkeypatch.setenv(VARIABLE, "1")
-    assert reason(stored(cluster, url)) is None
-
-
-@pytest.mark.etcd
-def test_a_store_of_0_10_in_etcd_needs_neither_until_its_upgrade(
-    cluster, url, monkeypatch, tmp_path, capsys
-):
-    location = parse_location(url)
-    etcd = Etcd(Client(location), location.name)
-    cluster.node("8MiB", "--join", url, env={VARIABLE: "1"})
-    earlier = replace(unpack_map(eventually(etcd.recent_map)), first_level=TERMS_LEVEL)
-    etcd.commit(Change(put={MAP: encode_map(earlier)}))
-    assert main(["upgrade", "--store", url]) != 0 and VARIABLE in capsys.readouterr().err
-    assert reason(running := stored(cluster, url)) is None
+    with pytest.raises(EtcdError, match=VARIABLE):
+        etcd.recent_map()
     with monkeypatch.context() as trusting:
         trusting.setenv(VARIABLE, "1")
-        assert main(["upgrade", "--store", url]) == 0
+        assert not etcd.recent_map()
+        cluster.node("8MiB", "--join", url)
+        eventually(etcd.recent_map)
     assert_refused(cluster, url, monkeypatch, tmp_path / "new")
-    assert reason(running) is None
+    assert main(["upgrade", "--store", url]) != 0 and VARIABLE in capsys.readouterr().err
+    monkeypatch.setenv(VARIABLE, "1")
+    assert reason(stored(cluster, url)) is None

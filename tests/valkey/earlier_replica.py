@@ -35,8 +35,8 @@ def serve(store, address):
             (kind, arguments, terms), op_id = pickle.load(sys.stdin.buffer), op_id + 1
             done = getattr(executor, kind)(op_id, *arguments, **terms).result(60)
             facts = {name: getattr(done, name) for name in ("ok", "keys", "exact_keys")}
-            for name in "verdicts", "reasons":
-                facts[name] = tuple(word and str(word) for word in getattr(done, name))
+            facts["verdicts"] = tuple(map(str, done.verdicts))
+            facts["reasons"] = tuple(why and str(why) for why in done.reasons)
             pickle.dump(SimpleNamespace(**facts), sys.stdout.buffer)
             sys.stdout.flush()
 

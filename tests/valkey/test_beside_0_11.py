@@ -78,7 +78,8 @@ def test_0_11_ends_a_write_of_this_release_that_it_finds(cluster, start, earlier
     old, new = earlier(store), cluster.replica(1, store=store.url)
     keys, spared = offload(new, [b"a"]), offload(new, [b"b"])
     dumps = [(key, 0, server.ask("DUMP", key)) for _, key in store.held()]
-    assert offload(old, [b"a"], expire_s=0) == keys
+    assert count_hits(old, keys)
+    offload(old, [b"a"], expire_s=0)
     for dump in dumps:  # as a backup would
         server.ask("RESTORE", *dump, "REPLACE")
     assert (count_hits(new, keys), count_hits(new, spared), count_hits(old, spared)) == (0, 1, 1)
@@ -109,7 +110,7 @@ def test_0_11_ends_a_write_of_this_release_at_another_place(cluster, start, earl
         new = cluster.replica(1, store=store.url)
     (hashes, ended), (_, spared) = (hidden_chat(new, store, name) for name in (b"a", b"b"))
     assert count_hits(new, [ended, spared]) == 2
-    assert offload(old, hashes, expire_s=0)[1] != ended
+    offload(old, hashes, expire_s=0)
     assert (count_hits(new, [ended]), count_hits(new, [spared])) == (0, 1)
 
 

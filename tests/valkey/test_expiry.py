@@ -17,11 +17,10 @@ def test_a_write_keeps_its_own_expiry_and_nothing_is_retained(cluster, start):
     assert not any(lasting.stored.retained) and not any(lasting.match(retain_s=300).retained)
     early = Prompt(replica, expire_s=2)
     assert all(early.offload(plain := early.hashes, if_absent=True, expire_s=2).ok)
-    ended_s = early.ended_s
-    renewed = early.offload(expire_s=300)  # which stores it anew if the machine has stalled
-    early.ended_s = ended_s
+    renewed = early.offload(expire_s=300)  # which stores it anew only if the machine has stalled
     early.wait_out(2)
-    assert not count_hits(replica, [*early.stored.exact_keys, *plain]) and lasting.hits() == 4
+    assert not (count_hits(replica, early.stored.exact_keys) or count_hits(replica, plain))
+    assert lasting.hits() == 4
     assert len(store.held()) == 4 + renewed.verdicts.count(Verdict.STORED)
     assert all(early.offload().ok) and early.match().leading_hits == 4
 
