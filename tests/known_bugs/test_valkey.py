@@ -4,7 +4,6 @@ import json
 
 import pytest
 from cluster import eventually
-from proxy import Proxy
 
 from kvpact import Reason
 from tests.known_bugs.test_under_load import kvpact
@@ -85,17 +84,3 @@ def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
     dead.kill()
     eventually(lambda: b"cluster_state:fail" in kept.ask("CLUSTER", "INFO"))
     assert any(replica.run("lookup", KEYS).ok)
-
-
-@open_bug("K929", strict=False)
-def test_a_long_offload_reports_no_hit_once_a_ban_has_succeeded(cluster, start):
-    store, keys = start(), [b"%d" % n for n in range(33)]
-    with Proxy(store[0].address) as proxy:
-        url = f"valkey://{proxy.address}"
-        replica = cluster.replica(1, 1, 100_000, store=url, generation="old")
-        assert replica.run("offload", keys[:1], [0]).ok[0]
-        proxy.bytes_per_s, before = 600_000, store[0].calls("hset")
-        (call,) = replica.submit("offload", keys, [0] * len(keys), if_absent=True)
-        eventually(lambda: store[0].calls("hset") > before)
-        retire_old(store)
-        assert "hit" not in call.result(20).verdicts

@@ -1,12 +1,14 @@
-"""K929: a read that the server has answered before a ban reports no hit once that has succeeded."""
+"""K929: a call that the server has answered before a ban reports no hit once that has succeeded."""
 
 import time
+from functools import partial
 from math import inf
 
 import pytest
 from cluster import eventually
-from proxy import DOWN, Proxy
+from proxy import DOWN, UP, Proxy
 
+from kvpact import Reason
 from kvpact.backends.valkey import retire
 from kvpact.backends.valkey.location import parse_location
 from kvpact.keys.identity import tenant_id
@@ -59,3 +61,26 @@ def test_a_reload_that_is_stopped_before_it_hears_of_a_ban_has_no_hit(cluster, s
         assert retire.retire(parse_location(store.url), "old") == [None]
         assert not any(call.result(20).ok)
         proxy.bytes_per_s = inf
+
+
+@pytest.mark.parametrize("banned", BANS)
+def test_a_long_offload_reports_no_hit_once_a_ban_has_succeeded(cluster, start, banned):
+    """It has found its first block, and its second is on its way for as long as the ban takes."""
+    store, keys = start(), [b"found", b"new"]
+    with Proxy(store[0].address) as proxy:
+        url = f"valkey://{proxy.address}"
+        replica = cluster.replica(1, 1, 16 << 20, store=url, generation="old")
+        offload = partial(replica.submit, "offload", if_absent=True, tenant="acme")
+        eventually(lambda: offload(keys[:1], [0])[0].result(60).ok[0])
+        proxy.hold(UP, after_bytes=1 << 20)
+        (call,) = offload(keys, [0, 0])
+        eventually(lambda: proxy.held_bytes)
+        proxy.bytes_per_s = 500_000
+        proxy.release()
+        assert BANS[banned](parse_location(store.url)) == [None]
+        was_open, proxy.bytes_per_s = not call.done(), inf
+        done = call.result(60)
+    if banned == "another tenant":
+        assert done.reasons[0] in (None, Reason.NODE_UNHEALTHY)  # the latter if the machine stalls
+    else:
+        assert not (was_open and done.ok[0])

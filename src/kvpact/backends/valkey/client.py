@@ -112,11 +112,11 @@ class ValkeyClient:
         link = self._links[-1 if step is Step.PUT else 0]
         if step is Step.CLAIM and (task.terms or NO_TERMS).tenant:
             self._begin_era()
-        if step is Step.GET and self._age_s(task) > OVERDUE_S:
+        if _may_hit(batch) and self._age_s(task) > OVERDUE_S:
             self._ask_bans(task)  # it may be stopped before it can ask at its end
         if step is Step.PUT and not task.wanted:
             self._note_life(link, task)
-        link.add(job, partial(self._finish_reload if step is Step.GET else self._finish, job))
+        link.add(job, partial(self._check_bans, job))
 
     def _begin_era(self) -> None:
         """So that no erasure which the server has lost takes new writes, if it is brought back."""
@@ -219,8 +219,10 @@ class ValkeyClient:
 
         self._links[0].add(question := AskBans(self._serial, self._age_s(task)), answered)
 
-    def _finish_reload(self, job: BatchJob) -> None:
+    def _check_bans(self, job: BatchJob) -> None:
         task = job.batch.task
+        if not (_may_hit(job.batch) or codes.HIT in job.codes):
+            return self._finish(job)
         if task.progress.sure_until_s == inf:
             task.progress.heard_of_bans(task.progress.taken_s)
         if self._age_s(task) < STILL_S or task.batches.keys() != {job.batch}:
@@ -261,6 +263,11 @@ class ValkeyClient:
 
     def broke(self, cause: str, final: bool) -> None:
         self._listener.failed(self.node, cause, final)
+
+
+def _may_hit(batch: Batch) -> bool:
+    """Whether its task may end with hits, which a ban could have overtaken by then."""
+    return batch.step in (Step.GET, Step.LOOKUP) or codes.HIT in batch.task.codes
 
 
 def _is_held(task: Task, positions: list[int], answer: bytes) -> bool:

@@ -114,7 +114,7 @@ class _Operation(Struct, gc=False):
     verdict: Decided | None = None
     amending: Amending | None = None
     renews_until_s: float = inf  # if a fault has left it little time
-    identity: bytes = b""  # of the blocks, if its vote rests on reads
+    identity: bytes = b""  # of the blocks, if its vote rests on the nodes' answers
     sent_batches: int = 0  # by the executor, before those
 
     @property
@@ -333,7 +333,8 @@ class Operations:
         if not task or (task.step and self._roll_call.awaits(operation.id)):
             return
         if operation.stage is WAITING:
-            operation.stage = WORKING
+            operation.stage, operation.sent_batches = WORKING, self._revocations.sent_batches
+            operation.identity = self._tasks.scope(operation.call.generation)
             self._transfers.start(task)
 
     def _build(self, operation: _Operation, shared_id: object) -> Task:
@@ -468,15 +469,16 @@ class Operations:
             operation.renews_until_s = min(operation.renews_until_s, self._loop.now + OVERDUE_S)
         return twins
 
-    def _is_banned(self, operation: _Operation) -> bool:
-        """Whether a retirement or an erasure may cover what it has read. A node checks each answer,
-        but the last may come long after the first."""
+    def _ban_on(self, operation: _Operation) -> int:
+        """The code that a node gives a write, if a retirement or an erasure may cover what the
+        operation has found. A node checks each answer, but the last may be long after the first."""
         call, log = operation.call, self._revocations.log
-        return bool(log.erasing) and (
-            call.generation in log.retired
-            or operation.identity in log.retired_identities
-            or self._revocations.was_erased((call.terms or NO_TERMS).tenant, operation.sent_batches)
-        )
+        if not log.erasing:
+            return 0
+        if call.generation in log.retired or operation.identity in log.retired_identities:
+            return codes.RETIRED
+        tenant = (call.terms or NO_TERMS).tenant
+        return codes.CANCELLED * self._revocations.was_erased(tenant, operation.sent_batches)
 
     def _cast(self, operation: _Operation, vote: Vote) -> None:
         operation.stage, operation.vote, vote.operation = VOTED, None, operation.id
@@ -485,8 +487,11 @@ class Operations:
         if operation.id == _NO_ID:
             operation.vote = vote
             return
-        if operation.identity and self._is_banned(operation):
-            _drop_hits(vote)
+        if operation.identity and (code := self._ban_on(operation)):
+            if operation.call.kind == OFFLOAD:
+                vote.codes = vote.codes.replace(_YES, codes.whole(code))
+            else:
+                _drop_hits(vote)
         if not self._outcomes.has_room:
             vote = Vote(operation.id, b"", codes.whole(codes.OVERLOADED))
         elif not self._member.is_sole and codes.any_yes(vote.codes):
