@@ -58,6 +58,23 @@ def test_a_reload_has_no_hit_that_was_banned_while_it_ran(ban, shape):
 
 
 @shapes
+@pytest.mark.parametrize("ban", ["retire", "erase", "erase another"])
+def test_an_offload_has_no_hit_that_was_banned_while_it_ran(ban, shape):
+    """K929."""
+    with slow_store(shape) as world:
+        replica, old, new = world.replicas[0], world.fresh_keys(2), world.fresh_keys(40)
+        assert world.finish(world.start(replica, Kind.OFFLOAD, old, tenant="acme")).ok
+        offload = world.start(replica, Kind.OFFLOAD, old + new, tenant="acme")
+        wait(world, 1)
+        if ban == "retire":
+            retire(world, replica.ranks[0].generation)
+        else:
+            erase(world, "acme" if ban == "erase" else "other")
+        verdicts = world.finish(offload).first.completion.verdicts
+        assert verdicts.count(Verdict.HIT) == 2 * (ban == "erase another")
+
+
+@shapes
 def test_a_waiting_match_has_no_hit_that_was_retired_since_its_last_walk(shape):
     """K659."""
     with slow_store(shape) as world:
