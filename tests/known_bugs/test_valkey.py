@@ -8,7 +8,7 @@ from cluster import eventually
 from kvpact import Reason
 from tests.known_bugs.test_under_load import kvpact
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.test_resharding import Move
+from tests.valkey.steps import restart
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
 
@@ -67,14 +67,13 @@ def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
 
 
 @open_bug("K358")
-def test_plain_keys_whose_slot_is_on_its_way_outlast_the_upgrade(restored):
-    source, target = store = restored("0.7", 2)
-    stamp, move = Running(store, "0.7").write(PLAIN[0]), Move(store, source, PLAIN[0])
-    move.begin()
-    source.connect()
-    move.finish()
-    target.connect()
-    assert served(target, PLAIN[0]) == stamp
+def test_plain_keys_outlast_the_upgrade_of_a_server_that_has_restarted(restored):
+    old = Running(restored("0.7"), "0.7")
+    stamp = old.write(PLAIN[0])
+    old.server.ask("SAVE")
+    restart(old.server)
+    old.server.connect()
+    assert served(old.server, PLAIN[0]) == stamp
 
 
 @open_bug("K164")

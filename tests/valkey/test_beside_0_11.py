@@ -102,12 +102,11 @@ def hidden_chat(replica, store, name):
 def test_0_11_ends_a_write_of_this_release_at_another_place(cluster, start, earlier, is_upgraded):
     """It has read the server's keys before, and has found no life that is longer than its own."""
     old = earlier(store := start())
-    if not is_upgraded:  # so this one knows nothing of it
-        new = cluster.replica(1, store=store.url)
-    offload(old, [b"first"], expire_s=0)
+    old.run("lookup", [b"first"])  # by when its library is there
     if is_upgraded:
         assert main(["upgrade", "--store", store.url]) == 0
-        new = cluster.replica(1, store=store.url)
+    new = cluster.replica(1, store=store.url)
+    offload(old, [b"first"], expire_s=0)
     (hashes, ended), (_, spared) = (hidden_chat(new, store, name) for name in (b"a", b"b"))
     assert count_hits(new, [ended, spared]) == 2
     offload(old, hashes, expire_s=0)

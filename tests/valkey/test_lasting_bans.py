@@ -10,7 +10,9 @@ from retention.prompts import Prompt, replica_of, run
 
 from kvpact import Catalog
 from kvpact.backends.valkey import retire
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.jobs import Revoke
+from kvpact.backends.valkey.keys import key_in_slot
 from kvpact.backends.valkey.lasting import make_lasting
 from kvpact.backends.valkey.library import FUNCTION, LIBRARY
 from kvpact.backends.valkey.link import ValkeyLink
@@ -18,8 +20,20 @@ from kvpact.backends.valkey.location import parse_location
 from kvpact.cli import main
 from kvpact.keys.identity import generation_id, tenant_id
 from kvpact.net.loop import Loop
+from kvpact.protocol import codes
 from kvpact.protocol.revocations import retirement
-from tests.valkey.steps import AT_ONCE, call, log_length, name, only_block, replicated, restart
+from tests.valkey.steps import (
+    AT_ONCE,
+    call,
+    complete,
+    log_length,
+    name,
+    only_block,
+    replicated,
+    restart,
+    step,
+    wait_until_well,
+)
 from tests.valkey.test_resharding import Move
 from tests.valkey.test_saved_log import link_to
 
@@ -265,3 +279,30 @@ def test_the_sync_that_is_due_every_second_is_awaited_whatever_waitaof_says(star
         before = syncs()
         make_lasting(link)
         eventually(lambda: syncs() > before, 0.4)
+
+
+def test_a_server_that_is_put_back_serves_nothing_until_another_has_told_it_the_bans(start):
+    """K6. No machine that knows of the ban takes part."""
+    server, *others = store = start(3, "--cluster-node-timeout", 600_000)
+    key, generation = key_in_slot(0, b"0" * 32), generation_id("old")
+    server.connect()
+    assert complete(server, key, 1, generation) == codes.STORED
+    step(server, "publish", key, 1)
+    server.ask("SAVE")
+    snapshot = Path(server.ask("CONFIG", "GET", "dir")[1].decode(), "dump.rdb")
+    backup = snapshot.read_bytes()
+    assert retire.retire(parse_location(store.url), "old") == [None] * 3
+    server.kill()
+    snapshot.write_bytes(backup)
+    server.start()
+    wait_until_well(store)
+    assert server.ask("EXISTS", key)
+    for other in others:
+        other.pause()
+    with pytest.raises(ServerError, match="know the bans"):
+        server.connect()
+    others[0].resume()
+    server.connect()
+    assert step(server, "get", key)[0] == codes.ABSENT
+    others[0].pause()
+    server.connect()  # it is asked only once

@@ -497,3 +497,48 @@ def test_a_replaced_write_that_an_abandoned_move_left_behind_stays_hidden(restor
     assert target.ask("EXISTS", PLAIN[0][:-1])
     target.connect()
     assert not served(target, PLAIN[0])
+
+
+@pytest.mark.parametrize("release", ["0.5", "0.6", "0.7"])
+@pytest.mark.parametrize("opened", ["source", "both", "both, once the key has moved"])
+def test_plain_keys_whose_slot_is_on_its_way_outlast_the_upgrade(restored, release, opened):
+    """K358."""
+    source, target = store = restored(release, 2)
+    old, move = Running(store, release), Move(store, source, PLAIN[0])
+    stamp, outdated = old.write(PLAIN[0]), PLAIN[0][:-1] + b"}"
+    source.ask("HSET", outdated, "state", b"%016x%016x" % (1, stamp), "generation", "g")
+    move.begin()
+    if opened == "both, once the key has moved":
+        move.carry()
+    for server in store[: 1 if opened == "source" else 2]:
+        server.connect()
+    move.finish()
+    target.connect()
+    assert [served(target, key) for key in (PLAIN[0], outdated + b":")] == [stamp, 0]
+
+
+@pytest.mark.parametrize("is_evicted", [False, True])
+@pytest.mark.parametrize("is_moving_again", [False, True])
+def test_a_replaced_write_that_its_server_cannot_show_at_the_upgrade_stays_hidden(
+    restored, is_evicted, is_moving_again
+):
+    """K1006."""
+    source, target = store = restored("0.7", 2)
+    old, move = Running(store, "0.7"), Move(store, source, PLAIN[0])
+    old.write(PLAIN[0])
+    move.begin()
+    move.carry()
+    move.abandon()
+    stamp = old.write(PLAIN[0])
+    if is_moving_again:
+        move.begin()
+    for server in store:
+        server.connect()
+    if is_evicted:
+        source.ask("DEL", PLAIN[0][:-1])
+    move.by_key()
+    target.ask("SAVE")
+    restart(target)
+    wait_until_well(store)
+    target.connect()
+    assert served(target, PLAIN[0]) == (0 if is_evicted else stamp)

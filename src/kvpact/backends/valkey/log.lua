@@ -117,11 +117,17 @@ function requests.era(arguments)
 end
 
 do
-  local began_s = tonumber(call('TIME')[1])
+  local began_s, has_heard_members = tonumber(call('TIME')[1]), false
 
   -- Answers when this copy of the log was begun. It may lack any erasure from before that.
   function requests.began()
     return began_s
+  end
+
+  -- Answers 1 once it has been given `arguments[2]`. See restarts.py.
+  function requests.has_heard_members(arguments)
+    has_heard_members = has_heard_members or arguments[2] ~= nil
+    return has_heard_members and 1 or 0
   end
 end
 

@@ -35,6 +35,13 @@ def bring(server: Server, entries: Sequence[bytes], *manner: str) -> None:
         server.call("revoke", with_sums(entries[at : at + PAGE_ENTRIES]), *manner)
 
 
+def add(server: Server, entries: Sequence[bytes]) -> None:
+    """Puts them in force, and saves them as soon as the server has room."""
+    if entries:
+        bring(server, entries)
+        catch_up(server)
+
+
 def save(server: Server) -> None:
     """All entries that are in force."""
     while page := server.call("unsaved"):

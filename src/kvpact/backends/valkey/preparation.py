@@ -1,9 +1,11 @@
 """Makes a server ready for a link's work, or says why it cannot be used."""
 
 from dataclasses import dataclass
+from functools import partial
 
 from kvpact.backends.valkey import log
 from kvpact.backends.valkey.errors import ServerError
+from kvpact.backends.valkey.restarts import hear_from_members
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
 from kvpact.migrations.valkey import labels
@@ -33,9 +35,12 @@ def prepare(server: Server) -> Setup:
     server.call("check", "first")
     log.bring(server, labels.unmarked_retirements(server, server.location.seeds))
     log.catch_up(server)
+    hear_from_members(server, topology)
     left_out = {topology.myself, *topology.idle}
     others = {name: address for name, address in topology.addresses.items() if name not in left_out}
-    advice = [labels.open_blocks(server, topology.clustered, others), _eviction_advice(server)]
+    cluster = labels.Cluster(topology.myself, others) if topology.clustered else None
+    opened = labels.open_blocks(server, cluster, partial(log.add, server))
+    advice = [opened, _eviction_advice(server)]
     has_0_11, began_s = server.has_library(LIBRARY_OF_0_11), server.call("began")
     return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), has_0_11, began_s)
 

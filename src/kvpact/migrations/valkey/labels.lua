@@ -9,7 +9,22 @@ do
   local TURN_MS = 5000 -- by when a sifter that has not called is taken for dead
   local KEYS_A_PAGE = 1000
 
+  local UNREAD_SLOT = '2900000000000000' -- a kind of entry; see labels.py
+
   local is_sifted, sifter_heard_ms = false, nil
+  local unread_slots, entries_read = {}, 0
+
+  local function is_plain(key)
+    return sub(key, -1) == '}'
+  end
+
+  local function is_in_unread_slot(key)
+    for at = entries_read + 1, #entries do
+      if sub(entries[at], 1, 16) == UNREAD_SLOT then unread_slots[little_endian(sub(entries[at], 49))] = true end
+    end
+    entries_read = #entries
+    return next(unread_slots) and unread_slots[slot_of(key)]
+  end
 
   -- Not if it is withdrawn, or hidden by a write that may have replaced it. Nor a copy of a shared
   -- prompt, whose stamp begins with 8 or more, and which a withdrawal of the original cannot name.
@@ -22,9 +37,10 @@ do
   function find_earlier(block)
     if not is_sifted then return end
     local key = sub(block, 1, -2)
-    local fields = call('HMGET', key, 'state', 'generation', 'ways')
+    local fields = call('HMGET', key, 'state', 'generation', 'ways', 'sifted')
     local stamp, ways = stamp_in(fields[1]), fields[3]
     if not stamp or is_revoked(key, stamp, fields[2]) then return end
+    if is_plain(key) and not fields[4] and is_in_unread_slot(key) then return end
     return key, stamp, ways and string.gsub(ways, '^(%dkvpact.*[^:])$', '%1:')
   end
 
@@ -45,28 +61,38 @@ do
   end
 
   -- `arguments[2]` is a cursor of SCAN. Answers the next, and then a line for each block that would
-  -- be read: its key, state, generation in hex, and time of expiry.
+  -- be read and is not known to count: its key, state, generation in hex, and time of expiry. Last
+  -- come the hash slots of the plain keys that the server has but does not show.
   function requests.earlier_blocks(arguments)
     read_clock()
     sifter_heard_ms = now_ms
     local page = call('SCAN', arguments[2], 'MATCH', 'kvpact:{*[^:]', 'COUNT', KEYS_A_PAGE)
-    local lines = {}
+    local lines, unread = {}, {}
     for _, key in ipairs(page[2]) do
-      local fields = redis.pcall('HMGET', key, 'state', 'generation') -- its slot may be elsewhere
-      if stamp_in(fields[1]) and fields[2] then
+      local fields = redis.pcall('HMGET', key, 'state', 'generation', 'sifted')
+      if fields.err and is_plain(key) then unread[#unread + 1] = slot_of(key) end
+      if stamp_in(fields[1]) and fields[2] and not fields[3] then
         local bytes = {string.byte(fields[2], 1, -1)}
         local generation = string.format(string.rep('%02x', #bytes), unpack(bytes))
         local expiry_ms = string.format('%.0f', call('PEXPIRETIME', key))
         lines[#lines + 1] = table.concat({key, fields[1], generation, expiry_ms}, ' ')
       end
     end
-    return {page[1], table.concat(lines, '\n')}
+    return {page[1], table.concat(lines, '\n'), unread}
   end
 
   -- `arguments[2]` has keys, each with its state. One that has been written again since is spared.
   function requests.delete_earlier(arguments)
     for key, state in string.gmatch(arguments[2], '(%S+) (%S+)') do
       if redis.pcall('HGET', key, 'state') == state then call('DEL', key) end
+    end
+    return 0
+  end
+
+  -- Likewise. These count from now on, on whichever server they come to lie.
+  function requests.keep_earlier(arguments)
+    for key, state in string.gmatch(arguments[2], '(%S+) (%S+)') do
+      if redis.pcall('HGET', key, 'state') == state then call('HSET', key, 'sifted', '') end
     end
     return 0
   end

@@ -5,15 +5,19 @@ been replaced by ending its *label*, and only their library's variables say whic
 So a server is *sifted* once, before any of its blocks is read: each that the earlier library hides
 is deleted. The rest need no label from then on, and outlast what today's blocks outlast.
 
-That library may not know, as when the server has since started from a file, or a hash slot is on
-its way. A plain key may then have been replaced, so it is deleted too. A placed key was written
-only once. It stays, unless a later write beside it has another label.
+That library may not know, as when the server has since started from a file. A plain key may then
+have been replaced, so it is deleted too. A placed key was written only once. It stays, unless a
+later write beside it has another label.
+
+In a cluster, an abandoned move leaves keys on a server that can neither show nor delete them, and a
+later move brings them into service. So plain keys that count are marked, and an entry of the log
+hides the unmarked ones of each hash slot that a sifter could not read.
 """
 
 import re
 import time
 from binascii import unhexlify
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import cache, partial
 from hashlib import sha1
@@ -25,7 +29,7 @@ from valkey.crc import key_slot
 
 from kvpact.notes import cache_path
 from kvpact.protocol import codes
-from kvpact.protocol.revocations import retirement
+from kvpact.protocol.revocations import ENTRY, retirement
 
 READER = files(__package__).joinpath("labels.lua").read_bytes()
 
@@ -39,6 +43,9 @@ _LIBRARIES = {
     2: b"kvpact_d9457a2ce3ec",
 }
 _RETIRED, _SIFTED = b"kvpact_retired_", b"kvpact_sifted"  # libraries that are marks
+_UNREAD_SLOT = 41  # a kind of entry. It has no subject, and the number is the hash slot
+_TICKET = b"sifter"  # a server repeats a label to the ticket that got it, so all sifters use one
+_ELSEWHERE = codes.NODE_UNHEALTHY  # an earlier library does not serve the block's hash slot
 _LABEL = 16  # characters
 _WAIT_S, _POLL_S = 0.5, 0.02  # for another executor that sifts
 _MEMBER_S = 0.25  # for another server of the cluster to answer
@@ -60,6 +67,11 @@ class Server(Protocol):
     def process(self) -> str: ...
 
     def dial(self, address: str, timeout_s: float) -> AbstractContextManager["Server"]: ...
+
+
+class Cluster(NamedTuple):
+    myself: str  # the server's name
+    others: Mapping[str, str]  # the address of each other primary, by name
 
 
 class _Block(NamedTuple):
@@ -99,9 +111,11 @@ def unmarked_retirements(server: Server, seeds: Sequence[str]) -> list[bytes]:
     return [retirement(generation) for generation in generations]
 
 
-def open_blocks(server: Server, clustered: bool, others: Mapping[str, str]) -> str:
-    """Returns once they are served, or else with advice for the operator. `others` has the address
-    of each of the cluster's other primaries, by name."""
+def open_blocks(
+    server: Server, cluster: Cluster | None, enter: Callable[[list[bytes]], None]
+) -> str:
+    """Returns once they are served, or else with advice for the operator. `enter` adds to the
+    server's log."""
     until_s = time.monotonic() + _WAIT_S
     while (turn := server.call("ask_to_sift")) == b"wait":
         if time.monotonic() > until_s:
@@ -114,7 +128,9 @@ def open_blocks(server: Server, clustered: bool, others: Mapping[str, str]) -> s
         if not server.has_library(_SIFTED):
             if turn == b"denied":
                 return DENIED
-            _sift(server, clustered, others)
+            with ExitStack() as stack:
+                unread = _sift(server, cluster, stack)
+            enter([ENTRY.pack(_UNREAD_SLOT, b"", slot) for slot in sorted(unread)])
             with suppress(ConnectionError):  # it is full, and is sifted again after a restart
                 server.load_mark(_SIFTED)
         outcome = "done"
@@ -123,32 +139,75 @@ def open_blocks(server: Server, clustered: bool, others: Mapping[str, str]) -> s
     return ""
 
 
-def _sift(server: Server, clustered: bool, others: Mapping[str, str]) -> None:
+def _sift(server: Server, cluster: Cluster | None, stack: ExitStack) -> set[int]:
+    """Returns the hash slots in which it has plain keys that it does not show."""
+    clustered, latest = cluster is not None, max(_releases(server), default=0)
     survey = cache(partial(_survey, server, clustered))  # a second scan, so only if it is needed
+    members = cache(partial(_dial_all, server, cluster.others if cluster else {}, stack))
     # Only the libraries of 0.2 and 0.3 can stand side by side, and each may know of an end.
     releases = [each for each in _releases(server) if _can_tell(server, each, survey)]
-    if clustered and (latest := max(_releases(server), default=0)) >= 5:
-        releases = [latest] if _fetch_labels(server, latest, others) else releases
+    if clustered and latest >= 5 and _fetch_labels(server, latest, members):
+        releases = [latest]
     # In a cluster, one that has been emptied answers as if all its hash slots were on their way.
     is_emptied = clustered and any(n >= 5 and not _ask(server, n, "wanted")[0] for n in releases)
     label_of_0_1 = _label_of_0_1(server, clustered)
+    # By hash slot that is on its way: its label, and the words of the verdicts that it has put off.
+    legacies: dict[int, list[bytes]] = {}
+
+    def fetch_legacies(cluster: Cluster, blocks: Iterable[_Block]) -> None:
+        """The library says nothing of such a slot's keys, but its last server still has the label,
+        and every key that bears that is current."""
+        if slots := {key_slot(each.key) for each in blocks if each.is_plain} - legacies.keys():
+            everyone = {**members(), cluster.myself: server}
+            lines = map(bytes.split, _yielded(server, everyone, latest, _TICKET, sorted(slots)))
+            legacies.update({slot: [] for slot in slots} | {int(s): words for s, *words in lines})
 
     def counts(block: _Block, *answers: int) -> bool:
         if is_emptied or codes.ABSENT in answers:
             return False
         if set(answers) == {codes.HIT} or (not answers and block.label == label_of_0_1):
             return True
-        return not block.is_plain and block.label not in survey().ended
+        if not block.is_plain:
+            return block.label not in survey().ended
+        words = legacies.get(key_slot(block.key), [])
+        return words[:1] == [block.label] and block.key not in words
 
-    for blocks in _pages(server):
+    unread: set[int] = set()
+    for blocks in _pages(server, clustered, unread):
         keys = b" ".join(block.key for block in blocks)
         answers = [_ask(server, release, "get", keys, "") for release in releases]
-        hidden = [each[0] for each in zip(blocks, *answers, strict=False) if not counts(*each)]
-        if hidden:
-            server.call("delete_earlier", b" ".join(b"%b %b" % block[:2] for block in hidden))
+        judged = list(zip(blocks, *answers, strict=False))
+        if cluster and releases == [latest] and latest >= 5:
+            fetch_legacies(cluster, [block for block, code in judged if code == _ELSEWHERE])
+        kept = {each[0] for each in judged if counts(*each)}
+        hidden = [block for block in blocks if block not in kept]
+        marked = [block for block in kept if clustered and block.is_plain]
+        for request, some in ("delete_earlier", hidden), ("keep_earlier", marked):
+            if some:
+                _call(server, clustered, request, b" ".join(b"%b %b" % each[:2] for each in some))
+    return unread
 
 
-def _fetch_labels(server: Server, release: int, others: Mapping[str, str]) -> bool:
+def _call(server: Server, clustered: bool, *arguments: bytes | str) -> Any:
+    """A server shows the keys of a hash slot that is arriving only to those who ask. Those count as
+    unread if the user may not."""
+    if clustered:
+        with suppress(ConnectionError):
+            server.ask("ASKING")
+    return server.call(*arguments)
+
+
+def _dial_all(server: Server, addresses: Mapping[str, str], stack: ExitStack) -> dict[str, Server]:
+    members = {}
+    for name, address in addresses.items():
+        with suppress(ConnectionError):
+            members[name] = stack.enter_context(server.dial(address, _MEMBER_S))
+    return members
+
+
+def _fetch_labels(
+    server: Server, release: int, members: Callable[[], Mapping[str, Server]]
+) -> bool:
     """A hash slot's label stays with its last server until an old replica brings it. Do that, as
     such a replica would, and return whether any came."""
     try:
@@ -158,16 +217,11 @@ def _fetch_labels(server: Server, release: int, others: Mapping[str, str]) -> bo
             raise
         return False
     any_came = False
-    with ExitStack() as stack:
-        members = {}
-        for name, address in others.items() if wanted else ():
-            with suppress(ConnectionError):
-                members[name] = stack.enter_context(server.dial(address, _MEMBER_S))
-        for ticket, slots in wanted:
-            lines = _yielded(server, members, release, ticket, slots)
-            any_came = any_came or bool(lines)
-            while lines:
-                del lines[: _ask(server, release, "take", ticket, b"\n".join(lines))]
+    for ticket, slots in wanted:
+        lines = _yielded(server, members(), release, ticket, slots)
+        any_came = any_came or bool(lines)
+        while lines:
+            del lines[: _ask(server, release, "take", ticket, b"\n".join(lines))]
     return any_came
 
 
@@ -194,7 +248,7 @@ def _survey(server: Server, clustered: bool) -> _Survey:
     """One label counts at a time for the placed keys of a hash slot, or of a lone server."""
     latest_ms: dict[int, dict[bytes, int]] = {}
     generations = set()
-    for blocks in _pages(server):
+    for blocks in _pages(server, clustered, set()):
         generations |= {block.generation for block in blocks}
         for block in (each for each in blocks if not each.is_plain):
             beside = latest_ms.setdefault(key_slot(block.key) if clustered else 0, {})
@@ -219,10 +273,12 @@ def _first(pattern: bytes, text: bytes) -> bytes:
     return found[1] if (found := re.search(pattern, text)) else b""
 
 
-def _pages(server: Server) -> Iterator[list[_Block]]:
+def _pages(server: Server, clustered: bool, unread: set[int]) -> Iterator[list[_Block]]:
+    """It adds to `unread`, as `_sift` returns that."""
     cursor = b"0"
     while True:
-        cursor, lines = server.call("earlier_blocks", cursor)
+        cursor, lines, slots = _call(server, clustered, "earlier_blocks", cursor)
+        unread.update(slots)
         if lines:
             yield [_Block(*line.split()) for line in lines.splitlines()]
         if cursor == b"0":
