@@ -47,3 +47,18 @@ would do so on a host, but not in a container. It was not built.
 
 **Left to try.** Both ways are new features, and were not built. The library could evict before Valkey does, which needs its own order of use for all keys, through restarts and migrations.
 And `stored` could wait for `WAIT` and `WAITAOF`, which takes each offload up to a second, and does nothing for a server that has neither a replica nor such a file.
+
+**An evictor was tried,** in [experiments/valkey/evictions.py](../../experiments/valkey/evictions.py). Above 85% of `maxmemory`, the library deletes the writes that it published first.
+The server has 32 MiB and blocks have 64 KiB, in batches of 16. Each figure is one run, beside other tests.
+
+| | New blocks lost, of 800, flat out | The same, if the server turns over in 5 s | Head kept of a chain of twice its size, at that pace | The same, with a match before each batch |
+|---|---|---|---|---|
+| As it is | 1 | 0 | 0 | 1 |
+| `maxmemory-samples 64` | 4 | 0 | 0 | 4 |
+| The evictor | 0 | 0 | 0 | 0 |
+
+We had guessed that more samples would help. They did not, and a slower pace did: Valkey dates a use only to the second, so a server that turns over in about a second cannot tell new from old.
+Renewing the head does not keep it either, since a chain that fills the server makes all keys equally recent.
+
+The evictor was not kept. It gives up 15% of the memory to cure a loss that no server showed at the slower pace, and real ones take far longer to turn over.
+It evicts popular prompts as soon as others, and its list is gone after a restart or a reshard. To keep heads it would need each key's place in its chain and its last use, which is the index of kvpact's own nodes.

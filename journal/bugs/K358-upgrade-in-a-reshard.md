@@ -29,3 +29,12 @@ and `tests/known_bugs/test_valkey.py`.
 
 Argument: a plain key lies in a half-moved hash slot, whose label no server will give. In one run it is the latest write. In the other an abandoned move left it behind, and it was replaced elsewhere.
 The bytes are the same, so it is dropped. Waiting for the move's end was weighed again, and not built: a reshard always has an open slot, and keys that reach a sifted server meanwhile would be served unchecked.
+
+**That argument was wrong.** It took for granted that no server will give the label. A source that is migrating a slot serves none of its keys, but still holds the label, and yields it to any ticket.
+And release 0.7 relabels before it writes, so every key that bears the label is current. Taking the label would have cost replicas of 0.7 that slot, but they no longer work beside this release.
+
+So a sifter now asks for the labels of such slots, under one ticket that all sifters share, since a server repeats its answer only to the same ticket. It reads arriving keys with `ASKING`, and marks the plain keys that count,
+so that a target which is sifted later keeps them. All nine cases of `test_plain_keys_whose_slot_is_on_its_way_outlast_the_upgrade` pass, with the libraries of 0.5, 0.6 and 0.7. Reading that code found [K1006](K1006-unread-key-is-never-sifted.md).
+
+**What stays** is a label that no server has any more, as after a restart. A server starts from a file. In one run the key was replaced after that was saved, and in the other not. The server is the same in both, and the first must miss.
+`tests/valkey/test_upgrade.py` has the first run, and `tests/known_bugs/test_valkey.py` the second. A target that has never run the old library also drops the keys that reach it before their source is sifted.

@@ -1,8 +1,8 @@
 # K860: A crash or failover of Valkey can undo an earlier expiry
 
-State: Open
+State: Withdrawn
 
-It is fixed for a call that finds the block, and open for the time that an absent server is owed.
+[A write's expiry never changes](../fixed-expiries-on-valkey.md), so there is no earlier expiry to undo. That is a weaker promise, and no fix. The rest of this page is about 0.11, whose code and tests for it are gone.
 
 **Found by** an independent test of the fixes, as a lead. A server restarted from a snapshot that was older than the call, and a replica on a new machine reloaded the blocks.
 
@@ -18,8 +18,6 @@ A file that is put back by hand, or a Valkey replica that restarts from its own 
 **What is left.** An independent test of the fix showed that a debt is still confirmed from memory. It is lost if all other servers crash before they save it, and no machine that knew it takes part.
 Making debts wait in the same way was weighed, and not built: with slow snapshots or a dead Valkey replica, one absent server would then stop new blocks on the others.
 Left to try: begin the keeper's snapshot at once, without waiting for it. That would only shorten the time at risk.
-
-**Test.** [test_lasting_expiries.py](../../tests/valkey/test_lasting_expiries.py). [test_valkey.py](../../tests/known_bugs/test_valkey.py) shows what stays, and is expected to fail.
 
 **Cost.** Only calls that really shorten a stored write pay: a new connection and a few round trips, or up to about 2 s with `appendfsync everysec`.
 A server that has snapshots alone is forked, and if it is large, such calls fail until its next snapshot. They also fail while a Valkey replica is away. An ACL user needs `+wait +waitaof +bgsave`.

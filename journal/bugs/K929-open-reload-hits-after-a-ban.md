@@ -1,8 +1,6 @@
 # K929: on Valkey, an open reload hit just after a ban
 
-State: Open
-
-It is fixed for reloads, and open for the verdict `hit` of an offload.
+State: Fixed
 
 **Found by** an independent test of the connectors, in three runs of three on a slow link. A reload reported hits 0.5 to 0.8 s after `retire` or `erase` had succeeded.
 
@@ -17,11 +15,13 @@ However a reload ends, it now loses its hits if it is older than 2 s and has had
 
 As in [K752](K752-long-reload-hits-after-retire.md), a rank that is paused may still report blocks that it had got before.
 
-**What is left.** An offload that is open across a ban still says `hit` for the blocks that it had found before, 4 s after the command on a slow link. No bytes are served.
-Letting its last batch ask for bans was built, and changed nothing: the executor checks only reads against its log, on any store. Left to try: check offloads there too.
-A lookup or a match whose answers are spread over more than 2.3 s still depends on the poll. No run has shown a hit from that.
+**Offloads.** One that was open across a ban still said `hit` for the blocks that it had found before, 4 s after the command on a slow link. No bytes were served.
+Letting its last batch ask for bans had changed nothing, since the executor checked only reads against its log, on any store. It now checks offloads there too, and such a block fails as `retired`, or after an erasure as `cancelled`.
+On Valkey, lookups and offloads that have a hit ask for bans by the same rule as reloads.
 
-**Test.** [test_reads_across_a_ban.py](../../tests/valkey/test_reads_across_a_ban.py). [test_valkey.py](../../tests/known_bugs/test_valkey.py) shows what stays, and is expected to fail.
+A match whose answers are spread over more than 2.3 s still depends on the poll. No run has shown a hit from that.
+
+**Test.** `tests/valkey/test_reads_across_a_ban.py`, and `tests/simulated/test_long_calls.py` for kvpact's own nodes.
 
 **Cost.** `retire` and `erase` take 2.3 s longer. A reload of over 1.3 s takes one more round trip, after the slices that its link is carrying then: with eight reloads on 3 MB/s, the first ended after 5.7 s in place of 2.4 s.
 One that a deadline or a fault ends after over 2 s may miss altogether. With no fault, that was seen at 3 MB/s for each rank, and not at 4.5.
