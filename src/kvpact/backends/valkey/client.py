@@ -152,7 +152,8 @@ class ValkeyClient:
             if code == codes.UNDECIDED:
                 for rank in notice.ranks:
                     steps[b"abstain %d %d" % (rank, notice.size)].append(position)
-            elif code != codes.HIT:
+            # Neither has a write to abort, and a late rank must still find the block.
+            elif code not in (codes.HIT, codes.OUTLASTS):
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
         if (stored := steps.get(b"publish")) and self._cluster.neighbours.shorten:
             writes = keys_at(notice, stored), tickets_at(notice, stored)
