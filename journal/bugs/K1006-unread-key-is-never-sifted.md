@@ -15,4 +15,4 @@ Hiding the block by its name was weighed first. That would have hidden the curre
 
 **Test.** `tests/valkey/test_upgrade.py`.
 
-**Cost.** In a cluster, one more field for each plain key of 0.7, and `+asking` for an ACL user. A server that 0.8 to 0.11 has sifted is not sifted again, since the labels are gone.
+**Cost.** In a cluster, one more field for each plain key of 0.7. A server that 0.8 to 0.11 has sifted is not sifted again, since the labels are gone.

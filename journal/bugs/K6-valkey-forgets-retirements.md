@@ -29,10 +29,11 @@ only with every server's files and every machine's copy.
 **A further attempt on Valkey** had a restarted server withhold its old blocks until a rank vouched for its log. It is not in the code: no independent test saw it, and if all servers restart and one stays away, all earlier blocks would miss.
 
 **Asking the other servers.** That attempt failed because it wanted a log that was known to be whole, or all logs. A cluster allows a weaker rule at almost no cost, since Valkey itself stops once half of the primaries are lost.
-Before its first work after a start, a server is given the saved logs of half of the primaries, itself included. Above 16 primaries that is 7 of 15 drawn at random. So a ban holds unless about half of them are put back,
+Before its first work, a server that has started with keys is given the saved logs of half of the primaries, itself included. Above 16 primaries that is 7 of 15 drawn at random. So a ban holds unless about half of them are put back,
 whichever servers are slow or out of a rank's reach. Before, one restored server was enough, if a rank on a new machine did not hear the others within 0.8 s.
 
-The cost: while no rank reaches half of the primaries, a server that has just started serves nothing. See `backends/valkey/restarts.py` and `tests/valkey/test_lasting_bans.py`.
+The cost: while no rank reaches half of the primaries, such a server serves nothing. Our first version asked that of empty servers too, and failed the test of a new cluster whose other members are silent.
+An empty server has no banned block, but can take new ones of a retired generation until a rank reaches another. See `backends/valkey/restarts.py` and `tests/valkey/test_lasting_bans.py`.
 
 What stays is a lone server, a cluster of two, or half of a larger one. In one run they are saved, a ban succeeds, and they are put back. In the other they are saved and crash, with no ban.
 Valkey keeps nothing outside those files, so the servers are the same, and the second run must hit.

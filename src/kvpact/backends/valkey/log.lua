@@ -117,17 +117,18 @@ function requests.era(arguments)
 end
 
 do
-  local began_s, has_heard_members = tonumber(call('TIME')[1]), false
+  local began_s = tonumber(call('TIME')[1])
+  local may_be_backup = find(call('INFO', 'keyspace'), 'keys=', 1, true) ~= nil
 
   -- Answers when this copy of the log was begun. It may lack any erasure from before that.
   function requests.began()
     return began_s
   end
 
-  -- Answers 1 once it has been given `arguments[2]`. See restarts.py.
-  function requests.has_heard_members(arguments)
-    has_heard_members = has_heard_members or arguments[2] ~= nil
-    return has_heard_members and 1 or 0
+  -- Answers 1 if the server had keys then, until it is given `arguments[2]`. See restarts.py.
+  function requests.needs_other_logs(arguments)
+    may_be_backup = may_be_backup and not arguments[2]
+    return may_be_backup and 1 or 0
   end
 end
 

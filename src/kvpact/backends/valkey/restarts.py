@@ -1,4 +1,4 @@
-"""A server of a cluster gets the others' logs before its first work after a start.
+"""A server of a cluster that starts with keys gets the others' logs before its first work.
 
 Nothing shows whether it has started from its latest file, or from a backup that lacks a ban. A ban
 succeeds only once every server has it. So it holds unless half of them have been put back.
@@ -25,7 +25,7 @@ def hear_from_members(server: Server, topology: Topology) -> None:
     """Raises ServerError while too few of them answer."""
     others = sorted({*topology.members} - {topology.myself})
     asked = random.sample(others, min(len(others), MOST_ASKED))
-    if not (lacking := len(asked) // 2) or server.call("has_heard_members"):
+    if not (lacking := len(asked) // 2) or not server.call("needs_other_logs"):
         return
     logs = SimpleQueue[list[bytes] | None]()
 
@@ -49,6 +49,6 @@ def hear_from_members(server: Server, topology: Topology) -> None:
             log.add(server, [entry for entry in entries if entry not in known])
             known.update(entries)
             if not (lacking := lacking - 1):
-                server.call("has_heard_members", "yes")
+                server.call("needs_other_logs", "no more")
                 return
     raise ServerError("it has started anew, and most other servers, which know the bans, are away")
