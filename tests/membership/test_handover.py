@@ -10,9 +10,9 @@ from cluster import eventually
 from losing_time import losing_time
 from membership.blocks import COUNT, Chain, all_stored, real, stop, store_all
 from proxy import Proxy
+from store.sides import PIECE_BYTES
 
 from kvpact.cluster.map.shares import RAMP_STEPS
-from kvpact.protocol.copies import PIECE_BYTES
 from kvpact.sizes import MIN_RANGES as RANGES
 
 

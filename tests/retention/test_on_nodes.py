@@ -8,15 +8,10 @@ import pytest
 from cluster import eventually, together_and_apart
 from disk.nodes import disk_flags, quiet_folder
 from durable import restart
-from msgspec.structs import replace
-from raw import GENERATION, RawClient, block_id, get_request
 from retention.prompts import Prompt, flood, replica_of, run, share
 
 from kvpact import Reason, Verdict
 from kvpact.node.volume.saved_logs import LogFile
-from kvpact.protocol import codes
-from kvpact.protocol.messages import Answer, Offload, Part, Put
-from kvpact.protocol.terms import Terms
 
 
 @together_and_apart
@@ -148,18 +143,6 @@ def test_a_viral_prompt_that_is_read_from_a_spare_is_retained_at_a_home_too(clus
         assert all(replica.holds(slot, name) for slot, name in enumerate(prompt.hashes))
 
 
-def test_an_executor_of_release_0_9_gets_no_expiring_block_to_copy(cluster):
-    with RawClient(cluster.node().address) as old:
-        offload = Offload(bytes(16), GENERATION, 1, 1, 4, Terms(expire_s=300))
-        old.ask(Put(1, offload, Part((0,), (0,), 4), bytes(2), block_id(1)), [b"data"])
-        old.settle(offload.tag)
-        old.store(block_id(2), b"data")
-        for_copy = get_request(99, block_id(1) + block_id(2), 4)
-        for_copy.counts = False
-        assert list(old.ask(for_copy).codes) == [codes.ABSENT, codes.HIT]
-        assert old.get(block_id(1), 4) == b"data"
-
-
 def test_offloads_with_one_deadline_or_one_expire_s_hit_and_add_nothing_to_the_log(cluster):
     """K486. Each takes another while to reach the node."""
     cluster.node("2MiB", "--data-dir", folder := quiet_folder(cluster))
@@ -185,19 +168,3 @@ def test_a_kill_undoes_no_reported_renewal_of_a_block_that_is_only_on_disk(clust
     restart(node)
     eventually(lambda: node.stats().drives_well)
     assert node.stats().disk_retained_bytes >= 4 * (16 << 10)
-
-
-@pytest.mark.parametrize("is_first", [False, True])
-def test_all_parts_of_a_reload_of_release_0_9_get_an_expiring_block(cluster, is_first):
-    """K756. Only one part counts, and they come in any order."""
-    with RawClient(address := cluster.node().address) as one, RawClient(address) as other:
-        offload = Offload(bytes(16), GENERATION, 1, 1, 4, Terms(expire_s=300))
-        one.ask(Put(1, offload, Part((0,), (0,), 4), bytes(2), block_id(1)), [b"data"])
-        one.settle(offload.tag)
-        counting = get_request(99, block_id(1), 4)
-        parts = [(other, replace(counting, counts=False)), (one, counting)]
-        if not is_first:
-            assert one.ask(parts.pop()[1]).codes == codes.whole(codes.HIT)
-        for link, get in parts:
-            link.send(get)
-        assert all(link.receive(Answer).codes == codes.whole(codes.HIT) for link, _ in parts)

@@ -9,20 +9,21 @@ from msgspec import msgpack, structs
 
 from kvpact.cluster.map.shares import first_map, renumbered
 from kvpact.cluster.map.storemap import Volume
-from kvpact.cluster.node.handover import Giver, Ranges, Taker
+from kvpact.cluster.node.handover import Giver, Ranges, answer_hand
 from kvpact.cluster.node.layout import Mapped
 from kvpact.net._pump import gather, scatter
 from kvpact.node.copy.ends import Ends, Way
 from kvpact.node.copy.service import Copying
 from kvpact.node.copy.shelf import Shelf
 from kvpact.node.link.turns import Turns
-from kvpact.protocol.copies import Hand, Load
+from kvpact.protocol.copies import Hand, Load, Parcel
 from kvpact.protocol.messages import Answer, NodeGreeting, Ping
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.version import LEVEL
 from kvpact.timing import TICK_S
 
 CAPACITY_BYTES = 4 << 20
+PIECE_BYTES = 256 << 10  # a block of this size is a long one
 STORE = b"s" * 16
 VOLUMES = Volume("a", "a:1"), Volume("b", "b:1")
 
@@ -53,7 +54,6 @@ class Wire:
         self.is_abandoned = True
         if self.far:
             self.far.side.copying.receiver.forget(self.far)
-            self.far.side.taker.forget(self.far)
 
 
 class FarEnd:
@@ -75,7 +75,7 @@ class FarEnd:
                 scatter(into.region.view, into.extents, memoryview(data))
                 into.arrived(True)
             case Hand():
-                self.send(self.side.taker.answer(self, request))
+                self.send(answer_hand(self.side.ranges, request))
             case Ping():
                 self.send(Answer(request.id))
             case _:
@@ -105,7 +105,6 @@ class Side:
         self.copying = Copying(self.ends, str, self.index.published.revoked)
         self.ranges = Ranges(self._volume)
         self.giver = Giver(name, STORE, self.ranges, self.copying)
-        self.taker = Taker(self.ranges, self.ends)
         self.copying.copier.chores.start(self.giver.run())
 
     def follow(self, current):
@@ -134,12 +133,14 @@ class Side:
         }
 
     def piece(self, writes):
-        """With its data, as in a `Hand`."""
         lot = self.shelf.lend(list(writes), CAPACITY_BYTES)
-        (piece,) = lot.pieces
-        piece.data = gather(self.region.view, lot.extents, sum(n for _, n in lot.extents))
         self.shelf.take_back(lot)
+        (piece,) = lot.pieces
         return piece
+
+    def hear_of(self, piece):
+        """Raises ProtocolError if it does not add up."""
+        FarEnd(self).read(Parcel(1, b"", [piece], is_urgent=True), None)
 
     def step(self, other):
         """Takes the last answers in, and sends what follows. True if `other` got blocks' bytes."""

@@ -18,12 +18,11 @@ from kvpact.node.index.damage import SHUNNED_S
 from kvpact.node.link.spare import LONGEST_GAP_S, SpareTurns
 from kvpact.node.link.turns import Transfer, Turns
 from kvpact.protocol.copies import AskOwed, Check, Copy, Parcel, Roster
-from kvpact.protocol.expiries import Outlasting, expiries
 from kvpact.protocol.keeping import Keeping, with_lead
 from kvpact.protocol.messages import Job
 from kvpact.protocol.revocations import HAS_PAIRS, erasure, quota, withdrawal
 from kvpact.protocol.terms import Terms
-from kvpact.protocol.version import OLDEST_LEVEL
+from kvpact.protocol.version import OLDEST_LEVEL, TERMS_LEVEL
 
 TENANT = b"t" * 12
 
@@ -87,10 +86,9 @@ def test_a_block_that_has_ended_does_not_return(how):
     assert giver.giver.is_idle and not any(held(taker.index, blocks))
 
 
-@pytest.mark.parametrize("lacks", ["speaks", "in_force"])
-def test_a_node_that_cannot_keep_terms_gets_only_the_blocks_without(lacks):
+def test_a_node_that_cannot_keep_terms_gets_only_the_blocks_without():
     (giver, taker), rng = pair(), Random(0)
-    setattr(taker, lacks, OLDEST_LEVEL)
+    taker.in_force = OLDEST_LEVEL
     all_terms = None, Terms(TENANT), None, Terms(expire_s=90), None
     blocks = [run_of(rng, 1)[0] for _ in all_terms]
     for block, terms in zip(blocks, all_terms, strict=True):
@@ -179,11 +177,11 @@ def test_a_retained_block_stays_if_its_taker_has_meanwhile_got_a_copy_that_is_no
     assert all(held(taker.index, blocks)) and all(held(giver.index, blocks))
 
 
-def test_release_0_9_gets_no_block_whose_expiry_came_later():
-    """K487."""
+@pytest.mark.parametrize("level", [OLDEST_LEVEL, TERMS_LEVEL])
+def test_a_node_of_release_0_9_or_0_10_gets_no_block_and_the_giver_keeps_them(level):
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
-    taker.speaks = OLDEST_LEVEL
-    revoke(giver.index, *expiries(map(Outlasting, giver.store(blocks, 100)), 90))
+    taker.speaks = level
+    giver.store(blocks, 100)
     giver.give(taker)
     assert all(held(giver.index, blocks)) and not any(held(taker.index, blocks))
 

@@ -189,7 +189,9 @@ def test_a_long_log_is_read_in_pages_and_new_entries_reach_only_its_own_ranks(cl
     entries = [retirement(rng.randbytes(16)) for _ in range(PAGE_ENTRIES + 5)]
     own, foreign = (
         cluster.enter_context(
-            RawClient(node.address, greeting=ExecutorGreeting(Serial(name, 1), name).encode())
+            RawClient(
+                node.address, greeting=ExecutorGreeting(Serial(name, 1), name, level=LEVEL).encode()
+            )
         )
         for name in (ONE, ANOTHER)
     )

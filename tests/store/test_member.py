@@ -23,6 +23,7 @@ from kvpact.protocol.messages import (
     Serial,
 )
 from kvpact.protocol.revocations import store_id
+from kvpact.protocol.version import LEVEL
 
 OWN, ORIGIN = store_id("etcd/own"), 5
 
@@ -57,7 +58,7 @@ class Host:
 
 
 def rank(store=OWN, origin=ORIGIN):
-    return ExecutorGreeting(Serial(bytes(16), 1), store, origin).encode()
+    return ExecutorGreeting(Serial(bytes(16), 1), store, origin, LEVEL).encode()
 
 
 def test_only_a_miss_of_another_nodes_block_is_answered_as_moved():

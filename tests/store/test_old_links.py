@@ -19,6 +19,7 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.revocations import store_id
 from kvpact.protocol.stamps import first_stamp
+from kvpact.protocol.version import LEVEL
 
 BLOCK = block_id("key")
 CAPACITY_BYTES = 4 << 20
@@ -29,7 +30,7 @@ def link(cluster):
     address = cluster.node(str(CAPACITY_BYTES)).address
 
     def link(number, caller=b"c" * 16):
-        greeting = ExecutorGreeting(Serial(caller, number), store_id(address)).encode()
+        greeting = ExecutorGreeting(Serial(caller, number), store_id(address), level=LEVEL).encode()
         return cluster.enter_context(RawClient(address, greeting=greeting))
 
     return link

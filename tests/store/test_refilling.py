@@ -21,7 +21,7 @@ class Node:
             ends=SimpleNamespace(process=bytes(16)),
             chores=SimpleNamespace(start=self._chores.append),
         )
-        link = SimpleNamespace(opened=None, takes_parcels=True, ask=lambda question: None)
+        link = SimpleNamespace(opened=SimpleNamespace(result=True), ask=lambda question: None)
         self.pairs = Pairs(copier, bytes(16), self._layout(current), lambda _: link)
         self._chores.clear()
         self.follow(current)

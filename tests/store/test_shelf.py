@@ -17,21 +17,14 @@ from indexes import (
     walk,
 )
 from msgspec import structs
-from store.sides import CAPACITY_BYTES, STORE, Side, giving_all_to
+from store.sides import CAPACITY_BYTES, PIECE_BYTES, STORE, Side, giving_all_to
 
 from kvpact.net.links import ProtocolError
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.protocol import codes
-from kvpact.protocol.copies import PIECE_BYTES
 from kvpact.protocol.messages import Offload
 from kvpact.protocol.revocations import withdrawal
-from kvpact.protocol.version import LEVEL, OLDEST_LEVEL
 from kvpact.timing import EXPIRY_S
-
-
-@pytest.fixture(autouse=True, params=[LEVEL, OLDEST_LEVEL], ids=["parcels", "as with 0.9"])
-def _either_way(request, monkeypatch):
-    monkeypatch.setattr(Side, "speaks", request.param)
 
 
 def pair(**options):
@@ -248,7 +241,7 @@ def test_writes_in_doubt_need_a_position_each(positions):
     piece = giver.piece(zip(blocks, orphaned(giver, blocks)[1], strict=True))
     piece.unsettled.positions = array("H", positions).tobytes()
     with pytest.raises(ProtocolError):
-        taker.taker.take(giver, piece)
+        taker.hear_of(piece)
 
 
 def test_a_node_that_is_drained_before_any_map_has_it_gives_its_blocks():
@@ -315,9 +308,9 @@ def test_a_long_block_whose_link_breaks_half_way_leaves_nothing():
     assert taker.index.snapshot().used_bytes == 3 * PIECE_BYTES
 
 
-@pytest.mark.parametrize("field", ["ids", "stamps", "sums", "forks", "data"])
+@pytest.mark.parametrize("field", ["ids", "stamps", "sums", "forks"])
 def test_a_piece_that_does_not_add_up_is_refused(field):
     (giver, taker), blocks = pair(), run_of(Random(0), 2)
     piece = giver.piece(zip(blocks, giver.store(blocks, 10), strict=True))
     with pytest.raises(ProtocolError):
-        taker.taker.take(giver, structs.replace(piece, **{field: getattr(piece, field)[1:]}))
+        taker.hear_of(structs.replace(piece, **{field: getattr(piece, field)[1:]}))

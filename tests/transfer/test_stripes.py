@@ -23,6 +23,7 @@ from kvpact.net.links import REFUSED, ProtocolError
 from kvpact.protocol import codes, messages
 from kvpact.protocol.messages import Answer, Get, Job, NodeGreeting, Offload, Part, Ping, Shed
 from kvpact.protocol.requests import decode_request
+from kvpact.protocol.version import LEVEL
 from kvpact.timing import HEARTBEAT_S, IDLE_STRIPE_S, MAX_STEP_S, OVERDUE_S, TICK_S, VERDICT_S
 
 ID, RANKS, LARGE = b"i" * 16, 4, 2 << 20
@@ -46,7 +47,7 @@ class Link:
         self.started_s, self.heard_s, self.discard_slices = 0, 1, Mock()
 
     def open(self, process=ID):
-        self.opened(self, msgpack.encode(NodeGreeting(ID, process)))
+        self.opened(self, msgpack.encode(NodeGreeting(ID, process, level=LEVEL)))
 
     def send(self, message, payload=None):
         self.sent.append(decode_request(message))

@@ -38,6 +38,7 @@ from kvpact.protocol.requests import Request, decode_request
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES, retirement, withdrawal
 from kvpact.protocol.shortening import Expire
 from kvpact.protocol.stamps import first_stamp, stamps_from
+from kvpact.protocol.version import LEVEL
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
 
 ID, STAMPS = b"i" * 16, array("Q", [5, 6]).tobytes()
@@ -126,7 +127,7 @@ def open_client():
     context = Context(network, 1, 1, listener, None, None)
     client = NativeClient("n", bytes, context, Occupants({}), {}, checks_address=False)
     client.probe()
-    network.dial.call_args.args[3](Mock(), msgpack.encode(NodeGreeting(ID, ID)))
+    network.dial.call_args.args[3](Mock(), msgpack.encode(NodeGreeting(ID, ID, level=LEVEL)))
     for step in (LOOKUP, CLAIM, WALK):
         offload = OFFLOAD if step is CLAIM else None
         task = Task(0, step, ID * 2, offload=offload)

@@ -177,12 +177,7 @@ class NodeClient(Protocol):
 
 
 class TrialRunner(ABC):
-    """A `NodeClient` whose node may be able to say whether it is slow."""
-
-    @property
-    @abstractmethod
-    def runs_trials(self) -> bool:
-        """Known once the node has answered."""
+    """A `NodeClient` whose node can say whether it is slow."""
 
     @abstractmethod
     def start_trial(self, trial: Trial, done: Callable[[Finding], None]) -> None:
@@ -190,12 +185,7 @@ class TrialRunner(ABC):
 
 
 class CopyMaker(ABC):
-    """A `NodeClient` whose node may be able to copy blocks to another."""
-
-    @property
-    @abstractmethod
-    def makes_copies(self) -> bool:
-        """Known once the node has answered."""
+    """A `NodeClient` whose node can copy blocks to another."""
 
     @abstractmethod
     def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:

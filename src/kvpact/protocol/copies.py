@@ -18,7 +18,6 @@ from kvpact.protocol.messages import (
 )
 from kvpact.sizes import MAX_KEYS, MAX_RANKS, MAX_SLICE_BYTES
 
-PIECE_BYTES = 256 << 10  # of blocks, in one `Hand`
 MAX_BORROWERS = 256  # tenants, in one `AskOwed`
 MAX_PIECES = 32  # in one message, which keeps each node busy for a few milliseconds
 
@@ -32,7 +31,7 @@ class Unsettled(Plain):
 
 
 class Piece(Plain):
-    """Some whole blocks of one offload, or a part of one."""
+    """Some whole blocks of one offload."""
 
     generation: Id
     identity: Id
@@ -44,7 +43,7 @@ class Piece(Plain):
     stamps: Stamps
     sums: bytes  # array("Q"), with one for each rank of each block
     forks: bytes  # for each block, whether it is a fork point
-    offset: Annotated[int, Meta(ge=0)]
+    offset: Annotated[int, Meta(ge=0)]  # unused, like the next. Release 0.11 expects both
     data: bytes
     unsettled: Unsettled | None = None  # unless they are known to be `stored`
     sizes: bytes = b""  # array("I"): the stored bytes of each slice. Empty if all are plain
@@ -150,22 +149,14 @@ class AskOwed(Tagged, tag=60):
 
 
 class Hand(Tagged, tag=42):
-    """From a node: has this one that map? Only release 0.9 sends, or is sent, blocks in it. The
-    answer is `Handed`."""
+    """From a node: has this one that map? The answer is `Handed`."""
 
     map_id: bytes
-    pieces: Annotated[list[Piece], Meta(max_length=MAX_PIECES)]
-    # In place of pieces: the ids and stamps of writes that were SAVING.
-    saving: Annotated[
-        list[tuple[Id, Annotated[int, Meta(ge=1)]]], Meta(max_length=MAX_BATCH_BLOCKS)
-    ] = []  # noqa: RUF012 (msgspec copies it)
+    pieces: Annotated[list[Piece], Meta(max_length=0)]  # release 0.11 expects the field
 
 
 SAVING = 2  # the taker has the block, but not yet safe on a disk
 
 
 class Handed(Tagged, tag=43):
-    map_id: bytes = b""  # the giver's, if the node has that very map. Otherwise it took nothing
-    kept: bytes = b""  # for each block, whether the giver is done with it, or SAVING
-    offset: Annotated[int, Meta(ge=0)] = 0  # from which to go on, if a block is not whole yet
-    wait: bool = False  # the node's disks are behind, or another giver has the turn
+    map_id: bytes = b""  # the giver's, if the node has that very map

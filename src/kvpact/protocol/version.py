@@ -16,3 +16,13 @@ TERMS_LEVEL = 11  # of 0.10: a write may have terms, such as a tenant or an expi
 NAMES_LEVEL = 12  # of 0.11: a node finds a block's writes by its name, at any place
 ENDS_LEVEL = 13  # a write's expiry never changes
 LEVEL = 13
+LEAST_PEER_LEVEL = NAMES_LEVEL  # of any replica or node that this release works with
+
+
+def too_old(role: str, level: int) -> str:
+    """Why a peer below LEAST_PEER_LEVEL is refused."""
+    release = "0.10" if level == TERMS_LEVEL else "0.9"
+    return (
+        f"the {role} runs kvpact {release}, and {RELEASE} works only beside 0.11 and later; "
+        f"upgrade the {role}"
+    )

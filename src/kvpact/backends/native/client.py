@@ -178,18 +178,10 @@ class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
         else:
             self.tell(Settle(tag, notice.verdict, request_id))
 
-    @property
-    def runs_trials(self) -> bool:
-        return self.level > OLDEST_LEVEL
-
     def start_trial(self, trial: Trial, done: Callable[[Finding], None]) -> None:
         trial.id = next(self._ids)
         self._trials[trial.id] = done
         self.tell(trial)
-
-    @property
-    def makes_copies(self) -> bool:
-        return self.level > OLDEST_LEVEL
 
     def order_copy(self, blocks: bytes, stamps: bytes, address: str, place: int) -> None:
         self._tell_list()

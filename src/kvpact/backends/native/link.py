@@ -51,7 +51,7 @@ from kvpact.protocol.messages import (
 from kvpact.protocol.requests import Request
 from kvpact.protocol.revocations import ENTRY, level_after, split_entries
 from kvpact.protocol.terms import Terms
-from kvpact.protocol.version import OLDEST_LEVEL
+from kvpact.protocol.version import LEAST_PEER_LEVEL, OLDEST_LEVEL, too_old
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
 MAX_IGNORED = 64  # they count towards the node's limit on open requests
@@ -164,6 +164,8 @@ class NodeLink(ABC):
             said = _decode_greeting(greeting)
         except DecodeError:
             return self._failed(Refusal("protocol error: a greeting that is no node's", False))
+        if said.level < LEAST_PEER_LEVEL:
+            return self._failed(Refusal(too_old("node", said.level)))
         link.handler, link.max_message = self, MAX_MESSAGE_BYTES
         winner = self._attempts.pop(index)
         for attempt in self._attempts:

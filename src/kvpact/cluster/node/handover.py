@@ -29,12 +29,10 @@ from math import inf
 from kvpact.cluster.map.registry import Report
 from kvpact.cluster.map.storemap import StoreMap, Volume, names
 from kvpact.cluster.timing import HURRIED_ROUND_S, LONGEST_ROUND_S
-from kvpact.keys.identity import ID_BYTES, split_ids
-from kvpact.node.copy import piecemeal
+from kvpact.keys.identity import ID_BYTES
 from kvpact.node.copy.backlog import Backlog
 from kvpact.node.copy.chores import Chore, Pending
 from kvpact.node.copy.copier import Manner
-from kvpact.node.copy.ends import Ends
 from kvpact.node.copy.moves import Outlets
 from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, PUT_OFF, SAVING, UNWANTED
 from kvpact.node.copy.service import Copying
@@ -246,7 +244,7 @@ class Giver:
         saving, saved_s, began_s = list[Write](), self._loop.now, self._loop.now
         while left := self._strays.get(address):
             batch = left.take()
-            outcome = yield from self._hand(address, batch, is_saving=False)
+            outcome = yield from self._hand(address, batch)
             saving += [write for write, code in outcome.items() if code == SAVING]
             if unheard := [w for w, code in outcome.items() if code in _UNHEARD]:
                 left.add(unheard, RETAINED if codes.MOVED in outcome.values() else 0)
@@ -265,11 +263,11 @@ class Giver:
 
     def _drop_when_saved(self, address: str, saving: list[Write]) -> Chore[None]:
         while asked := saving[:MAX_BATCH_BLOCKS]:
-            outcome = yield from self._hand(address, asked, is_saving=True)
+            outcome = yield from self._hand(address, asked)
             saving[: len(asked)] = [write for write, code in outcome.items() if code == SAVING]
             yield TICK_S if SAVING in outcome.values() else 0.0
 
-    def _hand(self, address: str, writes: list[Write], is_saving: bool) -> Chore[dict[Write, int]]:
+    def _hand(self, address: str, writes: list[Write]) -> Chore[dict[Write, int]]:
         """Gives those that belong there, and deletes what is confirmed. Returns their outcomes,
         which are MOVED unless both nodes have had one map throughout."""
         yield (owner := self._copier.sender(self._store_id, address)).opened
@@ -281,8 +279,6 @@ class Giver:
                 self._passed_on.popitem(last=False)
         outcome, terms = dict.fromkeys(writes, codes.MOVED), self._shelf.terms(writes)
 
-        done_at = (KEPT, UNWANTED) if owner.means_unwanted else (KEPT,)
-
         def confirmed(found: bytes) -> None:
             if current is self._ranges.map:
                 new = {
@@ -290,17 +286,12 @@ class Giver:
                 }
                 outcome.update(new)
                 self._copied.update([write for write, code in new.items() if code == IN_DOUBT])
-                if done := [write for write, code in new.items() if code in done_at]:
+                if done := [write for write, code in new.items() if code in (KEPT, UNWANTED)]:
                     self._shelf.drop(done, terms)
                     self._gave_s = self._loop.now
 
-        if owner.takes_parcels or owner.is_closed:
-            giving = self._copier.give(owner, writes, Manner(view_of(current, address)), confirmed)
-        elif is_saving:
-            giving = piecemeal.ask_if_saved(owner, writes, current.id.pack())
-        else:
-            giving = piecemeal.hand_over(self._copier.ends, owner, writes, current.id.pack())
-        confirmed((yield from giving))
+        manner = Manner(view_of(current, address))
+        confirmed((yield from self._copier.give(owner, writes, manner, confirmed)))
         return outcome
 
     def _owner_of(self, block: bytes) -> str:
@@ -311,19 +302,9 @@ class Giver:
         return current.members[current.owners[index]].address
 
 
-class Taker(piecemeal.Taker):
-    """Answers a `Hand`."""
-
-    def __init__(self, ranges: Ranges, ends: Ends) -> None:
-        super().__init__(ends)
-        self._ranges = ranges
-
-    def answer(self, giver: object, hand: Hand) -> Handed:
-        ranges, blocks = self._ranges, split_ids(b"".join([piece.ids for piece in hand.pieces]))
-        agrees = ranges.map and hand.map_id == ranges.map.id.pack() and ranges.is_member
-        if agrees and ranges.owned.issuperset(map(ranges.of, blocks)):
-            return super().answer(giver, hand)
-        return Handed()
+def answer_hand(ranges: Ranges, hand: Hand) -> Handed:
+    agrees = ranges.map and hand.map_id == ranges.map.id.pack() and ranges.is_member
+    return Handed(hand.map_id if agrees else b"")
 
 
 def _running(chores: dict[str, Pending]) -> dict[str, Pending]:

@@ -21,7 +21,7 @@ from kvpact.cluster.map.registry import Record, is_large, read_record
 from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import MapId, StoreMap, decode_map, names
 from kvpact.cluster.node.followers import Followers
-from kvpact.cluster.node.handover import Giver, Ranges, Taker
+from kvpact.cluster.node.handover import Giver, Ranges, answer_hand
 from kvpact.cluster.node.layout import Mapped
 from kvpact.cluster.node.probes import Probes
 from kvpact.cluster.timing import (
@@ -87,7 +87,7 @@ class Member:
         self._errands, self._followers = Errands(network, store_id), Followers(self._news)
         self._ranges = ranges = Ranges(record.volume)
         self._giver = Giver(record.volume.name, store_id, ranges, copying)
-        self._copying, self._taker = copying, Taker(ranges, copying.copier.ends)
+        self._copying = copying
         self._packed_map, self._map_id, self._latest = b"", MapId(), MapId()
         self._packed_record = json.encode(record)  # as of its last round
         self._started_s, self._etcd_s = self._loop.now, -inf  # and when etcd last answered
@@ -174,14 +174,13 @@ class Member:
             else:
                 self._followers.ask(asker, request)
         elif isinstance(request, Hand):
-            asker.send(self._taker.answer(asker, request))
+            asker.send(answer_hand(self._ranges, request))
         else:
             raise ProtocolError("a request that no node answers")
 
     def forget(self, asker: Asker) -> None:
         self._followers.forget(asker)
         self._agreed_s.pop(asker, None)
-        self._taker.forget(asker)
 
     def turn(self, now: float) -> float:
         self._errands.turn()

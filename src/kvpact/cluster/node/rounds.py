@@ -44,7 +44,6 @@ from kvpact.cluster.timing import (
     ROUND_S,
     VISIT_S,
 )
-from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.timing import RECOVERY_S
 
 RECORDS_A_SECOND = 2500  # that one editor reads
@@ -379,11 +378,9 @@ def _has_reason_to_visit(view: View) -> bool:
 
 
 def _needs_record(snapshot: Snapshot, view: View) -> bool:
-    """An editor of release 0.9 does not poll."""
     is_member = snapshot.map is not None and view.record.volume in snapshot.map.members
-    all_poll = all(snapshot.records[name].level > OLDEST_LEVEL for name in snapshot.editors)
     is_awaited = view.record.volume.name in snapshot.restarting
-    return is_awaited or not (is_member and all_poll and view.is_polled)
+    return is_awaited or not (is_member and view.is_polled)
 
 
 def _withdrawal(snapshot: Snapshot, volume: Volume) -> Change:

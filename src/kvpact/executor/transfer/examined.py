@@ -46,4 +46,4 @@ class ExaminedNodes:
 
 
 def _runs_trials(node: NodeState) -> bool:
-    return node.linked and isinstance(node.client, TrialRunner) and node.client.runs_trials
+    return node.linked and isinstance(node.client, TrialRunner)

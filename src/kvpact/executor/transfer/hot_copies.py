@@ -23,15 +23,13 @@ def order_copies(nodes: Nodes, copies: Sequence[Copy], names: Sequence[bytes]) -
         giver, taker = ends
         if not (giver and giver.linked and taker and taker.linked):
             continue
-        makers = [e.client for e in (giver, taker) if isinstance(e.client, CopyMaker)]
-        if not (makers and all(maker.makes_copies for maker in makers)):
-            # Such a copy has no expiry, so it must be of a node that has none either.
-            left += [] if makers and makers[0].makes_copies else same
+        if not isinstance(giver.client, CopyMaker):
+            left += same
             continue
         for start in range(0, len(same), MAX_BATCH_BLOCKS):
             some, place = same[start : start + MAX_BATCH_BLOCKS], source.to_bytes(4, "little")
             ids = b"".join([place + names[copy.position] for copy in some])
             stamps = array("Q", [copy.stamp for copy in some]).tobytes()
-            makers[0].order_copy(ids, stamps, taker.address, target)
+            giver.client.order_copy(ids, stamps, taker.address, target)
         nodes.written_to(giver.address)
     return sorted(left, key=lambda copy: copy.position)

@@ -22,7 +22,6 @@ from kvpact.node.copy.shelf import Lot, Write
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Check, Known, Parcel
 from kvpact.protocol.messages import Answer
-from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.protocol.vouching import Doubt
 from kvpact.timing import DRIVE_S, HEARTBEAT_S, LONGEST_WAIT_S, TICK_S
 
@@ -93,9 +92,8 @@ class Copier:
         outcome = bytearray([GONE]) * len(writes)
         yield to.opened
         numbers, described = self.shelf.describe(writes)
-        if not to.takes_parcels:
-            code = codes.UNSUPPORTED if to.opened.result else codes.NODE_UNHEALTHY
-            _note(outcome, numbers, code)
+        if not to.opened.result:
+            _note(outcome, numbers, codes.NODE_UNHEALTHY)
         elif not all(known.in_doubt and to.is_urgent for known in described):  # or they are new
             for known in described:
                 known.on_disk &= bool(manner.view)
@@ -176,7 +174,7 @@ class Copier:
             if manner.place is not None:
                 move_to(manner.place, piece)
         born_s = self.doubt_about(n for piece in lot.pieces for n in array("Q", piece.stamps))
-        if born_s < inf and to.opened.result.level > TERMS_LEVEL:
+        if born_s < inf:
             to.tell(Doubt(0, born_s))
         parcel = Parcel(0, manner.view, lot.pieces, to.is_urgent, manner.map_version)
         parcel.is_refresh = manner.is_refresh

@@ -345,7 +345,7 @@ class Pairs:
                 is_refresh = not (line.is_move or route.is_stray)
                 manner = Manner(view, route.is_news, None, layout.version, is_refresh)
                 outcome = yield from self._copier.give(link, batch, manner)
-                if route.is_stray and layout.version and link.means_unwanted:
+                if route.is_stray and layout.version:
                     outcome = outcome.replace(codes.whole(UNWANTED), codes.whole(KEPT))
             pairs = list(zip(batch, outcome, strict=True))
             unread.update([write for write, code in pairs if code in (GONE, IN_DOUBT)])
@@ -424,7 +424,7 @@ class Pairs:
     def _ask(self, address: str) -> Chore[None]:
         link, layout = (yield from self._open(address)), self.layout
         answer, losses = None, self.losses
-        if link.takes_parcels:
+        if link.opened.result:
             own = layout.own, self._copier.ends.process, layout.version
             answer = yield link.ask(AskOwed(0, *own, losses, self._borrowed_bytes))
         self._asking.discard(address)
@@ -441,7 +441,7 @@ class Pairs:
 
     def _open(self, address: str) -> Chore[Sender]:
         link = self._reach(address)
-        if (greeting := (yield link.opened)) and link.takes_parcels:
+        if greeting := (yield link.opened):
             self.layout.note_rack(address, greeting.rack)
             self._heard(address, greeting.process)
         else:

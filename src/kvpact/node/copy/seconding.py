@@ -47,7 +47,7 @@ class Seconding:
     def _ask(self, link: Sender, writes: list[Write], new: list[Write]) -> Chore[None]:
         yield link.opened
         numbers, described = self._shelf.describe(writes, self._until_s)
-        answer = (yield link.ask(Check(0, b"", described))) if link.takes_parcels else None
+        answer = (yield link.ask(Check(0, b"", described))) if link.opened.result else None
         if isinstance(answer, Answer):
             outcomes = zip(numbers, answer.codes, strict=False)
             self._objections.subtract(new)

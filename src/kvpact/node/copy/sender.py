@@ -36,7 +36,7 @@ from kvpact.protocol.messages import (
     Withdraw,
 )
 from kvpact.protocol.relays import Entrust, Forks
-from kvpact.protocol.version import TERMS_LEVEL
+from kvpact.protocol.version import LEAST_PEER_LEVEL
 from kvpact.timing import HEARTBEAT_S, LONGEST_WAIT_S, NODE_SILENCE_S, RECOVERY_S
 
 _encode = msgpack.Encoder().encode
@@ -77,16 +77,6 @@ class Sender:
             self._attempt = ends.network.dial(address, PURPOSE, store_id, self._open, self._fail)
         except ValueError:  # a map with something that is no address
             self.close()
-
-    @property
-    def takes_parcels(self) -> bool:
-        """A node of release 0.9 does not."""
-        return bool(self.opened.result and self.opened.result.level >= TERMS_LEVEL)
-
-    @property
-    def means_unwanted(self) -> bool:
-        """Earlier releases also call a block UNWANTED if it is too large, or over by their date."""
-        return bool(self.opened.result and self.opened.result.level > TERMS_LEVEL)
 
     @property
     def silent_s(self) -> float:
@@ -175,9 +165,11 @@ class Sender:
             said = msgpack.decode(greeting, type=NodeGreeting)
         except DecodeError:
             return self.close()
+        if said.level < LEAST_PEER_LEVEL:
+            return self.close()
         if said.process == self._ends.process and not self.is_urgent:  # it would confirm itself
             return self.close()
-        if self.introduction and said.level >= TERMS_LEVEL:
+        if self.introduction:
             self.tell(self.introduction)
         self.opened.end(said)
 

@@ -553,8 +553,7 @@ class Shelf:
         if self._published.revoked.horizon_s < ends_s < inf and not doubt:
             date_s = self._published.date_of(keeping, [segment.stamps[start]])
             keeping = Keeping(min(ends_s, keeping.expires_s), date_s=date_s).amended(keeping)
-        if not (terms := self._on_wire(keeping)) and ends_s < inf:
-            terms = Amendment()  # the log has its expiry, which release 0.9 would not obey
+        terms = self._on_wire(keeping)
         return Piece(
             *(origin.generation, origin.identity, origin.size, origin.ranks, segment.depth),
             max(self._clock() - origin.written_s, 0.0),

@@ -229,8 +229,8 @@ class Tier:
                 self.writer.note_departure(bay, freed_bytes)
 
     def secure(self, blocks: list[bytes], stamps: Numbers) -> bytes:
-        """Hurries writes that were handed over onto the drives. It answers as `Handed.kept`. If no
-        drive has taken blocks for long, memory must do."""
+        """Hurries writes that were handed over onto the drives. Each is 1 if safe, 0 if gone, or
+        SAVING. If no drive has taken blocks for long, memory must do."""
         kept = bytearray(len(blocks))
         for at, segment, start, stop in self._index.published.exactly(blocks, stamps):
             state = SAVING if self._may_save(segment) else True

@@ -1,6 +1,5 @@
 """What all the links of a node share."""
 
-from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
@@ -74,8 +73,6 @@ class Context:
         self.twins = Twins()
         self.inbound = Turns(OFFLOAD_STRETCH)
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)
-        # The latest reloads of release 0.9, by their jobs' names. Its other reads make copies.
-        self.old_reloads = OrderedDict[bytes, None]()
         self.waiters: list[Waiter] = []
         self.receiving: dict[Receiver, float] = {}  # since when, or when it was last told so
         self.slow_puts: dict[Receiver, float] = {}  # those of them that move, and since when

@@ -19,7 +19,6 @@ from kvpact.node.serve.context import Context
 from kvpact.protocol import codes
 from kvpact.protocol.messages import Answer, Settle
 from kvpact.protocol.relays import Entrust
-from kvpact.protocol.version import NAMES_LEVEL
 from kvpact.timing import HEARTBEAT_S
 
 MAX_VERDICTS = 1024  # of one store
@@ -136,7 +135,7 @@ class Entrusted:
 
     def _entrust(self, store: bytes, own: _Store, heir: str, map_version: int) -> Chore[None]:
         sender = self._node.copying.copier.sender(store, heir)
-        if (greeting := (yield sender.opened)) and greeting.level >= NAMES_LEVEL:
+        if (yield sender.opened):
             replies = {
                 tag: sender.ask(Entrust(0, tag, verdict.codes, sorted(verdict.addresses)))
                 for tag, verdict in self._to_bequeath(store, own).items()

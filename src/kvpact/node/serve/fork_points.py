@@ -25,7 +25,6 @@ from kvpact.node.serve.twins import names_twins
 from kvpact.protocol.debts import names_of
 from kvpact.protocol.messages import Id
 from kvpact.protocol.relays import MAX_FORKS, Forks, Head
-from kvpact.protocol.version import NAMES_LEVEL
 from kvpact.timing import SUBMIT_S, SWEEP_S
 
 MAX_HEADS = 1 << 15  # about 6 MB
@@ -121,7 +120,7 @@ class ForkPoints:
     def _give(self, store: bytes, address: str, entries: list[bytes]) -> Chore[None]:
         """Heads and marks alike."""
         sender = self._node.copying.copier.sender(store, address)
-        if (greeting := (yield sender.opened)) and greeting.level >= NAMES_LEVEL:
+        if (yield sender.opened):
             for some in _in_parts(entries):
                 yield sender.ask(Forks(0, *_heads_and_marks(some)))
 

@@ -47,7 +47,7 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.revocations import split_entries
-from kvpact.protocol.version import LEVEL, OLDEST_LEVEL, RELEASE
+from kvpact.protocol.version import LEAST_PEER_LEVEL, LEVEL, OLDEST_LEVEL, RELEASE, too_old
 from kvpact.timing import HEARTBEAT_S, SWEEP_S, TICK_S, VERDICT_S
 
 MAX_PEER_MESSAGE_BYTES = 1 << 20  # from another node of its map, which hands blocks over
@@ -272,6 +272,8 @@ class Node:
 
     def _admit(self, greeting: bytes) -> bytes | Refusal:
         (store_id, executor), member = _caller_of(greeting), self.context.member
+        if executor and executor.level < LEAST_PEER_LEVEL:
+            return Refusal(too_old("replica", executor.level))
         if self._store_id and store_id not in (b"", self._store_id):
             return Refusal(OF_ANOTHER_STORE, final=False)
         if executor and member and member.obstacle:

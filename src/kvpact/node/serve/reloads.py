@@ -38,13 +38,11 @@ from kvpact.protocol.messages import (
     Reach,
     Walk,
 )
-from kvpact.protocol.version import TERMS_LEVEL
 from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import RECOVERY_S, SUSPECT_S
 
 MIN_PROGRESS_BYTES = 1 << 20  # in RECOVERY_S, while one answer keeps blocks from being evicted
 MAX_COPIED_BYTES = 8 << 20  # in one answer, which takes them from the node's own memory
-MAX_OLD_RELOADS = 1 << 12  # that the node remembers
 EXTENT_COST_BYTES = 128  # of the node's own memory, for each extent of an unreleased answer
 
 
@@ -147,16 +145,8 @@ class Reloads:
         if get.part.slice_bytes < ZERO_COPY_BYTES:
             get.most_slices = min(get.most_slices, MAX_COPIED_BYTES // get.part.size)
         order = self._index.order
-        if self._channel.level < TERMS_LEVEL and get.counts:
-            known, self._node.settled = self._node.old_reloads, True
-            known[get.job.name] = None
-            known.move_to_end(get.job.name)
-            if len(known) > MAX_OLD_RELOADS:
-                known.popitem(last=False)
-        if self._may_make_copies(get):
-            self._channel.attempt(partial(self._await_counting_part, get, order))
-        else:
-            self._start(get, order)
+        if not self._begin(get, order, get.patient):
+            self._await_verdicts(get, order, partial(self._begin, get, order))
 
     def drop(self, drop: Drop) -> None:
         """The damage may have happened on the way, or in the reader's own memory."""
@@ -199,23 +189,6 @@ class Reloads:
         if oldest.progress is None or progress - oldest.progress >= MIN_PROGRESS_BYTES:
             oldest.progress, oldest.checked_s = progress, now
         return now - oldest.checked_s > RECOVERY_S
-
-    def _may_make_copies(self, get: Get) -> bool:
-        return self._channel.level < TERMS_LEVEL and not (
-            get.counts or get.job.name in self._node.old_reloads
-        )
-
-    def _await_counting_part(self, get: Get, order: int, may_wait: bool) -> bool:
-        blocks, wanted = _asked(get)
-        is_unsure = may_wait and self._may_make_copies(get)
-        if is_unsure and self._without_expiring(blocks, wanted, order) != blocks:
-            return False
-        self._start(get, order)
-        return True
-
-    def _start(self, get: Get, order: int) -> None:
-        if not self._begin(get, order, get.patient):
-            self._await_verdicts(get, order, partial(self._begin, get, order))
 
     def _leave_line(self, request_id: int) -> None:
         if found := self._transfers.pop(request_id, None):
@@ -298,17 +271,6 @@ class Reloads:
             )
         return outcome, stamps, stretches
 
-    def _without_expiring(
-        self, blocks: list[bytes], wanted: "Numbers | None", order: int
-    ) -> list[bytes]:
-        """An executor of release 0.9 may be reading these to make copies, which would not expire.
-        So it gets an id that no block has in place of each that does."""
-        shown = list(blocks)
-        for at, segment, start, stop in self._index.find(blocks, order, wanted)[1]:
-            if segment.origin.expires_s < inf:
-                shown[at : at + stop - start] = [bytes(ID_BYTES)] * (stop - start)
-        return shown
-
     def _with_moves(self, blocks: list[bytes], outcome: bytes) -> bytes:
         member = self._node.member
         if member and codes.ABSENT in outcome and (elsewhere := set(member.elsewhere(blocks))):
@@ -386,8 +348,6 @@ class Reloads:
         if self._channel.link.closed:  # an echo has found it broken, and nobody would end the loan
             return False
         index, (blocks, wanted) = self._index, _asked(get, turn)
-        if self._may_make_copies(get):
-            blocks = self._without_expiring(blocks, wanted, order)
         hiding = self._hiding(get)
         outcome, stamps, stretches = self._find(blocks, wanted, order, hiding)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
