@@ -4,6 +4,7 @@ Each is written by that release's own nodes and replica.
 """
 
 import json
+import shutil
 import time
 
 import pytest
@@ -137,6 +138,28 @@ def test_a_drive_that_was_left_out_pays_its_debts(fleet, python):
     assert any(s == OWN_LOG and names_a_block(e) for s, e in scene.saved(f"node-0/{LOG}"))
     scene.home.command = whole
     scene.assert_whole("drive", [kept], [ended], [shortened])
+
+
+def test_a_drive_pays_its_debts_when_another_drive_is_all_else_that_is_left(fleet):
+    """As after a reboot in a new container."""
+    scene = Scene(fleet, 1)
+    kept, ended = scene.store(2)
+    whole, other = scene.home.command, ["--disk", str(fleet.root / "other")]
+    at = whole.index("--disk")
+    scene.home.command = [*whole[:at], *other, *whole[at + 2 :]]
+    scene.start_all(LAST, "drive").shorten(ended, 0)
+
+    def has_saved_the_debt():
+        return any(
+            s == OWN_LOG and names_a_block(e) for s, e in scene.saved("other/kvpact.disk-log")
+        )
+
+    eventually(has_saved_the_debt, PATIENCE_S)
+    fleet.stop(scene.home)
+    shutil.rmtree(fleet.root / "node-0")
+    scene.home.command = [*whole, *other]
+    scene.home.env["XDG_CACHE_HOME"] = str(fleet.root / "new cache")
+    scene.start_all(NEW).assert_serves([kept], [ended])
 
 
 def leave_a_blanket(fleet):

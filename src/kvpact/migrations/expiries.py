@@ -90,6 +90,8 @@ class OldExpiries:
             self._node.keep_talking()
         for store_id in self._logs.stores:
             self._logs.add(store_id, entries)
+            # The drive will count the debts as paid even if the directory refuses these.
+            add_records(bay.unsaved, [(store_id, entry) for entry in entries])
 
     def _pay(self, store_id: bytes, entries: list[bytes]) -> list[bytes]:
         """As `Logs.pay`."""

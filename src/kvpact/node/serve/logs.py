@@ -97,7 +97,8 @@ class Logs:
 
     @property
     def stores(self) -> list[bytes]:
-        return list(self._by_store)
+        """Also those that only a drive has told of so far."""
+        return list(self._by_store | self._unsaved)
 
     def keep_on(self, tier: Tier) -> None:
         self._tier = tier
