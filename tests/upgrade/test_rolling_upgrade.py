@@ -202,7 +202,7 @@ def test_drives_alone_keep_a_listed_nodes_level(fleet, tmp_path, founder):
         return done.retained[0]
 
     if founder == OLD:
-        assert not any(map(retains_under, (NEW, OLD, NEW)))
+        assert not any(map(retains_under, (NEW, LAST, NEW)))
         eventually(lambda: fleet.command("upgrade").returncode == 0, 30)
     assert retains_under(NEW)
 
