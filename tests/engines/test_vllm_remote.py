@@ -63,14 +63,30 @@ def test_the_decoder_may_be_asked_first_or_with_the_first_token_too(start):
     assert decoder.counts["prefill_hit"] == 2
 
 
-def test_a_wait_that_outlasts_its_request_holds_up_no_other_answer(start, store):
+def test_a_request_that_ends_during_its_wait_holds_up_no_other_answer(start, store):
     engine = start()
     engine.generate(PROMPT, arguments={"kvpact_expire_s": 0})
+    before = store.stats().published
     waiting = engine.add(PROMPT, arguments={"kv_transfer_params": FOR_DECODER})
     engine.run(until=waiting.is_finished)
-    before = store.stats().published
     engine.add(OTHER, new_tokens=2 * BLOCK)
-    engine.run(until=lambda: store.stats().published == before + 22)
+    engine.run(until=lambda: store.stats().published == before + 20 + 22)
+
+
+def test_a_wait_ends_with_its_request(start):
+    engine = start()
+    request = engine.add(PROMPT, arguments={"kv_transfer_params": FOR_DECODER})
+    engine.run(until=lambda: engine.operations[Kind.MATCH])
+    engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+    engine.run()  # which steps for as long as the connector has work
+    engine.run(until=lambda: engine.planner._operations.collect() or not engine.planner._operations)
+
+
+def test_a_request_that_has_run_during_its_wait_still_stores_its_blocks(start, store):
+    engine = start()
+    engine.generate(PROMPT, arguments={"kvpact_expire_s": 0})  # so that only vLLM has it
+    engine.generate(PROMPT, new_tokens=BLOCK, arguments={"kv_transfer_params": FOR_DECODER})
+    assert start().generate([*PROMPT, *[SAMPLED] * BLOCK]) == PREFIX + BLOCK
 
 
 def test_no_decoder_waits_for_blocks_that_expire_at_once(start):

@@ -228,6 +228,17 @@ def test_a_deadline_follows_the_best_speed_that_the_engine_has_shown(monkeypatch
     assert (pace.for_match(16384), pace.for_reload(16384)) == pytest.approx((0.3, 1.05))
 
 
+@pytest.mark.parametrize(("tokens", "reload_s"), [(8192, 100), (4, MAX_RECOMPUTE_S)])
+def test_a_long_reload_has_as_long_as_a_prefill_has_shown_it_to_need(monkeypatch, tokens, reload_s):
+    pace = Pace(margin_s=0.05)
+    with monkeypatch.context() as patch:
+        patch.setattr("kvpact.adapters.vllm.pace.time", mock.Mock(monotonic=iter([0, 1]).__next__))
+        pace.note_plan(1, tokens)
+        pace.note_report(1)
+    assert pace.for_reload(819_200) == 0.05 + reload_s
+    assert pace.for_match(819_200) == 0.05 + MAX_RECOMPUTE_S / 4
+
+
 @pytest.mark.parametrize("paused_before", [Kind.MATCH, Kind.RELOAD])
 def test_a_paused_store_is_given_up_at_the_deadline(start, store, paused_before):
     start().generate(PROMPT)

@@ -344,7 +344,7 @@ class Engine:
 
         def counted_match(*arguments, **options):
             self.operations[Kind.MATCH] += 1
-            match(*arguments, **options)
+            return match(*arguments, **options)
 
         def counted_step(plan):
             end_step(plan)

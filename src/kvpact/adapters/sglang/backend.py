@@ -124,7 +124,7 @@ class KvpactStorage(HiCacheStorage):
             )
 
     def note_recompute_cost(self, seconds_per_token: float) -> None:
-        self._deadlines.seconds_per_token = seconds_per_token
+        self._deadlines.seconds_per_token, self._deadlines.is_speed_known = seconds_per_token, True
 
     def batch_exists(self, keys: Sequence[str], extra_info: ExtraInfo = None) -> int:
         """Count the leading pages that every rank agrees are stored."""

@@ -34,7 +34,7 @@ RETRY_GAP_S = 1.0
 LOOK_S = 0.05  # between looks at outcomes for which the engine makes no step
 RETRIES_S = 60.0
 
-_Calls = Generator[Callable[..., None], Outcome, bool]
+_Calls = Generator[Callable[..., object], Outcome, bool]
 
 
 @dataclass(eq=False, slots=True)
@@ -146,7 +146,7 @@ class Amendments:
 
     def _amend(
         self, amendment: _Amendment, generation: Generation, keys: dict[tuple[int, bool], bytes]
-    ) -> Generator[Callable[..., None], Outcome, None]:
+    ) -> Generator[Callable[..., object], Outcome, None]:
         left = [name for name in keys if name not in amendment.confirmed]
         while left:
             slots = self._operations.free_slots(len(left)) if amendment.copies else ()

@@ -5,14 +5,19 @@ yet. Its key is taken for good, so the real block has a spare key, and a second 
 
 A request whose reload is over is *parked* until vLLM has room for it. It holds blocks, but vLLM
 neither drains nor preempts it. So the blocks are taken back if the weights may have changed.
+
+A request that lacks the block with which another's reload begins *follows* that reload: it waits,
+and then finds the blocks in vLLM's own cache. If that has brought it no block, as when the other
+request was aborted, it reloads them itself. So waits add up only while they bring something.
 """
 
 import math
 import time
 from collections import Counter
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 from kvpact.adapters.prospects import Prospects
 from kvpact.adapters.vllm.chains import Chain, Chains
@@ -25,7 +30,7 @@ from kvpact.adapters.vllm.weights import Weights
 SILENCE_S = 1.0  # the workers end a reload at its deadline, so after this more the line is cut
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, weakref_slot=True)
 class _Reload:
     chain: Chain
     pages: dict[int, Page]  # by position in the chain
@@ -60,6 +65,14 @@ class _Reload:
         return self.asked[self.outcome.blocks if self.outcome else 0 :]
 
 
+@dataclass(slots=True)
+class _Following:
+    leader: _Reload
+    local: int  # the blocks that the follower had when it began to wait for that one
+    due_at: float = math.inf  # for all of its waits and its own reload. Known once a leader's is
+    left_s: float = math.inf  # of that time, when it last waited for the store
+
+
 class AwaitedReloads:
     def __init__(
         self,
@@ -80,18 +93,43 @@ class AwaitedReloads:
         self._prospects = prospects
         self._open: dict[str, _Reload] = {}  # by request
         self._parked: dict[str, _Reload] = {}
+        self._leaders: WeakValueDictionary[bytes, _Reload] = WeakValueDictionary()  # by first block
+        self._following: dict[str, _Following] = {}  # by request
 
     def __len__(self) -> int:
         return len(self._open)
+
+    def follow(self, chain: Chain, tokens: int, deadline_s: float) -> int | None:
+        """The store has so many tokens for the request, which may wait for `deadline_s`. Returns
+        how many it is to reload itself, or None while it waits for another's reload."""
+        request_id, now = chain.request.request_id, time.monotonic()
+        following = self._following.get(request_id)
+        if following is None or following.local < chain.local:
+            leader = self._leaders.get(self._next_block(chain))
+            if leader is None or not self._is_under_way(leader):
+                return tokens
+            following = self._following.setdefault(request_id, _Following(leader, chain.local))
+            following.leader, following.local = leader, chain.local
+        if not self._is_under_way(leader := following.leader):
+            return tokens
+        if leader.outcome is None:  # or else it waits only for vLLM's next steps
+            began_at = leader.due_at - leader.deadline_s
+            following.due_at = min(following.due_at, max(began_at, now) + deadline_s)
+            following.left_s = following.due_at - now
+        return None if following.left_s > 0 else 0
+
+    def time_left_s(self, request_id: str) -> float:
+        """For its own reload, after what it has spent on following."""
+        following = self._following.get(request_id)
+        return following.left_s if following else math.inf
 
     def order(self, chain: Chain, tokens: int, deadline_s: float) -> None:
         layout, request_id = self._layout, chain.request.request_id
         stop = chain.local + layout.blocks_in(tokens + layout.period_tokens - 1)
         in_chain = enumerate(layout.pages(request_id, chain.local, stop), chain.local)
         pages = {position: page for position, page in in_chain if page != DROPPED}
-        reload = self._open[request_id] = _Reload(
-            chain, pages, tokens, deadline_s, self._operations.step
-        )
+        reload = _Reload(chain, pages, tokens, deadline_s, self._operations.step)
+        self._open[request_id] = self._leaders[self._next_block(chain)] = reload
         self._prospects.note_start(tokens, time.monotonic())
         self._ask(reload, [*pages], [chain.keys[position] for position in pages], deadline_s)
 
@@ -132,6 +170,7 @@ class AwaitedReloads:
     def note_start(self, request: Request) -> None:
         """vLLM has counted the whole reload as `cached_tokens` when it ordered it. A request that
         kept nothing is counted anew by vLLM itself, and one that was preempted not at all."""
+        self._following.pop(request.request_id, None)
         was_parked = self._parked.pop(request.request_id, None)
         stats, kept = request.prefill_stats, request.num_computed_tokens
         if was_parked and stats and kept and not request.num_preemptions:
@@ -141,6 +180,17 @@ class AwaitedReloads:
     def forget(self, request_id: str) -> None:
         """The request has ended. A reload that is open ends with the next plan."""
         self._parked.pop(request_id, None)
+        self._following.pop(request_id, None)
+
+    def _next_block(self, chain: Chain) -> bytes:
+        """vLLM's hash, which covers the tenant, of the first block that the request lacks."""
+        return self._layout.hashes(chain.request, chain.local, chain.local + 1)[0]
+
+    def _is_under_way(self, reload: _Reload) -> bool:
+        """vLLM shares a reload's blocks from the step in which its request stops waiting."""
+        request = reload.chain.request
+        held = self._open.get(request.request_id) or self._parked.get(request.request_id)
+        return held is reload and request.status == RequestStatus.WAITING_FOR_REMOTE_KVS
 
     def _ask(
         self, reload: _Reload, positions: list[int], keys: list[bytes], deadline_s: float

@@ -46,6 +46,7 @@ class Chain:
     matching: bool = False  # a match is open, or waits for room
     matching_since: float = 0.0
     wait_until: float = 0.0  # for another server to store the first `to_match` blocks
+    waiting_match: int = 0  # the id of the open match, if it waits for that server
     keys: list[bytes] = field(default_factory=list)  # of the leading blocks; exact for the hits
     end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
@@ -92,7 +93,11 @@ class Chains:
         return self._by_request.get(request_id)
 
     def pop(self, request_id: str) -> Chain | None:
-        return self._by_request.pop(request_id, None)
+        """The request has ended, and so does its wait for another server."""
+        if (chain := self._by_request.pop(request_id, None)) is not None:
+            chain.wait_until = 0.0
+            self._operations.cancel_wait(chain.waiting_match)
+        return chain
 
     def is_current(self, chain: Chain) -> bool:
         return (
@@ -108,6 +113,7 @@ class Chains:
         order = self._orders.of(request)
         chain = Chain(request, order, weights.version, weights.generation, request.num_preemptions)
         if old is not None:
+            self._operations.cancel_wait(old.waiting_match)
             chain.is_outlasted = old.is_outlasted
             switched = old.admitted and old.generation != chain.generation
             chain.given_up = chain.spans_switch = old.spans_switch or switched
@@ -180,7 +186,7 @@ class Chains:
         ends = None
         if (expire_s := chain.order.terms.expire_s) is not None:
             ends = EndCheck(expire_s, self._spare_keys(chain, start, stop), self._pace.for_match(0))
-        self._operations.match(
+        op_id = self._operations.match(
             chain.generation,
             self._hashes(chain, start, stop),
             chain.end,
@@ -190,8 +196,14 @@ class Chains:
             wait_s=wait_s or None,
             ends=ends,
         )
+        chain.waiting_match = op_id if wait_s else 0
 
     def _note_match(self, chain: Chain, outcome: Outcome) -> None:
+        was_cancelled, chain.waiting_match = chain.waiting_match and not chain.wait_until, 0
+        if was_cancelled and outcome.end is None and chain.filled:  # its answer needs keys
+            self._unmatched.append(chain)
+            self.send_matches()
+            return
         chain.miss_cause = outcome.miss_cause
         is_in_doubt = chain.keys and chain.is_outlasted is None  # for an earlier part of the chain
         if outcome.is_outlasted or not (chain.is_outlasted or is_in_doubt):

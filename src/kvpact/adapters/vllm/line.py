@@ -18,7 +18,7 @@ import msgspec
 import zmq
 from vllm.utils.network_utils import get_tcp_uri
 
-from kvpact.adapters.vllm.messages import Amend, Doubt, Match, Outcome, WorkerGreeting
+from kvpact.adapters.vllm.messages import Call, Doubt, Outcome, WorkerGreeting
 
 CHECK_S = 0.1  # between checks, while the scheduler waits for something
 QUEUED_FRAMES = 1 << 14  # more are dropped, and repeated after the next check
@@ -80,7 +80,7 @@ class _Link(Generic[Incoming]):
 
 class WorkerEnd:
     def __init__(self, host: str) -> None:
-        self._link = _Link[Match | Amend](Match | Amend)
+        self._link = _Link[Call](Call)
         self.key, secret = zmq.curve_keypair()
         self.socket = self._link.socket
         self.socket.ipv6 = ":" in host
@@ -91,7 +91,7 @@ class WorkerEnd:
     def send(self, message: Outcome | Doubt) -> None:
         self._link.send(message)
 
-    def receive(self) -> list[Match | Amend]:
+    def receive(self) -> list[Call]:
         calls, checked = self._link.receive()
         if checked:
             self._link.check()
@@ -115,7 +115,7 @@ class SchedulerEnd:
         socket.connect(worker.address)
         self._links.append(link)
 
-    def send(self, call: Match | Amend) -> None:
+    def send(self, call: Call) -> None:
         for link in self._links:
             link.send(call)
 

@@ -1,7 +1,7 @@
 """What the scheduler and the workers tell each other.
 
-A `StepPlan` and a `StepReport` travel with one of vLLM's steps. A `Match`, an `Amend`, an `Outcome`
-and a `Doubt` take the line in `line.py`, so that they wait for no step.
+A `StepPlan` and a `StepReport` travel with one of vLLM's steps. A `Call`, an `Outcome` and a
+`Doubt` take the line in `line.py`, so that they wait for no step.
 """
 
 from collections.abc import Sequence
@@ -49,6 +49,12 @@ class Match(Struct, tag=True):
     ends: EndCheck | None = None
 
 
+class Cancel(Struct, tag=True):
+    """Ends a match that waits. Its outcome comes as usual."""
+
+    op_id: int
+
+
 class Amend(Struct, tag=True):
     """A lookup that gives its hits the retention of `terms`."""
 
@@ -57,6 +63,9 @@ class Amend(Struct, tag=True):
     keys: Sequence[bytes]
     terms: EngineTerms
     slots: Sequence[int] = ()  # one for each key, if the hits are to get a second copy
+
+
+Call = Match | Cancel | Amend
 
 
 class PlannedReload(NamedTuple):

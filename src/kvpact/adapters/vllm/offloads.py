@@ -9,7 +9,7 @@ Only a request that a decoder waits for is *held*: it keeps its blocks until the
 """
 
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
@@ -104,14 +104,10 @@ class OffloadPlanner:
         """Use the slots that are free. Returns whether any block is read."""
         tails = self._held_tails if held else self._tails
         issued, usable = False, usable and not self._operations.sheds_offloads()
-        waiting: list[_Tail] = []  # for another server's prefill, which may take many seconds
         while tails:
             tail = tails[0]
             chain = tail.chain
             if usable and self._chains.is_current(chain) and not chain.given_up:
-                if chain.matching and chain.wait_until:
-                    waiting.append(tails.popleft())
-                    continue
                 issued |= self._issue(chain, tail.pages)
                 if tail.pages(chain.offloaded, chain.offloaded + 1):
                     break
@@ -119,7 +115,6 @@ class OffloadPlanner:
             tails.popleft()
             if held:
                 self._released.add(chain.request.request_id)
-        tails.extendleft(reversed(waiting))
         return issued
 
     def _replace_fillers(self, chain: Chain) -> None:
@@ -136,15 +131,25 @@ class OffloadPlanner:
     def _issue(self, chain: Chain, find_pages: Callable[[int, int], list[Page]]) -> bool:
         if chain.end is None or chain.matching:
             return False
-        before = chain.offloaded
+        issued, terms = False, chain.order.terms
         self._chains.place(chain, chain.filled)
-        while (start := chain.offloaded) < chain.filled:
+        while chain.offloaded < chain.filled:
+            unsent = _keys(chain, chain.offloaded, chain.filled)
+            chain.offloaded += self._operations.sent.count_leading(
+                unsent, terms, chain.matching_since
+            )
+            start = chain.offloaded
             slots = self._operations.free_slots(chain.filled - start)
             if not (pages := find_pages(start, start + len(slots))):
                 break
             chain.offloaded += len(pages)
-            keys = chain.keys[start : chain.offloaded]
-            if start < chain.hits:  # or a batch would not see that another request has these too
-                keys = list(map(inexact, keys))
-            self._operations.offload(chain.generation, keys, pages, slots.start, chain.order.terms)
-        return chain.offloaded > before
+            keys = list(_keys(chain, start, chain.offloaded))
+            self._operations.offload(chain.generation, keys, pages, slots.start, terms)
+            issued = True
+        return issued
+
+
+def _keys(chain: Chain, start: int, stop: int) -> Iterator[bytes]:
+    """None is exact, or it would not be seen that another request has these blocks too."""
+    keys = map(chain.keys.__getitem__, range(start, stop))
+    return map(inexact, keys) if start < chain.hits else keys

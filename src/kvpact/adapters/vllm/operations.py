@@ -18,6 +18,7 @@ from kvpact.adapters.vllm.line import SchedulerEnd
 from kvpact.adapters.vllm.messages import (
     DROPPED,
     Amend,
+    Cancel,
     Doubt,
     EndCheck,
     Generation,
@@ -29,6 +30,7 @@ from kvpact.adapters.vllm.messages import (
     StepPlan,
     WorkerGreeting,
 )
+from kvpact.adapters.vllm.sent import Sending, SentBlocks
 from kvpact.keys.forms import inexact
 from kvpact.sizes import MAX_KEYS
 
@@ -55,6 +57,7 @@ class _Open:
     late: bool = False  # on any rank
     fillers: set[int] = field(default_factory=set)  # likewise
     needs_steps: bool = True  # or else its caller collects the outcomes, and no pause waits
+    sending: Sending | None = None  # of an offload
 
 
 class _Batch(NamedTuple):
@@ -62,7 +65,7 @@ class _Batch(NamedTuple):
 
     generation: Generation
     first_slot: int
-    terms: EngineTerms
+    sending: Sending
     spare: bool  # plain and placed keys cannot share a call
     pages: dict[bytes, Page]  # by key
 
@@ -75,6 +78,7 @@ class OpenOperations:
         self.reported_step = 0
         self.stalled = False
         self.match_room, self.wait_room = MAX_MATCH_BLOCKS, MAX_AWAITED_BLOCKS
+        self.sent = SentBlocks()
         self._ranks = ranks
         self._counts = counts
         self._on_doubt = on_doubt
@@ -131,14 +135,20 @@ class OpenOperations:
         wait_s: float | None = None,
         ends: EndCheck | None = None,
         needs_steps: bool = True,
-    ) -> None:
-        """It leaves at once. `on_answer` is called once, when the outcome holds for every rank."""
+    ) -> int:
+        """It leaves at once. `on_answer` is called once, when the outcome holds for every rank.
+        Returns its id."""
         match = Match(self._take_ids(1), generation, hashes, after, deadline_s, self.reported_step)
         match.tenant, match.retain_s, match.wait_s = terms.tenant, terms.retain_s, wait_s
         match.ends = ends
         self._add_room(match, -len(hashes))
         self._add(match, len(hashes), on_answer).needs_steps = needs_steps
         self._line.send(match)
+        return match.op_id
+
+    def cancel_wait(self, op_id: int) -> None:
+        if op_id in self._open:
+            self._line.send(Cancel(op_id))
 
     def amend(
         self,
@@ -190,24 +200,25 @@ class OpenOperations:
         batch = self._batches[-1] if self._batches else None
         if (
             batch is None
-            or (batch.terms, batch.spare) != (terms, spare)
+            or (batch.sending.terms, batch.spare) != (terms, spare)
             or batch.first_slot + len(batch.pages) != first_slot
             or len(batch.pages) + len(keys) > self._piece_blocks
             or not batch.pages.keys().isdisjoint(keys)
         ):
-            batch = _Batch(generation, first_slot, terms, spare, {})
+            batch = _Batch(generation, first_slot, Sending(terms), spare, {})
             self._batches.append(batch)
         batch.pages.update(zip(keys, pages, strict=True))
+        self.sent.add(batch.sending, keys)
 
     def end_step(self, plan: StepPlan) -> None:
         """Put the step's new operations in its plan."""
         self._check_for_stall()
-        for generation, first_slot, terms, _, pages in self._batches:
+        for generation, first_slot, sending, _, pages in self._batches:
             slots = range(first_slot, first_slot + len(pages))
             offload = PlannedOffload(
-                self._take_ids(1), generation, [*pages], [*pages.values()], slots, terms
+                self._take_ids(1), generation, [*pages], [*pages.values()], slots, sending.terms
             )
-            self._add(offload, len(pages), None)
+            self._add(offload, len(pages), None).sending = sending
             plan.offloads.append(offload)
         self._batches.clear()
         self.step += 1
@@ -258,6 +269,8 @@ class OpenOperations:
         elif isinstance(operation, PlannedOffload):
             slots = operation.slots
             self._taken[slots.start : slots.stop] = bytes(len(slots))
+            assert entry.sending is not None
+            self.sent.end(entry.sending, is_whole=entry.blocks == len(slots))
             stored = max(entry.blocks - operation.pages.count(DROPPED), 0)  # fillers are no blocks
             self._counts["offloaded"] += stored
             self._counts["dropped"] += len(slots) - stored

@@ -5,6 +5,8 @@ from collections import deque
 
 from kvpact.adapters.deadlines import Deadlines
 
+PREFILL_TOKENS = 256  # a smaller step takes about as long, so it tells little of a long prompt
+
 
 class Pace(Deadlines):
     """Times each step from its plan to its report.
@@ -26,3 +28,4 @@ class Pace(Deadlines):
             step_s = time.monotonic() - planned_at
             if tokens:
                 self.seconds_per_token = min(self.seconds_per_token, step_s / tokens)
+                self.is_speed_known |= tokens >= PREFILL_TOKENS

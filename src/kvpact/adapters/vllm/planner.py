@@ -170,9 +170,12 @@ class Planner:
             return None
         if not may_reload:
             return 0
-        tokens = stored = max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
+        stored = max(layout.tokens_in(min(chain.hits, reloadable)) - local_tokens, 0)
+        tokens = stored and self._reloads.follow(chain, stored, self._deadline_s(chain, stored))
+        if tokens is None:
+            return None
         if not chain.order.receives:
-            tokens = self._prospects.worth_reloading(stored, layout.period_tokens, time.monotonic())
+            tokens = self._prospects.worth_reloading(tokens, layout.period_tokens, time.monotonic())
         chain.is_skipped = tokens < stored
         return tokens
 
@@ -180,6 +183,7 @@ class Planner:
         """vLLM has given the request blocks, and waits for `reload_tokens` to arrive in them."""
         self._resting.wake(request.request_id)  # it may have been preempted
         self._unmatched.pop(request.request_id, None)
+        left_s = max(self._reloads.time_left_s(request.request_id), self._pace.for_reload(0))
         self._reloads.note_start(request)
         self._provenance.note_admission(request, reload_tokens)
         chain = self._chains.get(request.request_id)
@@ -194,10 +198,12 @@ class Planner:
         ):
             self.counts[miss(cause)] += 1
         if reload_tokens:
-            deadline_s = self._pace.for_reload(reload_tokens)
-            if chain.order.receives:  # a prefill here would hold up every request that decodes
-                deadline_s = max(deadline_s, self._prefill_wait_s)
+            deadline_s = min(self._deadline_s(chain, reload_tokens), left_s)
             self._reloads.order(chain, reload_tokens, deadline_s)
+
+    def _deadline_s(self, chain: Chain, tokens: int) -> float:
+        """A decoder waits longer, since a prefill would hold up every request that it decodes."""
+        return max(self._pace.for_reload(tokens), self._prefill_wait_s * chain.order.receives)
 
     def plan(self, scheduled_tokens: dict[str, int]) -> StepPlan:
         plan = self._weights.begin_plan(

@@ -19,6 +19,7 @@ from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.line import WorkerEnd
 from kvpact.adapters.vllm.messages import (
     Amend,
+    Cancel,
     Doubt,
     Generation,
     Match,
@@ -61,6 +62,7 @@ class WorkerTransfers:
         self._leaving: deque[tuple[PlannedOffload, Placement, int, Event]] = deque()
         self._declined: deque[int] = deque()
         self._retaining: set[int] = set()  # the open calls that have a `retain_s`
+        self._waiting: dict[int, Submission] = {}  # the open matches that have a `wait_s`
         self._amends = WorkerAmends(executor, self._line.send)
         self._end_checks = WorkerEndChecks(executor, self._line.send)
         self._unkept_terms = UnkeptTerms(logger)
@@ -104,7 +106,12 @@ class WorkerTransfers:
             poller.register(source, zmq.POLLIN)
         while not self._closing:
             for call in self._line.receive():
-                self._match(call) if isinstance(call, Match) else self._amend(call)
+                if isinstance(call, Cancel):
+                    self._cancel(call)
+                elif isinstance(call, Match):
+                    self._match(call)
+                else:
+                    self._amend(call)
             for done in self._executor.poll():
                 self._complete(done)
             while self._declined:
@@ -150,6 +157,12 @@ class WorkerTransfers:
         self._note_submission(submission, match.retain_s)
         if submission.accepted:
             self._end_checks.note_match(match)
+            if match.wait_s:
+                self._waiting[match.op_id] = submission
+
+    def _cancel(self, cancel: Cancel) -> None:
+        if submission := self._waiting.get(cancel.op_id):
+            submission.cancel()
 
     def _amend(self, amend: Amend) -> None:
         if self._enter(amend.generation):
@@ -223,5 +236,6 @@ class WorkerTransfers:
             self._retaining.remove(done.op_id)
             outcome.not_retained = sum(done.ok) - sum(done.retained)
         if done.kind is Kind.MATCH:
+            self._waiting.pop(done.op_id, None)
             return self._end_checks.answer_match(done, outcome)
         return self._line.send(outcome)
