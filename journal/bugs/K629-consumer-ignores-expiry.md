@@ -11,3 +11,5 @@ An independent test of the vLLM connector found it. The prompt was reloaded afte
 **Test.** `tests/engines/test_vllm_amendments.py::test_a_consumer_gives_the_prompt_and_the_answer_their_expiry`
 
 **Cost.** None beyond that.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

@@ -11,3 +11,5 @@ An independent test of the vLLM connector found it. A prompt that another server
 **Test.** `tests/engines/test_vllm_amendments.py::test_a_servers_own_expiry_reaches_what_another_has_stored`
 
 **Cost.** On a server with `expire_s`, one more match and lookup for each request that hits. Such a server shortens the life of blocks that it shares with others.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

@@ -11,3 +11,5 @@ An independent test of the vLLM connector found it. A request reloaded 10 of 15 
 **Test.** `tests/engines/test_vllm_amendments.py::test_the_blocks_of_a_partial_reload_get_the_expiry`
 
 **Cost.** None beyond that.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

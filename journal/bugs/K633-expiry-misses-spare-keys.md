@@ -11,3 +11,5 @@ An independent test of the vLLM connector found it. Two blocks of a sliding wind
 **Test.** `tests/engines/test_vllm_amendments.py::test_an_expiry_reaches_spare_keys`
 
 **Cost.** With windows, one more lookup, which asks all nodes.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

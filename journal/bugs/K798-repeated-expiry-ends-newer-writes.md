@@ -11,3 +11,5 @@ An independent review of the adapters' fixes found it. While a node was dead, a 
 **Test.** `tests/engines/test_vllm_amendments.py::test_a_repeat_leaves_newer_writes_of_confirmed_keys_alone`
 
 **Cost.** None.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

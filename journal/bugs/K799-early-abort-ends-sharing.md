@@ -8,6 +8,6 @@ An independent review of the adapters' fixes found it. After a version and an ab
 
 **Fix.** Amendments wait until every worker has read its weights.
 
-**Test.** `tests/engines/test_vllm_amendments.py::test_an_expiry_that_is_owed_before_the_first_step_waits_for_the_workers`
+**Test.** `tests/engines/test_vllm_amendments.py::test_a_retention_that_is_due_before_the_first_step_waits_for_the_workers`
 
 **Cost.** None.

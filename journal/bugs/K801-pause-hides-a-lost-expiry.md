@@ -11,3 +11,5 @@ An independent review of the adapters' fixes found it. Another server reloaded t
 **Test.** `tests/engines/test_vllm_amendments.py::test_an_engine_repeats_an_expiry_until_the_store_is_back`
 
 **Cost.** An idle engine that owes an amendment wakes 20 times a second.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

@@ -11,3 +11,5 @@ An independent test of the connectors found it. After a hit in vLLM's own cache,
 **Test.** `tests/engines/test_vllm_amendments.py::test_a_servers_own_expiry_reaches_the_hits_that_a_request_did_not_wait_for`
 
 **Cost.** A match and a lookup for each such request.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

@@ -8,6 +8,6 @@ An independent test of the connectors found it. For 9.4 s no finished request's 
 
 **Fix.** The others pass it. Also, a prefill whose blocks expire at once no longer tells its decoder to wait for them.
 
-**Test.** `test_a_wait_that_outlasts_its_request_holds_up_no_other_answer` and the next, in `tests/engines/test_vllm_remote.py`.
+**Test.** `test_a_request_that_ends_during_its_wait_holds_up_no_other_answer` and the next, in `tests/engines/test_vllm_remote.py`.
 
 **Cost.** None.

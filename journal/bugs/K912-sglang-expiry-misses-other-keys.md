@@ -11,3 +11,5 @@ An independent test of the connectors found it. A chat was computed again behind
 **Test.** `tests/engines/test_sglang_terms.py::test_a_servers_expiry_reaches_pages_behind_a_prefix_that_has_expired`
 
 **Cost.** As for K909.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

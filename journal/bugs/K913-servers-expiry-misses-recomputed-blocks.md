@@ -11,3 +11,5 @@ An independent test of the connectors found it. Six prompts were computed while 
 **Test.** `tests/engines/test_vllm_amendments.py::test_a_servers_own_expiry_reaches_blocks_that_its_match_could_not`
 
 **Cost.** More repeated lookups during a fault.
+
+**Later.** An engine [no longer shortens stored blocks](../engine-expiry.md), so that code and its test have gone.

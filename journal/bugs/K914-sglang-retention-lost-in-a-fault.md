@@ -8,6 +8,6 @@ An independent test of the connectors found it. A request ended while its node w
 
 **Fix.** See [K909](K909-sglang-expiry-lost-in-a-fault.md).
 
-**Test.** `tests/engines/test_sglang_terms.py::test_a_requests_times_outlast_a_pause_of_the_store`
+**Test.** `tests/engines/test_sglang_terms.py::test_a_retention_outlasts_a_pause_of_the_store`
 
 **Cost.** None.

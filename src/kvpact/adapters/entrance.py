@@ -20,7 +20,7 @@ from kvpact.adapters.answers import Answer, Message, Send
 from kvpact.adapters.terms import MARK, PREFIX, ServerTerms, own_terms, terms_of_request
 from kvpact.adapters.wrapping import wrap
 
-_OF_A_SCOPE = "path", "headers", "query_string"
+_OF_A_SCOPE = "path", "root_path", "headers", "query_string"
 
 
 class Visit:
@@ -58,7 +58,8 @@ class Visit:
 
     def unread(self, arguments: Mapping[str, Any], field: str) -> dict[strays.Path, Any]:
         """Its fields for kvpact that are neither in `field` nor among the engine's `arguments`."""
-        has_batches = self._scope.get("path", "").endswith("/generate")
+        path = self._scope.get("path", "").removeprefix(self._scope.get("root_path", ""))
+        has_batches = path == "/generate"  # SGLang's
         return strays.unread_in_body(self._own_fields, field, arguments, has_batches=has_batches)
 
     def add_terms(self, arguments: Mapping[str, Any], field: str) -> dict[str, Any]:
