@@ -94,14 +94,18 @@ def test_matches_beyond_the_limit_wait_their_turn(start, monkeypatch):
     assert [second.reused[request.request_id] for request in requests] == [PREFIX] * 3
 
 
-def test_requests_that_fill_blocks_in_one_step_share_operations(start):
+@pytest.mark.parametrize("is_twin_sent", [False, True])
+def test_requests_that_fill_blocks_in_one_step_share_operations(start, is_twin_sent):
     first, second = start(), start()
+    if is_twin_sent:  # as a spare key is
+        first.planner._operations.sent.count_leading = lambda *_: 0
     prompts = [[token] * (BLOCK + 1) for token in (1, 2, 3, 3)]
     requests = [first.add(prompt, new_tokens=BLOCK + 5) for prompt in prompts]
     with first.requests_held():
         first.run(until=lambda: all(map(first.is_matched, requests)))
     first.run()
-    assert first.operations[Kind.OFFLOAD] == 2 * 2  # twice, and the twin's key goes on its own
+    # Twice, and the twin's key goes on its own.
+    assert first.operations[Kind.OFFLOAD] == 2 * (1 + is_twin_sent)
     for prompt in prompts[:3]:
         assert second.generate([*prompt, *[SAMPLED] * BLOCK]) == 2 * BLOCK
 
