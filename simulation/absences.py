@@ -43,7 +43,7 @@ def absences(clock, ranks):
 
 def _strike(world, node, fault):
     """Returns when it is over."""
-    faults, ahead_s = Faults(world), world.network.ahead_s
+    faults = Faults(world)
     if fault in ("death", "pause", "cut"):
         faults.lose_nodes([node], fault, AWAY_S)
     else:
@@ -53,6 +53,7 @@ def _strike(world, node, fault):
     if fault == "drive out":
         node.drives[0].fail(["read"], AWAY_S)
     if fault.endswith("date back"):
-        ahead_s[node.host] = -3600
-        world.clock.after(AWAY_S + world.clock.rng.choice((1, RECOVERY_S)), ahead_s.clear)
+        faults.set_date(node.host, -3600)
+        set_s = AWAY_S + world.clock.rng.choice((1, RECOVERY_S))
+        world.clock.after(set_s, faults.set_date, node.host, 0)
     return world.clock.now + AWAY_S

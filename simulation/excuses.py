@@ -40,13 +40,25 @@ class Excuses:
             for fault in self._history.faults
         )
 
+    def doubt_s(self, call):
+        """As `WrongClocks.doubt_s`. Any node's fault may leave an executor with only two votes."""
+        replica, span = call.replica, (call.began_s, call.ended_s)
+        nodes = {node.name for node in replica.world.nodes}
+        has_three_votes = len(nodes) > 1 and not self.fault_among(replica, nodes, *span)
+        return self._history.clocks.doubt_s(call, has_three_votes)
+
+    def may_have_ended(self, write, call):
+        """For that call, whose store date may be ahead."""
+        is_hidden = self.terms.earliest_end_s(write) < call.first.ended_s + self.doubt_s(call)
+        return is_hidden or self.terms.may_have_ended(write, call.first.ended_s)
+
     def gone(self, whole, reader):
         """Whether the reader's node may have lacked this write, even for its exact key."""
         until_s, host = reader.first.ended_s, whole.delivery.node.host
         return whole.since_s < until_s and (
             self._damaged(whole, until_s)
             or self._revoked(whole, reader)
-            or any(self.terms.may_have_ended(write, until_s) for write in _writes(whole))
+            or any(self.may_have_ended(write, reader) for write in _writes(whole))
             or (self._left_memory(whole, until_s) and not self._has_second(whole, reader))
             or (self._evicted(whole, until_s) and not self._is_retained(whole, reader))
             or (host in self._history.evicting_hosts and self._orphaned(whole, until_s))
@@ -67,7 +79,7 @@ class Excuses:
         """Whether the write outlived its node as a second copy, only to expire or be erased."""
         return any(
             self.terms.has_two_copies(write, reader)
-            and self.terms.may_have_ended(write, reader.first.ended_s)
+            and self.may_have_ended(write, reader)
             and not self.terms.may_have_ended(write, from_s)
             for write in _writes(whole)
         )

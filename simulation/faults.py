@@ -5,6 +5,7 @@ from typing import get_args
 
 from kvpact import crashpoints
 from kvpact.agreement.messages import SealMessage
+from kvpact.node.volume.timer import NOTES_APART_S
 from kvpact.protocol.messages import PURPOSE
 from kvpact.timing import SUSPECT_S
 from simulation.deliveries import PUT_TAG, SETTLE_TAG
@@ -230,13 +231,31 @@ class Faults:
         self._mark([node], seconds)
 
     def freeze_node(self, rank, seconds):
-        """Its machine is suspended, and its clocks go on from where they stopped."""
-        node, seconds = self._rng.choice(self._world.nodes), self._long(seconds)
-        if node.process.paused_until_s <= self._clock.now:
-            self._network.frozen_s[node.name] += seconds
-            self._world.history.clock_lag_s = max(self._network.frozen_s.values())
-        node.process.pause(seconds)
-        self._mark([node], seconds)
+        self.freeze(self._rng.choice(self._world.nodes), self._long(seconds))
+
+    def freeze(self, victim, seconds):
+        """A node's or a rank's machine is suspended. Its clocks go on from where they stopped."""
+        is_node, now = victim in self._world.nodes, self._clock.now
+        if (victim.process if is_node else victim.executor).paused_until_s <= now:
+            self._network.frozen_s[victim.host] += seconds
+            self._note_clocks(victim.host, seconds)
+            self._world.history.clocks.timer_lag_s += seconds * is_node
+        if is_node:
+            victim.process.pause(seconds)
+            self._mark([victim], seconds)
+        else:
+            self.pause(victim, seconds)
+
+    def set_date(self, host, error_s):
+        """In one step. That touches no operation."""
+        self._clock.note("FAULT", f"the date of {host} is {error_s:+} s off")
+        self._network.ahead_s[host] = error_s + self._network.frozen_s[host]
+        self._note_clocks(host, 0)
+
+    def _note_clocks(self, host, seconds):
+        network, now = self._network, self._clock.now
+        error_s = network.ahead_s[host] - network.frozen_s[host]
+        self._world.history.clocks.note(host, now, now + seconds, error_s)
 
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)
@@ -253,19 +272,19 @@ class Faults:
         self._mark([node], seconds)
 
     def reboot_node(self, rank, seconds):
-        """Its steady clock starts again. Its files stay."""
         if (node := self._rng.choice(self._world.nodes)).process.alive:
-            self._reboot(node, seconds)
+            self.reboot(node, seconds)
 
     def cut_power(self, rank, seconds):
         if (node := self._rng.choice(self._world.nodes)).process.alive:
-            self._reboot(node, seconds)
+            self.reboot(node, seconds)
             self._world.history.deliveries.node_put_back(node.name, 0)
             node.lose_power()
 
-    def _reboot(self, node, seconds):
+    def reboot(self, node, seconds):
         self.restart_now(node, seconds)
-        self._network.uptimes_s[node.name] = -self._clock.now + self._rng.uniform(1, 30)
+        node.reboot()
+        self._world.history.clocks.timer_lag_s += min(self._clock.now, NOTES_APART_S) + seconds
 
     # A drive's trouble touches no operation: it may only make an evicted block miss.
 

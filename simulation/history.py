@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from kvpact import Kind, Verdict
 from kvpact.keys.forms import hash_of, inexact, is_placed, place_of, stamp_of
+from simulation.wrong_clocks import WrongClocks
 
 MAX_SLICE_BYTES = 256 << 10
 KEYS_SHOWN = 6
@@ -175,7 +176,7 @@ class History:
         self.revoked = {}
         self.erasures = defaultdict(list)  # likewise, by tenant
         self.quotas = {}  # by tenant: since when, and the blocks that it may have on a node
-        self.clock_lag_s = 0.0  # the most, of any node
+        self.clocks = WrongClocks()
         self.sick_drives_s = {}  # by node: when one of its drives first had a fault
         self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []

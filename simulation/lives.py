@@ -1,5 +1,5 @@
-"""A judge for runs that make one call at a time and lose no block. It excuses no miss before a
-write's own end, and no hit after it."""
+"""A judge for runs that make one call at a time and lose no block. It excuses no hit after a
+write's own end, and a miss before it only while the store date is in doubt."""
 
 from dataclasses import dataclass
 
@@ -33,33 +33,44 @@ class Lives:
         keys = moved_to(node, match.first.completion.keys, match)
         call = _call(world, Kind.OFFLOAD, keys, match.replica, expire_s=expire_s)
         done, own_s = call.first.completion, life_s(call)
+        slack_s, doubt_s = world.history.clocks.slack_s, self._doubt_s(call)
         may_go_s, gone_s = call.began_s + least_life_s(own_s) - TICK_S, call.ended_s + own_s
         blocks = zip(chain, done.verdicts, done.reasons, done.exact_keys, strict=True)
         for block, verdict, reason, key in blocks:
             there = [w for w in self._writes.values() if (w.node, w.block) == (node, block)]
             if verdict is Verdict.STORED:
-                is_new = all(write.may_go_s < call.ended_s for write in there)
+                is_new = all(write.may_go_s < call.ended_s + slack_s + doubt_s for write in there)
                 require(is_new, "saved means readable", f"{call} stores a block again", call)
                 self._writes[stamp_of(key)] = _Write(node, block, key, own_s, may_go_s, gone_s)
             elif verdict is Verdict.HIT:
                 write = self._writes[stamp_of(key)]
-                is_true = call.began_s <= write.gone_s and write.may_go_s <= gone_s
+                is_true = (
+                    call.began_s <= write.gone_s + slack_s and write.may_go_s <= gone_s + slack_s
+                )
                 require(is_true, "expired", f"{call} hits {write}", call)
                 write.gone_s = min(write.gone_s, gone_s)
+            elif reason is Reason.CLOCK:
+                require(doubt_s and expire_s is not None, "work succeeds", done, call)
             else:
                 require(reason is Reason.OUTLASTS, "work succeeds", done, call)
-                is_true = any(w.life_s > own_s and w.gone_s > call.began_s + own_s for w in there)
+                is_true = any(
+                    w.life_s > own_s and w.gone_s + slack_s > call.began_s + own_s for w in there
+                )
                 require(is_true, "outlasts", f"no write outlasts {call}", call)
                 world.history.counts["longer writes judged"] += 1
+
+    def _doubt_s(self, call):
+        return self._world.history.clocks.doubt_s(call, has_three_votes=len(self._world.nodes) > 1)
 
     def read_all(self):
         world = self._world
         world.wait_healthy()
+        slack_s = world.history.clocks.slack_s
         for write in self._writes.values():
             reload = _call(world, Kind.RELOAD, [write.key])
-            if reload.began_s > write.gone_s:
+            if reload.began_s > write.gone_s + slack_s:
                 world.history.counts["reads of expired blocks"] += 1
                 world.checks.require(not reload.ok, "expired", f"{reload} hits", reload)
-            if reload.ended_s < write.may_go_s:
+            if reload.ended_s + slack_s + self._doubt_s(reload) < write.may_go_s:
                 world.history.counts["reads of living blocks"] += 1
                 world.checks.require(reload.ok, "saved means readable", f"{reload} misses", reload)

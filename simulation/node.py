@@ -90,6 +90,11 @@ class NodeHost:
         for drive in self.drives:
             drive.interrupt()
 
+    def reboot(self):
+        """While the node is down. Its uptime starts again, and its files stay."""
+        clock, self._boots = self._network.clock, self._boots + 1
+        self._network.uptimes_s[self.name] = -clock.now + clock.rng.uniform(1, 30)
+
     def lose_power(self):
         """While the node is down. Its data directory is in memory, so only its drives are left."""
         self._boots += 1

@@ -10,6 +10,7 @@ from simulation.absences import absences
 from simulation.ailing import ailing
 from simulation.busy import busy, flooded
 from simulation.clock import Clock
+from simulation.clocks import clocks
 from simulation.deadlines import deadlines
 from simulation.disks import disks
 from simulation.ending import AFTERSHOCK_S, conclude
@@ -125,6 +126,7 @@ SCENARIOS = {
     written_between_reads: 0,
     repeats: 0,
     absences: 0,
+    clocks: 0,
     repeated_prompts: 0,
 }
 # In percent of all seeds. They are drawn apart, so the other seeds run as they would without them.

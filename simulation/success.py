@@ -5,6 +5,8 @@ A miss that is `absent`, or behind a rival's write or a damaged one, is an answe
 Promise 2 says when those may come: see `audit.py`.
 """
 
+from math import inf
+
 from kvpact import Kind, Pressure, Reason
 from kvpact.keys.forms import hash_of
 from kvpact.node.index.pins import MOST_SHARE
@@ -13,6 +15,7 @@ from simulation.excuses import FLOOR_SHARE, Excuses
 from simulation.history import Write
 from simulation.places import nodes_of
 from simulation.process import WAKE_S
+from simulation.terms import life_s
 
 IN_TIME_S = 0.9 * PEER_TIMEOUT_S  # the rest is for the messages that say a call was made
 STUCK_RIVAL_S = 10.0  # for which a write without a verdict may keep others from storing its block
@@ -47,7 +50,7 @@ class Success:
             counts["work that succeeded"] += 1
         elif causes <= _PRESSURES and self._overloaded(operation):
             counts["work shed or refused in an overload"] += 1
-        elif self._excuses.touched(operation):
+        elif self._excuses.touched(operation) and str(Reason.CLOCK) not in causes:
             counts["failed work that a fault touched"] += 1
         else:
             self.fail(operation, causes)
@@ -105,6 +108,8 @@ class Success:
             return True
         if reason is None or operation.kind is not Kind.OFFLOAD:
             return reason in _ANSWERS
+        if reason is Reason.CLOCK:
+            return life_s(operation) < inf and self._excuses.doubt_s(operation) > 0
         if reason is Reason.RIVAL_WRITE:
             return self._rival_is_stuck(Write(operation, position), operation, set())
         if reason in _OF_AN_ENDED_WRITE and self._may_have_ended(Write(operation, position)):

@@ -1,7 +1,7 @@
 """What erasures, quotas, retention, expiry and second copies add to the audit.
 
-A time counts from some moment during its call. Nodes that were frozen have clocks that lag, so a
-time may also be off by the greatest such lag."""
+A time counts from some moment during its call. Wrong dates may move an expiry as
+`wrong_clocks.py` says. A retention goes by its node's timer alone, which can only fall behind."""
 
 from collections import defaultdict
 from math import inf
@@ -26,7 +26,7 @@ def life_s(call):
 
 class Terms:
     def __init__(self, history):
-        self._history, self._lag_s = history, history.clock_lag_s + TICK_S
+        self._history, self._slack_s = history, history.clocks.slack_s + TICK_S
         self._writes = defaultdict(list)  # by tenant and hash
         self._gone_s = defaultdict(lambda: inf)  # by stamp
         # By stamp and `block_of`: the calls that have retained that write, or given it two copies.
@@ -55,7 +55,7 @@ class Terms:
         for key, exact_key, reason in zip(call.keys, done.exact_keys, done.reasons, strict=True):
             if write := exact_key and history.named.get(stamp_of(exact_key)):
                 history.counts["ends judged"] += 1
-                if self._earliest_end_s(write) > call.first.ended_s + life_s(call):
+                if self.earliest_end_s(write) > call.first.ended_s + life_s(call):
                     raise Violation("expired", f"{call} is ok, though {write} ends later")
             elif reason is Reason.OUTLASTS:
                 history.counts["longer writes judged"] += 1
@@ -72,17 +72,17 @@ class Terms:
             and self._latest_end_s(write) > call.began_s + life_s(call)
         )
 
-    def _earliest_end_s(self, write):
-        return write.operation.began_s + least_life_s(life_s(write.operation)) - self._lag_s
+    def earliest_end_s(self, write):
+        return write.operation.began_s + least_life_s(life_s(write.operation)) - self._slack_s
 
     def _latest_end_s(self, write):
         """The slices of a call that nobody lived to report may arrive at any time."""
         first = write.operation.first
-        return first.ended_s + life_s(write.operation) + self._lag_s if first else inf
+        return first.ended_s + life_s(write.operation) + self._slack_s if first else inf
 
     def may_have_ended(self, write, until_s):
         """By its own expiry or by an erasure. No other call ends it."""
-        is_due = self._earliest_end_s(write) < until_s
+        is_due = self.earliest_end_s(write) < until_s
         return is_due or self._meets_erasure(write.operation, until_s)
 
     def expires_during(self, write):
@@ -90,19 +90,20 @@ class Terms:
         offload = write.operation
         return any(
             other.verdict is not Verdict.HIT
-            and self._earliest_end_s(other) < offload.ended_s
+            and self.earliest_end_s(other) < offload.ended_s
             and self._latest_end_s(other) > offload.began_s
             for other in self._writes[offload.tenant, hash_of(write.key)]
         )
 
     def retained_blocks(self, from_s, to_s):
         """At most, in this time."""
+        lag_s = self._history.clocks.timer_lag_s + TICK_S
         return sum(
             len(each.keys)
             for each in self._history.operations
             if (retain_s := each.terms.get("retain_s"))
             and each.began_s < to_s
-            and from_s < each.ended_s + retain_s * (1 + ROUNDING) + self._lag_s
+            and from_s < each.ended_s + retain_s * (1 + ROUNDING) + lag_s
         )
 
     def _meets_erasure(self, operation, until_s):
@@ -114,7 +115,7 @@ class Terms:
     def retained_since_s(self, write, reader):
         """When a retention was asked for that covers the whole read. None if there is none."""
         for promise in reversed(self._before(self._retainers, write, reader)):
-            if reader.first.ended_s < promise.began_s + promise.terms["retain_s"] - self._lag_s:
+            if reader.first.ended_s < promise.began_s + promise.terms["retain_s"] - TICK_S:
                 return promise.began_s
         return None
 
@@ -140,7 +141,7 @@ class Terms:
         for key, is_retained in zip(done.exact_keys, done.retained, strict=True):
             if not key:
                 continue
-            gone_s = operation.first.ended_s + life_s(operation) + self._lag_s
+            gone_s = operation.first.ended_s + life_s(operation) + self._slack_s
             self._gone_s[stamp_of(key)] = min(self._gone_s[stamp_of(key)], gone_s)
             if is_retained:
                 self._retainers[stamp_of(key), block_of(key)].append(operation)

@@ -1,0 +1,54 @@
+"""Which machines' dates were wrong and when, and what promise 9 then allows."""
+
+from math import inf
+from typing import NamedTuple
+
+AGREED_S = 1.0  # dates that are no further apart agree
+SLACK_S = 1.5  # by which one wrong machine may move a write's end
+NOTICE_S = 1.0  # for an executor to learn that a clock has changed
+
+
+class _Change(NamedTuple):
+    host: str
+    at_s: float
+    over_s: float  # a frozen machine's clocks fall behind until then
+    error_s: float  # of its date, from then on
+
+
+class WrongClocks:
+    def __init__(self):
+        self.timer_lag_s = 0.0  # at most, of any node: the time that freezes and reboots have cost
+        self._changes = []
+
+    def note(self, host, at_s, over_s, error_s):
+        self._changes.append(_Change(host, at_s, over_s, error_s))
+
+    def errors_s(self, from_s=-inf, to_s=inf):
+        """By machine whose date was wrong in this time: by how much at most."""
+        latest, errors_s = {}, {}
+        for change in self._changes:
+            if change.over_s < from_s:
+                latest[change.host] = change
+        during = [each for each in self._changes if from_s <= each.over_s and each.at_s <= to_s]
+        for change in [*latest.values(), *during]:
+            if abs(change.error_s) > errors_s.get(change.host, 1e-6):
+                errors_s[change.host] = abs(change.error_s)
+        return errors_s
+
+    @property
+    def slack_s(self):
+        """By which any write may end early or late. Most dates must be right for the promise."""
+        moments_s = {change.over_s for change in self._changes}
+        all_errors_s = [self.errors_s(at_s, at_s).values() for at_s in moments_s]
+        return max(
+            (sum(e) if len(e) > 1 else min(sum(e), SLACK_S) for e in all_errors_s), default=0.0
+        )
+
+    def doubt_s(self, call, has_three_votes):
+        """How far the store date of this call may be from the true one, beyond the slack. 0 if it
+        cannot be in doubt. One wrong machine of three is outvoted, once that is known."""
+        from_s, to_s = call.began_s - NOTICE_S, call.ended_s
+        errors_s = self.errors_s(from_s, to_s).values()
+        is_news = any(from_s <= each.over_s and each.at_s <= to_s for each in self._changes)
+        is_outvoted = has_three_votes and len(errors_s) == 1 and not is_news
+        return 0.0 if is_outvoted or sum(errors_s) <= AGREED_S else sum(errors_s)
