@@ -13,7 +13,8 @@ from simulation.wrong_clocks import NOTICE_S
 ERRORS_S = (0.6, 3, 40, 3600, 10**8)
 AWAY_S = (0.3, 3, 12, 40)
 LIVES_S = (None, 4, 4, 15, 15, 50, 9000)
-EVENTS = ("step", "step", "freeze", "freeze and set", "reboot wrong", "reboot", "restart rank")
+EVENTS = ("step", "step", "slew", "freeze", "freeze and set")
+EVENTS += ("reboot wrong", "reboot", "restart rank")
 
 
 def clocks(clock, ranks):
@@ -60,6 +61,9 @@ def _strike(world, faults, wrong, event):
     clock.note("FAULT", event, wrong.host, seconds, error_s)
     if event == "step":
         faults.set_date(wrong.host, error_s)
+    elif event == "slew":
+        faults.slew(wrong.host, seconds)
+        clock.run(clock.now + seconds)
     elif event.startswith("freeze"):
         faults.freeze(wrong, seconds)
         clock.run(clock.now + seconds)

@@ -17,6 +17,7 @@ DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
 RESTART_DELAYS_S = (0.001, 0.02, 0.2, 1.2, 3.0)
 LONG_S = (9.5, 14.0, 17.0)  # just under the promised 10 s, and around a write's expiry
 RESTORE_S = 0.05
+MOST_SLEW, SLEW_STEP_S = 1 / 12, 0.001  # chrony's fastest rate
 MAX_BACKUP_BYTES = 32 << 20  # to copy more would slow the run down
 SEAL_TAGS = {kind.__struct_config__.tag for kind in get_args(SealMessage)}
 
@@ -252,9 +253,16 @@ class Faults:
         self._network.ahead_s[host] = error_s + self._network.frozen_s[host]
         self._note_clocks(host, 0)
 
-    def _note_clocks(self, host, seconds):
+    def slew(self, host, seconds):
+        """For so long its date and its uptime run as fast as NTP can make them."""
+        steps = int(seconds * MOST_SLEW / SLEW_STEP_S)
+        self._note_clocks(host, seconds, steps * SLEW_STEP_S)
+        for step in range(steps):
+            self._clock.after(seconds * step / steps, self._network.slew, host, SLEW_STEP_S)
+
+    def _note_clocks(self, host, seconds, gain_s=0):
         network, now = self._network, self._clock.now
-        error_s = network.ahead_s[host] - network.frozen_s[host]
+        error_s = network.ahead_s[host] - network.frozen_s[host] + gain_s
         self._world.history.clocks.note(host, now, now + seconds, error_s)
 
     def restart_node(self, rank, seconds):

@@ -77,6 +77,7 @@ class Network:
         self.leads_to = {}  # the hosts whose address has been given to another
         self.uptimes_s = defaultdict(lambda: clock.rng.uniform(10, 1000))  # no two clocks agree
         self.ahead_s = defaultdict(float)  # by host: how wrong its date is
+        self.slewed_s = defaultdict(float)  # by host: what NTP has added to its date and uptime
         self.frozen_s = defaultdict(float)  # by host: for how long its clocks have stood still
         self.descriptors = {}  # by host, the most links that its process can dial
         self.spy = None  # is shown each link and frame as it is sent
@@ -93,6 +94,11 @@ class Network:
 
     def host(self, name):
         return self.machines.get(name, name)
+
+    def slew(self, host, seconds):
+        """All of a slew at once."""
+        for by_host in (self.slewed_s, self.uptimes_s, self.ahead_s):
+            by_host[host] += seconds
 
     def cut(self, source, target, seconds):
         """Nothing gets from one host to the other. The way back stays open."""
