@@ -7,6 +7,7 @@ from kvpact.timing import RECOVERY_S
 from simulation.faults import Faults
 from simulation.lives import Lives
 from simulation.world import Setup, running
+from simulation.wrong_clocks import set_date
 
 AWAY_S = 12
 FAULTS = "death", "pause", "cut", "power", "drive out", "date back", "reboot with date back"
@@ -53,7 +54,7 @@ def _strike(world, node, fault):
     if fault == "drive out":
         node.drives[0].fail(["read"], AWAY_S)
     if fault.endswith("date back"):
-        faults.set_date(node.host, -3600)
+        set_date(world, node.host, -3600)
         set_s = AWAY_S + world.clock.rng.choice((1, RECOVERY_S))
-        world.clock.after(set_s, faults.set_date, node.host, 0)
+        world.clock.after(set_s, set_date, world, node.host, 0)
     return world.clock.now + AWAY_S

@@ -21,7 +21,9 @@ from kvpact.agreement.member import Member
 from kvpact.agreement.messages import Phase, Tail
 from kvpact.agreement.saved import Saved
 from kvpact.agreement.seal import Seal
+from kvpact.backends import store_date
 from kvpact.backends.native.stripes import Stripes
+from kvpact.backends.store_date import StoreDate
 from kvpact.client import calls, executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
@@ -54,9 +56,12 @@ from kvpact.node.link.gauges import Path
 from kvpact.node.link.turns import Turns
 from kvpact.node.serve.amendments import Amending
 from kvpact.node.serve.clients import Clients
+from kvpact.node.serve.dates import Dates
 from kvpact.node.serve.logs import Logs
+from kvpact.node.volume.timer import Timer
 from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol import codes, keeping
+from kvpact.protocol.clocks import Filter
 from kvpact.protocol.messages import PENDING
 from simulation.drive import Drive
 
@@ -542,6 +547,45 @@ def later_call_ends_a_longer_write():
 
 def writes_end_early():
     return patch.multiple(keeping, LEAD_SHARE=0.999, MOST_LEAD_S=inf)
+
+
+# Clocks.
+
+
+def no_date_hides_a_write():
+    return _disable(Dates, "hiding")
+
+
+def store_date_is_the_executors_own():
+    return patch.object(StoreDate, "_votes_s", lambda own: [own._own_lead_s])
+
+
+def reads_go_by_the_earlier_date():
+    return patch.object(store_date, "median_high", store_date.median_low)
+
+
+def write_takes_a_date_in_doubt():
+    return patch.object(Filter, "is_sure", True)
+
+
+def store_date_is_always_in_doubt():
+    return patch.object(Filter, "is_sure", False)
+
+
+def one_date_puts_the_others_in_doubt():
+    return patch.multiple(store_date, median_low=min, median_high=max)
+
+
+def node_trusts_a_frozen_executors_date():
+    return patch.object(Dates, "date_s", lambda _, accepted: accepted.date_s)
+
+
+def node_keeps_a_step_to_itself():
+    return _disable(Dates, "_tell")
+
+
+def timer_follows_the_date():
+    return patch.object(Timer, "now", lambda timer: timer._date())
 
 
 # The disk tier.

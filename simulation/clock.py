@@ -9,6 +9,7 @@ class Clock:
     def __init__(self, seed, trace=None, given=None):
         self.now = 0.0
         self.rng = Random(seed)
+        self._seed = seed
         self.trace = trace
         self.unused = set(given or ())  # names that were given, and that nothing has drawn
         self._given = given or {}
@@ -36,6 +37,10 @@ class Clock:
         """One of the options, unless the run was given a value of this name."""
         [drawn] = self.rng.choices(options, weights)
         return self.given(name, drawn)
+
+    def apart(self, name):
+        """A source of randomness whose draws leave those of the rest of the run as they are."""
+        return Random(f"{name} {self._seed}")
 
     def given(self, name, otherwise):
         self.unused.discard(name)

@@ -8,7 +8,7 @@ from simulation.disks import SAFE_S
 from simulation.faults import Faults
 from simulation.lives import Lives
 from simulation.world import Setup, running
-from simulation.wrong_clocks import NOTICE_S
+from simulation.wrong_clocks import NOTICE_S, set_date, slew
 
 ERRORS_S = (0.6, 3, 40, 3600, 10**8)
 AWAY_S = (0.3, 3, 12, 40)
@@ -35,7 +35,7 @@ def clocks(clock, ranks):
                 for gap_s in rng.choice((0, 0, 0.01)), rng.choice((0, 1.1, 3)):
                     clock.run(clock.now + gap_s)
                     _work(world, lives, chains)
-            faults.set_date(wrong.host, 0)
+            set_date(world, wrong.host, 0)
             clock.run(clock.now + 2 * NOTICE_S)
             _work(world, lives, chains)
         clock.run(clock.now + rng.choice(LIVES_S[1:-1]))
@@ -60,15 +60,15 @@ def _strike(world, faults, wrong, event):
     seconds, error_s = rng.choice(AWAY_S), rng.choice(ERRORS_S) * rng.choice((-1, 1))
     clock.note("FAULT", event, wrong.host, seconds, error_s)
     if event == "step":
-        faults.set_date(wrong.host, error_s)
+        set_date(world, wrong.host, error_s)
     elif event == "slew":
-        faults.slew(wrong.host, seconds)
+        slew(world, wrong.host, seconds)
         clock.run(clock.now + seconds)
     elif event.startswith("freeze"):
         faults.freeze(wrong, seconds)
         clock.run(clock.now + seconds)
         if event == "freeze and set":
-            faults.set_date(wrong.host, 0)
+            set_date(world, wrong.host, 0)
     elif event == "restart rank":
         faults.strike("crash_now", rng.choice(world.ranks), 0)
         clock.run(clock.now + RECOVERY_S)
@@ -81,5 +81,5 @@ def _strike(world, faults, wrong, event):
         if loses_power:
             node.lose_power()
         if event == "reboot wrong":
-            faults.set_date(wrong.host, error_s)
+            set_date(world, wrong.host, error_s)
         clock.run(clock.now + seconds + 2 * loses_power)

@@ -12,12 +12,12 @@ from simulation.deliveries import PUT_TAG, SETTLE_TAG
 from simulation.history import Fault
 from simulation.machine import FROZEN_S
 from simulation.node import NodeHost
+from simulation.wrong_clocks import hold_clocks
 
 DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
 RESTART_DELAYS_S = (0.001, 0.02, 0.2, 1.2, 3.0)
 LONG_S = (9.5, 14.0, 17.0)  # just under the promised 10 s, and around a write's expiry
 RESTORE_S = 0.05
-MOST_SLEW, SLEW_STEP_S = 1 / 12, 0.001  # chrony's fastest rate
 MAX_BACKUP_BYTES = 32 << 20  # to copy more would slow the run down
 SEAL_TAGS = {kind.__struct_config__.tag for kind in get_args(SealMessage)}
 
@@ -238,32 +238,13 @@ class Faults:
         """A node's or a rank's machine is suspended. Its clocks go on from where they stopped."""
         is_node, now = victim in self._world.nodes, self._clock.now
         if (victim.process if is_node else victim.executor).paused_until_s <= now:
-            self._network.frozen_s[victim.host] += seconds
-            self._note_clocks(victim.host, seconds)
+            hold_clocks(self._world, victim.host, seconds)
             self._world.history.clocks.timer_lag_s += seconds * is_node
         if is_node:
             victim.process.pause(seconds)
             self._mark([victim], seconds)
         else:
             self.pause(victim, seconds)
-
-    def set_date(self, host, error_s):
-        """In one step. That touches no operation."""
-        self._clock.note("FAULT", f"the date of {host} is {error_s:+} s off")
-        self._network.ahead_s[host] = error_s + self._network.frozen_s[host]
-        self._note_clocks(host, 0)
-
-    def slew(self, host, seconds):
-        """For so long its date and its uptime run as fast as NTP can make them."""
-        steps = int(seconds * MOST_SLEW / SLEW_STEP_S)
-        self._note_clocks(host, seconds, steps * SLEW_STEP_S)
-        for step in range(steps):
-            self._clock.after(seconds * step / steps, self._network.slew, host, SLEW_STEP_S)
-
-    def _note_clocks(self, host, seconds, gain_s=0):
-        network, now = self._network, self._clock.now
-        error_s = network.ahead_s[host] - network.frozen_s[host] + gain_s
-        self._world.history.clocks.note(host, now, now + seconds, error_s)
 
     def restart_node(self, rank, seconds):
         node = self._rng.choice(self._world.nodes)

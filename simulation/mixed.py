@@ -7,12 +7,14 @@ from kvpact import Kind
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol.revocations import erasure, quota
 from simulation.chains import Chains, Conversations
+from simulation.clocks import ERRORS_S
 from simulation.ending import conclude
 from simulation.faults import DISK_KINDS, KINDS, STORE_KINDS
 from simulation.races import SLICE_SIZES, disturb, draw_setup
 from simulation.revocations import Operator
 from simulation.workload import SharedKeys, Traffic
 from simulation.world import running
+from simulation.wrong_clocks import set_date
 
 TENANTS, FLOODER = ("acme", "other", None), "flooder"
 TIMES_S = (0.05, 0.5, 3.0, 600.0)
@@ -44,6 +46,7 @@ def mixed(clock, ranks):
             clock.at(rng.uniform(0, 1), _set_quota, world, rng.choice((FLOODER, "acme")), blocks)
         if erasures := clock.draw("erasures", (0, 1, 2)):
             clock.at(rng.uniform(0.2, until_s), _erase, world, erasures)
+        _upset_a_date(world, until_s)
         disturb(world, traffic, until_s)
         return conclude(world, chains.asked)
 
@@ -78,6 +81,15 @@ def _flood(world, source, until_s):
         offload = source.new(Kind.OFFLOAD, source.next_id(), keys, tenant=FLOODER)
         source.spread(offload, slips=("skip", "refuse", "cancel"))
         world.clock.after(FLOOD_GAP_S, _flood, world, source, until_s)
+
+
+def _upset_a_date(world, until_s):
+    """One machine's is stepped a few times, and may stay wrong."""
+    clock, rng = world.clock, world.clock.apart("dates")
+    host = rng.choice(rng.choice((world.nodes, world.ranks))).host
+    for _ in range(clock.given("date_steps", rng.choice((0, 0, 0, 1, 3)))):
+        error_s = rng.choice((0, *ERRORS_S)) * rng.choice((-1, 1))
+        clock.at(rng.choice((0, rng.uniform(0, until_s))), set_date, world, host, error_s)
 
 
 def _set_quota(world, tenant, blocks):

@@ -1,4 +1,4 @@
-"""Which machines' dates were wrong and when, and what promise 9 then allows."""
+"""Wrong dates and frozen clocks: the faults, their record, and what promise 9 then allows."""
 
 from math import inf
 from typing import NamedTuple
@@ -6,6 +6,34 @@ from typing import NamedTuple
 AGREED_S = 1.0  # dates that are no further apart agree
 SLACK_S = 1.5  # by which one wrong machine may move a write's end
 NOTICE_S = 1.0  # for an executor to learn that a clock has changed
+MOST_SLEW, SLEW_STEP_S = 1 / 12, 0.001  # chrony's fastest rate
+
+
+def set_date(world, host, error_s):
+    """In one step. That touches no operation."""
+    world.network.ahead_s[host] = error_s + world.network.frozen_s[host]
+    _note(world, host, 0)
+
+
+def slew(world, host, seconds):
+    """For so long its date and its uptime run as fast as NTP can make them."""
+    steps = int(seconds * MOST_SLEW / SLEW_STEP_S)
+    _note(world, host, seconds, gain_s=steps * SLEW_STEP_S)
+    for step in range(steps):
+        world.clock.after(seconds * step / steps, world.network.slew, host, SLEW_STEP_S)
+
+
+def hold_clocks(world, host, seconds):
+    """Of a machine that is paused for so long."""
+    world.network.frozen_s[host] += seconds
+    _note(world, host, seconds)
+
+
+def _note(world, host, seconds, gain_s=0):
+    network, now = world.network, world.clock.now
+    error_s = network.ahead_s[host] - network.frozen_s[host] + gain_s
+    world.clock.note("FAULT", host, f"has a date {error_s:+.3f} s off from {now + seconds:.4f} s")
+    world.history.clocks.note(host, now, now + seconds, error_s)
 
 
 class _Change(NamedTuple):

@@ -1,0 +1,68 @@
+"""One wrong clock serves no block late and destroys none early, and the checks would notice."""
+
+from collections import Counter
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+from planted import assert_caught
+
+from simulation import bugs
+from simulation.clocks import clocks
+from simulation.scenarios import simulate
+from simulation.wrong_clocks import SLACK_S, WrongClocks
+
+SMALL = {"scenario": clocks, "ranks": 1, "drives": 0, "nodes": 2}
+STEPS = {"events": ["step"]}
+REBOOTS = {"events": ["reboot wrong"]}
+BUGS = {
+    bugs.no_date_hides_a_write: ("expired", {"events": ["reboot", "freeze"]}),
+    bugs.store_date_is_the_executors_own: ("expired", REBOOTS | {"whose": "rank"}),
+    bugs.reads_go_by_the_earlier_date: ("expired", REBOOTS | {"nodes": 1}),
+    bugs.write_takes_a_date_in_doubt: ("saved means readable", STEPS | {"nodes": 1}),
+    bugs.store_date_is_always_in_doubt: ("work succeeds", STEPS),
+    bugs.one_date_puts_the_others_in_doubt: ("work succeeds", STEPS),
+    bugs.node_trusts_a_frozen_executors_date: (
+        "expired",
+        {"events": ["reboot", "freeze"], "whose": "rank"},
+    ),
+    bugs.node_keeps_a_step_to_itself: ("work succeeds", REBOOTS | {"nodes": 1, "whose": "node"}),
+    bugs.timer_follows_the_date: ("saved means readable", STEPS | {"whose": "node"}),
+}
+
+
+@pytest.mark.parametrize("nodes", [1, 2, 3])
+def test_each_write_is_served_until_its_end_and_no_longer(nodes):
+    runs = [simulate(seed, scenario=clocks, nodes=nodes) for seed in range(4)]
+    counts = sum((run.counts for run in runs), Counter())
+    assert counts["reads of expired blocks"] and counts["reads of living blocks"]
+    assert counts["failed: clock"] or nodes > 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_caught(bug):
+    promise, given = BUGS[bug]
+    assert_caught(bug, promise, partial(simulate, **SMALL | given), 300)
+
+
+@pytest.mark.parametrize(
+    ("changes", "has_three_votes", "doubt_s", "slack_s"),
+    [
+        ([], False, 0, 0),
+        ([("a", 1, 0.5)], False, 0, 0.5),
+        ([("a", 1, -60)], False, 60, SLACK_S),
+        ([("a", 1, -60)], True, 0, SLACK_S),
+        ([("a", 9.5, -60)], True, 60, SLACK_S),
+        ([("a", 1, 60), ("a", 9.5, 0)], True, 60, SLACK_S),
+        ([("a", 1, 60), ("a", 2, 0)], False, 0, SLACK_S),
+        ([("a", 1, 60), ("a", 2, 0), ("b", 3, 30)], True, 0, SLACK_S),
+        ([("a", 1, 60), ("b", 3, -30)], True, 90, 90),
+        ([("a", 12, 60)], False, 0, SLACK_S),
+    ],
+)
+def test_only_dates_that_disagree_are_an_excuse(changes, has_three_votes, doubt_s, slack_s):
+    record, call = WrongClocks(), SimpleNamespace(began_s=10, ended_s=11)
+    for host, at_s, error_s in changes:
+        record.note(host, at_s, at_s, error_s)
+    assert (record.doubt_s(call, has_three_votes), record.slack_s) == (doubt_s, slack_s)
