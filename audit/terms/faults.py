@@ -128,6 +128,17 @@ class Faults:
     async def calm(self, nodes, length):
         await asyncio.sleep(length)
 
+    async def step_date(self, nodes, length):
+        """One wrong date excuses nothing. Its node may restart with it."""
+        async with self.locks["dates"]:
+            with self.recorded("step date"):
+                self.rig.set_date(nodes[0], self.rng.choice([-86_400, -30, 30, 86_400]))
+                await asyncio.sleep(length / 2)
+                if self.rng.random() < 0.5:
+                    await self.kill(nodes[:1], 1)
+                await asyncio.sleep(length / 2)
+                self.rig.set_date(nodes[0])
+
     async def kill(self, nodes, length):
         async with self.down("kill", nodes, length):
             pass

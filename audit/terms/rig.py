@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import struct
 import sys
 import time
 from asyncio.subprocess import PIPE, STDOUT
@@ -64,6 +65,15 @@ class Rig(rig.Rig):
         """Its data directory, its drive and its machine's cache."""
         return [SCRATCH / f"{kind}-{node}" for kind in ("data", "disk", "cache")]
 
+    def date_file(self, node):
+        return SCRATCH / f"date-{node}"
+
+    def set_date(self, node, error_s=0):
+        """On top of its skew. The file is never cut short, since its node has it mapped."""
+        (path := self.date_file(node)).touch()
+        with path.open("r+b") as file:
+            file.write(struct.pack("d", error_s + self.setup.skew_s * (node % 3 - 1) / 2))
+
     def empty(self, *folders):
         for folder in folders:
             shutil.rmtree(folder, ignore_errors=True)  # a mount point stays
@@ -75,6 +85,8 @@ class Rig(rig.Rig):
             await add_host(ip)
         if self.setup.store == "etcd":
             await self.etcd.start()
+        for node in range(self.setup.nodes):
+            self.set_date(node)
         await self.start_nodes()
         for ip in self.hosts:
             await cap(ip, self.setup.node_mbit)
@@ -99,7 +111,7 @@ class Rig(rig.Rig):
             return await super().start_node(node)
         python = setup.previous if node in self.old_nodes else sys.executable
         command = ["env", f"XDG_CACHE_HOME={cache}", python, "-m", "audit.terms.skewed"]
-        command += [setup.skew_s * (node % 3 - 1) / 2, "store", "--threads", 1]
+        command += [self.date_file(node), "store", "--threads", 1]
         command += ["--listen", self.addresses[node], "--capacity", setup.capacity]
         command += ["--data-dir", data, *["--join", self.store] * (setup.store == "etcd")]
         if setup.racks:
