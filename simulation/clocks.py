@@ -21,6 +21,7 @@ def clocks(clock, ranks):
     rng = clock.rng
     setup = Setup(min(ranks, 2), replicas=2, nodes=clock.draw("nodes", (1, 2, 3, 5)), durable=True)
     setup.drives = clock.draw("drives", (0, 0, 1))
+    setup.hasty = clock.draw("hasty", (False, False, True))  # so links open only when needed
     with running(clock, setup) as world:
         lives, faults = Lives(world), Faults(world)
         faults.disarm()

@@ -44,7 +44,9 @@ class Excuses:
         """As `WrongClocks.doubt_s`. Any node's fault may leave an executor with only two votes."""
         replica, span = call.replica, (call.began_s, call.ended_s)
         nodes = {node.name for node in replica.world.nodes}
-        has_three_votes = len(nodes) > 1 and not self.fault_among(replica, nodes, *span)
+        has_three_votes = self._setup.has_three_votes and not self.fault_among(
+            replica, nodes, *span
+        )
         return self._history.clocks.doubt_s(call, has_three_votes)
 
     def may_have_ended(self, write, call):

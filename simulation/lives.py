@@ -60,7 +60,7 @@ class Lives:
                 world.history.counts["longer writes judged"] += 1
 
     def _doubt_s(self, call):
-        return self._world.history.clocks.doubt_s(call, has_three_votes=len(self._world.nodes) > 1)
+        return self._world.history.clocks.doubt_s(call, self._world.setup.has_three_votes)
 
     def read_all(self):
         world = self._world

@@ -100,6 +100,11 @@ class Setup:
     def capped(self):
         return bool(self.node_bytes_per_s or self.replica_bytes_per_s)
 
+    @property
+    def has_three_votes(self):
+        """On the store date, with no fault. A hasty executor may have called only one node."""
+        return self.nodes > 1 and not self.hasty
+
     def shard_of(self, rank):
         return rank // self.ranks_a_shard
 

@@ -19,6 +19,7 @@ from simulation.terms import TICK_S, least_life_s
 TENANTS, FLOODER = ("acme", "other", None), "flooder"
 LASTS_S, FOR_GOOD_S = 15.0, 3600.0
 EXPIRIES_S = (3.0, 10.0, 30.0, FOR_GOOD_S)
+DATE_ERRORS_S = (0, -20, 20, -86_400, 86_400)
 FLOODED_BYTES, FLOOD_GAP_S = 256 << 10, 0.2
 MOST_RETAINED = 80  # blocks. Even the last node of a flooded store has room for them
 
@@ -166,6 +167,7 @@ def with_terms(changes, world):
         world.capacity_bytes = FLOODED_BYTES
     stories.form(world, rng.randint(3, 5))
     end_s = clock.now + LASTS_S
+    _upset_a_date(world, end_s)
     world.load(LASTS_S, write_chance=0.3)
     if is_flooded:
         flooder = world.replica("of the flood")
@@ -178,6 +180,15 @@ def with_terms(changes, world):
     world.require_all_blocks()
     world.wait(max(end_s + sorted(EXPIRIES_S)[-2] - clock.now, 0))
     world.require_all_blocks()
+
+
+def _upset_a_date(world, end_s):
+    """One node's, which the others outvote. So that excuses nothing."""
+    clock, rng = world.clock, world.clock.apart("dates")
+    host = rng.choice(world.nodes).host
+    for _ in range(rng.choice((0, 1, 3))):
+        error = {host: rng.choice(DATE_ERRORS_S)}
+        clock.at(rng.uniform(clock.now, end_s), world.network.ahead_s.update, error)
 
 
 def _planned(world, end_s):

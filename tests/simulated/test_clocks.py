@@ -12,7 +12,7 @@ from simulation.clocks import clocks
 from simulation.scenarios import simulate
 from simulation.wrong_clocks import SLACK_S, WrongClocks
 
-SMALL = {"scenario": clocks, "ranks": 1, "drives": 0, "nodes": 2}
+SMALL = {"scenario": clocks, "ranks": 1, "drives": 0, "nodes": 2, "hasty": False}
 STEPS = {"events": ["step"]}
 REBOOTS = {"events": ["reboot wrong"]}
 BUGS = {
