@@ -9,6 +9,7 @@ from simulation.node import NodeHost
 from simulation.places import moved_to
 from simulation.retention import _call
 from simulation.terms import TICK_S, least_life_s, life_s
+from simulation.wrong_clocks import AGREED_S
 
 
 @dataclass
@@ -50,7 +51,7 @@ class Lives:
                 require(is_true, "expired", f"{call} hits {write}", call)
                 write.gone_s = min(write.gone_s, gone_s)
             elif reason is Reason.CLOCK:
-                require(doubt_s and expire_s is not None, "work succeeds", done, call)
+                require(doubt_s > AGREED_S and expire_s is not None, "work succeeds", done, call)
             else:
                 require(reason is Reason.OUTLASTS, "work succeeds", done, call)
                 is_true = any(

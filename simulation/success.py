@@ -16,6 +16,7 @@ from simulation.history import Write
 from simulation.places import nodes_of
 from simulation.process import WAKE_S
 from simulation.terms import life_s
+from simulation.wrong_clocks import AGREED_S
 
 IN_TIME_S = 0.9 * PEER_TIMEOUT_S  # the rest is for the messages that say a call was made
 STUCK_RIVAL_S = 10.0  # for which a write without a verdict may keep others from storing its block
@@ -109,7 +110,7 @@ class Success:
         if reason is None or operation.kind is not Kind.OFFLOAD:
             return reason in _ANSWERS
         if reason is Reason.CLOCK:
-            return life_s(operation) < inf and self._excuses.doubt_s(operation) > 0
+            return life_s(operation) < inf and self._excuses.doubt_s(operation) > AGREED_S
         if reason is Reason.RIVAL_WRITE:
             return self._rival_is_stuck(Write(operation, position), operation, set())
         if reason in _OF_AN_ENDED_WRITE and self._may_have_ended(Write(operation, position)):

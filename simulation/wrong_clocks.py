@@ -73,10 +73,10 @@ class WrongClocks:
         )
 
     def doubt_s(self, call, has_three_votes):
-        """How far the store date of this call may be from the true one, beyond the slack. 0 if it
-        cannot be in doubt. One wrong machine of three is outvoted, once that is known."""
+        """How far the store date of this call may be from the true one. One wrong machine of
+        three is outvoted, once its error is known."""
         from_s, to_s = call.began_s - NOTICE_S, call.ended_s
         errors_s = self.errors_s(from_s, to_s).values()
         is_news = any(from_s <= each.over_s and each.at_s <= to_s for each in self._changes)
         is_outvoted = has_three_votes and len(errors_s) == 1 and not is_news
-        return 0.0 if is_outvoted or sum(errors_s) <= AGREED_S else sum(errors_s)
+        return 0.0 if is_outvoted else sum(errors_s)

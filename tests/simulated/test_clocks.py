@@ -50,7 +50,7 @@ def test_a_planted_bug_is_caught(bug):
     ("changes", "has_three_votes", "doubt_s", "slack_s"),
     [
         ([], False, 0, 0),
-        ([("a", 1, 0.5)], False, 0, 0.5),
+        ([("a", 1, 0.5)], False, 0.5, 0.5),
         ([("a", 1, -60)], False, 60, SLACK_S),
         ([("a", 1, -60)], True, 0, SLACK_S),
         ([("a", 9.5, -60)], True, 60, SLACK_S),
