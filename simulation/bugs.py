@@ -54,9 +54,11 @@ from kvpact.node.index.index import Index
 from kvpact.node.index.published import Published
 from kvpact.node.link.gauges import Path
 from kvpact.node.link.turns import Turns
+from kvpact.node.serve import foreign_bans
 from kvpact.node.serve.amendments import Amending
 from kvpact.node.serve.clients import Clients
 from kvpact.node.serve.dates import Dates
+from kvpact.node.serve.foreign_bans import ForeignBans
 from kvpact.node.serve.logs import Logs
 from kvpact.node.volume.timer import Timer
 from kvpact.node.volume.volume import NoVolume
@@ -515,6 +517,22 @@ def rank_brings_no_log():
     return _disable(LogExchange, "_bring")
 
 
+def notice_hides_nothing():
+    return _disable(ForeignBans, "hides")
+
+
+def node_gives_no_notice():
+    return _disable(ForeignBans, "tell")
+
+
+def foreign_ban_enters_the_log():
+    return patch.object(foreign_bans, "notice", lambda source, ban: ban)
+
+
+def notice_outlasts_its_node():
+    return _edit(ForeignBans, "_witnesses", "if is_emptied and", "if False and")
+
+
 def rank_does_not_save_its_log():
     return _edit(LogExchange, "learn", "if self._copy:", "if False:")
 
@@ -553,7 +571,7 @@ def writes_end_early():
 
 
 def no_date_hides_a_write():
-    return _disable(Dates, "hiding")
+    return _disable(Dates, "may_have_ended")
 
 
 def store_date_is_the_executors_own():

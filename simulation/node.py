@@ -35,7 +35,10 @@ class NodeHost:
         Any node keeps its log, as a listed one does in the cache folder."""
         self.name = self.host = name
         self.address = address_of(name)
-        self.drives = [Drive(network.clock, f"drive{n}", drive_bytes) for n in range(drives)]
+        self._new_drives = lambda: [
+            Drive(network.clock, f"drive{n}", drive_bytes) for n in range(drives)
+        ]
+        self.drives = self._new_drives()
         self._network = network
         self._capacity_bytes = capacity_bytes
         self._region = new_region(capacity_bytes)
@@ -104,6 +107,13 @@ class NodeHost:
         self._ledger = self._ledger and [new_region(len(view)).view for view in self._ledger]
         if self.drives:
             self.lose_log()
+
+    def empty(self):
+        """While the node is down. It comes back as a new one, with new drives."""
+        self.lose_power()
+        self._volume = NoVolume(self._network.clock.rng.randbytes(ID_BYTES))
+        self._notes.clear()
+        self.drives = self._new_drives()
 
     def back_up(self):
         """All that outlives the process, but for the drives, as it is now."""

@@ -103,12 +103,13 @@ def retire(world, generation):
 
 
 class Operator(Process):
-    def __init__(self, world, entry, then=lambda: None):
-        """`then` is called once every node has confirmed the entry."""
+    def __init__(self, world, entry, then=lambda: None, nodes=None):
+        """`then` is called once every node has confirmed the entry. `nodes` are another list."""
         super().__init__(world.clock, "operator")
-        self.waiting = len(world.nodes)  # for so many confirmations
+        nodes = nodes or world.nodes
+        self.waiting = len(nodes)  # for so many confirmations
         self._entry, self._then = entry, then
-        network, addresses = Endpoint(world.network, self), sorted(n.address for n in world.nodes)
+        network, addresses = Endpoint(world.network, self), sorted(n.address for n in nodes)
         for address in addresses:
             network.dial(
                 address, PURPOSE, store_id(",".join(addresses)), self._opened, self.on_close

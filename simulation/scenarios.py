@@ -15,6 +15,7 @@ from simulation.deadlines import deadlines
 from simulation.disks import disks
 from simulation.ending import AFTERSHOCK_S, conclude
 from simulation.faults import Faults
+from simulation.foreign_bans import foreign_bans
 from simulation.machine import SHAPES
 from simulation.mixed import mixed
 from simulation.races import conversations, race
@@ -128,6 +129,7 @@ SCENARIOS = {
     absences: 0,
     clocks: 0,
     repeated_prompts: 0,
+    foreign_bans: 0,
 }
 # In percent of all seeds. They are drawn apart, so the other seeds run as they would without them.
 FEATURES = {
