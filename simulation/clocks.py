@@ -35,7 +35,7 @@ def clocks(clock, ranks):
                 _strike(world, faults, wrong, rng.choice(clock.given("events", EVENTS)))
                 for gap_s in rng.choice((0, 0, 0.01)), rng.choice((0, 1.1, 3)):
                     clock.run(clock.now + gap_s)
-                    _work(world, lives, chains)
+                    _work(world, lives, chains, wrong.replica if whose == "rank" else None)
             set_date(world, wrong.host, 0)
             clock.run(clock.now + 2 * NOTICE_S)
             _work(world, lives, chains)
@@ -44,14 +44,14 @@ def clocks(clock, ranks):
         return world.history
 
 
-def _work(world, lives, chains):
+def _work(world, lives, chains, replica=None):
     """Either may be the first call to meet a clock that has changed."""
     rng = world.clock.rng
     world.wait_healthy()
     if world.clock.chance(0.5):
-        lives.read_all()
+        lives.read_all(replica)
     for chain in rng.sample(chains, 2):
-        lives.store(rng.choice(world.nodes), chain, rng.choice(LIVES_S))
+        lives.store(rng.choice(world.nodes), chain, rng.choice(LIVES_S), replica)
     lives.read_all()
 
 

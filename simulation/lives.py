@@ -26,13 +26,15 @@ class Lives:
     def __init__(self, world):
         self._world = world
         self._writes = {}  # by stamp
+        self._matches = {}  # the latest, by chain
 
-    def store(self, node, chain, expire_s):
-        """On that node, which is in reach."""
+    def store(self, node, chain, expire_s, replica=None):
+        """On that node, which is in reach. It may take an earlier match's keys."""
         world, require = self._world, self._world.checks.require
-        match = _call(world, Kind.MATCH, chain)
+        if not (match := self._matches.get(tuple(chain))) or world.clock.chance(0.5):
+            match = self._matches[tuple(chain)] = _call(world, Kind.MATCH, chain, replica)
         keys = moved_to(node, match.first.completion.keys, match)
-        call = _call(world, Kind.OFFLOAD, keys, match.replica, expire_s=expire_s)
+        call = _call(world, Kind.OFFLOAD, keys, replica, expire_s=expire_s)
         done, own_s = call.first.completion, life_s(call)
         slack_s, doubt_s = world.history.clocks.slack_s, self._doubt_s(call)
         may_go_s, gone_s = call.began_s + least_life_s(own_s) - TICK_S, call.ended_s + own_s
@@ -63,12 +65,14 @@ class Lives:
     def _doubt_s(self, call):
         return self._world.history.clocks.doubt_s(call, self._world.setup.has_three_votes)
 
-    def read_all(self):
+    def read_all(self, replica=None):
+        """First the write that has ended last, since a wrong clock would serve that one."""
         world = self._world
         world.wait_healthy()
         slack_s = world.history.clocks.slack_s
-        for write in self._writes.values():
-            reload = _call(world, Kind.RELOAD, [write.key])
+        ended_s = world.clock.now - slack_s
+        for write in sorted(self._writes.values(), key=lambda w: (w.gone_s > ended_s, -w.gone_s)):
+            reload = _call(world, Kind.RELOAD, [write.key], replica)
             if reload.began_s > write.gone_s + slack_s:
                 world.history.counts["reads of expired blocks"] += 1
                 world.checks.require(not reload.ok, "expired", f"{reload} hits", reload)

@@ -17,14 +17,14 @@ STEPS = {"events": ["step"]}
 REBOOTS = {"events": ["reboot wrong"]}
 BUGS = {
     bugs.no_date_hides_a_write: ("expired", {"events": ["reboot", "freeze"]}),
-    bugs.store_date_is_the_executors_own: ("expired", REBOOTS | {"whose": "rank"}),
+    bugs.store_date_is_the_executors_own: ("saved means readable", REBOOTS | {"whose": "rank"}),
     bugs.reads_go_by_the_earlier_date: ("expired", REBOOTS | {"nodes": 1}),
     bugs.write_takes_a_date_in_doubt: ("saved means readable", STEPS | {"nodes": 1}),
     bugs.store_date_is_always_in_doubt: ("work succeeds", STEPS),
     bugs.one_date_puts_the_others_in_doubt: ("work succeeds", STEPS),
     bugs.node_trusts_a_frozen_executors_date: (
-        "expired",
-        {"events": ["reboot", "freeze"], "whose": "rank"},
+        "saved means readable",
+        {"events": ["freeze"], "whose": "rank"},
     ),
     bugs.node_keeps_a_step_to_itself: ("work succeeds", REBOOTS | {"nodes": 1, "whose": "node"}),
     bugs.timer_follows_the_date: ("saved means readable", STEPS | {"whose": "node"}),
