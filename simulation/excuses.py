@@ -42,6 +42,8 @@ class Excuses:
 
     def doubt_s(self, call):
         """As `WrongClocks.doubt_s`. Any node's fault may leave an executor with only two votes."""
+        if not self._history.clocks.errors_s():
+            return 0.0
         replica, span = call.replica, (call.began_s, call.ended_s)
         nodes = {node.name for node in replica.world.nodes}
         has_three_votes = self._setup.has_three_votes and not self.fault_among(

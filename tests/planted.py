@@ -11,7 +11,7 @@ def assert_caught(bug, promise, simulate, seeds):
             simulate(seed)
         except Violation as violation:
             return violation.promise
-        except (AssertionError, IndexError) as error:  # the code broke down before any promise did
+        except (AssertionError, LookupError) as error:  # the code broke down before any promise did
             return error
         return None
 
