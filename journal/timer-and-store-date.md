@@ -53,6 +53,6 @@ So two replicas with different keys each keep one write, where an earlier attemp
 
 - An expiring offload fails while two machines are all that vote, and they disagree. 0.11 stored it.
 - When a replica first hears a node whose date is ahead, the other votes are void for one round trip. Expiring blocks may miss in it, and their offloads fail.
-- A machine with both a rank and a node can still serve late for a second after it has stood still ([K996](bugs/K996-shared-machine-stands-still.md)).
+- A node on a rank's own machine stands still with it. So its hits of expiring blocks wait for another machine's clocks ([K996](bugs/K996-shared-machine-stands-still.md)).
 - After a reboot, retention lasts longer by the time that it took, and so do the bytes of blocks that have ended by the date.
 - A node that loses its note, from all its drives and from the cache folder, starts its timer at the date. Blocks then end early by the time that its reboots had taken.

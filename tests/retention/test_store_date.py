@@ -111,14 +111,12 @@ def test_so_it_does_if_the_executors_own_date_has_been_set_since():
     assert store.seen_by("a") == (0, False)
 
 
-def test_only_one_that_shares_its_machine_with_a_node_keeps_asking_the_others():
-    (store := Store()).hear("a", "b")
-    for expected in ([], ["a"], ["b"], ["a"]):
-        store.now += 1
-        store.dates.tick()
-        assert store.asked == expected
-        store.answer_all()
-        store.hear("own 1")
+def test_the_other_machines_are_asked_in_turn():
+    (store := Store()).hear("a", "own 1", "b", "c")
+    store.dates.unlink("b")
+    for _ in range(3):
+        store.dates.ask_another_machine()
+    assert store.asked == ["a", "c", "a"]
 
 
 def test_a_node_without_a_link_votes_for_a_while():

@@ -1,5 +1,6 @@
 """One machine's wrong date or frozen clock serves no block late, and destroys none early."""
 
+from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -34,6 +35,16 @@ def store_for(world, node, *lives_s, **terms):
     assert all(all(each.ok) for each in stored)
     wait(world, 2)  # so that drives have them
     return stored
+
+
+def chain_on(world, node, **terms):
+    """One that a match finds there, and its offload."""
+    while True:
+        before, chain = node.stats().published, world.fresh_keys(4)
+        keys = call(world, Kind.MATCH, chain, writer := world.replicas[0]).first.completion.keys
+        stored = call(world, Kind.OFFLOAD, keys, writer, **terms).first.completion
+        if node.stats().published == before + 4:
+            return chain, stored
 
 
 def all_hits(world, stored):
@@ -127,8 +138,9 @@ def test_one_machine_after_another_may_be_wrong_while_the_links_stay_open(ahead_
 @everywhere
 def test_a_hidden_block_misses_in_every_way_and_is_stored_anew(tier):
     with store_of(2, drives=1) as world:
-        node, chain, plain = world.nodes[0], world.fresh_keys(4), world.fresh_keys(16)
-        first = store_on(world, node, chain, expire_s=40)
+        node, plain = world.nodes[0], world.fresh_keys(16)
+        chain, first = chain_on(world, node, expire_s=40)
+        assert call(world, Kind.MATCH, chain).first.completion.leading_hits == 4
         assert all(call(world, Kind.OFFLOAD, plain, expire_s=40).first.completion.ok)
         wait(world, 2)
         reboot(world, node, 40, tier=tier)
@@ -137,7 +149,7 @@ def test_a_hidden_block_misses_in_every_way_and_is_stored_anew(tier):
             assert not any(done.ok) and done.miss_cause is MissCause.EXPIRED
         assert not call(world, Kind.MATCH, chain).first.completion.leading_hits
         assert not any(call(world, Kind.RELOAD, plain).first.completion.ok)
-        again = store_on(world, node, chain, expire_s=40)
+        again = call(world, Kind.OFFLOAD, first.keys, expire_s=40).first.completion
         assert set(again.verdicts) == {Verdict.STORED}
         assert all_hits(world, [first, again]) == [0, 4]
         assert all(call(world, Kind.RELOAD, first.keys).first.completion.ok)
@@ -200,24 +212,76 @@ def test_a_slew_of_the_date_takes_no_time():
         assert all_hits(world, stored) == [4]
 
 
-def hits_after_a_shared_machine_stood_still(after_s):
-    """The reader's ranks and the block's node are on it."""
-    with store_of(3) as world:
-        node, reader, faults = world.nodes[0], world.replicas[1], Faults(world)
-        own = Endpoint.machine
-        shared = {reader.ranks[0].host.encode(): node.host.encode()}
+@contextmanager
+def shared_machine(**more):
+    """The reader's ranks are on the first node's machine."""
+    with store_of(3, **more) as world:
+        own, reader = Endpoint.machine, world.replicas[1]
+        shared = {reader.ranks[0].host.encode(): world.nodes[0].host.encode()}
         with patch.object(Endpoint, "machine", lambda each: shared.get(own(each), own(each))):
             for rank in reader.ranks:
-                faults.strike("crash_now", rank, 0)
+                Faults(world).strike("crash_now", rank, 0)
             wait(world, RECOVERY_S)
-            stored = store_for(world, node, 10, LONG_S)
-            wait(world, 5)
-            # To that machine, it is as if all other clocks had leapt ahead.
-            for other in (*world.nodes[1:], world.replicas[0].ranks[0]):
-                world.network.frozen_s[other.host] -= 20
-            wait(world, after_s)
-            return all_hits(world, stored)
+            yield world
 
 
-def test_a_machine_with_a_rank_and_a_node_learns_that_it_has_stood_still():
-    assert hits_after_a_shared_machine_stood_still(2.1) == [0, 4]
+def stand_still(world, seconds):
+    """To the shared machine, it is as if all other clocks had leapt ahead."""
+    for other in (*world.nodes[1:], world.replicas[0].ranks[0]):
+        world.network.frozen_s[other.host] -= seconds
+
+
+@pytest.mark.parametrize("size", [64, 200_000], ids=["first link", "stripe"])
+@pytest.mark.parametrize("fault", [None, "cut", "reset"])
+@pytest.mark.parametrize("kind", [Kind.RELOAD, Kind.LOOKUP, Kind.MATCH])
+def test_a_machine_with_a_rank_and_a_node_that_has_stood_still_serves_nothing_late(
+    kind, fault, size
+):
+    """K996. One of the other nodes may be away, or their links may have broken meanwhile."""
+    with shared_machine(slice_sizes=(size,), capacity_blocks=40, slots=8) as world:
+        node, reader = world.nodes[0], world.replicas[1]
+        (lasting,) = store_for(world, node, LONG_S)
+        chain, brief = chain_on(world, node, expire_s=10)
+        keys = chain if kind is Kind.MATCH else brief.exact_keys
+        assert call(world, kind, keys, reader).first.completion.leading_hits == 4
+        wait(world, 1)
+        if fault == "cut":
+            Faults(world).lose_nodes(world.nodes[1:2], "cut", 3)
+        for other in world.nodes[1:] if fault == "reset" else ():
+            for link in list(other.process.links):
+                link.close("stalled")
+        stand_still(world, 20)
+        assert not call(world, kind, keys, reader).first.completion.leading_hits
+        wait(world, 1)
+        assert all_hits(world, [brief, lasting]) == [0, 4]
+
+
+def test_nor_does_it_store_a_block_that_would_end_early():
+    with shared_machine() as world:
+        keys, writer = chain_on(world, world.nodes[0], expire_s=0)[1].keys, world.replicas[1]
+        stand_still(world, 20)
+        for reason in (Reason.CLOCK, None):
+            done = call(world, Kind.OFFLOAD, keys, writer, expire_s=10).first.completion
+            assert set(done.reasons) == {reason}
+            wait(world, 1)
+        assert hits(world, done) == 4
+
+
+@pytest.mark.parametrize("how", ["death", "pause", "cut"])
+def test_its_blocks_hit_though_all_other_machines_are_away(how):
+    with shared_machine() as world:
+        stored = store_for(world, world.nodes[0], LONG_S)
+        Faults(world).lose_nodes(world.nodes[1:], how, 8)
+        for _ in range(20):
+            assert all_hits(world, stored) == [4]
+            wait(world, 0.2)
+
+
+def test_only_its_reads_of_expiring_blocks_ask_another_machine():
+    with shared_machine() as world:
+        asked = []
+        for stored in store_for(world, world.nodes[0], None, LONG_S):
+            before = sum(node.stats().requests for node in world.nodes[1:])
+            assert all_hits(world, [stored] * 10) == [4] * 10
+            asked.append(sum(node.stats().requests for node in world.nodes[1:]) - before)
+        assert asked[0] == 0 and 10 <= asked[1] <= 20

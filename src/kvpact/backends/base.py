@@ -13,6 +13,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from kvpact.backends.local_hits import LocalHits
 from kvpact.backends.placement import Maps
 from kvpact.backends.serials import Serials
 from kvpact.backends.store_date import StoreDate
@@ -95,6 +96,10 @@ class Context:
     def store_date(self) -> StoreDate:
         """For kvpact's own nodes. Valkey goes by its own clock."""
         return StoreDate(self.network.machine(), self.network.date, self.network.clock)
+
+    @cached_property
+    def local_hits(self) -> LocalHits:
+        return LocalHits(self.store_date, self.network.clock)
 
 
 class NodeClient(Protocol):

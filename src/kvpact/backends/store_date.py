@@ -29,6 +29,7 @@ from kvpact.protocol.clocks import (
 
 UNLINKED_VOTE_S = 600.0  # a node with no link cannot say that its date has been set
 ROUND_S = 1.0
+REDIAL_S = 1.0  # a link that has broken may be back within that, as after a long pause
 
 
 @dataclass(slots=True)
@@ -64,9 +65,21 @@ class StoreDate:
     ) -> None:
         self._machine, self._date, self._uptime = machine, date, uptime
         self._heard: dict[str, _Heard] = {}  # by address
+        self.confirmed_s = -inf  # when the last question left that another machine has answered
+        self.stood_still_s = -inf  # when it last found that its uptime may have
+        self._remote: dict[str, _Heard] = {}  # those on other machines, the next to be asked first
         self._round_s = -inf
         self._own_lead_s = inf
         self._middle_s: tuple[float, float] | None = None  # the two middle leads
+
+    @property
+    def has_other_machine(self) -> bool:
+        """That may answer."""
+        since_s = self._uptime() - REDIAL_S
+        return any(heard.closed_s > since_s for heard in self._remote.values())
+
+    def is_local(self, node: str) -> bool:
+        return node in self._heard and node not in self._remote
 
     def filter_for(self, node: str) -> Filter:
         uptime_s, earlier_s, later_s = self._read()
@@ -81,6 +94,9 @@ class StoreDate:
         """The answer to a question that left at that uptime. `ask` sends another."""
         old, new = self._heard.get(node), _Heard(clocks, process, asked_s, self._uptime(), ask)
         self._heard[node], self._middle_s = new, None
+        self._remote.pop(node, None)
+        if clocks.machine != self._machine:
+            self._remote[node], self.confirmed_s = new, max(self.confirmed_s, asked_s)
         if old and old.process == process:
             unseen_s = new.least_timer_lead_s - old.most_timer_lead_s
             if max(unseen_s, old.least_timer_lead_s - new.most_timer_lead_s) > INSTANT_S:
@@ -96,6 +112,12 @@ class StoreDate:
         if (heard := self._heard.get(node)) and heard.closed_s == inf:
             heard.ask()
 
+    def ask_another_machine(self) -> None:
+        """Each linked one in turn."""
+        if node := next((n for n, heard in self._remote.items() if heard.closed_s == inf), None):
+            self._remote[node] = self._remote.pop(node)
+            self.ask(node)
+
     def unlink(self, node: str) -> None:
         if heard := self._heard.get(node):
             heard.closed_s, self._middle_s = min(heard.closed_s, self._uptime()), None
@@ -106,14 +128,12 @@ class StoreDate:
         self._round_s = uptime_s + ROUND_S
         for node in [n for n, h in self._heard.items() if h.closed_s < uptime_s - UNLINKED_VOTE_S]:
             del self._heard[node]
+            self._remote.pop(node, None)
             self._middle_s = None
-        # A node on the executor's own machine stands still with it, and so would never tell.
-        linked = {node: heard for node, heard in self._heard.items() if heard.closed_s == inf}
-        remote = [node for node in linked if linked[node].clocks.machine != self._machine]
-        if 0 < len(remote) < len(linked):
-            self.ask(min(remote, key=lambda node: linked[node].answered_s))
 
     def _ask_again(self, nodes: list[str], are_void: bool) -> None:
+        if nodes and are_void:
+            self.stood_still_s = self._uptime()
         for node in nodes:
             self._heard[node].is_void |= are_void
             self.ask(node)

@@ -150,3 +150,5 @@ class Batch(Struct, eq=False, gc=False):
     is_parked: bool = False  # a backend sets it once the batch waits without taking room on a link
     heartbeats: int = 0  # answers with no code
     is_refilling: bool = False  # as in the last `Answer`
+    sent_s: float | None = None  # the uptime then, if its node is on the same machine
+    any_expiring: bool = False  # as in any of that node's answers

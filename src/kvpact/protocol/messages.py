@@ -435,6 +435,7 @@ class Reach(Tagged, tag=13):
     retained: int = 0  # the last block that is
     paired: int = 0  # the last block that has two copies
     lasts_s: float | None = None  # for a match that waits: until the first HELD block expires
+    any_expiring: bool = False  # as in `Answer`
 
 
 class Working(Tagged, tag=14):
@@ -491,3 +492,4 @@ class Answer(Tagged, tag=10):
     cause: Annotated[int, Meta(ge=0, le=255)] = 0  # of a read's first miss, as in `details.py`
     # Of a retention: places of its blocks, each with another that may have copies of them.
     twins: tuple[tuple[Place, Place], ...] = ()
+    any_expiring: bool = False  # among the writes that a read has found, or an offload made

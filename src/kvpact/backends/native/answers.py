@@ -1,9 +1,13 @@
 """Whether a node's answer fits the batch that it speaks of. One that does not costs its link."""
 
+from typing import TypeVar
+
 from kvpact.backends.task import CLAIM, COPY, GET, LOOKUP, OFFER, PUT, WALK, Batch
 from kvpact.protocol import codes
 from kvpact.protocol.keeping import RETAINED_HIT
 from kvpact.protocol.messages import HELD, Answer, Reach
+
+Reply = TypeVar("Reply", Answer, Reach)
 
 _NEGATIVE = bytes(
     (*range(codes.ABSENT, codes.UNDECIDED), codes.OVERLOADED, codes.DEADLINE, codes.MOVED)
@@ -44,3 +48,15 @@ def reach_fits(batch: Batch, reach: Reach) -> bool:
         and len(reach.held) == len(batch.positions)
         and len(reach.stamps) == 8 * reach.held.count(HELD)
     )
+
+
+def without_hits(batch: Batch, reply: Reply) -> Reply:
+    """For a date that was behind. An offload fails, since its writes would end early."""
+    if isinstance(reply, Reach):
+        reply.held, reply.stamps = reply.held.replace(HELD, b"\0"), b""
+        reply.forks, reply.shared, reply.viral, reply.retained, reply.paired = [], 0, 0, 0, 0
+    elif batch.task.amends_offload:
+        reply.codes = codes.whole(codes.CLOCK) * len(reply.codes)
+    else:
+        reply.codes = reply.codes.replace(codes.whole(codes.HIT), codes.whole(codes.ABSENT))
+    return reply

@@ -67,6 +67,7 @@ class NativeBackend:
         if self.maps:
             self.maps.tick()
         self._context.store_date.tick()
+        self._context.local_hits.tick()
         now = self._context.network.loop.now
         for client in [client for client, due_s in self._ticking.items() if due_s <= now]:
             if client in self._ticking:

@@ -276,6 +276,7 @@ class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
         if news.asked_s is None:
             return self.tell(AskClocks(0, self._network.clock()))
         self._store_date.hear(self.node, self._process, news.clocks, news.asked_s, self._ask_clocks)
+        self._local_hits.release_due()
 
     def _ask_clocks(self) -> None:
         """On a link that may have been idle for long."""

@@ -12,7 +12,7 @@ from msgspec import DecodeError, msgpack
 
 from kvpact.backends.base import Context, Receiver
 from kvpact.backends.native import requests
-from kvpact.backends.native.answers import answer_fits, reach_fits
+from kvpact.backends.native.answers import Reply, answer_fits, reach_fits, without_hits
 from kvpact.backends.native.faults import find_faults
 from kvpact.backends.native.watches import Watches
 from kvpact.backends.positions import pick
@@ -86,6 +86,7 @@ class NodeLink(ABC):
         self._network, self._listener = context.network, context.listener
         self._introduction = introduction
         self._store_date, self._key_ids = context.store_date, tuple(array("Q", context.key_ids))
+        self._local_hits, self._expects_expiring = context.local_hits, False
         self._dialled_s = 0.0  # the uptime then
         self._attempts: list[Attempt] = []  # once one has opened, that one alone
         self._link: Link | None = None
@@ -245,6 +246,13 @@ class NodeLink(ABC):
             self._identity = task.identity
             self.tell(task.identity)
         now = self._network.loop.now
+        if self._store_date.is_local(self.node):
+            # A write has got its date before the lookup that checks its expiry.
+            batch.sent_s = self._network.clock() - (
+                now - task.called_s if task.amends_offload else 0
+            )
+            if self._expects_expiring and task.offload is None:
+                self._local_hits.expect(batch.sent_s)
         if step is GET:
             self.tell(requests.get(request_id, batch, now, self.get_bytes, self._filter()))
             self.get_bytes += requests.size_bytes(batch)
@@ -349,9 +357,7 @@ class NodeLink(ABC):
 
     def _on_reply(self, batch: Batch, receiver: Receiver, reply: Reach | Grant | Shed) -> None:
         if isinstance(reply, Reach) and reach_fits(batch, reply):
-            if not reply.pending:
-                self._forget(batch)
-            self._listener.reached(batch, reply)
+            self._pass_on(batch, reply, self._reached)
         elif isinstance(reply, Grant) and self._grant_fits(batch, reply):
             self._put(reply.id, batch, self._sent_blocks[reply.id], reply.slices)
             self._sent_blocks[reply.id] += reply.slices
@@ -360,6 +366,27 @@ class NodeLink(ABC):
             receiver.shed(batch, codes.DEADLINE if reply.for_deadline else codes.OVERLOADED)
         else:
             raise ProtocolError("an answer that does not match its request")
+
+    def _pass_on(self, batch: Batch, reply: Reply, to: Callable[[Batch, Reply], None]) -> None:
+        """At once, unless it has to wait as `local_hits.py` says."""
+        if batch.sent_s is None:
+            return to(batch, reply)
+        batch.any_expiring |= reply.any_expiring
+        if batch.task.offload is None:
+            self._expects_expiring = batch.any_expiring
+        if not batch.any_expiring:
+            return to(batch, reply)
+
+        def release(do_hits_count: bool) -> None:
+            if reply.id in self._batches:
+                to(batch, reply if do_hits_count else without_hits(batch, reply))
+
+        self._local_hits.hold(batch.sent_s, release)
+
+    def _reached(self, batch: Batch, reach: Reach) -> None:
+        if not reach.pending:
+            self._forget(batch)
+        self._listener.reached(batch, reach)
 
     def _on_log_page(self, page: LogPage) -> None:
         if len(page.entries) % ENTRY.size:
@@ -405,6 +432,9 @@ class NodeLink(ABC):
         return None
 
     def _finish(self, batch: Batch, receiver: Receiver, answer: Answer) -> None:
+        self._pass_on(batch, answer, partial(self._answered, receiver))
+
+    def _answered(self, receiver: Receiver, batch: Batch, answer: Answer) -> None:
         batch.map_version = max(batch.map_version, answer.map_version)
         batch.is_refilling = answer.is_refilling
         batch.task.twins.update(answer.twins)

@@ -6,6 +6,7 @@ of its own beside them.
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from math import inf
 from typing import Protocol
 
 from kvpact.protocol import codes
@@ -37,9 +38,11 @@ class Hiding:
     key_ids: tuple[int, ...] = ()
     is_banned: Callable[[Write], bool] | None = None  # by another fixed list
     hidden: dict[bytes, int] = field(default_factory=dict)  # so far: blocks, each with its code
+    any_expiring: bool = False  # among those that it has been shown
 
     def code_for(self, write: Described, stamps: Iterable[int]) -> int:
         """0 unless any of these writes of one offload is hidden. ABSENT is for the date."""
+        self.any_expiring |= write.expires_s < inf
         if self.is_banned and self.is_banned(write):
             return codes.RETIRED
         if self.has_ended(write, stamps):

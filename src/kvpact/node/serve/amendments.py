@@ -6,6 +6,7 @@ and left as it is. So a call that repeats an `expire_s` is never refused.
 
 from array import array
 from itertools import compress
+from math import inf
 
 from kvpact.net.links import ProtocolError
 from kvpact.node.copy.seconding import Seconding
@@ -76,7 +77,9 @@ class Amending:
             self._index.stats.retentions += outcome.count(RETAINED_HIT)
             self._index.stats.retentions_refused += outcome.count(codes.HIT)
         twins = channel.node.twins.of(self._blocks) if self._until_s else ()
-        channel.answer(Answer(self._id, outcome, self._stamps.tobytes(), twins=twins))
+        answer = Answer(self._id, outcome, self._stamps.tobytes(), twins=twins)
+        answer.any_expiring = not self._is_readers and self._wanted.expires_s < inf
+        channel.answer(answer)
         return True
 
     def _awaits_verdict(self) -> bool:

@@ -121,6 +121,7 @@ class Reloads:
             node.dates.count(hiding)
         reach.causes = causes_of(index, blocks, held, bool(tags), hiding) if 0 in held else None
         reach.id, reach.map_version = walk.id, node.map_version
+        reach.any_expiring = hiding.any_expiring
         tenant = walk.terms.tenant if walk.terms else b""
         reach.offload_wait_s = node.offload_wait_s(tenant)
         reach.reload_wait_s = node.outbound.wait_for_s(tenant)
@@ -209,7 +210,7 @@ class Reloads:
             return False
         reach.held, reach.pending = self._index.holdings(blocks, order, (), hiding)[0], []
         reach.stamps = self._held_stamps(blocks, order, hiding)
-        reach.map_version = self._node.map_version
+        reach.map_version, reach.any_expiring = self._node.map_version, hiding.any_expiring
         self._send_reach(walk, blocks, reach)
         return True
 
@@ -238,6 +239,7 @@ class Reloads:
             return False
         answer = Answer(lookup.id, self._with_moves(blocks, outcome), stamps.tobytes())
         answer.cause = self._cause(blocks, wanted, outcome, hiding)
+        answer.any_expiring = hiding.any_expiring
         self._node.dates.count(hiding)
         self._channel.answer(answer)
         return True
@@ -352,6 +354,7 @@ class Reloads:
         outcome, stamps, stretches = self._find(blocks, wanted, order, hiding)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
         answer.cause = self._cause(blocks, wanted, outcome, hiding)
+        answer.any_expiring = hiding.any_expiring
         if paged := self._paging(get):
             answer.start += paged.first
         payload = self._slices(get.part, stretches) if stretches else None
