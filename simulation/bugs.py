@@ -448,15 +448,17 @@ def restart_forgets_writes_in_doubt():
 def later_doubt_hides_a_prefix():
     """A node says that it has nothing of a chain if it has given up waiting for a later block."""
 
-    def timid(holdings, index, blocks, order, arriving):
-        held, tags = holdings(index, blocks, order, arriving)
+    def timid(holdings, *args, **named):
+        held, tags = holdings(*args, **named)
         return (bytes(len(held)) if PENDING in held else held), tags
 
     return _wrap(Index, "holdings", timid)
 
 
 def nodes_find_nothing():
-    return patch.object(Index, "find", lambda _, ids, *rest: (bytes([codes.ABSENT]) * len(ids), []))
+    return patch.object(
+        Index, "find", lambda _, ids, *rest, **named: (bytes([codes.ABSENT]) * len(ids), [])
+    )
 
 
 def eviction_has_no_floor():
@@ -490,9 +492,9 @@ def exact_keys_wait_for_the_verdict():
 
 
 def write_in_doubt_hides_the_stored_one():
-    def timid(find, index, blocks, order, wanted=None):
+    def timid(find, index, blocks, order, wanted=None, *rest, **named):
         unseen = [bytes(len(block)) if block in index._in_doubt else block for block in blocks]
-        return find(index, blocks if wanted else unseen, order, wanted)
+        return find(index, blocks if wanted else unseen, order, wanted, *rest, **named)
 
     return _wrap(Index, "find", timid)
 

@@ -111,6 +111,8 @@ class Success:
             return reason in _ANSWERS
         if reason is Reason.CLOCK:
             return life_s(operation) < inf and self._excuses.doubt_s(operation) > AGREED_S
+        if reason is Reason.CANCELLED:  # by a vote that came after an erasure
+            return self._excuses.terms.meets_erasure(operation, operation.ended_s)
         if reason is Reason.RIVAL_WRITE:
             return self._rival_is_stuck(Write(operation, position), operation, set())
         if reason in _OF_AN_ENDED_WRITE and self._may_have_ended(Write(operation, position)):

@@ -83,7 +83,7 @@ class Terms:
     def may_have_ended(self, write, until_s):
         """By its own expiry or by an erasure. No other call ends it."""
         is_due = self.earliest_end_s(write) < until_s
-        return is_due or self._meets_erasure(write.operation, until_s)
+        return is_due or self.meets_erasure(write.operation, until_s)
 
     def expires_during(self, write):
         """Whether some write of its block may, while its offload is under way."""
@@ -106,7 +106,7 @@ class Terms:
             and from_s < each.ended_s + retain_s * (1 + ROUNDING) + lag_s
         )
 
-    def _meets_erasure(self, operation, until_s):
+    def meets_erasure(self, operation, until_s):
         return any(
             began_s < until_s and operation.began_s < confirmed_s
             for began_s, confirmed_s in self._history.erasures[operation.tenant]
