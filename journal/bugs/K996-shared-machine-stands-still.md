@@ -20,3 +20,4 @@ The other two had an offload end as `cancelled`, which no held answer gives. One
 **Cost.** None unless a rank shares its machine with a node, the store has another machine, and the block expires. Each such request then adds a question and a probe to another node.
 Simulated, with messages of up to 1 ms on all paths, the median of 200 reloads was 1.89 ms, against 1.56 ms for blocks that do not expire. On a real machine the local read is faster, so it waits for most of a round trip.
 When all other nodes fell silent at once, such reloads took 0.33 s for the 1.8 s until their links were closed and given up, and 2 ms after that.
+With real processes on one busy machine, of which one node named another, the medians of three runs of 500 reloads were 0.98 to 1.06 ms, against 0.95 to 1.07 ms. No real second machine was used.
