@@ -182,6 +182,25 @@ def test_nodes_that_are_too_full_to_swap_do_not_wait_for_each_other():
     simulate(0, story=story)
 
 
+def test_full_nodes_do_not_wait_for_each_other_because_one_taker_has_a_pair_already():
+    """K1036."""
+
+    def story(world):
+        world.copies = 2
+        nodes, racks = found(world, " " * 6, int(3.9 * NODE_BLOCKS))
+        world.disturb()
+        for node, rack in zip(nodes, "aabbcc", strict=True):
+            node.stop()
+            racks[node.name] = rack
+            leaver = world.start(node)
+        world.wait(3)
+        world.drain(leaver)
+        world.settle(60)
+        assert sum(len(node.writes()) for node in world.living()) > 4 * NODE_BLOCKS
+
+    simulate(0, story=story)
+
+
 @pytest.mark.parametrize("copies", [1, 2])
 def test_a_tenant_under_its_quota_keeps_all_through_joins_and_drains(copies):
     """K665."""

@@ -39,6 +39,7 @@ class Manner(NamedTuple):
     place: int | None = None  # that the copies are to have, if not their own
     map_version: int = 0  # as in `Parcel`, like the next
     is_refresh: bool = False
+    has_two_takers: bool = False  # so the giver gains no room by finding that one has them already
 
 
 class Copier:
@@ -106,8 +107,8 @@ class Copier:
             _note(outcome, lacked, PUT_OFF)
         elif lacked:
             distance = yield from self._carry(to, writes, lacked, manner, outcome, progress)
-        if manner.view:
-            distance = distance or ENDLESS * (not _LASTING.isdisjoint(outcome))
+        distance = distance or ENDLESS * (not _LASTING.isdisjoint(outcome))
+        if manner.view and (lacked or distance or not manner.has_two_takers):
             self.moves.note(
                 to.address, distance * {KEPT, SAVING}.isdisjoint(outcome[n] for n in lacked)
             )

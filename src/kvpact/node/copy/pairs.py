@@ -343,7 +343,8 @@ class Pairs:
                 is_recent = self._loop.now < self._moved_in_s + RECOVERY_S
                 line.is_move |= is_recent and not route.is_news
                 is_refresh = not (line.is_move or route.is_stray)
-                manner = Manner(view, route.is_news, None, layout.version, is_refresh)
+                has_two = len(route.takers) > 1
+                manner = Manner(view, route.is_news, None, layout.version, is_refresh, has_two)
                 outcome = yield from self._copier.give(link, batch, manner)
                 if route.is_stray and layout.version:
                     outcome = outcome.replace(codes.whole(UNWANTED), codes.whole(KEPT))
@@ -365,7 +366,9 @@ class Pairs:
                 left.update((yield from self._unlike_both(route, given)))
             is_current = layout is self.layout and self._state == routed_in
             left.update(() if is_current else batch)
-            self._shelf.drop([w for w in batch if w not in left and w not in unread], terms)
+            self._shelf.drop(done := [w for w in batch if w not in left and w not in unread], terms)
+            for taker in route.takers if done else ():
+                self._copier.moves.note(taker, 0)
         return [write for write in batch if write in left]
 
     def _unlike_both(self, route: _Route, writes: list[Write]) -> Chore[list[Write]]:
