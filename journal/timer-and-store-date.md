@@ -41,6 +41,8 @@ It let an executor read every date at once and for free. Building it needed thes
   It now speaks up at 2 s, or after 5 s of smaller errors, and 0 of 40 fail.
 - A new node's date was first compared with the median. A model of the rule found a hole: if the executor has stood still and its date has been set, the median is right, and a stale node adds the pause a second time.
   The new date is now compared with each earlier one.
+- An executor first kept the nodes' dates going by its ordinary uptime. The simulation found 2 seeds of 400 in which NTP slewed that forward, so all of them were ahead, and a write got a date that was late by the slew.
+  It now uses the raw uptime, and asks each linked node again after 5 minutes, since that drifts.
 - 0.11 withheld all expiring blocks after a reboot with the date set back. The plain rule would have served them late in a store on one machine.
   But a date that leaves a write more time than its timer does must be wrong, so a node that has ever rebooted hides such a write. That needs no state for the write, and ends when the date is set.
 

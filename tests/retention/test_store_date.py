@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from kvpact.backends.store_date import UNLINKED_VOTE_S, StoreDate
+from kvpact.backends.store_date import FRESH_S, UNLINKED_VOTE_S, StoreDate
 from kvpact.protocol.clocks import Clocks
 
 HOUR_S, FIRST_S = 3600, 1.8e9
@@ -23,9 +23,9 @@ class Store:
     def date_on(self, machine):
         return FIRST_S + self.now + self.errors_s.get(machine, 0)
 
-    def hear(self, *nodes, out_s=0.0, back_s=0.0, error_s=0):
+    def hear(self, *nodes, out_s=0.0, back_s=0.0, error_s=0, left_s=None):
         for node in nodes:
-            asked_s, machine = self.uptime(), node.split()[0]
+            asked_s, machine = left_s or self.uptime(), node.split()[0]
             self.now += out_s
             clocks = Clocks(machine.encode(), self.date_on(machine) + error_s, self.now)
             self.now += back_s
@@ -109,6 +109,14 @@ def test_so_it_does_if_the_executors_own_date_has_been_set_since():
     store.now, store.stood_s = store.now + HOUR_S, HOUR_S
     store.hear("new")
     assert store.seen_by("a") == (0, False)
+
+
+def test_an_old_answer_is_renewed_with_one_question_to_each_node():
+    (store := Store()).hear(*(nodes := ["a", "b", "c"]))
+    store.now, store.stood_s = store.now + FRESH_S + 1, 0.02  # its uptime has drifted
+    store.dates.tick()
+    store.hear(*nodes, left_s=store.uptime())
+    assert store.asked == nodes
 
 
 def test_the_other_machines_are_asked_in_turn():

@@ -212,6 +212,18 @@ def test_a_slew_of_the_date_takes_no_time():
         assert all_hits(world, stored) == [4]
 
 
+def test_a_slew_of_an_idle_writers_date_adds_no_time():
+    with store_of(2) as world:
+        for _ in range(300):
+            world.network.slew(world.replicas[0].ranks[0].host, 0.1)
+            wait(world, 0.1)
+        node, chain = world.nodes[0], world.fresh_keys(16)
+        stored = call(world, Kind.OFFLOAD, chain, world.replicas[0], expire_s=40).first.completion
+        assert all(stored.ok) and node.stats().blocks
+        reboot(world, node, 40)
+        assert not hits(world, stored)
+
+
 @contextmanager
 def shared_machine(**more):
     """The reader's ranks are on the first node's machine."""

@@ -95,11 +95,11 @@ class Context:
     @cached_property
     def store_date(self) -> StoreDate:
         """For kvpact's own nodes. Valkey goes by its own clock."""
-        return StoreDate(self.network.machine(), self.network.date, self.network.clock)
+        return StoreDate(self.network.machine(), self.network.date, self.network.raw_clock)
 
     @cached_property
     def local_hits(self) -> LocalHits:
-        return LocalHits(self.store_date, self.network.clock)
+        return LocalHits(self.store_date, self.network.raw_clock)
 
 
 class NodeClient(Protocol):

@@ -9,6 +9,9 @@ is nearest to its own date, so that no delay makes clocks seem to disagree.
 Between two answers it keeps each node's clocks going by its own uptime. If that has stood still, as
 in a paused virtual machine, all of them are behind at once. So any answer that could mean this
 voids the earlier ones, and those nodes are asked again.
+
+The uptime is the raw one. NTP speeds the other up to slew a date, which would put all nodes' dates
+ahead at once, and no node could tell that from its own timer having stood still.
 """
 
 from collections import defaultdict
@@ -29,6 +32,7 @@ from kvpact.protocol.clocks import (
 
 UNLINKED_VOTE_S = 600.0  # a node with no link cannot say that its date has been set
 ROUND_S = 1.0
+FRESH_S = 300.0  # a raw uptime drifts by some 15 ms in that time
 REDIAL_S = 1.0  # a link that has broken may be back within that, as after a long pause
 
 
@@ -42,6 +46,7 @@ class _Heard:
     answered_s: float
     ask: Callable[[], None]  # while it has a link
     is_void: bool = False
+    is_asked_again: bool = False
     closed_s: float = inf  # its link
 
     @property
@@ -130,13 +135,17 @@ class StoreDate:
             del self._heard[node]
             self._remote.pop(node, None)
             self._middle_s = None
+        old = [node for node, heard in self._heard.items() if heard.answered_s < uptime_s - FRESH_S]
+        self._ask_again(old, are_void=False)
 
     def _ask_again(self, nodes: list[str], are_void: bool) -> None:
         if nodes and are_void:
             self.stood_still_s = self._uptime()
         for node in nodes:
-            self._heard[node].is_void |= are_void
-            self.ask(node)
+            (heard := self._heard[node]).is_void |= are_void
+            if not heard.is_asked_again:  # or each of many answers would ask all the others
+                heard.is_asked_again = True
+                self.ask(node)
 
     def _read(self) -> tuple[float, float, float]:
         """The uptime, and the two middle leads."""

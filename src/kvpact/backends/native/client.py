@@ -274,13 +274,13 @@ class NativeClient(NodeLink, CopyMaker, Relayer, TrialRunner, Vouchee):
 
     def _told_clocks(self, news: ClockNews) -> None:
         if news.asked_s is None:
-            return self.tell(AskClocks(0, self._network.clock()))
+            return self.tell(AskClocks(0, self._network.raw_clock()))
         self._store_date.hear(self.node, self._process, news.clocks, news.asked_s, self._ask_clocks)
         self._local_hits.release_due()
 
     def _ask_clocks(self) -> None:
         """On a link that may have been idle for long."""
-        self.tell(AskClocks(0, self._network.clock()))
+        self.tell(AskClocks(0, self._network.raw_clock()))
         self._listener.written_to(self.node)
 
     def _note_level(self) -> None:

@@ -136,7 +136,7 @@ class NodeLink(ABC):
     def dial(self) -> None:
         """It may be called again while an attempt is under way."""
         if not self._attempts:
-            self._dialled_s = self._network.clock()
+            self._dialled_s = self._network.raw_clock()
         attempts = self._attempts
         if not attempts or (len(attempts) == 1 and self._seems_lost(attempts[0])):
             opened = partial(self._opened, len(attempts))
@@ -248,9 +248,8 @@ class NodeLink(ABC):
         now = self._network.loop.now
         if self._store_date.is_local(self.node):
             # A write has got its date before the lookup that checks its expiry.
-            batch.sent_s = self._network.clock() - (
-                now - task.called_s if task.amends_offload else 0
-            )
+            age_s = now - task.called_s if task.amends_offload else 0.0
+            batch.sent_s = self._network.raw_clock() - age_s
             if self._expects_expiring and task.offload is None:
                 self._local_hits.expect(batch.sent_s)
         if step is GET:
