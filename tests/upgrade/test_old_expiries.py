@@ -36,9 +36,11 @@ class Scene:
         self.old = Caller(fleet, python)
 
     def store(self, count, caller=None, **terms):
-        writes = [(caller or self.old).store_on(self.home, **terms) for _ in range(count)]
         stats = self.home.stats
-        eventually(lambda: stats().disk_blocks >= stats().published, PATIENCE_S)
+        eventually(lambda: stats().drives_well, PATIENCE_S)
+        before = stats().disk_blocks - stats().published
+        writes = [(caller or self.old).store_on(self.home, **terms) for _ in range(count)]
+        eventually(lambda: stats().disk_blocks >= before + stats().published, PATIENCE_S)
         return writes
 
     def plant(self, node, code):
@@ -138,6 +140,20 @@ def test_a_drive_that_was_left_out_pays_its_debts(fleet, python):
     assert any(s == OWN_LOG and names_a_block(e) for s, e in scene.saved(f"node-0/{LOG}"))
     scene.home.command = whole
     scene.assert_whole("drive", [kept], [ended], [shortened])
+
+
+def test_a_drive_that_is_owed_too_much_starts_empty_once(fleet):
+    scene = Scene(fleet, 1)
+    ended, untouched = scene.store(2)
+    whole = scene.home.command
+    scene.home.command = whole[: whole.index("--disk")]
+    scene.start_all(NEW, "drive")
+    scene.plant(scene.home, "from kvpact.migrations import expiries\nexpiries.MOST_OWN_DEBTS = 0\n")
+    fleet.restart(scene.home, NEW)
+    Caller(fleet, LAST).shorten(ended, 0)
+    scene.home.command = whole
+    later = scene.store(1, scene.start_all(NEW))
+    scene.assert_whole("drive", later, [ended, untouched])
 
 
 def test_a_drive_pays_its_debts_when_another_drive_is_all_else_that_is_left(fleet):
