@@ -172,7 +172,6 @@ def run(arguments: argparse.Namespace) -> None:
     from kvpact.node.volume.detaching import Detacher, mend_bad_sectors
     from kvpact.node.volume.directory import HEADER, WORKING_BYTES, DataDirectory
     from kvpact.node.volume.notes import (
-        DRIVES,
         FORKS,
         GUESS,
         LISTS,
@@ -285,7 +284,7 @@ def run(arguments: argparse.Namespace) -> None:
         level,
         timer,
     )
-    OldExpiries(node.context, node.logs, volume, mounts.records, notes.read_note(DRIVES))
+    OldExpiries(node.context, node.logs, volume, mounts.records, notes)
     node.rack = rack
     saved_logs = volume.saved_logs if isinstance(volume, DataDirectory | CachedVolume) else None
     had_files = max(labelled, default=0) >= NAMES_LEVEL or (has_header and level >= NAMES_LEVEL)

@@ -27,6 +27,7 @@ from kvpact.node.disk.layout import Entry, Region
 from kvpact.node.memory.segment import Origin
 from kvpact.node.serve.context import Context
 from kvpact.node.serve.logs import MARKS, OWN_LOG, Logs
+from kvpact.node.volume.notes import DRIVES, Notes
 from kvpact.node.volume.volume import Volume
 from kvpact.protocol import details
 from kvpact.protocol.debts import (
@@ -61,15 +62,17 @@ log = logging.getLogger(__name__)
 
 class OldExpiries:
     def __init__(
-        self, node: Context, logs: Logs, volume: Volume, on_drives: Iterable[Record], drives: bytes
+        self, node: Context, logs: Logs, volume: Volume, on_drives: Iterable[Record], notes: Notes
     ) -> None:
-        """Before the node's first turn. `drives` is 0.11's note of the most that the node had."""
+        """Before the node's first turn."""
         self._node, self._index, self._logs, self._volume = node, node.index, logs, volume
         self._own = Log(volume.logs.get(OWN_LOG, ()))
-        # Its only lasting entries name the drives that the node has had, one each.
-        self._most_drives = int(drives) if drives.isdigit() else 0
         self._has_given_up = False  # on the drives that are away
         self._drives = [_Drive(self, bay) for bay in (node.tier.bays if node.tier else ())]
+        noted = int(note) if (note := notes.read_note(DRIVES)).isdigit() else 0
+        self._most_drives = max(noted, len(self._drives))  # that the node has had at once
+        if self._most_drives > noted:
+            notes.try_to_write(DRIVES, b"%d" % self._most_drives)
         for drive in self._drives:
             drive.owe(self._own.entries, are_paid=False)
         self.learn(on_drives)
@@ -159,9 +162,10 @@ class OldExpiries:
         return entries
 
     def _lacks_a_drive(self) -> bool:
-        """One that has been left out of the node's flags may be given to it again."""
+        """One that has been left out of the node's flags may be given to it again. The own log's
+        lasting entries name the drives that the node had under 0.11, one each."""
         listed = sum(drive.is_listed for drive in self._drives)
-        return listed < max(len(self._drives), self._most_drives, self._own.lasting)
+        return listed < max(self._most_drives, self._own.lasting)
 
     def _keep_for_drives(self, debts: list[bytes]) -> bool:
         """False if they cannot be saved, like the next two."""
