@@ -129,6 +129,15 @@ class Link:
         return bool(self._receiving) or self._left < self._flushed
 
     @property
+    def host(self):
+        return self.other.process.host
+
+    @property
+    def least_round_trip_s(self):
+        path, delays_s = (self.process.host, self.host), self._network.path_delays_s
+        return delays_s.get(path, 0.0) + delays_s.get(path[::-1], 0.0)
+
+    @property
     def received(self):
         return self.other._arrived
 

@@ -9,31 +9,6 @@ from simulation.clock import Clock
 from simulation.world import Setup, running
 
 
-def far_offload_s(is_beside_a_near_replica):
-    """16 MiB over a round trip of 40 ms, to a node whose link takes 0.17 s for that."""
-    shape = {"slice_sizes": (64 << 10,), "slots": 300, "capacity_blocks": 3000}
-    setup = Setup(ranks=1, replicas=2, node_bytes_per_s=100e6, delay_s=0.0002, **shape)
-    with running(Clock(0), setup) as world:
-        (far, near), (node,) = world.replicas, world.nodes
-        path = far.ranks[0].host, node.name
-        world.network.path_delays_s |= {path: 0.02, path[::-1]: 0.02}
-        world.wait_healthy()
-        world.checks.throttled_until_s = inf
-        for _ in range(5):
-            if is_beside_a_near_replica:
-                world.store_plain(near, world.fresh_keys(16))
-            offload = world.store_plain(far, world.fresh_keys(256))
-        assert offload.ok
-        return offload.ended_s - offload.began_s
-
-
-@pytest.mark.xfail(reason="K965", strict=True, raises=pytest.fail.Exception)
-def test_a_near_replica_does_not_slow_a_far_one_on_an_idle_link():
-    alone_s, beside_s = far_offload_s(False), far_offload_s(True)
-    if beside_s > 1.5 * alone_s:
-        pytest.fail(f"it takes {beside_s:.2f} s, and {alone_s:.2f} s alone")
-
-
 def seconds_out_of_use(open_way):
     """Of 20, in which the link of one node of four carries 500 KB/s, but for its `open_way`."""
     setup = Setup(ranks=1, nodes=4, slice_sizes=(16 << 10,), slots=4000, capacity_blocks=5000)

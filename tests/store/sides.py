@@ -38,6 +38,8 @@ def giving_all_to(name, after=0):
 class Wire:
     """A giver's link, and its attempt to open that."""
 
+    host, least_round_trip_s = "taker", 0.0
+
     def __init__(self, opened):
         self.opened, self.far, self.frames, self.is_abandoned = opened, None, deque(), False
 
@@ -58,6 +60,8 @@ class Wire:
 
 class FarEnd:
     """The taker's session."""
+
+    round_trip_s = 0.0
 
     def __init__(self, side):
         self.side, self.replies = side, deque()

@@ -39,6 +39,7 @@ class ResetLink:
     """Its other end has gone, which it finds out when it is first flushed."""
 
     closed, queued_bytes, received = False, 0, 0
+    host, least_round_trip_s = "rank", 0.0
 
     def send(self, message, payload=None):
         pass

@@ -18,7 +18,7 @@ from simulation.node import NodeHost
 
 
 class IdleLink:
-    closed = False
+    closed, host, least_round_trip_s = False, "rank", 0.0
 
 
 def new_node():

@@ -51,7 +51,12 @@ class Host:
 
     def ask(self, request, greeting=OWN):
         sent = []
-        link = SimpleNamespace(queued_bytes=0, send=lambda message, _: sent.append(message))
+        link = SimpleNamespace(
+            queued_bytes=0,
+            host="rank",
+            least_round_trip_s=0.0,
+            send=lambda message, _: sent.append(message),
+        )
         self.opened(link, greeting)
         link.handler.on_frame(msgpack.encode(request), array("Q"), 0)
         return msgpack.decode(sent[0], type=Answer | LogPage)

@@ -244,7 +244,7 @@ def test_a_node_grants_no_turn_for_a_large_block_until_it_has_made_most_of_the_r
         machine=bytes,
         accept=lambda listener, purpose, admit, on_open, addresses: opened.append(on_open),
     )
-    link = SimpleNamespace(queued_bytes=0, flush=lambda: None)
+    link = SimpleNamespace(queued_bytes=0, host="rank", least_round_trip_s=0.0, flush=lambda: None)
     link.send = lambda message, payload: sent.append(message)
     node = Node(network, None, None, index, lambda: 0.0)
     opened[0](link, b"")

@@ -18,6 +18,8 @@ import sys
 import termios
 from array import array
 from collections import deque
+from functools import cached_property
+from math import inf
 from select import EPOLLIN
 
 from msgspec import DecodeError
@@ -31,6 +33,8 @@ from kvpact.sizes import ENCRYPTION_BYTES
 
 MAX_QUEUED_BYTES = 32 << 20
 MAX_QUEUED_TRANSFERS = 1024
+
+_MIN_RTT, _NO_SAMPLE = struct.Struct("148xI"), (1 << 32) - 1  # of `struct tcp_info`
 
 
 class Connection(Framer):
@@ -79,6 +83,23 @@ class Connection(Framer):
         """Memory held by copies that the other side has not taken."""
         waiting = self._sending
         return sum(count for t, count in waiting if t.outcome is None) if waiting else 0
+
+    @cached_property
+    def host(self) -> str:
+        try:
+            peer = self.sock.getpeername()
+        except OSError:  # it has been reset
+            return ""
+        return str(peer[0]) if isinstance(peer, tuple) else ""
+
+    @property
+    def least_round_trip_s(self) -> float:
+        try:
+            info = self.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MIN_RTT.size)
+        except OSError:
+            return inf
+        (least_us,) = _MIN_RTT.unpack(info.ljust(_MIN_RTT.size, b"\0"))
+        return inf if least_us == _NO_SAMPLE else float(least_us / 1e6)
 
     def progress(self, up_to: int = sys.maxsize) -> int:
         """Bytes received, plus those of the first `up_to` written that the other kernel has."""

@@ -63,6 +63,14 @@ class Link(Protocol):
     def queued_bytes(self) -> int:
         """Memory held by copies that the other side has not taken."""
 
+    @property
+    def host(self) -> str:
+        """The other side's machine."""
+
+    @property
+    def least_round_trip_s(self) -> float:
+        """That its packets have lately had, or `inf`. No wait for a process counts."""
+
     def progress(self, up_to: int = ...) -> int:
         """Bytes received, plus those of the first `up_to` written that the other kernel has."""
 

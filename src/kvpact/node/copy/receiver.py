@@ -37,6 +37,9 @@ LET_IN_SHARE = 1 / 16  # of the capacity; with so much reserved, no further one 
 class Peer(Protocol):
     """A link to this node."""
 
+    @property
+    def round_trip_s(self) -> float: ...
+
     def send(self, message: Struct) -> None: ...
 
     def answer(self, answer: Answer) -> None: ...
@@ -201,6 +204,7 @@ class Receiver:
         arriving.cargo = Cargo([extent for berth in berths for extent in berth.extents])
         shape = -(-size // UNIT_BYTES), min(size, UNIT_BYTES), MAX_FRAME_UNITS
         arriving.transfer = Transfer(*shape, partial(self._grant, arriving), shed, giver.rank)
+        arriving.transfer.round_trip_s = arriving.peer.round_trip_s
         job = Job(next(self._numbers).to_bytes(ID_BYTES), size, inf, 1, replica=giver.number)
         if not self._turns(arriving).add(arriving.transfer, job, now):
             shed()

@@ -197,6 +197,7 @@ class Sender:
         size, shed = leaving.waiting[0], partial(self._shed, request_id)
         transfer = Transfer(1, size, 1, partial(self._load, request_id, leaving), shed, self._rank)
         name, replica = self._name + next(self._ids).to_bytes(8), int.from_bytes(self._name[:7])
+        transfer.round_trip_s = self._round_trip_s
         leaving.transfers.append(transfer)
         # It has the best ticket, since what it copies has been let in and sent once already.
         if not self._turns.add(transfer, Job(name, size, inf, 1, replica=replica), self._loop.now):
@@ -218,6 +219,10 @@ class Sender:
         self.tell(Withdraw(request_id))
         self._end(request_id, Shed(request_id, for_deadline=False))
 
+    @property
+    def _round_trip_s(self) -> float:
+        return self._turns.hosts.round_trip_s(self._link, self._loop.now) if self._link else 0.0
+
     def _time_round_trip(self, is_empty: bool = False) -> None:
         """Any answer shows that the node is there. Only an empty link shows its round trip."""
         if self._ping and not self._ping.is_over:
@@ -227,6 +232,6 @@ class Sender:
 
         def came_back() -> None:
             if is_empty and ping.result:
-                self._turns.echoed(loop.now - sent_s, loop.now)
+                self._turns.echoed(loop.now - sent_s, loop.now, self._round_trip_s)
 
         ping.then(came_back)

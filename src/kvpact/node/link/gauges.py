@@ -102,8 +102,9 @@ class Path:
         self._queue_s = LINK_QUEUE_S
         self.job_bytes = 0.0  # a job with this much in flight lets the next one go first
         self.ceiling = Ceiling()
+        self._detour_s = 0.0  # the mean of the latest turns, as `detour_s` gives it
         self.busy_s = 0.0  # in all: the time with a turn in flight
-        # To a rank and back, with no slice of this direction in the way.
+        # To a rank and back, with no slice of this direction in the way, and without its detour.
         self._round_trips_s = deque([0.0], maxlen=ROUND_TRIP_SAMPLES)
         self._round_trip_s = 0.0  # the usual one
         # Seconds a byte on one connection, of turns that found the link empty; and the least.
@@ -123,19 +124,25 @@ class Path:
         self._proven_rate = 0.0  # unlike `rate`, it is seldom more than the link can carry
         self.resize(0.0, Demand())
 
-    @property
-    def lapse_s(self) -> float:
-        return LAPSE * self._turn_s + LINK_QUEUE_S
+    def detour_s(self, round_trip_s: float) -> float:
+        """How much longer that round trip is than the nearest peer's. It is no wait in a queue."""
+        return max(round_trip_s - self.ceiling.least_round_trip_s, 0.0)
 
-    @property
-    def limit_s(self) -> float:
+    def granted(self, detour_s: float) -> None:
+        """The window is for the paths that the turns take."""
+        self._detour_s += (detour_s - self._detour_s) * SMOOTHING
+
+    def lapse_s(self, detour_s: float) -> float:
+        return LAPSE * (self._turn_s + max(detour_s - self._detour_s, 0.0)) + LINK_QUEUE_S
+
+    def limit_s(self, detour_s: float) -> float:
         """A turn that takes longer has met too long a queue."""
-        return max(self.ceiling.limit_s, 2 * self._queue_s)
+        return max(self.ceiling.limit_s + UNEVEN_PATH * detour_s, 2 * self._queue_s)
 
     @property
     def needs_two_turns(self) -> bool:
         """One on the link while the next is asked for, even if that is more than the ceiling."""
-        return self.ceiling.least_round_trip_s > SECOND_TURN_GAIN * self._turn_s
+        return self.ceiling.least_round_trip_s + self._detour_s > SECOND_TURN_GAIN * self._turn_s
 
     def begin(self, now: float) -> None:
         self._busy_from_s = self._empty_s = now
@@ -153,13 +160,19 @@ class Path:
         return max(took_s - size_bytes / self._proven_rate, 0) if self._proven_rate else 0
 
     def arrived(
-        self, size_bytes: int, flying_bytes: int, took_s: float, lapsed: bool, elsewhere: bool
+        self,
+        size_bytes: int,
+        flying_bytes: int,
+        took_s: float,
+        detour_s: float,
+        lapsed: bool,
+        elsewhere: bool,
     ) -> None:
         """`elsewhere`: whatever the turn has waited for, it was not this link."""
-        self.ceiling.arrived(flying_bytes, 0 if elsewhere else took_s, self.limit_s)
+        self.ceiling.arrived(flying_bytes, 0 if elsewhere else took_s, self.limit_s(detour_s))
         self._turn_s = smoothed_s(self._turn_s, took_s)
         if flying_bytes == size_bytes >= self.turn_bytes / 2:
-            self._paces.append((took_s - self._round_trip_s) / size_bytes)
+            self._paces.append((took_s - self._round_trip_s - detour_s) / size_bytes)
             self._pace = max(min(self._paces), 0.0)
         if not lapsed:
             self._sample_bytes += size_bytes
@@ -180,9 +193,10 @@ class Path:
         self._timed_s = now if wanted else self._timed_s
         return wanted
 
-    def echoed(self, took_s: float) -> None:
+    def echoed(self, took_s: float, round_trip_s: float = 0.0) -> None:
+        """`round_trip_s` is the least that its path has."""
         self.ceiling.echoed(took_s, self._timed_s)
-        self._round_trips_s.append(took_s)
+        self._round_trips_s.append(max(took_s - self.detour_s(round_trip_s), 0.0))
         self._round_trip_s = median_low(self._round_trips_s)
 
     def resize(
@@ -194,7 +208,8 @@ class Path:
         if self.short_of_cores:  # ranks then wait for cores too, and each turn must be worth that
             core_wait_s = self._round_trip_s - 2 * LINK_QUEUE_S
             queue_s = max(queue_s, min(WIDE_CORE_WAITS * core_wait_s, WIDEST_S))
-        self._queue_s, round_trip_s = queue_s, min(self._round_trip_s, self.ceiling.limit_s)
+        longest_s = self.ceiling.limit_s + UNEVEN_PATH * self._detour_s
+        self._queue_s, round_trip_s = queue_s, min(self._round_trip_s + self._detour_s, longest_s)
         flight_s = ROUND_TRIP_MARGIN * round_trip_s + queue_s  # the tight window
         # A stalled rank spoils some samples, and a window that shrank with them would stay small.
         known_rate = self._proven_rate if self.may_be_held_back else demand.full_rate

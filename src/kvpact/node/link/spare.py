@@ -19,6 +19,7 @@ class SpareTurns(Turns):
         """`first` has the replicas' turns in the same direction."""
         super().__init__(stretch=0)
         self._first, self.path.widening = first, WIDENING
+        self.hosts = first.hosts
         self._granted_s = -inf
 
     def sheds(self, asked: Job) -> bool:

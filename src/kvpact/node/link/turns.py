@@ -23,6 +23,7 @@ from operator import attrgetter
 
 from kvpact.health.pace import SlowFrames
 from kvpact.node.link.gauges import LEAST_TURN_BYTES, LONG_QUEUE, Demand, Path
+from kvpact.node.link.hosts import Hosts
 from kvpact.node.link.replica_links import ReplicaLink, ReplicaLinks
 from kvpact.node.link.yielding import Yielding
 from kvpact.protocol.messages import TICKETS, Job
@@ -94,6 +95,7 @@ class Transfer:
     on_turn: "Callable[[Turn], None]"
     on_shed: Callable[[], None]  # before its first turn; it must then be removed
     rank: Rank = field(default_factory=Rank)
+    round_trip_s: float = 0.0  # the least to that rank's machine
     granted: int = 0  # slices
     rounds: int = 0  # turns so far
     turns: "deque[Turn]" = field(default_factory=deque)  # that have not ended, the oldest first
@@ -112,6 +114,7 @@ class Turn:
     lapsed: bool = False  # it is so late that the link has been given to others
     replica_bytes: int = 0  # as `flying_bytes`, but on its replica's link
     moved_bytes: int = 0  # the path's, when it was granted
+    detour_s: float = 0.0  # as in `Path`
 
 
 class Turns:
@@ -119,6 +122,7 @@ class Turns:
         """A job is due `stretch` times its own time on the link after it came. `leads` is the
         link's other direction, if this one is to go first where they are in each other's way."""
         self.path = Path()
+        self.hosts: Hosts = leads.hosts if leads else Hosts()
         self.slow_frames = SlowFrames()
         self.shed_jobs = 0
         self.jobs: dict[bytes, _Job] = {}  # by name, until their last transfer ends
@@ -184,9 +188,9 @@ class Turns:
         if now - self._gave_way_s > TICK_S / GIVING_WAY:
             self._gave_way_s = now
 
-    def echoed(self, took_s: float, now: float) -> None:
+    def echoed(self, took_s: float, now: float, round_trip_s: float = 0.0) -> None:
         """Both directions have the same path, and the other may never have seen it empty."""
-        self.path.echoed(took_s)
+        self.path.echoed(took_s, round_trip_s)
         if self._opposite:
             self._opposite.path.ceiling.echoed(took_s, now)
 
@@ -281,7 +285,7 @@ class Turns:
             wait_s = self.wait_for_s(b"")
             is_tight = self._yielding_bytes > 0 and wait_s < LONG_QUEUE * SHORT_WAIT_S
             path.resize(wait_s, self._demand, self._least_window_bytes(), is_tight)
-        while flying and now - (turn := next(iter(flying))).granted_s >= path.lapse_s:
+        while flying and self._lapses_in_s(turn := next(iter(flying)), now) <= 0:
             assert turn.transfer.job
             self._forget(turn, turn.transfer.job, now)
             turn.lapsed = True
@@ -310,8 +314,11 @@ class Turns:
             self._thin_out()
             return 0
         if chosen:
-            return max(next(iter(flying)).granted_s + path.lapse_s - now, 0)
+            return max(self._lapses_in_s(next(iter(flying)), now), 0)
         return min([self._held_s(job, now) or inf for job in self._queue], default=inf)
+
+    def _lapses_in_s(self, turn: Turn, now: float) -> float:
+        return self.path.lapse_s(turn.detour_s) - (now - turn.granted_s)
 
     def _measure(self, turn: Turn, link: ReplicaLink, now: float) -> None:
         """Learn from a turn that has arrived."""
@@ -319,17 +326,19 @@ class Turns:
         self._demand.moved(turn.size_bytes)
         if others := self.yielding.others:  # all of the link's rate is theirs if they want it
             others.moved(turn.size_bytes)
-        replicas.arrived(link, turn.granted_s, now)
+        replicas.arrived(link, min(turn.granted_s + turn.detour_s, now), now)
         path.moved_bytes += turn.size_bytes
         path.may_be_held_back = replicas.uneven and replicas.lone
         meanwhile_bytes = path.moved_bytes - turn.moved_bytes
-        own_s = path.spare_s(min(turn.flying_bytes, meanwhile_bytes), took_s)
-        link.arrived(turn.replica_bytes, took_s, own_s, path.limit_s)
+        own_s = path.spare_s(min(turn.flying_bytes, meanwhile_bytes), took_s - turn.detour_s)
+        link.arrived(turn.replica_bytes, took_s, own_s, path.limit_s(turn.detour_s))
         # One that lapsed while later ones passed it says nothing of the node's link.
         if not turn.lapsed or turn.granted_s >= self._arrived_from_s:
             # The link also seems idle if it has become slower, but the replicas are then even.
             elsewhere = replicas.uneven and path.spare_s(meanwhile_bytes, took_s) > IDLE * took_s
-            path.arrived(turn.size_bytes, turn.flying_bytes, took_s, turn.lapsed, elsewhere)
+            path.arrived(
+                turn.size_bytes, turn.flying_bytes, took_s, turn.detour_s, turn.lapsed, elsewhere
+            )
             if turn.lapsed and any(j.lapsed and j.link is not link for j in self.jobs.values()):
                 path.slowed(took_s)
         if not turn.lapsed:
@@ -499,6 +508,8 @@ class Turns:
         self._flying_bytes += size_bytes
         self._granted_bytes += size_bytes
         turn = Turn(transfer, transfer.granted, slices, size_bytes, self._flying_bytes, now, timed)
+        turn.detour_s = self.path.detour_s(transfer.round_trip_s)
+        self.path.granted(turn.detour_s)
         job.link.granted(turn, size_bytes, now)
         turn.replica_bytes, turn.moved_bytes = job.link.flying_bytes, self.path.moved_bytes
         transfer.granted += slices

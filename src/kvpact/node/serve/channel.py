@@ -49,6 +49,11 @@ class Channel(Client):
         has_ended = partial(self.node.dates.may_have_ended, accepted)
         return Hiding(has_ended, accepted.key_ids, self.node.foreign_bans.hides(self.store_id))
 
+    @property
+    def round_trip_s(self) -> float:
+        """The least to the client's machine."""
+        return self.node.inbound.hosts.round_trip_s(self.link, self.node.loop.now)
+
     @abstractmethod
     def withdraw(self, request_id: int) -> None:
         """The request gets no more turns."""
@@ -62,6 +67,7 @@ class Channel(Client):
             self.node.waiters.append(Waiter(self, attempt, deadline_s))
 
     def line_up(self, turns: Turns, request_id: int, transfer: Transfer, job: Job) -> None:
+        transfer.round_trip_s = self.round_trip_s
         if turns.add(transfer, job, self.node.loop.now):
             self.node.clients.charge(self)
         else:
@@ -75,7 +81,7 @@ class Channel(Client):
         loop = self.node.loop
         if not self._echoes:
             sent_s = loop.now
-            self.echo(lambda: turns.echoed(loop.now - sent_s, loop.now))
+            self.echo(lambda: turns.echoed(loop.now - sent_s, loop.now, self.round_trip_s))
 
     def echo(self, came_back: Callable[[], None]) -> None:
         self.echo_sent_s = self.node.loop.now

@@ -304,6 +304,7 @@ class Node:
         link.max_message = MAX_PEER_MESSAGE_BYTES if is_peer else MAX_MESSAGE_BYTES
         session.level = executor.level if executor else OLDEST_LEVEL
         self.context.clients.add(session, executor.serial if executor else None)
+        self.context.inbound.hosts.note(link, self.loop.now)
         self.context.note_lists()
 
     def _announce(self, store_id: bytes, page: LogPage) -> None:
