@@ -10,4 +10,4 @@ In an independent test a prompt took 26 to 29 s to compute and 14 s to reload. T
 
 A reload with sliding windows that is slower than computing is still cut, and then computed whole. Going on from its middle needs the windows' blocks at that point, which are not asked for. That belongs with [K973](K973-window-blocks-fill-the-store.md).
 
-**Test.** `tests/engines/test_vllm_waits.py`: `test_a_long_reload_has_as_long_as_a_prefill_has_shown_it_to_need`.
+**Test.** `tests/engines/test_vllm_waits.py`: `test_a_long_reload_has_as_long_as_a_prefill_has_shown_it_to_need`, and `test_sglang_terms.py`: `test_a_long_reload_has_as_long_as_its_computing_would_take`.

@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import enum
+import logging
 import os
 import random
 import subprocess
@@ -14,9 +15,11 @@ from zipfile import ZipFile, ZipInfo
 import pytest
 import torch
 
+from kvpact import Reason
 from kvpact.adapters import fingerprint
 from kvpact.adapters.fingerprint import fingerprint_rank, fingerprint_replica, weights_of
 from kvpact.adapters.identity import digest_settings, join_ranks, list_settings, shown_settings
+from kvpact.adapters.terms import UnkeptTerms
 
 
 def model_with_odd_weights() -> torch.nn.Module:
@@ -277,3 +280,10 @@ def test_a_large_file_of_a_plugin_is_not_read_into_memory(tmp_path):
     command = [sys.executable, "-c", f"{traced}print(tracemalloc.get_traced_memory()[1])", "layer"]
     peak = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": str(tmp_path)})
     assert int(peak) < 128 << 20
+
+
+def test_an_engine_warns_once_if_dates_keep_its_blocks_out_of_the_store(caplog):
+    unkept = UnkeptTerms(logging.getLogger("engine"))
+    for reason, warnings in [(Reason.OUTLASTS, 0), (Reason.CLOCK, 1), (Reason.CLOCK, 1)]:
+        unkept.note(SimpleNamespace(ok=[False], reasons=[reason]))
+        assert len(caplog.records) == caplog.text.count("disagree on the date") == warnings

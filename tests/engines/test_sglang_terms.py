@@ -62,6 +62,9 @@ class Rank(rig.Rank):
         self._end(req, key)
         return req.kvpact_error
 
+    def reload_deadline_s(self, tokens):
+        return self.controller.storage_backend._deadlines.for_reload(tokens)
+
     def counted(self, outcome):
         return REGISTRY.get_sample_value("sglang:kvpact_requests_total", {"outcome": outcome}) or 0
 
@@ -352,6 +355,11 @@ def test_any_number_of_retentions_wait_for_their_backups(server, store):
     time.sleep(0.5)
     second.serve(199)
     eventually(lambda: store.stats().retained_bytes, 15)
+
+
+def test_a_long_reload_has_as_long_as_its_computing_would_take(server):
+    engine = server(deadline_margin_s=1, prefetch_timeout_per_ki_token=0.5)
+    assert engine.reload_deadline_s(100 << 10) == [51] * 2
 
 
 def test_no_request_waits_out_the_deadlines_of_those_before_it(server):
