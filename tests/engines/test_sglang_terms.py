@@ -275,7 +275,7 @@ def test_a_backup_takes_pages_that_outlast_as_stored(server):
     assert hasty.backup([1], PAGES, "second") == [[PAGES]] * 2
     assert [each["outlasts"] for each in hasty.reasons()] == [5, 5]  # so nothing was repeated
     assert hasty.end(1, None) == [OUTLASTED] * 2
-    assert lasting.prefetch(1, PAGES, ["first", "second"])[0] == ["first"] * 5 + ["second"] * 15
+    assert found(lasting, 1) == STORED
 
 
 def test_only_a_shorter_expiry_is_outlasted(server):
