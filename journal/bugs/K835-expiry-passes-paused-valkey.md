@@ -15,7 +15,7 @@ With no fault at all, a chat behind an evicted fork point kept its time in the s
 
 Scanning all keys for each call would need no index, but would take a large server seconds. [K862](K862-valkey-debts-run-out.md) is left.
 
-**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py).
+**Test.** test_every_write.py.
 
 **Cost.** While a server is away or reading its keys, hits fail for a tenant that has used a longer `expire_s`. Each write has one more field, which 0.10 passes over.
 Once any `expire_s` is used, each tenant takes an entry of the log, and the index takes Lua memory beyond `maxmemory`. Until then, each batch of slices is sent with one more small call.

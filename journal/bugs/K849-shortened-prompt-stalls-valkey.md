@@ -8,6 +8,6 @@ State: Fixed
 
 **Fix.** It keeps sets of 32 bits, in which each stamp has only its earliest time.
 
-**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py).
+**Test.** test_every_write.py.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ A call asks its keeper for the receipt before it relies on a blanket. A call for
 
 A keeper that the closing executor cannot reach hears of the receipt only from the next executor that reaches both.
 
-**Test.** [test_blankets.py](../../tests/valkey/test_blankets.py). With no blanket entered, it was seen to get four late hits.
+**Test.** test_blankets.py. With no blanket entered, it was seen to get four late hits.
 
 **Cost.** [K877](K877-blanket-drops-retained-blocks.md) now applies to Valkey: blocks that no call named end at that time too. Debts still never leave its log, so they add up over all absences.
 For a few seconds after the server's return, that tenant's longer-lived offloads to it fail. Three entries for each tenant, absence and range of hash slots, one of a new kind that 0.10 passes on.

@@ -8,4 +8,4 @@ State: Fixed
 
 **Fix and cost.** Those of K835. Every server now looks for the block by name.
 
-**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py).
+**Test.** test_every_write.py.

@@ -8,6 +8,6 @@ State: Fixed
 
 **Fix.** A link saves all entries of one round trip together. The library counts what its own entries were saved as, so only others are read. The machine's copy takes at most a tenth of a core.
 
-**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py). It was seen to fail if the library is not told what its entries were saved as. It does not cover the other two parts.
+**Test.** test_every_write.py. It was seen to fail if the library is not told what its entries were saved as. It does not cover the other two parts.
 
 **Cost.** In that run only the dead server's share now fails, and the slowest call takes 0.46 s, against 0.08 s with no debts (*once*). A long log reaches the machine's copy a moment later.

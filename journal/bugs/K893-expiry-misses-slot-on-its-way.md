@@ -8,6 +8,6 @@ State: Fixed
 
 **Fix.** A server that is sending a slot to such a one confirms nothing, so hits fail and new blocks leave a debt.
 
-**Test.** [test_every_write.py](../../tests/valkey/test_every_write.py).
+**Test.** test_every_write.py.
 
 **Cost.** That server counts as away for expiries until the first slot has arrived.

@@ -8,6 +8,6 @@ State: Fixed
 
 **Fix.** After `WAITAOF`, kvpact waits out the second in which the next sync is due, and then until `INFO` shows none under way. Commands do so on each Valkey replica too.
 
-**Test.** [test_lasting_expiries.py](../../tests/valkey/test_lasting_expiries.py) watches the thread that syncs. No power was cut.
+**Test.** test_lasting_expiries.py watches the thread that syncs. No power was cut.
 
 **Cost.** A second for each server that has such a file, also with `appendfsync always`, which `INFO` does not show.

@@ -11,6 +11,6 @@ Each also polled the server by itself.
 **Fix.** A batch that awaits a sync is parked: it stays open, so it still fails with its link, but does not count against that limit. One poll serves all of a server's parked batches.
 Each is confirmed once all the earlier times that the library had given by its first poll are known to last.
 
-**Test.** [test_lasting_expiries.py](../../tests/valkey/test_lasting_expiries.py).
+**Test.** test_lasting_expiries.py.
 
 **Cost.** A call may also wait for the sync of earlier times that were given up to 0.2 s after its own.

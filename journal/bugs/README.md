@@ -339,18 +339,18 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K470](K470-flood-in-a-small-store.md) | Open | A flood costs other tenants hits in a store that is far too small |
 | [K475](K475-tags-can-be-removed.md) | Fixed | On Valkey, a forger could remove a slice's tag. K550 is what remains |
 | [K492](K492-quota-in-a-handover.md) | Open | After lost racks returned, a tenant was far over its quota |
-| [K513](K513-expiries-fill-the-log.md) | Open | An expiry for a block that had none stays in the log for good |
+| [K513](K513-expiries-fill-the-log.md) | Fixed | An expiry for a block that had none stays in the log for good |
 | [K525](K525-flood-on-full-links.md) | Open | A flood on full links turns other tenants' work away |
 | [K526](K526-rivals-with-two-copies.md) | Fixed | An offload of two copies fails behind a rival with no fault |
 | [K527](K527-an-eviction-moves-too-much.md) | Open | With racks, a node's eviction moves over twice its share |
 | [K531](K531-waits-for-a-second-add-up.md) | Fixed | A call with two copies takes just over 2 s |
-| [K541](K541-a-second-write-is-not-shortened.md) | Open | An expiry does not always reach another write of the block on a node that is away |
-| [K545](K545-copies-on-nodes-with-different-dates.md) | Open | Copies on nodes whose dates differ go by one node's date |
+| [K541](K541-a-second-write-is-not-shortened.md) | Withdrawn | An expiry does not always reach another write of the block on a node that is away |
+| [K545](K545-copies-on-nodes-with-different-dates.md) | Fixed | Copies on nodes whose dates differ go by one node's date |
 | [K546](K546-a-distant-rival.md) | Open | An offload waits over 2 s behind a rival whose round trips are slow |
-| [K550](K550-store-passes-for-0.9.md) | Open | On Valkey, a forger can pass the store off as one of 0.9 |
+| [K550](K550-store-passes-for-0.9.md) | Fixed | On Valkey, a forger can pass the store off as one of 0.9 |
 | [K551](K551-one-copy-is-damaged.md) | Fixed | A block missed if one of its two copies was damaged |
 | [K565](K565-failed-commit-of-a-second-copy.md) | Fixed | A drive's failed commit lost blocks that an earlier commit had saved |
-| [K566](K566-sick-drive-fails-a-shortening.md) | Open | On a fixed list, a sick drive fails an offload that shortens an expiry |
+| [K566](K566-sick-drive-fails-a-shortening.md) | Fixed | On a fixed list, a sick drive fails an offload that shortens an expiry |
 | [K567](K567-second-copy-never-settled.md) | Fixed | A stand-in's second copy may never hear its verdict |
 | [K571](K571-slow-miss-after-a-start.md) | Fixed | A miss is slow on lossy links after a node's start |
 | [K572](K572-no-room-to-read.md) | Fixed | Blocks on drives miss while retention and unfinished offloads fill memory |
@@ -382,7 +382,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K635](K635-expiry-misses-second-copy.md) | Fixed | An earlier expiry misses a second copy while its owner refills |
 | [K636](K636-owed-expiry-late-on-drives.md) | Fixed | A returning node's drive serves expired blocks for seconds |
 | [K637](K637-snapshot-undoes-an-earlier-expiry.md) | Fixed | Valkey's restart from a snapshot undid an earlier expiry |
-| [K638](K638-restart-after-a-clock-step.md) | Open | after a corrected date, a restart revives expired blocks |
+| [K638](K638-restart-after-a-clock-step.md) | Fixed | after a corrected date, a restart revives expired blocks |
 | [K639](K639-dead-drive-promised-retention.md) | Fixed | After a drive had died, blocks were reported as retained and then evicted |
 | [K640](K640-write-back-stores-erased-tenant.md) | Fixed | write_back stores an erased tenant's pages |
 | [K641](K641-recompute-drops-tenant.md) | Fixed | a retracted request is stored with no tenant |
@@ -554,7 +554,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K807](K807-old-node-is-owed-nothing.md) | Fixed | A new replica owes a node of 0.10 no expiry |
 | [K808](K808-census-ends-without-a-node.md) | Fixed | An expiry misses a node that was away throughout the census |
 | [K809](K809-damaged-leaver-spoils-a-copy.md) | Fixed | a damaged leaver makes a keeper give up its sound copy |
-| [K810](K810-unrelated-node-fails-offloads.md) | Open | An unrelated node fails offloads that shorten nothing |
+| [K810](K810-unrelated-node-fails-offloads.md) | Fixed | An unrelated node fails offloads that shorten nothing |
 | [K811](K811-expiry-misses-unopened-drive.md) | Fixed | An earlier expiry misses a drive that cannot be opened |
 | [K812](K812-old-replica-drops-debts.md) | Fixed | A replica of 0.10 drops unpaid debts from the log |
 | [K813](K813-longer-list-erases-new-blocks.md) | Fixed | after a list grows, an old erasure takes new blocks |
@@ -597,17 +597,17 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K850](K850-repeated-key-with-expiry-stalls-node.md) | Fixed | an offload that repeats one key 4,096 times stops a node, if it has an expiry or the node a drive |
 | [K851](K851-one-node-drains-the-earlier-release.md) | Fixed | one node drains all nodes of 0.10, with no `kvpact upgrade` |
 | [K852](K852-undo-is-refused-after-a-reboot.md) | Fixed | `drain --undo HOST:PORT` is refused if the machine has ever rebooted |
-| [K853](K853-node-back-in-its-list-serves-erased.md) | Open | a node that was out of a list during an erasure serves the blocks once it is back |
+| [K853](K853-node-back-in-its-list-serves-erased.md) | Fixed | a node that was out of a list during an erasure serves the blocks once it is back |
 | [K854](K854-list-grown-with-the-upgrade.md) | Fixed | a list that grows together with the upgrade keeps no quota and no eras |
 | [K855](K855-refreshed-backup-is-empty.md) | Fixed | a backup that is brought up to date by file times restores an empty node |
 | [K856](K856-restart-revives-forgotten-write.md) | Fixed | A restart revives a write that a drive had forgotten |
 | [K857](K857-drain-leaves-unread-blocks.md) | Fixed | A drain ends without the blocks that a drive cannot read just then |
 | [K858](K858-gone-forgets-only-one-id.md) | Fixed | `drain --gone HOST:PORT` forgets only the first dead id of that address |
 | [K859](K859-name-with-a-space-cannot-be-erased.md) | Fixed | a tenant whose name ends in a space cannot be erased once the nodes have forgotten it |
-| [K860](K860-valkey-crash-undoes-earlier-expiry.md) | Open | A crash or failover of Valkey can undo an earlier expiry |
-| [K861](K861-removed-key-blocks-stay.md) | Open | A block whose encryption key was removed is not stored again |
+| [K860](K860-valkey-crash-undoes-earlier-expiry.md) | Withdrawn | A crash or failover of Valkey can undo an earlier expiry |
+| [K861](K861-removed-key-blocks-stay.md) | Fixed | A block whose encryption key was removed is not stored again |
 | [K862](K862-valkey-debts-run-out.md) | Fixed | On Valkey, the room for expiries that absent servers are owed runs out |
-| [K863](K863-dates-were-far-ahead.md) | Open | Expiring offloads fail after all dates were far ahead |
+| [K863](K863-dates-were-far-ahead.md) | Fixed | Expiring offloads fail after all dates were far ahead |
 | [K864](K864-erase-passes-for-an-uncalled-part.md) | Fixed | `erase` succeeds for a part of a fixed list that no replica has called |
 | [K865](K865-scale-in-deletes-undrained-claims.md) | Fixed | a scale-in deletes the volumes of a node that was not drained |
 | [K866](K866-silent-check-of-a-list-passes.md) | Fixed | a node that does not answer the check of a list counts as having passed it |
@@ -621,13 +621,13 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K874](K874-moves-make-a-flood.md) | Fixed | A move makes a quiet tenant a flood |
 | [K875](K875-capacity-empties-directory.md) | Fixed | Another `--capacity` empties a data directory |
 | [K876](K876-retained-spoke-of-one-copy.md) | Fixed | `retained` speaks only of the first copy |
-| [K877](K877-blanket-drops-retained-blocks.md) | Open | A node that misses too many earlier expiries drops blocks that none of them named |
+| [K877](K877-blanket-drops-retained-blocks.md) | Fixed | A node that misses too many earlier expiries drops blocks that none of them named |
 | [K878](K878-new-tenants-stall-a-node.md) | Fixed | Many new tenants stall a node |
 | [K879](K879-longest-expiry-fails.md) | Fixed | After nine rising values, a tenant's longest expiry fails while a node is away |
 | [K880](K880-one-query-stalls-gateway.md) | Fixed | one query with an odd recipe stops the gateway for over 15 s |
 | [K881](K881-recipe-misses-expiring-requests.md) | Open | SGLang's recipe forecasts no hit for a request that names an expiry |
 | [K882](K882-node-moves-while-etcd-is-down.md) | Open | a node that changes its address while etcd is down is not found |
-| [K883](K883-debt-ends-later-writes-of-0-10.md) | Open | On Valkey, a debt ends later writes of release 0.10 |
+| [K883](K883-debt-ends-later-writes-of-0-10.md) | Fixed | On Valkey, a debt ends later writes of release 0.10 |
 | [K884](K884-second-write-lost-with-the-first.md) | Fixed | On Valkey, a block's second write is lost when the first expires |
 | [K885](K885-router-blind-after-change-of-secret.md) | Fixed | On Valkey, a router with the old secret finds no new block |
 | [K886](K886-restart-ends-grace-for-plain-links.md) | Fixed | An empty restart of Valkey makes new machines refuse plain links too early |
@@ -642,7 +642,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K895](K895-every-reboot-drops-expiring-blocks.md) | Fixed | After a date was once far ahead, every reboot drops all expiring blocks |
 | [K896](K896-second-reboot-forgets-debts.md) | Fixed | A second reboot revives expired blocks on a drive that was out |
 | [K897](K897-removed-drive-burdens-the-others.md) | Fixed | The debts for a drive that is gone for good cost the node's other drives blocks |
-| [K898](K898-date-set-back-drops-expiring-blocks.md) | Open | a reboot with an earlier date drops all blocks that have an expiry |
+| [K898](K898-date-set-back-drops-expiring-blocks.md) | Fixed | a reboot with an earlier date drops all blocks that have an expiry |
 | [K899](K899-full-copying-file-system.md) | Fixed | on a full ZFS or btrfs, a restart loses blocks that were confirmed |
 | [K900](K900-restored-drive-in-new-container.md) | Fixed | a drive that is restored into a new container serves erased blocks |
 | [K901](K901-expiry-in-a-call-fails-second-copy.md) | Fixed | an offload of two copies fails if its stored block expires during the call |
@@ -668,12 +668,12 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K921](K921-copies-on-valkey-are-read-back.md) | Fixed | two copies on Valkey are tried for a minute, with no error |
 | [K922](K922-prefills-error-bars-the-decoder.md) | Fixed | a prefill's `kvpact_error` bars its decoder from the store |
 | [K923](K923-shortenings-fill-the-line.md) | Fixed | On Valkey with an append-only file, many shortenings at once fail, and matches miss |
-| [K924](K924-sglang-drops-owed-times.md) | Open | a busy SGLang server drops the times that it owes during a fault |
+| [K924](K924-sglang-drops-owed-times.md) | Withdrawn | a busy SGLang server drops the times that it owes during a fault |
 | [K925](K925-replaced-drive-burdens-the-new-one.md) | Fixed | A drive that was once replaced costs the new one its retained blocks |
-| [K926](K926-once-full-directory-stores-nothing.md) | Open | a data directory that was once full takes no block until a restart |
+| [K926](K926-once-full-directory-stores-nothing.md) | Fixed | a data directory that was once full takes no block until a restart |
 | [K927](K927-waiting-match-needs-pttl.md) | Fixed | With the manual's ACL rules, a match that waits took a Valkey server out of use |
 | [K928](K928-restart-evicts-for-a-quota.md) | Fixed | a node that restarts while the other rack is down evicts for a quota |
-| [K929](K929-open-reload-hits-after-a-ban.md) | Open | on Valkey, an open reload hits just after a ban |
+| [K929](K929-open-reload-hits-after-a-ban.md) | Fixed | on Valkey, an open reload hits just after a ban |
 | [K930](K930-old-erasure-takes-new-blocks.md) | Fixed | on Valkey, an old erasure takes newer blocks |
 | [K931](K931-repeated-key-stalls-valkey.md) | Fixed | an offload that repeats one key thousands of times stalls Valkey |
 | [K932](K932-old-node-on-an-upgraded-list.md) | Open | a node of 0.10 serves on an upgraded fixed list |
@@ -682,7 +682,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K935](K935-evicted-node-is-not-told-its-time.md) | Fixed | In etcd, a node that was evicted is not told how long its reboot took |
 | [K936](K936-restart-ends-the-timing-of-a-reboot.md) | Fixed | After a restart, a rebooted node ignores how long it was away |
 | [K937](K937-map-change-hides-a-second-home.md) | Fixed | A match during which the map changes misses a stored chat |
-| [K938](K938-new-life-behind-a-partition.md) | Open | A longer life that is first used behind a partition escapes a confirmed expiry |
+| [K938](K938-new-life-behind-a-partition.md) | Withdrawn | A longer life that is first used behind a partition escapes a confirmed expiry |
 | [K939](K939-slew-lengthens-a-reboot.md) | Fixed | A slew of a replica's date moves a rebooted node's clock ahead |
 | [K940](K940-newcomers-hide-the-last-copy-from-an-heir.md) | Fixed | Nodes that join while heirs refill hide the last copies of pairs |
 | [K941](K941-slew-counts-a-timed-reboot-again.md) | Fixed | A slew of a node's date counts its timed reboot again |
@@ -693,8 +693,30 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K946](K946-waiting-match-outlasts-logged-expiry.md) | Fixed | On Valkey, a match that waits reported hits after a time that only the log had |
 | [K950](K950-opening-replica-refuses-for-another-node.md) | Open | A replica that is opening refuses calls for another node's fault |
 | [K951](K951-time-namespace-moves-the-clock.md) | Fixed | A restart in a time namespace moves a node's clock |
-| [K952](K952-idle-list-is-not-repaired.md) | Open | A list that no replica uses is not repaired once another list has been used |
+| [K952](K952-idle-list-is-not-repaired.md) | Fixed | A list that no replica uses is not repaired once another list has been used |
 | [K953](K953-node-far-over-its-part-of-a-quota.md) | Open | A node has six times its part of a quota a minute after a fault |
-| [K954](K954-spare-is-refilled-after-going-back.md) | Open | A spare that was emptied is refilled after a return to the earlier list, and later serves erased blocks |
-| [K955](K955-second-reboot-keeps-the-old-lag.md) | Open | A second reboot with a date that is less far behind ends blocks early |
-| [K956](K956-frozen-uptime-serves-late.md) | Open | A node whose uptime stands still serves blocks late |
+| [K954](K954-spare-is-refilled-after-going-back.md) | Fixed | A spare that was emptied is refilled after a return to the earlier list, and later serves erased blocks |
+| [K955](K955-second-reboot-keeps-the-old-lag.md) | Fixed | A second reboot with a date that is less far behind ends blocks early |
+| [K956](K956-frozen-uptime-serves-late.md) | Fixed | A node whose uptime stands still serves blocks late |
+| [K957](K957-misplaced-tenant.md) | Fixed | A tenant in the wrong field of a request is ignored |
+| [K958](K958-no-secret-lifts-the-checks.md) | Fixed | With no secret, a rank uses a remote Valkey with neither TLS nor tags |
+| [K959](K959-quoted-false-trusts-the-network.md) | Fixed | The chart takes `trustedNetwork: "false"` as true |
+| [K960](K960-cached-tokens.md) | Fixed | `cached_tokens` counts tokens that were computed |
+| [K961](K961-tenants-hits-count-matches.md) | Fixed | A tenant's hits count matches, and leave out reloads from a drive |
+| [K962](K962-expired-bytes-stay.md) | Fixed | An expired block's bytes stay on an idle drive for good |
+| [K963](K963-plain-keys-after-a-switch.md) | Fixed | After a switch, plain keys are stored under the new weights |
+| [K964](K964-node-hangs-when-memory-is-refused.md) | Fixed | A node that is refused memory hangs, and keeps its port |
+| [K965](K965-one-round-trip-for-all-paths.md) | Fixed | A node judges all paths by its nearest one |
+| [K966](K966-inbound-loss.md) | Open | A node that is broken only inbound stays in use |
+| [K967](K967-absent-node-idles-its-group.md) | Open | One absent node idles three healthy ones |
+| [K968](K968-shared-prefix-moves-many-times.md) | Fixed | Requests that share a prefix each reload it, and each offload it |
+| [K969](K969-long-reload-cut.md) | Fixed | A long reload is cut at 10 s |
+| [K970](K970-short-reloads-wait.md) | Open | Short reloads wait behind a long one, and the store is blamed |
+| [K971](K971-long-reload-holds-the-scheduler.md) | Open | Ordering a long reload holds vLLM's scheduler |
+| [K972](K972-wait-outlives-its-request.md) | Fixed | A wait for a prefill outlives its request, and keeps an idle engine stepping |
+| [K973](K973-window-blocks-fill-the-store.md) | Open | Models with sliding windows store five to six times what the next turn reads |
+| [K974](K974-python-3-13-refuses-an-authority.md) | Fixed | Python 3.13 refuses a certificate authority that 3.11 accepts |
+| [K975](K975-waits-cost-steps.md) | Open | On a busy vLLM a miss costs a step, and a hit three, which the deadline ignores |
+| [K996](K996-shared-machine-stands-still.md) | Fixed | After a machine with a rank and a node has stood still, its first reads can be late |
+| [K1006](K1006-unread-key-is-never-sifted.md) | Fixed | On Valkey, a replaced write of 0.7 is served if its server could not show it at the upgrade |
+| [K1036](K1036-drain-among-full-pairs-never-ends.md) | Fixed | A drain among full nodes with two copies may never end |
