@@ -26,7 +26,11 @@ def life_s(call):
 
 class Terms:
     def __init__(self, history):
-        self._history, self._slack_s = history, history.clocks.slack_s + TICK_S
+        self._history = history
+        self._early_s, self._late_s = (
+            history.clocks.early_s + TICK_S,
+            history.clocks.late_s + TICK_S,
+        )
         self._writes = defaultdict(list)  # by tenant and hash
         self._gone_s = defaultdict(lambda: inf)  # by stamp
         # By stamp and `block_of`: the calls that have retained that write, or given it two copies.
@@ -73,12 +77,12 @@ class Terms:
         )
 
     def earliest_end_s(self, write):
-        return write.operation.began_s + least_life_s(life_s(write.operation)) - self._slack_s
+        return write.operation.began_s + least_life_s(life_s(write.operation)) - self._early_s
 
     def _latest_end_s(self, write):
         """The slices of a call that nobody lived to report may arrive at any time."""
         first = write.operation.first
-        return first.ended_s + life_s(write.operation) + self._slack_s if first else inf
+        return first.ended_s + life_s(write.operation) + self._late_s if first else inf
 
     def may_have_ended(self, write, until_s):
         """By its own expiry or by an erasure. No other call ends it."""
@@ -141,7 +145,7 @@ class Terms:
         for key, is_retained in zip(done.exact_keys, done.retained, strict=True):
             if not key:
                 continue
-            gone_s = operation.first.ended_s + life_s(operation) + self._slack_s
+            gone_s = operation.first.ended_s + life_s(operation) + self._late_s
             self._gone_s[stamp_of(key)] = min(self._gone_s[stamp_of(key)], gone_s)
             if is_retained:
                 self._retainers[stamp_of(key), block_of(key)].append(operation)

@@ -4,7 +4,6 @@ from math import inf
 from typing import NamedTuple
 
 AGREED_S = 1.0  # dates that are no further apart agree
-SLACK_S = 1.5  # by which one wrong machine may move a write's end
 NOTICE_S = 1.0  # for an executor to learn that a clock has changed
 MOST_SLEW, SLEW_STEP_S = 1 / 12, 0.001  # chrony's fastest rate
 
@@ -64,13 +63,16 @@ class WrongClocks:
         return errors_s
 
     @property
-    def slack_s(self):
-        """By which any write may end early or late. Most dates must be right for the promise."""
+    def late_s(self):
+        """By which any write may be served late: only if two machines were wrong at once."""
         moments_s = {change.over_s for change in self._changes}
         all_errors_s = [self.errors_s(at_s, at_s).values() for at_s in moments_s]
-        return max(
-            (sum(e) if len(e) > 1 else min(sum(e), SLACK_S) for e in all_errors_s), default=0.0
-        )
+        return max((sum(errors_s) for errors_s in all_errors_s if len(errors_s) > 1), default=0.0)
+
+    @property
+    def early_s(self):
+        """By which any may end early. A write goes by the earlier of two dates that agree."""
+        return max(self.late_s, min(max(self.errors_s().values(), default=0.0), AGREED_S))
 
     def doubt_s(self, call, has_three_votes):
         """How far the store date of this call may be from the true one. One wrong machine of

@@ -10,7 +10,7 @@ from planted import assert_caught
 from simulation import bugs
 from simulation.clocks import clocks
 from simulation.scenarios import simulate
-from simulation.wrong_clocks import SLACK_S, WrongClocks
+from simulation.wrong_clocks import WrongClocks
 
 SMALL = {"scenario": clocks, "ranks": 1, "drives": 0, "nodes": 2, "hasty": False}
 STEPS = {"events": ["step"]}
@@ -47,22 +47,23 @@ def test_a_planted_bug_is_caught(bug):
 
 
 @pytest.mark.parametrize(
-    ("changes", "has_three_votes", "doubt_s", "slack_s"),
+    ("changes", "has_three_votes", "doubt_s", "early_s", "late_s"),
     [
-        ([], False, 0, 0),
-        ([("a", 1, 0.5)], False, 0.5, 0.5),
-        ([("a", 1, -60)], False, 60, SLACK_S),
-        ([("a", 1, -60)], True, 0, SLACK_S),
-        ([("a", 9.5, -60)], True, 60, SLACK_S),
-        ([("a", 1, 60), ("a", 9.5, 0)], True, 60, SLACK_S),
-        ([("a", 1, 60), ("a", 2, 0)], False, 0, SLACK_S),
-        ([("a", 1, 60), ("a", 2, 0), ("b", 3, 30)], True, 0, SLACK_S),
-        ([("a", 1, 60), ("b", 3, -30)], True, 90, 90),
-        ([("a", 12, 60)], False, 0, SLACK_S),
+        ([], False, 0, 0, 0),
+        ([("a", 1, 0.5)], False, 0.5, 0.5, 0),
+        ([("a", 1, -60)], False, 60, 1, 0),
+        ([("a", 1, -60)], True, 0, 1, 0),
+        ([("a", 9.5, -60)], True, 60, 1, 0),
+        ([("a", 1, 60), ("a", 9.5, 0)], True, 60, 1, 0),
+        ([("a", 1, 60), ("a", 2, 0)], False, 0, 1, 0),
+        ([("a", 1, 60), ("a", 2, 0), ("b", 3, 30)], True, 0, 1, 0),
+        ([("a", 1, 60), ("b", 3, -30)], True, 90, 90, 90),
+        ([("a", 12, 60)], False, 0, 1, 0),
     ],
 )
-def test_only_dates_that_disagree_are_an_excuse(changes, has_three_votes, doubt_s, slack_s):
+def test_only_dates_that_disagree_are_an_excuse(changes, has_three_votes, doubt_s, early_s, late_s):
     record, call = WrongClocks(), SimpleNamespace(began_s=10, ended_s=11)
     for host, at_s, error_s in changes:
         record.note(host, at_s, at_s, error_s)
-    assert (record.doubt_s(call, has_three_votes), record.slack_s) == (doubt_s, slack_s)
+    assert record.doubt_s(call, has_three_votes) == doubt_s
+    assert (record.early_s, record.late_s) == (early_s, late_s)
