@@ -713,6 +713,11 @@ def last_map(world):
     changed = version + 2 - evicts
     world.until(lambda: world.map.version >= changed, FAILOVER_S, "recovery", "no map has come")
     world.wait(world.rng.random() / 10)
+    read_by_s = world.clock.now + 1  # a map that no node has read is as if it had not been made
+    while all(node.member.map_version < changed for node in world.living()):
+        if world.clock.now > read_by_s:
+            raise Violation("recovery", "the node that made the map has not learned it")
+        world.clock.step()
     world.etcd.down_until_s = world.clock.now + 20
     world.wait(10)
     if len({node.member.map_version for node in world.living()}) > 1:
