@@ -1,4 +1,4 @@
-"""Where a banned block can still be served. See the README."""
+"""Where a banned block can still be served. See docs/known-issues.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Open bugs that need no load: a default, a limit or a simulated run. See the README."""
+"""Open bugs that need no load: a default, a limit or a simulated run. See docs/known-issues.md."""
 
 import pytest
 from cluster import eventually, pause_executor, resume_executor

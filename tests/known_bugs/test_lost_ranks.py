@@ -1,4 +1,4 @@
-"""Open bugs that follow the loss of ranks. See the README."""
+"""Open bugs that follow the loss of ranks. See docs/known-issues.md."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Open bugs that were seen under load. See the README.
+"""Open bugs that were seen under load. See docs/known-issues.md.
 
 Most were seen in a fleet, or once. Each test comes as near to that run as one machine allows, and
 asserts the promise. So it may pass, and that does not show that the bug is gone.

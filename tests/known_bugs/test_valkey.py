@@ -1,4 +1,4 @@
-"""Open bugs and limits with Valkey as the store. See the README."""
+"""Open bugs and limits with Valkey as the store. See docs/known-issues.md."""
 
 import json
 
