@@ -1,44 +1,18 @@
 """A write's expiry never changes, so no call needs another node, a drive or room in the log."""
 
-from contextlib import contextmanager
-
 import pytest
+from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.agreement.messages import Entry
 from kvpact.protocol import codes
 from kvpact.protocol.horizons import horizon
 from kvpact.timing import RECOVERY_S
-from simulation.clock import Clock
 from simulation.faults import Faults
-from simulation.places import moved_to
 from simulation.retention import _call as call
 from simulation.revocations import _restart_ranks as restart_ranks
-from simulation.world import Setup, running
 
 in_both_shapes = pytest.mark.parametrize("shape", ["together", "apart"])
-
-
-@contextmanager
-def store_of(nodes, shape="together", **more):
-    setup = Setup(ranks=2, replicas=2, nodes=nodes, durable=True, **more)
-    with running(Clock(0, given={"shape": shape}), setup) as world:
-        world.wait_healthy()
-        yield world
-
-
-def store_on(world, node, chain, replica=0, **terms):
-    match = call(world, Kind.MATCH, chain, world.replicas[replica])
-    keys = moved_to(node, match.first.completion.keys, match)
-    return call(world, Kind.OFFLOAD, keys, world.replicas[replica], **terms).first.completion
-
-
-def wait(world, seconds):
-    world.clock.run(world.clock.now + seconds)
-
-
-def hits(world, stored):
-    return sum(call(world, Kind.RELOAD, stored.exact_keys, world.replicas[1]).first.completion.ok)
 
 
 def logged(world):

@@ -1,15 +1,13 @@
 """Entries of the log that shorten the time of stored writes. Pure: no I/O and no clock.
 
-A write's own expiry is stored with every copy of it, and never changes. A later offload may set an
-earlier time, and nothing notes where the copies lie. So that time goes into the log, which reaches
+Only replicas of releases 0.10 and 0.11 ask for that. A write's own expiry is stored with every copy
+of it, and nothing notes where the copies lie. So the earlier time goes into the log, which reaches
 all copies, also those on nodes that are away or in backups. When it comes, they are withdrawn.
 
-The entry is needed until the writes' own expiry, and then leaves the log as `horizons.py` says.
-Every node and executor holds the whole log, so a tenant may have only so many entries at a time.
+The entry is needed until the writes' own expiry, and may then leave the log as `horizons.py` says.
 """
 
 import struct
-from collections import Counter
 from collections.abc import Iterable
 from heapq import heapify, heappop, heappush
 from math import ceil, inf
@@ -46,11 +44,9 @@ class End(NamedTuple):
     latest_s: float  # it needs none if it ends by then
 
     @classmethod
-    def of_call(cls, clock_s: float, age_s: float, expire_s: float | None) -> "End":
+    def of_call(cls, clock_s: float, age_s: float, expire_s: float) -> "End":
         """The call's first OVERDUE_S count as one moment, so that no message of it shortens again
         what another has."""
-        if expire_s is None:
-            return cls(inf, inf)
         left_s = with_lead(min(expire_s, MAX_TERM_S)) - age_s
         latest_s = clock_s + max(expire_s - max(age_s - OVERDUE_S, 0.0), 0.0)
         # A time that has come is written as 0, which has come by every node's clock.
@@ -62,10 +58,6 @@ class _Expiry(NamedTuple):
     first: int
     bits: int
     entry: bytes
-
-
-_Account = tuple[bytes, bool]
-"""The start of a tenant's id, and whether the entries are passing."""
 
 
 def needed_for(expires_s: float, horizon_s: int) -> int:
@@ -87,11 +79,11 @@ def expiries(writes: Iterable[Outlasting], time_s: float, horizon_s: int = 0) ->
     ]
 
 
-def _read(entry: bytes) -> tuple[int, _Account, _Expiry]:
-    _, until_s, tenant, first, bits, time_ms, more = _ENTRY.unpack(entry)
+def _read(entry: bytes) -> tuple[int, _Expiry]:
+    _, until_s, _, first, bits, time_ms, _ = _ENTRY.unpack(entry)
     time_s = int.from_bytes(time_ms, "little") / 1000
     expiry = _Expiry(time_s, first - first % WINDOW_STAMPS, bits, entry)
-    return until_s or FOR_EVER, (tenant + more, until_s > 0), expiry
+    return until_s or FOR_EVER, expiry
 
 
 class Expiries:
@@ -100,7 +92,6 @@ class Expiries:
     def __init__(self, log: Log) -> None:
         self.count = 0
         self._log = log
-        self._by_account, self._by_sort = Counter[_Account](), Counter[bool]()
         self._by_until: dict[int, list[bytes]] = {}
         # In the order of their times, and only those that are the earliest for some write.
         self._by_window: dict[int, list[_Expiry]] = {}
@@ -110,8 +101,8 @@ class Expiries:
         """Those that the log has just gained, of any kinds."""
         for entry in entries:
             if entry[0] == EXPIRY and not is_debt(entry):
-                until_s, account, expiry = _read(entry)
-                self._count(account, 1)
+                until_s, expiry = _read(entry)
+                self.count += 1
                 self._by_until.setdefault(until_s, []).append(entry)
                 self._list(expiry.first, [*self._by_window.get(expiry.first, ()), expiry])
                 heappush(self._coming, expiry)
@@ -120,8 +111,8 @@ class Expiries:
         """Forgets those that the log has lost. The horizon revokes all their writes."""
         over = [until_s for until_s in self._by_until if until_s < self._log.horizon_s]
         gone = {entry for until_s in over for entry in self._by_until.pop(until_s)}
-        for _, account, (_, first, bits, _) in map(_read, gone):
-            self._count(account, -1)
+        for _, (_, first, bits, _) in map(_read, gone):
+            self.count -= 1
             self._list(first, [e for e in self._by_window.get(first, ()) if e.entry not in gone])
             if left := self._log.lapsed.pop(first, 0) & ~bits:
                 self._log.lapsed[first] = left
@@ -156,10 +147,3 @@ class Expiries:
             if expiry.bits & ~covered:
                 covered |= expiry.bits
                 self._by_window.setdefault(first, []).append(expiry)
-
-    def _count(self, account: _Account, more: int) -> None:
-        self.count += more
-        self._by_sort[account[1]] += more
-        self._by_account[account] += more
-        if not self._by_account[account]:
-            del self._by_account[account]

@@ -4,7 +4,7 @@ An entry about writes that expire anyway is *passing*: it says until when it is 
 is an entry that revokes all writes which expire before its time. So it implies every passing entry
 with an earlier time, earlier horizons included, and takes their place. A copy of the log thus loses
 entries but never what they meant, and copies still merge in any order, with no clock.
-`dates.py` says when one is made.
+Only executors of releases 0.10 and 0.11 add one to a store's log.
 """
 
 import struct
