@@ -32,6 +32,7 @@ So `migrations/expiries.py` pays each once, in 0.11's own forms, and then it con
 |---|---|---|
 | Withheld a blanket's blocks until the replica had named those that it meant | Drops them | A tenant's longer-lived blocks on one node, once, if the log was full of debts |
 | Read a block's trailer to learn when it began | An earlier process's write counts as earlier than any call | A block that was stored anew, just before a restart, may end early |
+| Kept its clock at the date through a reboot | Its timer leaves the reboot out | If a debt comes late, a write from soon after that reboot looks earlier than the call, and may end early |
 | Spared a drive that 0.10 had filled after a drain (K897) | It pays that drain's blanket | That drive's blocks, once |
 | Emptied a drained node's drives | They count as a backup | Such a copy may keep its own time |
 

@@ -117,12 +117,58 @@ def test_a_node_that_was_away_pays_its_debts(fleet, in_etcd, tier):
     scene.assert_whole(tier, *writes)
 
 
+def store_again(scene, caller, write):
+    """Its block, on the home, in memory and on the drive."""
+    stats = scene.home.stats
+
+    def attempt():
+        before = stats()
+        again = caller.offload(write.name)
+        return stats().published > before.published and again and (again, before.disk_blocks)
+
+    eventually(lambda: stats().drives_well, PATIENCE_S)
+    again, disk_blocks = eventually(attempt, PATIENCE_S)
+    eventually(lambda: stats().disk_blocks > disk_blocks, PATIENCE_S)
+    return again
+
+
+def await_payment(scene):
+    owed = set(scene.owed(names_a_block))
+    for path in (f"node-0/{LOG}", "disk-0/kvpact.disk-log"):
+        eventually(lambda p=path: owed <= {entry for _, entry in scene.saved(p)}, PATIENCE_S)
+
+
+def test_a_debt_that_comes_late_spares_a_later_write_and_is_paid_only_once(fleet, monkeypatch):
+    scene = Scene(fleet, 2)
+    (first,) = scene.store(1)
+    for node in fleet.nodes:  # so that the home can take the block again
+        fleet.stop(node)
+    (fleet.root / "node-0" / BLOCKS).unlink()
+    (fleet.root / "disk-0/kvpact.disk").unlink()
+    home, keeper = fleet.nodes
+    keeper.start()
+    scene.old.shorten(first, 0)
+    scene.old.close()
+    fleet.stop(keeper)
+
+    home.command[0] = keeper.command[0] = NEW
+    home.start()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(fleet.root / "cache without the log"))
+    later = store_again(scene, new := Caller(fleet, NEW), first)
+    assert scene.owed(names_a_block)
+    assert not any(names_a_block(entry) for _, entry in scene.saved(f"node-0/{LOG}"))
+    keeper.start()
+    scene.old = Caller(fleet, NEW)
+    await_payment(scene)
+    new.assert_serves([later], [])
+    scene.start_all(NEW, "drive").assert_serves([later], [])
+
+
 @on_both
 def test_a_node_that_goes_back_finds_its_debts_paid(fleet, tier):
     scene, kept, ended, _ = leave_debts(fleet)
     scene.start_all(NEW).call("lookup", "", kept[0].key)
-    owed = set(scene.owed(names_a_block))
-    eventually(lambda: owed <= {entry for _, entry in scene.saved(f"node-0/{LOG}")}, PATIENCE_S)
+    await_payment(scene)
     scene.start_all(LAST, tier).assert_serves(kept, ended)
 
 
