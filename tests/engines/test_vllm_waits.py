@@ -239,6 +239,24 @@ def test_a_long_reload_has_as_long_as_a_prefill_has_shown_it_to_need(monkeypatch
     assert pace.for_match(819_200) == 0.05 + MAX_RECOMPUTE_S / 4
 
 
+def test_tokens_deep_in_a_prompt_count_with_the_speed_that_they_have_shown(monkeypatch):
+    pace, clock = Pace(margin_s=1), iter([0, 1, 0, 2, 0, 3, 0, 5])
+    with monkeypatch.context() as patch:
+        patch.setattr("kvpact.adapters.vllm.pace.time", mock.Mock(monotonic=clock.__next__))
+        for step, depth in enumerate((0, 2048, 3072, 4096)):
+            pace.note_plan(step, 1024, depth)
+            pace.note_report(step)
+    assert [pace.for_reload(1024 * kilo) - 1 for kilo in (1, 2, 4, 10)] == [1, 2, 6, 36]
+
+
+def test_only_a_prefill_tells_the_speed_at_its_depth(start):
+    engine = start(engine={"step_tokens": 512})
+    engine.generate([1] * 1000, new_tokens=50)
+    assert not engine.planner._pace._by_depth
+    engine.generate([2] * 1600, arguments={"kvpact_tenant": ""})  # which uses no store
+    assert [*engine.planner._pace._by_depth] == [1024]
+
+
 @pytest.mark.parametrize("paused_before", [Kind.MATCH, Kind.RELOAD])
 def test_a_paused_store_is_given_up_at_the_deadline(start, store, paused_before):
     start().generate(PROMPT)

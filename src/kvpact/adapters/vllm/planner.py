@@ -31,7 +31,7 @@ from kvpact.adapters.vllm.messages import StepPlan, StepReport
 from kvpact.adapters.vllm.offloads import OffloadPlanner
 from kvpact.adapters.vllm.operations import OpenOperations
 from kvpact.adapters.vllm.orders import Orders
-from kvpact.adapters.vllm.pace import Pace
+from kvpact.adapters.vllm.pace import PREFILL_TOKENS, Pace
 from kvpact.adapters.vllm.provenance import Provenance
 from kvpact.adapters.vllm.remote import RemotePrefills, goes_to_decoder
 from kvpact.adapters.vllm.resting import Resting
@@ -59,6 +59,7 @@ class Planner:
         self._writes: bool = config.kv_transfer_config.is_kv_producer
         self.inputs = Inputs(config, settings.immutable_adapters)
         self._alone = len(connectors_of(scheduler)) == 1
+        self._requests: dict[str, Request] = scheduler.requests
         self._layout = layout
         self._weights = weights
         self._provenance = Provenance(
@@ -213,7 +214,9 @@ class Planner:
             held=self._held,
         )
         self._asked = self._held = False
-        self._pace.note_plan(plan.step, sum(scheduled_tokens.values()))
+        self._pace.note_plan(
+            plan.step, sum(scheduled_tokens.values()), self._depth(scheduled_tokens)
+        )
         self._match_arrivals()
         self._chains.send_matches()
         self._provenance.end_step(scheduled_tokens)
@@ -290,6 +293,13 @@ class Planner:
             if self._layout.filled_blocks(request, request.num_prompt_tokens):
                 errors.append(_ENDS_UNKNOWN)
         return ". ".join(filter(None, errors))
+
+    def _depth(self, scheduled_tokens: dict[str, int]) -> int:
+        """Where in its prompt the step's largest prefill begins, or 0 if it has none."""
+        if max(scheduled_tokens.values(), default=0) < PREFILL_TOKENS:
+            return 0
+        largest = max(scheduled_tokens, key=scheduled_tokens.__getitem__)
+        return int(self._requests[largest].num_computed_tokens)
 
     def _note_pause(self, *, computing: bool) -> None:
         """A pause ends only once the connector has no work, and tails may be the whole cache. The
