@@ -1,5 +1,5 @@
 # K698: a copy of a directory replaces a paused node, and the original exits
-State: Open
+State: Fixed
 
 Found by an independent test of membership, etcd and racks. A third of the blocks missed.
 
@@ -20,3 +20,7 @@ The copy still serves during the pause, and takes along what it stored then. A p
 The blocks of both were then found. But so was one whose expiry had been shortened during the pause: the copy had confirmed that for their shared id, so no debt was kept. That is a wrong answer in place of a miss, so it was not built into the node.
 
 **Left to try.** The same, with debts kept for the earlier process from the moment that a silent address is replaced. Every node that moves would cause those, with no end, since its old address never answers.
+
+## How it ended
+
+No expiry is shortened any more, so the second attempt is safe. [The twin that gives way takes a new id, and joins](../twins.md). The tests are in tests/membership/test_twins.py.

@@ -1,6 +1,6 @@
 # K918: a node with more memory is given more than its drives hold
 
-State: Open
+State: Fixed
 
 Found by an independent test of moves. A roll to three times the memory lost 62 of 960 unretained chains, though the store's drives were 62% full.
 
@@ -21,3 +21,7 @@ Nor did it help second copies, since replicas of 0.10 work out from each node's 
 **Left to try.** Shares that follow what nodes really hold. Or a full taker could put its givers off for good, but then a join would never end.
 
 **Test.** tests/known_bugs/test_uneven_drives.py, expected to fail.
+
+## How it ended
+
+[A node asks for the smaller of its two shares](../weights.md), and no weight changes unless its node does. The tests are in tests/membership/test_weights.py.

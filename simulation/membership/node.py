@@ -10,6 +10,7 @@ from kvpact.cluster.map.registry import Record
 from kvpact.cluster.map.storemap import Volume
 from kvpact.cluster.node.member import Member
 from kvpact.cluster.node.rounds import Rounds, TwinError, step_aside
+from kvpact.cluster.node.weight import Standing
 from kvpact.cluster.timing import CALL_TIMEOUT_S
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.index.index import Index
@@ -40,6 +41,7 @@ class Directory:
         self.volume, self.packed_map = NoVolume(rng.randbytes(ID_BYTES)), b""
         sizes = capacity_bytes, LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
         self.files = [new_region(size) for size in sizes]
+        self.standing = Standing()
         self.stamps = set()  # of the writes that it had when its last process ended
 
     def lose_power(self):
@@ -56,6 +58,7 @@ class Directory:
         for target, source in zip(other.files, self.files, strict=True):
             target.view[:] = source.view
         other.stamps, other.notes, other.boots = set(self.stamps), Notes(self.notes), self.boots
+        other.standing = self.standing
         return other
 
 
@@ -85,14 +88,17 @@ class Node:
         self._listener = Listener(world.network, host)
         network = _BehindFirewall(world, self.process)
         self.index, region, volume = self._open(directory, network.rng)
-        self.name = volume.id.hex() if directory else self.address
-        self.rack = world.rack_of(self.name)
-        self.record = Record(
-            Volume(self.name, self.address, capacity_bytes, bool(directory)),
+        standing = directory.standing if directory else Standing()
+        name = (standing.name or volume.id.hex()) if directory else self.address
+        self.rack = world.rack_of(name)
+        disks = disks_of(directory.drives, volume.id, self.process) if directory else None
+        record = Record(
+            Volume(name, self.address, capacity_bytes, bool(directory)),
             network.rng.randbytes(12).hex(),
             rack=self.rack,
+            memory_bytes=capacity_bytes,
+            drives_bytes=len(disks.ports) * disks.capacity_bytes if disks else 0,
         )
-        disks = disks_of(directory.drives, volume.id, self.process) if directory else None
         timer = directory and Timer(network, directory.notes, f"{host} {directory.boots}")
         parts = self._listener, region, self.index, network.clock, (), volume, STORE_ID, disks
         self.node = shipped.Node(network, *parts, timer=timer)
@@ -100,13 +106,21 @@ class Node:
         copying = self.node.copying
         saved = directory.packed_map if directory else world.cached_maps.get(host, b"")
         logs = self.node.logs
-        self.member = Member(network, STORE_ID, self.record, logs, copying, saved, world.seeds)
+        self.member = Member(network, STORE_ID, record, logs, copying, saved, world.seeds)
         self.node.join(self.member)
         self.process.turn = self._turn
         self.process.rouse()
-        self._rounds = Rounds(Etcd(self, NAME), self.member, self, network.rng)
+        self._rounds = Rounds(Etcd(self, NAME), self.member, self, network.rng, standing)
         self._thread = greenlet(self._run)
         self._soon(0)
+
+    @property
+    def record(self):
+        return self.member.record
+
+    @property
+    def name(self):
+        return self.member.name
 
     @property
     def alive(self):
@@ -189,6 +203,11 @@ class Node:
         else:
             self.world.cached_maps[self.host] = packed_map
         return True
+
+    def save_standing(self, standing):
+        if self.directory:
+            self.directory.standing = standing
+        return bool(self.directory)
 
     def prepare(self, etcd):
         """No earlier release has been here."""

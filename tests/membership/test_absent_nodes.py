@@ -41,9 +41,10 @@ def test_a_copy_that_starts_while_the_original_is_paused_gives_way(world):
     first = form(world, 3, durable=True)[0]
     world.disturb()
     first.pause(6)
+    name = first.name
     twin = world.start(first, world.new_host(), first.directory.copy(world.rng))
     world.wait(12)
-    assert first.alive and twin.was_refused
+    assert first.name == name != twin.name and first.alive and twin.alive
     world.settle()
     world.require_all_blocks()
 

@@ -48,6 +48,8 @@ class Record(Struct, frozen=True):
     rack: str = ""
     level: int = OLDEST_LEVEL  # the highest that it speaks
     started_s: float = 0.0  # the date
+    memory_bytes: int = 0
+    drives_bytes: int = 0
 
 
 @dataclass(frozen=True)

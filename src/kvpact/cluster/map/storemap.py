@@ -52,7 +52,7 @@ class Volume(Struct, frozen=True):
 
     name: str
     address: str  # where it is now, or was last
-    capacity_bytes: int = 0  # 0 if unknown
+    capacity_bytes: int = 0  # its weight, as in `node/weight.py`. 0 if unknown
     has_directory: bool = True
 
 

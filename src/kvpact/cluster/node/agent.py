@@ -21,12 +21,13 @@ from kvpact.cluster.map.registry import Record
 from kvpact.cluster.map.storemap import Volume, unpack_map
 from kvpact.cluster.node.member import Member
 from kvpact.cluster.node.rounds import Rounds, step_aside
+from kvpact.cluster.node.weight import Standing
 from kvpact.cluster.rank.finder import read_seeds
 from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
 from kvpact.net.address import join_address, split_address
 from kvpact.net.links import Network
 from kvpact.node.serve.node import Node
-from kvpact.node.volume.notes import MEMBERS, Notes
+from kvpact.node.volume.notes import MEMBERS, STANDING, Notes
 from kvpact.notes import cache_path, write_note
 from kvpact.protocol.revocations import store_id
 
@@ -56,6 +57,12 @@ def _decoded(read: Callable[[], bytes]) -> dict[str, _Saved]:
     return {}
 
 
+def _standing_in(note: bytes) -> Standing:
+    with suppress(DecodeError, ValueError):
+        return json.decode(note, type=Standing)
+    return Standing()
+
+
 def _members(maps: dict[str, _Saved]) -> Iterator[Volume]:
     for saved in maps.values():
         with suppress(ValueError):
@@ -81,9 +88,17 @@ class Agent:
         self._cached: Path = cache_path("map", str(location._replace(seeds=())), address)
         self._maps = self._read_maps()
         self._is_failing = self._has_left = False
-        name = node_id.hex() or address
-        volume = Volume(name, address, node.index.arena.capacity_bytes, bool(node_id))
-        self._record = Record(volume, os.urandom(12).hex(), formerly, rack=node.rack)
+        standing = _standing_in(notes.read_note(STANDING)) if node_id else Standing()
+        name, stats = standing.name or node_id.hex() or address, node.index.stats
+        volume = Volume(name, address, stats.capacity_bytes, bool(node_id))
+        record = Record(
+            volume,
+            os.urandom(12).hex(),
+            "" if standing.name else formerly,
+            rack=node.rack,
+            memory_bytes=stats.capacity_bytes,
+            drives_bytes=stats.disk_capacity_bytes,
+        )
         last = self._maps.get(location.name, _Saved(location.endpoints, b""))
         # A reboot may have made it a new node, which still knows whom to ask.
         peers = [each.address for each in _members(_decoded(self._cached.read_bytes))]
@@ -92,12 +107,12 @@ class Agent:
             sorted({*read_seeds(location), *(() if last.packed_map else peers)}),
         )
         store = store_id(location.scope)
-        self.member = Member(network, store, self._record, node.logs, node.copying, *known)
+        self.member = Member(network, store, record, node.logs, node.copying, *known)
         node.join(self.member)
         self._client = Client(location)
         etcd = Etcd(self._client, location.name)
         is_own_etcd = not set(last.endpoints).isdisjoint(location.endpoints)
-        self._rounds = Rounds(etcd, self.member, self, SystemRandom(), is_own_etcd)
+        self._rounds = Rounds(etcd, self.member, self, SystemRandom(), standing, is_own_etcd)
         if not last.packed_map:
             self._rounds.companions = {each.name for each in _members(self._maps)}
         start_beside(node.loop, self._run)
@@ -110,7 +125,7 @@ class Agent:
         etcd, deadline_s = Etcd(self._client.copy(), self._location.name), self.now() + PATIENCE_S
         while not self.member.etcd_trouble and self.now() < deadline_s:
             with suppress(EtcdError):
-                return step_aside(etcd, self._record, self.member.has_left)
+                return step_aside(etcd, self.member.record, self.member.has_left)
             time.sleep(HURRIED_ROUND_S)
         log.warning("etcd does not answer, so this counts as a crash, not a restart")
 
@@ -157,6 +172,13 @@ class Agent:
             self._is_failing = True
         return not self._is_failing
 
+    def save_standing(self, standing: Standing) -> bool:
+        with suppress(OSError):
+            if self._notes:
+                self._notes.write_note(STANDING, json.encode(standing))
+                return True
+        return False
+
     def _read_maps(self) -> dict[str, _Saved]:
         return _decoded(
             partial(self._notes.read_note, MEMBERS) if self._notes else self._cached.read_bytes
@@ -171,7 +193,7 @@ class Agent:
             state = "nothing" if obstacle else "by its last map" if trouble else "as usual"
             if not trouble:
                 if state != said:
-                    log.info("serving in %s as %s", self._location, self._record.volume.name)
+                    log.info("serving in %s as %s", self._location, self.member.name)
                 said, well_s = state, self.now()
             elif state != said and self.now() > well_s + PATIENCE_S:
                 log.warning("serving %s: %s", said := state, trouble)

@@ -62,11 +62,11 @@ class Ranges:
         self.owned: frozenset[int] = frozenset()
         self.leaving: set[int] = set()  # lost, but their new owners may not know that yet
         self.closed = 0  # how often it has stopped taking some
-        self._node, self._mask = node, 0
+        self.node, self._mask = node, 0
 
     def follow(self, current: StoreMap) -> None:
         """Until the map knows that it has moved, ranks bring it the share of its address too."""
-        node, count = self._node, len(current.owners)
+        node, count = self.node, len(current.owners)
         own = {
             number
             for number, member in enumerate(current.members)
@@ -98,9 +98,9 @@ class Ranges:
 
 
 class Giver:
-    def __init__(self, name: str, store_id: bytes, ranges: Ranges, copying: Copying) -> None:
+    def __init__(self, store_id: bytes, ranges: Ranges, copying: Copying) -> None:
         self._copying, copier = copying, copying.copier
-        self._name, self._store_id, self._ranges = name, store_id, ranges
+        self._store_id, self._ranges = store_id, ranges
         self._copier, self._shelf, self._loop = copier, copier.shelf, copier.loop
         self._strays: dict[str, Backlog] = {}  # that it has yet to give, by their owners' addresses
         self._stray_ranges: set[int] = set()
@@ -141,7 +141,7 @@ class Giver:
         unlisted = ranges.leaving.union(self._stray_ranges if self._is_listed(current) else ())
         if pairs := self._copying.pairs_of(self._store_id):
             unlisted.update([key % len(current.owners) for key in pairs.stray_keys])
-        unlisted -= ranges.owned | current.held_by(self._name)
+        unlisted -= ranges.owned | current.held_by(ranges.node.name)
         return Report(0, tuple(sorted(unlisted)), len(current.owners)) if unlisted else Report()
 
     def run(self) -> Chore[None]:

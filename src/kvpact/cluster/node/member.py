@@ -24,6 +24,7 @@ from kvpact.cluster.node.followers import Followers
 from kvpact.cluster.node.handover import Giver, Ranges, answer_hand
 from kvpact.cluster.node.layout import Mapped
 from kvpact.cluster.node.probes import Probes
+from kvpact.cluster.node.weight import weight_in
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
     CALL_TIMEOUT_S,
@@ -65,6 +66,7 @@ class View(NamedTuple):
     log_count: int
     is_polled: bool = False  # lately, by an editor with the same map and log
     is_caught_up: bool = True
+    level_in_force: int = LEVEL
 
 
 class Member:
@@ -86,7 +88,7 @@ class Member:
         self._store_id, self._record, self._logs, self._seeds = store_id, record, logs, seeds
         self._errands, self._followers = Errands(network, store_id), Followers(self._news)
         self._ranges = ranges = Ranges(record.volume)
-        self._giver = Giver(record.volume.name, store_id, ranges, copying)
+        self._giver = Giver(store_id, ranges, copying)
         self._copying = copying
         self._packed_map, self._map_id, self._latest = b"", MapId(), MapId()
         self._packed_record = json.encode(record)  # as of its last round
@@ -102,6 +104,7 @@ class Member:
         self._is_idle = False  # as of the last turn
         self._was_in = self._is_out = False  # by a map that was current; and as drained
         self._out_s = inf
+        self._is_weighed = False
         self._hear_map(packed_map)
         self._was_in = False
         self._errands.start(self._consult_peers())
@@ -110,7 +113,15 @@ class Member:
     def log(self) -> Log:
         return self._logs.of(self._store_id)
 
+    @property
+    def record(self) -> Record:
+        return self._record
+
     # For the node.
+
+    @property
+    def node_id(self) -> bytes:
+        return bytes.fromhex(self.name) if self._record.volume.has_directory else b""
 
     @property
     def name(self) -> str:
@@ -203,7 +214,7 @@ class Member:
         is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S
         return View(
             *(record, current, self._packed_map, self._latest, log.sum, len(log.entries)),
-            *(is_polled, self._is_caught_up),
+            *(is_polled, self._is_caught_up, self._logs.level.in_force),
         )
 
     def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:
@@ -215,6 +226,22 @@ class Member:
         elif current and current.id == self._map_id:
             self._was_in |= self._record.volume.name in names(current.members)
         self._check_caught_up()
+
+    def weigh(self, weight: int) -> None:
+        self._is_weighed = True
+        self._become(capacity_bytes=weight)
+
+    def rename(self, name: str) -> None:
+        """It is then a newcomer that has other nodes' blocks, and hands those over as usual."""
+        self._become(name=name)
+        self._record = structs.replace(self._record, formerly="")
+        self._was_in = False
+        if current := self._ranges.map:
+            self._adopt(current, self._packed_map)
+
+    def _become(self, **changes: object) -> None:
+        self._ranges.node = volume = structs.replace(self._record.volume, **changes)
+        self._record = structs.replace(self._record, volume=volume)
 
     def probe(self, addresses: Collection[str], is_polling: bool) -> Mapping[str, Finding]:
         return self._probes.keep(addresses, is_polling)
@@ -247,6 +274,9 @@ class Member:
         if not self._latest.follows(current.id):
             self._latest = current.id
         self._map_id, self._packed_map = current.id, packed_map
+        # An editor may let it in before it has read etcd, and a weight that has risen stays.
+        if not self._is_weighed and (earlier := weight_in(current, self._record.volume)):
+            self._become(capacity_bytes=min(earlier, self._record.memory_bytes))
         owned, own = self._ranges.owned, self._record.volume
         self._ranges.follow(current)
         layout = Mapped(current, own.name, own.address, self._ranges.owned)

@@ -36,6 +36,7 @@ from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import Volume, names
 from kvpact.cluster.node.attendance import Attendance, Role, record_ttl_s
 from kvpact.cluster.node.member import Member, View
+from kvpact.cluster.node.weight import Standing, weigh, weight_in
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
     CALL_TIMEOUT_S,
@@ -44,6 +45,8 @@ from kvpact.cluster.timing import (
     ROUND_S,
     VISIT_S,
 )
+from kvpact.keys.identity import ID_BYTES
+from kvpact.protocol.version import ENDS_LEVEL
 from kvpact.timing import RECOVERY_S
 
 RECORDS_A_SECOND = 2500  # that one editor reads
@@ -72,13 +75,22 @@ class Host(Protocol):
     def save_map(self, packed_map: bytes) -> bool:
         """False if it could not. That costs only time, since an older map is never wrong."""
 
+    def save_standing(self, standing: Standing) -> bool:
+        """False if it could not."""
+
     def prepare(self, etcd: Etcd) -> None:
         """Before the first snapshot. It is called again if it raises EtcdError."""
 
 
 class Rounds:
     def __init__(
-        self, etcd: Etcd, member: Member, host: Host, rng: Random, is_own_etcd: bool = True
+        self,
+        etcd: Etcd,
+        member: Member,
+        host: Host,
+        rng: Random,
+        standing: Standing,
+        is_own_etcd: bool = True,
     ) -> None:
         """Without `is_own_etcd`, the node's last map was saved under other addresses of etcd."""
         self.is_own_etcd = is_own_etcd
@@ -88,6 +100,8 @@ class Rounds:
         self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
         self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
         self._attendance = Attendance(rng)
+        self._standing, self._weight = standing, 0
+        self._may_rename = False
         self._has_begun = self._has_run_in_it = self._is_probing = self._edits = False
         self._seen, self._is_saved = b"", True  # the map
         self._asked_s = -inf
@@ -143,6 +157,7 @@ class Rounds:
         if change := self._pass_on_nodes(snapshot, before):
             self._etcd.commit(change)
             return 0.0
+        self._weight = self._weight or self._weigh(snapshot, before.record)
         self._crowd_gap_s = min(snapshot.live_count / RECORDS_A_SECOND, ROUND_S)
         role = self._attendance.choose(snapshot, volume.name, _needs_record(snapshot, before))
         own = snapshot.records.get(volume.name)
@@ -170,6 +185,9 @@ class Rounds:
         else:
             self.trouble = ""
             change = change or self._rewrite(snapshot, own, view) or self._edit(volume.name)
+        if not self.trouble:
+            # Until then a replica of 0.11 may shorten an expiry, and the copy would confirm that.
+            self._may_rename = volume.has_directory and view.level_in_force >= ENDS_LEVEL
         if change and self._etcd.commit(change):
             if change.cause:
                 log.info("%s", change.cause)
@@ -222,7 +240,37 @@ class Rounds:
         process may have been in another of the same name."""
         return view.record.volume.has_directory or self._has_run_in_it
 
+    def _weigh(self, snapshot: Snapshot, own: Record) -> int:
+        """In a large store the editors stand for all nodes, since a whole fleet may be starting."""
+        current, volume, saved = snapshot.map, own.volume, self._standing
+        records = snapshot.records.values()
+        if any(each.drives_bytes for each in (own, *records)) and current and not snapshot.is_large:
+            records = self._etcd.snapshot().records.values()
+        others = [
+            each
+            for each in records
+            if current and each.volume.name != volume.name and each.volume.address != volume.address
+        ]
+        weight = weigh(own, weight_in(current, volume), saved, others)
+        standing = Standing(saved.name, own.memory_bytes, own.drives_bytes, weight)
+        if standing != saved and (saved.weight or weight != own.memory_bytes):
+            self._standing = standing
+            self._host.save_standing(standing)
+        return weight
+
+    def _rename(self) -> bool:
+        """For a node that has served, and whose id a copy of its folders has taken. Each of the two
+        may have blocks that the other lacks, so neither may exit."""
+        standing = structs.replace(self._standing, name=self._rng.randbytes(ID_BYTES).hex())
+        if not (self._may_rename and self._host.save_standing(standing)):
+            return False
+        log.warning("another running node has this one's id, so it joins as %s", standing.name)
+        self._standing, self._may_rename = standing, False
+        self._host.on_loop(partial(self._member.rename, standing.name))
+        return True
+
     def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
+        self._member.weigh(self._weight)
         self._member.hear_etcd(snapshot.map, snapshot.packed_map, entries)
         return self._member.view()
 
@@ -289,8 +337,10 @@ class Rounds:
             what = f"the address {at}" if at == address else f"this directory's id, at {at}"
             was_just_in = self._host.now() < self._kept_s + RECOVERY_S + ALIVE_TTL_S
             if was_just_in and at != address and record.started_s < rival.started_s:
-                continue  # a copy has used this node's pause, and ends once it sees this record
+                continue  # a copy has used this pause, and gives way once it sees this record
             if found.record and found.record.process == rival.process:
+                if at != address and self._rename():
+                    return None
                 raise TwinError(
                     f"another running node has {what}; give each node its own --advertise, and a "
                     "directory that is no copy of another's"

@@ -19,6 +19,10 @@ class Member(Protocol):
     def name(self) -> str: ...
 
     @property
+    def node_id(self) -> bytes:
+        """As the map has it. Empty if the map knows the node by its address."""
+
+    @property
     def map_version(self) -> int: ...
 
     @property

@@ -288,7 +288,8 @@ class Node:
             self.context.foreign_bans.tell(store_id)
         log_sum = self.logs.of(store_id).sum
         unasked_bytes = self.context.inbound.unasked_bytes
-        own = NodeGreeting(self._volume.id, self._process, log_sum, unasked_bytes)
+        node_id = (member and member.node_id) or self._volume.id
+        own = NodeGreeting(node_id, self._process, log_sum, unasked_bytes)
         own.level, own.level_in_force = LEVEL, self.level.in_force
         own.rack, own.date_s = self.rack, self.clock()
         own.clocks = self.context.dates.clocks()

@@ -11,8 +11,20 @@ from msgspec import Raw
 from kvpact.notes import cache_path, write_note
 from kvpact.threads import start_thread
 
-NAMES = "members", "lists", "clock", "models", "guess", "drives", "born", "forks", "verdicts", "new"
-MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, NEW = NAMES
+NAMES = (
+    "members",
+    "lists",
+    "clock",
+    "models",
+    "guess",
+    "drives",
+    "born",
+    "forks",
+    "verdicts",
+    "new",
+    "standing",
+)
+MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, NEW, STANDING = NAMES
 
 
 class Place(Protocol):
@@ -23,7 +35,8 @@ class Place(Protocol):
 
 
 class InCache:
-    """For a start at which no other place answers."""
+    """For a start at which no other place answers. A copy of the node's folders may run on the
+    same machine, so what tells the two apart is not kept here."""
 
     def __init__(self, node_id: bytes) -> None:
         self._node_id = node_id.hex()
@@ -32,6 +45,8 @@ class InCache:
         return cache_path("node-note", self._node_id, name).read_bytes()
 
     def write_note(self, name: str, data: bytes) -> None:
+        if name == STANDING:
+            return
         with suppress(OSError):
             write_note(cache_path("node-note", self._node_id, name), Raw(data))
 
