@@ -1,6 +1,6 @@
 # K882: a node that changes its address while etcd is down is not found
 
-State: Open
+State: Fixed
 
 Found by a review of the manual, as caveat X48. Its blocks miss until etcd is back. None is lost.
 
@@ -16,4 +16,6 @@ but it took along the 20 to 26 blocks that it had confirmed, in 4 of 4 seeds. Th
 
 If all nodes move while etcd is down, no process has any other's address, and each sees what it would if the others were dead. It misses.
 
-**Test.** tests/known_bugs/test_moved_nodes.py, expected to fail.
+## How it ended
+
+[Only reads go to the new address](../relocations.md). The tests are in tests/membership/test_relocations.py.

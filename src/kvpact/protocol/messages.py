@@ -32,6 +32,7 @@ SUCCESSOR_BYTES = 4
 MAX_INVENTORY_BLOCKS = 1 << 14
 TICKETS = 1 << 12
 MAX_HOLD_TAGS = 1024
+MAX_RELOCATIONS = 256
 SMALL_TRIAL_BYTES, LARGE_TRIAL_BYTES = 1 << 20, 4 << 20
 MAX_DESCRIPTION_CHARACTERS = 1024
 
@@ -460,6 +461,17 @@ class Identify(Tagged, tag=18):
     layout_parts: Annotated[bytes, Meta(max_length=MAX_PACKED_BYTES)] = b""  # only from rank 0
 
 
+class Relocation(Plain):
+    """Where a member is now; see `cluster/map/relocations.py`."""
+
+    name: Annotated[str, Meta(max_length=2 * ID_BYTES)]
+    address: Annotated[str, Meta(min_length=1, max_length=300)]
+    started_s: float  # the date at which that process began. The latest holds
+
+
+Relocations = Annotated[tuple[Relocation, ...], Meta(max_length=MAX_RELOCATIONS)]
+
+
 class AskMap(Tagged, tag=40):
     """The answer is a `MapNews`. It comes a moment later, unless the map is new to this link."""
 
@@ -467,6 +479,7 @@ class AskMap(Tagged, tag=40):
     editor: str = ""  # the asker's address, if this is a poll, which is answered at once
     log_sum: bytes = b""  # the editor's
     takes_difference: bool = False  # see `MapNews`
+    relocations: Relocations = ()  # from the known map
 
 
 class MapNews(Tagged, tag=41):
@@ -475,6 +488,7 @@ class MapNews(Tagged, tag=41):
     packed_map: bytes  # empty unless it is later than the known one
     record: bytes  # what the node says of itself in etcd
     difference: bytes = b""  # from the known map, in place of `packed_map`
+    relocations: Relocations = ()  # from the node's map
 
 
 class Answer(Tagged, tag=10):

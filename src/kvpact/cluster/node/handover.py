@@ -60,6 +60,7 @@ class Ranges:
         self.map: StoreMap | None = None
         self.is_member = self.is_drained = False
         self.owned: frozenset[int] = frozenset()
+        self.displaced: frozenset[int] = frozenset()  # of those: the map has another address
         self.leaving: set[int] = set()  # lost, but their new owners may not know that yet
         self.closed = 0  # how often it has stopped taking some
         self.node, self._mask = node, 0
@@ -74,6 +75,8 @@ class Ranges:
         }
         taken = {h for i in self.owned | self.leaving for h in range(i, count, self._mask + 1)}
         self.owned = frozenset(i for i, owner in enumerate(current.owners) if owner in own)
+        away = {number for number in own if current.members[number].address != node.address}
+        self.displaced = frozenset(i for i in self.owned if current.owners[i] in away)
         self.leaving = taken - self.owned
         if not own or count <= self._mask:  # no rank with this map would ask it first
             self.close(set(self.leaving))

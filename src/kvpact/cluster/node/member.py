@@ -18,6 +18,7 @@ from msgspec import Struct, json, structs
 from kvpact.cluster.errands import Errand, Errands, Question
 from kvpact.cluster.map.differences import RecentMaps
 from kvpact.cluster.map.registry import Record, is_large, read_record
+from kvpact.cluster.map.relocations import Relocations
 from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import MapId, StoreMap, decode_map, names
 from kvpact.cluster.node.followers import Followers
@@ -45,9 +46,10 @@ from kvpact.protocol.messages import (
     AskMap,
     LogPage,
     MapNews,
+    Relocation,
 )
 from kvpact.protocol.revocations import Log, split_entries
-from kvpact.protocol.version import LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import ENDS_LEVEL, LEVEL, TERMS_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
 PEERS_ASKED = 4  # for their maps and logs, about once a second while etcd is away
@@ -67,6 +69,7 @@ class View(NamedTuple):
     is_polled: bool = False  # lately, by an editor with the same map and log
     is_caught_up: bool = True
     level_in_force: int = LEVEL
+    has_relocated: bool = False  # so ranks may have used it, whatever the map says
 
 
 class Member:
@@ -105,6 +108,8 @@ class Member:
         self._was_in = self._is_out = False  # by a map that was current; and as drained
         self._out_s = inf
         self._is_weighed = False
+        self._relocations: Relocations | None = None
+        self._has_relocated = False  # it has told others of an address that the map lacks
         self._hear_map(packed_map)
         self._was_in = False
         self._errands.start(self._consult_peers())
@@ -170,7 +175,10 @@ class Member:
         return not origin or self._map_id.origin in (0, origin)
 
     def elsewhere(self, blocks: list[bytes]) -> Collection[bytes]:
-        return self._ranges.elsewhere(blocks)
+        ranges = self._ranges
+        if self._has_relocated and (displaced := ranges.displaced):
+            return ranges.elsewhere(blocks) | {b for b in blocks if ranges.of(b) in displaced}
+        return ranges.elsewhere(blocks)
 
     def has_passed_on(self, tag: bytes) -> bool:
         return self._giver.has_passed_on(tag)
@@ -179,6 +187,7 @@ class Member:
         if isinstance(request, AskMap):
             if (known := MapId.unpack(request.known_map_id)).follows(self._latest):
                 self._latest = known
+            self._hear_relocations(request.known_map_id, request.relocations)
             if request.editor:
                 self._hear_poll(asker, request, known)
                 asker.send(self._news(request))
@@ -214,7 +223,7 @@ class Member:
         is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S
         return View(
             *(record, current, self._packed_map, self._latest, log.sum, len(log.entries)),
-            *(is_polled, self._is_caught_up, self._logs.level.in_force),
+            *(is_polled, self._is_caught_up, self._logs.level.in_force, self._has_relocated),
         )
 
     def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:
@@ -235,7 +244,7 @@ class Member:
         """It is then a newcomer that has other nodes' blocks, and hands those over as usual."""
         self._become(name=name)
         self._record = structs.replace(self._record, formerly="")
-        self._was_in = False
+        self._was_in = self._has_relocated = False
         if current := self._ranges.map:
             self._adopt(current, self._packed_map)
 
@@ -262,8 +271,33 @@ class Member:
             difference = self._recent.difference_from(known) if question.takes_difference else b""
             packed = b"" if difference else self._packed_map
         return MapNews(
-            self._is_in_touch, self._map_id.pack(), packed, self._packed_record, difference
+            self._is_in_touch,
+            self._map_id.pack(),
+            packed,
+            self._packed_record,
+            difference,
+            self._known_relocations(),
         )
+
+    def _hear_relocations(self, map_id: bytes, heard: Sequence[Relocation]) -> None:
+        if heard and self._relocations and map_id == self._map_id.pack():
+            self._relocations.merge(heard)
+
+    def _known_relocations(self) -> tuple[Relocation, ...]:
+        if not (known := self._relocations):
+            return ()
+        if self._is_in_touch:
+            known.clear()
+        # A replica of 0.11 may shorten an expiry until the upgrade, and would pass this node over.
+        elif (
+            self._ranges.displaced
+            and self._is_caught_up
+            and self._logs.level.in_force >= ENDS_LEVEL
+        ):
+            own = self._record
+            known.merge([Relocation(own.volume.name, own.volume.address, own.started_s)])
+            self._has_relocated = True
+        return known.all
 
     def _hear_map(self, packed_map: bytes) -> None:
         with suppress(ValueError):
@@ -282,6 +316,7 @@ class Member:
         layout = Mapped(current, own.name, own.address, self._ranges.owned)
         self._copying.follow(self._store_id, layout, not self._ranges.owned <= owned)
         self._recent.add(current)
+        self._relocations = Relocations(current)
         self._addresses = frozenset(current.nodes)
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.presume(current.first_level)
@@ -335,9 +370,11 @@ class Member:
             yield CALL_TIMEOUT_S if self._is_caught_up else ROUND_S / 4
 
     def _consult(self, address: str, wants_log: bool = True) -> Errand[None]:
-        news = yield Question(address, AskMap(self._map_id.pack()))
+        question = AskMap(self._map_id.pack(), relocations=self._known_relocations())
+        news = yield Question(address, question)
         if isinstance(news, MapNews):
             self._hear_map(news.packed_map)
+            self._hear_relocations(news.map_id, news.relocations)
             wants_log &= self.admits(MapId.unpack(news.map_id).origin)
             if wants_log and (yield from self._merge_log_of(address)) and self._counts(news):
                 self._merged_from.add(address)

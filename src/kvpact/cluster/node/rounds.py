@@ -172,6 +172,7 @@ class Rounds:
         if view.log_sum != self._log.copy.sum:
             self._write_log(view)
         change = self._put_back(snapshot, before)
+        self._may_rename |= view.has_relocated
         self._has_begun = True
         self._edits = is_registered and volume.name in snapshot.editors
         if role is Role.AWAY:

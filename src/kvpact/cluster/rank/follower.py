@@ -18,6 +18,7 @@ from msgspec import msgpack
 
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.map.differences import apply_difference
+from kvpact.cluster.map.relocations import Relocations
 from kvpact.cluster.map.storemap import MAX_NEWS_BYTES, MapId, StoreMap, unpack_map
 from kvpact.cluster.map.succession import succession_of
 from kvpact.cluster.rank.finder import Finder
@@ -73,6 +74,7 @@ class Follower:
         self._network, self._changed = network, changed
         self._id = MapId()
         self._holders: dict[int, list[str]] = {}
+        self._relocations: Relocations | None = None
         self._wanted: dict[int, float] = {}  # later versions that nodes have named, and until when
         self._sources: list[str] = []  # the next one first
         self._source: _Source | None = None
@@ -154,6 +156,10 @@ class Follower:
         is_confirmed = news.in_touch and MapId.unpack(news.map_id).origin == self._id.origin
         if is_confirmed:
             self._look_s = self._network.loop.now + UNCONFIRMED_S
+        if self._relocations and news.map_id == self._id.pack():
+            known = self._relocations
+            if known.clear() if is_confirmed else known.merge(news.relocations):
+                self._reroute(known)
         if self._is_wanting:
             self._move_on(0)
         elif is_confirmed and self._source:
@@ -216,11 +222,15 @@ class Follower:
             self._move_on(0)
         self._id, self.obstacle = store_map.id, ""
         self.origin, self.version, _ = store_map.id
-        self.nodes, self.owners = nodes, [nodes[index] for index in store_map.owners]
-        self.since, self._holders = store_map.since, store_map.holders()
+        self.owners, self.since = [nodes[index] for index in store_map.owners], store_map.since
         self.current, self.racks = store_map, store_map.racks_by_address()
-        self.is_moving, self.has_absent = bool(self._holders), bool(store_map.absent)
+        self.has_absent, self._relocations = bool(store_map.absent), Relocations(store_map)
         log.info("map %d has %d store nodes", store_map.version, len(nodes))
+        self._reroute(self._relocations)
+
+    def _reroute(self, relocations: Relocations) -> None:
+        self.nodes, self._holders = relocations.nodes(), relocations.holders()
+        self.is_moving = bool(self._holders)
         self._changed()
 
 
