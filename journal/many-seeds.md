@@ -3,7 +3,7 @@
 **The question.** What fails in 100,000 default seeds? Before this, under 500 had run tenants, retention, expiry and two copies together.
 
 We ran 46,507, on 10 to 22 cores of a machine that also had to be quiet for other runs. 100,000 would have taken about 33 core-hours.
-Each batch ran on a copy of the newest commit, so that fixes were tested as they came. [The manual](../docs/verification.md#seeds-run-for-release-010) has the totals.
+Each batch ran on a copy of the newest commit, so that fixes were tested as they came. 139 failed, and 3 of 1,100 in etcd. None was served a wrong, revoked or expired block. Three bugs lost a stored block, and were fixed.
 
 ## Making seeds cheaper
 
@@ -126,3 +126,26 @@ Seeds 900000 to 902849 ran on c444e420, which still had two wider excuses that w
 | 901899 | Quota | A node has six times its part in memory a minute after the only fault, none of it retained. Most are pairs, and it is still sending copies. That is K953. It fails on 21eee361 too |
 | 900007 | Retained | The prompt had a copy on a node that the replica could not reach, so the call did not report it as retained. It was. The check does not count that node among the call's |
 | 901258 | A match finds the prefix | The block had rightly expired. The check does not know of copies that one node makes on another |
+
+## Seeds for 0.12
+
+They had four cores of a busy machine. [The checks of the new rules](checks-0.12.md) say what the failures in the first rows led to.
+
+| Code | Seeds | Count | Failed |
+|---|---|---|---|
+| Drafts of the rule for clocks | `mixed`, 100000-100399 | 400 | 100279 |
+| The same | `clocks`, 0-699 and 1000-1199 | 900 | 232, 1162 |
+| The same | `mixed_planned`, 1000-1059 | 60 | 1013 |
+| A draft of the rule for bans | `foreign_bans`, 0-599 | 600 | |
+| a186d7dd, with no late hit excused | `clocks`, 2000-2399 | 400 | 2093, 2388 |
+| The same | 910000-910499 | 500 | 910289 |
+| ca828762 | `clocks`, 2000-2399 | 400 | |
+| 533cbb90 | 911000-911499 | 500 | 911061 |
+| cbd8e199 | 2000-2089 in etcd | 90 | |
+
+| Seed | Check | Cause |
+|---|---|---|
+| 100279, 911061 | Retained | As 900007: the prompt's other copy was on a node that was dead or cut off, which the check does not count among the call's |
+| 910289 | Calls end in 2 s | K393, as it seems: an offload with a retention was still open after 2.004 s, while its replica was cut from a node. Its waits were not traced one by one |
+| 1162 | Saved means readable | A flaw of the new check. A date was 0.6 s behind at the write and 0.6 s ahead at the read, and it allowed for only one of those |
+| `last_map`, about 1 in 60 | Recovery | A flaw of that story. etcd went down between a commit and its reply, so no node knew the last map. The story now waits until one does |
