@@ -24,3 +24,16 @@ No process gained threads, or more than three descriptors.
 
 The other two nodes ended at 99 and 100 MiB, and still grew. By the code, each new tenant costs every node and executor an entry in the log, up to 65,536, and a node an account, up to 16,384.
 That would explain a growth that slows after 45 minutes, but no heap was examined, and the run was too short to show the end.
+
+**Half an hour's soak** of 75447c0e, before release 0.12 (one run, on four cores that tests shared), had 156 passing replicas. The one that stayed stored 182,888 blocks and reloaded 182,270. None failed, and none was wrong.
+No process gained a thread, or more than one descriptor.
+
+| Private MiB at minute | 0 | 5 | 10 | 15 | 20 | 25 | 29 |
+|---|---|---|---|---|---|---|---|
+| The largest of three nodes | 28 | 50 | 57 | 61 | 66 | 68 | 71 |
+| The executor | 20 | 20 | 21 | 21 | 21 | 21 | 22 |
+| Its two ranks | 17 | 19 | 19 | 19 | 19 | 19 | 19 |
+
+The nodes still grew by about 0.6 MiB a minute. So one node's heap was traced in a further run of under four minutes, with faster chats. It gained 5.4 MB in 110 s.
+The largest parts were tenants' accounts, the ids of evicted blocks, the branches of prompts, and the log's entries for tenants that ask for two copies. Each of those has a limit.
+Neither run was long enough to show the growth end.
