@@ -1,4 +1,4 @@
-"""Open bugs of paths that are long or broken one way, and of an absent node. All are simulated."""
+"""An open bug of a path that is broken one way. It is simulated."""
 
 from math import inf
 
@@ -34,20 +34,3 @@ def test_a_node_whose_link_is_broken_inbound_is_taken_out_of_use():
     assert outbound_s > 10
     if inbound_s <= 10:
         pytest.fail(f"it is out for {inbound_s:.1f} s, and {outbound_s:.1f} s the other way")
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(reason="K967", strict=True, raises=pytest.fail.Exception)
-def test_an_absent_node_leaves_the_others_their_shares():
-    with running(clock := Clock(0), Setup(ranks=1, nodes=16, capacity_blocks=5000)) as world:
-        (replica,), (dead, *living) = world.replicas, world.nodes
-        world.wait_healthy()
-        dead.crash()
-        for _ in range(20):
-            world.store_chain(replica, world.fresh_keys(1))
-            clock.run(clock.now + 0.1)
-        for _ in range(200):
-            assert world.store_chain(replica, world.fresh_keys(64)).ok
-        shares = sorted(node.stats().bytes_in for node in living)
-    if shares[0] < sum(shares) / len(shares) / 2:
-        pytest.fail(f"the nodes got {shares} bytes")

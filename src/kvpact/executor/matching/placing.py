@@ -365,25 +365,27 @@ class _Lane(Struct, gc=False):
     is_sick: bool = False  # and not only late with its answer
 
 
-def _home_cost(lanes: list[_Lane], second: bool) -> tuple[int, int, bool, float]:
+def _home_cost(lanes: list[_Lane], second: bool) -> tuple[int, bool, float]:
     """How bad a home is for new blocks. The terms are compared in this order:
 
     1. The more of the run it has, the better, so a run stays where it is.
-    2. The fewer of its nodes are out of use, the better.
-    3. One that remembers evicting the chain wins, since its nodes learn from such returns.
-    4. The shorter wait wins, but the second home's must be clearly shorter.
+    2. One that remembers evicting the chain wins, since its nodes learn from such returns.
+    3. The shorter wait wins, but the second home's must be clearly shorter.
 
     The last rule is for overload, when a conversation's priority comes from its home. If it changed
     homes from request to request, it would often be let in with nothing to reload.
+
+    A node that is out of use does not count against its home, or the rest of its group would idle.
+    Only its own lane goes to the other home, which is another node from run to run.
     """
-    blocks, unusable, wait_s = 0, 0, 0.0
+    blocks, wait_s = 0, 0.0
     for lane in lanes:
-        blocks, unusable = blocks + lane.blocks, unusable + (not lane.usable) + lane.is_sick
+        blocks += lane.blocks
         if lane.wait_s > wait_s:
             wait_s = lane.wait_s
     if second:
         wait_s = wait_s * SECOND_HOME_HANDICAP + LINK_QUEUE_S
-    return -blocks, unusable, not lanes[0].remembered, wait_s
+    return -blocks, not lanes[0].remembered, wait_s
 
 
 def _better_place(own: _Lane, other: _Lane) -> int:
