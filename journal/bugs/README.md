@@ -442,7 +442,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K695](K695-repeated-rid-misses.md) | Fixed | a request that comes again under its `rid` misses |
 | [K696](K696-slow-drive-missed.md) | Fixed | On a slow drive, reloads with no deadline missed |
 | [K697](K697-restarted-leaver-evicts-tenants.md) | Fixed | a draining node that restarts without etcd evicts every tenant with a quota |
-| [K698](K698-later-twin-wins.md) | Open | a copy of a directory replaces a paused node, and the original exits |
+| [K698](K698-later-twin-wins.md) | Fixed | a copy of a directory replaces a paused node, and the original exits |
 | [K699](K699-drive-takes-bans-along.md) | Fixed | a rebooted node takes its bans to another etcd |
 | [K700](K700-wrong-store-name.md) | Fixed | one start under another store's name gives that store the node's blocks |
 | [K701](K701-old-erasure-takes-new-blocks.md) | Fixed | an old erasure that is brought back to an emptied store takes newer blocks |
@@ -626,7 +626,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K879](K879-longest-expiry-fails.md) | Fixed | After nine rising values, a tenant's longest expiry fails while a node is away |
 | [K880](K880-one-query-stalls-gateway.md) | Fixed | one query with an odd recipe stops the gateway for over 15 s |
 | [K881](K881-recipe-misses-expiring-requests.md) | Open | SGLang's recipe forecasts no hit for a request that names an expiry |
-| [K882](K882-node-moves-while-etcd-is-down.md) | Open | a node that changes its address while etcd is down is not found |
+| [K882](K882-node-moves-while-etcd-is-down.md) | Fixed | a node that changes its address while etcd is down is not found |
 | [K883](K883-debt-ends-later-writes-of-0-10.md) | Fixed | On Valkey, a debt ends later writes of release 0.10 |
 | [K884](K884-second-write-lost-with-the-first.md) | Fixed | On Valkey, a block's second write is lost when the first expires |
 | [K885](K885-router-blind-after-change-of-secret.md) | Fixed | On Valkey, a router with the old secret finds no new block |
@@ -662,7 +662,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K915](K915-sglang-128-retentions.md) | Fixed | only 128 of SGLang's retentions wait for their pages |
 | [K916](K916-restart-forgets-a-share-of-writes.md) | Fixed | a restart drops the savings of `--disk-writes 10%` |
 | [K917](K917-waitaof-answers-early.md) | Fixed | On Valkey, an erasure is confirmed before the append-only file is synced |
-| [K918](K918-more-memory-overflows-the-drives.md) | Open | a node with more memory is given more than its drives hold |
+| [K918](K918-more-memory-overflows-the-drives.md) | Fixed | a node with more memory is given more than its drives hold |
 | [K919](K919-drive-returns-after-a-stand-in.md) | Fixed | A drive that is given back after a stand-in serves expired blocks |
 | [K920](K920-restart-hides-new-blocks.md) | Fixed | a node that withholds its old blocks also hides its new ones after a restart |
 | [K921](K921-copies-on-valkey-are-read-back.md) | Fixed | two copies on Valkey are tried for a minute, with no error |
@@ -708,7 +708,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K964](K964-node-hangs-when-memory-is-refused.md) | Fixed | A node that is refused memory hangs, and keeps its port |
 | [K965](K965-one-round-trip-for-all-paths.md) | Fixed | A node judges all paths by its nearest one |
 | [K966](K966-inbound-loss.md) | Open | A node that is broken only inbound stays in use |
-| [K967](K967-absent-node-idles-its-group.md) | Open | One absent node idles three healthy ones |
+| [K967](K967-absent-node-idles-its-group.md) | Fixed | One absent node idles three healthy ones |
 | [K968](K968-shared-prefix-moves-many-times.md) | Fixed | Requests that share a prefix each reload it, and each offload it |
 | [K969](K969-long-reload-cut.md) | Fixed | A long reload is cut at 10 s |
 | [K970](K970-short-reloads-wait.md) | Open | Short reloads wait behind a long one, and the store is blamed |
