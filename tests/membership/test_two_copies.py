@@ -134,16 +134,20 @@ def test_a_join_and_a_drain_leave_two_copies_of_each(store):
 
 
 @real
-def test_a_later_retention_and_expiry_hold_for_both_copies(store):
+def test_a_later_retention_and_a_writes_own_expiry_hold_for_both_copies(store):
     racks = Racks(store, is_listed=True).start("ab")
     written = Written(replica := racks.replica(slice_bytes=BLOCK_BYTES // 2))
     plain, placed = written.keys[:2]
     assert all(replica.run("match", written.hashes, retain_s=600).retained)
-    assert all(replica.run("offload", plain, range(COUNT), if_absent=True, expire_s=1).ok)
+    again = replica.run("offload", plain, range(COUNT), if_absent=True, expire_s=1)
+    assert set(again.reasons) == {Reason.OUTLASTS}
+    brief = new_keys(COUNT)
+    assert all(replica.run("offload", brief, range(COUNT), copies=2, expire_s=3).ok)
     eventually(lambda: all(n.stats().retained_bytes >= COUNT * BLOCK_BYTES for n in racks.nodes))
-    eventually(lambda: not any(replica.run("lookup", plain).ok))
+    eventually(lambda: not any(replica.run("lookup", brief).ok))
     racks.kill("a")
-    assert all(replica.run("lookup", placed).ok) and not any(replica.run("lookup", plain).ok)
+    eventually(lambda: all(all(replica.run("lookup", keys).ok) for keys in (placed, plain)))
+    assert not any(replica.run("lookup", brief).ok)
 
 
 @real
