@@ -72,4 +72,5 @@ def test_a_short_reload_does_not_wait_for_a_long_one(start):
         engine.run(until=lambda: all(map(is_reloading, requests)))
         with mock.patch.object(reloads, "advance", wraps=reloads.advance) as advance:
             engine.run(until=lambda: advance.call_count > 1)
-        assert all(job.submitted for job in reloads._jobs.values())
+        jobs = [(job.end, job.submitted > 0) for job in list(reloads._jobs.values())]
+        assert jobs == [(32, True), (2, True)]
