@@ -22,6 +22,16 @@ def run(replica, kind, *arguments, **options):
     return done[0]
 
 
+def answered(replica, kind, *arguments, **options):
+    """As `run`, but repeated while a block has failed for a fault, as on a starved machine."""
+
+    def attempt():
+        done = run(replica, kind, *arguments, **options)
+        return set(done.reasons) <= {None, Reason.ABSENT, Reason.OUTLASTS} and done
+
+    return eventually(attempt, 60)
+
+
 class Prompt:
     def __init__(self, replica, blocks=4, number=None, **terms):
         number = next(_numbers) if number is None else number
@@ -44,12 +54,12 @@ class Prompt:
     def hits(self):
         """By its exact keys, once its nodes answer. A match must find no more and no fewer."""
 
-        def answered():
+        def attempt():
             done = run(self.replica, "reload", self.stored.exact_keys, range(len(self.keys)))
             found = self.match()
             return {*done.reasons, *found.reasons} <= {None, Reason.ABSENT} and (done, found)
 
-        done, found = eventually(answered)
+        done, found = eventually(attempt)
         slots = itertools.compress(enumerate(self.hashes), done.ok)
         assert all(self.replica.holds(slot, name) for slot, name in slots)
         assert found.leading_hits == done.leading_hits

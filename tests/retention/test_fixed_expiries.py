@@ -110,7 +110,7 @@ def test_an_expiry_for_blocks_that_had_none_takes_no_room_in_the_log():
             first = store_on(world, node, chain)
             assert set(store_on(world, node, chain, expire_s=0).reasons) == {Reason.OUTLASTS}
             assert hits(world, first) == 2
-        assert logged(world) == before
+        assert logged(world) == before and node.stats().outlasted == 10
 
 
 def test_a_hung_drive_fails_no_call_with_an_expiry():

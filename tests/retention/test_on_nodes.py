@@ -8,10 +8,15 @@ import pytest
 from cluster import eventually, together_and_apart
 from disk.nodes import disk_flags, quiet_folder
 from durable import restart
-from retention.prompts import Prompt, flood, replica_of, run, share
+from retention.prompts import Prompt, answered, flood, replica_of, run, share
 
 from kvpact import Reason, Verdict
 from kvpact.node.volume.saved_logs import LogFile
+
+
+def offload(prompt, **terms):
+    """Of blocks that are stored already."""
+    return answered(prompt.replica, "offload", prompt.keys, range(len(prompt.keys)), **terms)
 
 
 @together_and_apart
@@ -61,13 +66,13 @@ def test_the_terms_outlast_a_restart(cluster, kept_in):
     kept, renewed = Prompt(replica, retain_s=300), Prompt(replica)
     expiring, lasting = Prompt(replica, expire_s=3), Prompt(replica, expire_s=300)
     assert all(renewed.match(retain_s=300).retained)
-    assert set(lasting.offload(expire_s=3).reasons) == {Reason.OUTLASTS}
+    assert set(offload(lasting, expire_s=3).reasons) == {Reason.OUTLASTS}
     if kept_in == "drive":
         eventually(lambda: not node.stats().retained_bytes)
     restart(node)
     lasting.wait_out(3)
     assert (expiring.hits(), lasting.hits()) == (0, 4)
-    assert set(run(replica, "lookup", lasting.keys, expire_s=3).reasons) == {Reason.OUTLASTS}
+    assert set(answered(replica, "lookup", lasting.keys, expire_s=3).reasons) == {Reason.OUTLASTS}
     flood(replica, 8)
     while kept_in == "drive" and node.stats().disk_bytes_written < 24 << 20:
         flood(replica, 1)
@@ -79,10 +84,10 @@ def test_the_terms_outlast_a_restart(cluster, kept_in):
 def test_a_write_keeps_its_own_expiry_and_the_block_can_then_be_stored_anew(cluster):
     replica = replica_of(cluster)
     early, late = Prompt(replica, expire_s=2, retain_s=300), Prompt(replica, expire_s=300)
-    assert all(run(replica, "lookup", late.keys, expire_s=600).ok)
+    assert all(answered(replica, "lookup", late.keys, expire_s=600).ok)
     run(replica, "lookup", early.keys, expire_s=300)
     for expire_s in (200, 2):
-        done = late.offload(expire_s=expire_s)
+        done = offload(late, expire_s=expire_s)
         assert (set(done.verdicts), set(done.reasons)) == ({Verdict.FAILED}, {Reason.OUTLASTS})
     late.wait_out(2)
     assert (early.hits(), late.hits()) == (0, 4)
@@ -151,7 +156,7 @@ def test_offloads_with_one_deadline_or_one_expire_s_hit_and_add_nothing_to_the_l
     prompt = Prompt(replica, 1, expire_s=86_400)
     for _ in range(20):
         for expire_s in (86_400, deadline_s - time.monotonic()):
-            assert set(prompt.offload(expire_s=expire_s).verdicts) == {Verdict.HIT}
+            assert set(offload(prompt, expire_s=expire_s).verdicts) == {Verdict.HIT}
     assert len(LogFile(log).records) == before
 
 
