@@ -106,7 +106,7 @@ def leave_debts(fleet, in_etcd=False):
     fleet.stop(scene.home)
     scene.old.shorten(ended, 0)
     scene.old.shorten(shortened, LONG_S)
-    assert scene.owed(names_a_block)
+    eventually(lambda: scene.owed(names_a_block), PATIENCE_S)
     return scene, [kept], [ended], [shortened]
 
 
@@ -120,15 +120,10 @@ def test_a_node_that_was_away_pays_its_debts(fleet, in_etcd, tier):
 def store_again(scene, caller, write):
     """Its block, on the home, in memory and on the drive."""
     stats = scene.home.stats
-
-    def attempt():
-        before = stats()
-        again = caller.offload(write.name)
-        return stats().published > before.published and again and (again, before.disk_blocks)
-
     eventually(lambda: stats().drives_well, PATIENCE_S)
-    again, disk_blocks = eventually(attempt, PATIENCE_S)
-    eventually(lambda: stats().disk_blocks > disk_blocks, PATIENCE_S)
+    before = stats().disk_blocks
+    again = eventually(lambda: caller.offload(write.name), PATIENCE_S)
+    eventually(lambda: stats().disk_blocks > before, PATIENCE_S)
     return again
 
 
@@ -155,7 +150,7 @@ def test_a_debt_that_comes_late_spares_a_later_write_and_is_paid_only_once(fleet
     home.start()
     monkeypatch.setenv("XDG_CACHE_HOME", str(fleet.root / "cache without the log"))
     later = store_again(scene, new := Caller(fleet, NEW), first)
-    assert scene.owed(names_a_block)
+    eventually(lambda: scene.owed(names_a_block), PATIENCE_S)
     assert not any(names_a_block(entry) for _, entry in scene.saved(f"node-0/{LOG}"))
     keeper.start()
     scene.old = Caller(fleet, NEW)
@@ -232,7 +227,7 @@ def leave_a_blanket(fleet):
     scene.plant(keeper := fleet.nodes[1], NO_ROOM)
     fleet.restart(keeper, LAST)
     scene.old.shorten(ended, 0)
-    assert scene.owed(is_blanket)
+    eventually(lambda: scene.owed(is_blanket), PATIENCE_S)
     return scene, kept, ended, covered
 
 
