@@ -108,7 +108,7 @@ class Side:
         self.ends = Ends(self, process, self.region, self.shelf, self.index.stats, *ways)
         self.copying = Copying(self.ends, str, self.index.published.revoked)
         self.ranges = Ranges(self._volume)
-        self.giver = Giver(name, STORE, self.ranges, self.copying)
+        self.giver = Giver(STORE, self.ranges, self.copying)
         self.copying.copier.chores.start(self.giver.run())
 
     def follow(self, current):

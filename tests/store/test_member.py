@@ -31,7 +31,7 @@ OWN, ORIGIN = store_id("etcd/own"), 5
 class Host:
     """A node with no network, in a map that gives the first two blocks to others."""
 
-    map_version, obstacle = 7, ""
+    map_version, obstacle, node_id = 7, "", b""
 
     def __init__(self):
         network = SimpleNamespace(loop=SimpleNamespace(now=0.0), rng=Random(0), machine=bytes)
