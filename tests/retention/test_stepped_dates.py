@@ -4,7 +4,8 @@ import pytest
 from cluster import eventually
 from disk.nodes import quiet_folder
 from membership.blocks import stop
-from retention.prompts import Prompt, replica_of, run
+from retention.patience import FAULTS, PatientPrompt, without_fault
+from retention.prompts import replica_of, run
 
 from kvpact import Reason
 
@@ -23,10 +24,20 @@ def start_node(cluster, patch, code=""):
     return node
 
 
-def stored(replica, **terms):
-    """A new prompt, once the executor has heard that the dates agree."""
-    eventually(lambda: all(run(replica, "offload", [b"probe"], [0], expire_s=0).ok), 30)
-    return Prompt(replica, **terms)
+def stop_when_saved(node):
+    eventually(lambda: (stats := node.stats()).disk_blocks >= stats.blocks, 60)
+    stop(node)
+
+
+def start_with_drive(node):
+    node.start()
+    eventually(lambda: node.stats().drives_well, 60)
+
+
+class AfterAStep(PatientPrompt):
+    """It is stored once the executor has heard enough dates that agree."""
+
+    faults = FAULTS | {Reason.CLOCK}
 
 
 @pytest.mark.parametrize("ahead_s", [30_000, -30_000])
@@ -34,13 +45,13 @@ def test_a_node_that_first_ran_with_a_wrong_date_keeps_each_blocks_time(cluster,
     node = start_node(cluster, patch := tmp_path / "sitecustomize.py", WRONG.format(ahead_s))
     patch.unlink()
     replica = replica_of(cluster, machines=1)
-    kept, brief = stored(replica, expire_s=3000), stored(replica, expire_s=6)
-    stop(node)
+    kept, brief = AfterAStep(replica, expire_s=3000), AfterAStep(replica, expire_s=6)
+    stop_when_saved(node)
     brief.wait_out(6)
     if ahead_s < 0:  # K821: as if the drive were slow
         (node.disk / "kvpact.disk-note-clock").unlink()
     patch.write_text(REBOOTED)
-    node.start()
+    start_with_drive(node)
     kept.replica = brief.replica = replica_of(cluster, machines=1)
     assert (kept.hits(), brief.hits()) == (4, 0)
 
@@ -49,12 +60,12 @@ def restart_with(cluster, tmp_path, code, *lives_s):
     """The first life ends while the node is down, and no executor that knew the node is left."""
     node = start_node(cluster, patch := tmp_path / "sitecustomize.py")
     replica = replica_of(cluster, machines=1)
-    prompts = [Prompt(replica, expire_s=life_s) for life_s in lives_s]
-    stop(node)
+    prompts = [PatientPrompt(replica, expire_s=life_s) for life_s in lives_s]
+    stop_when_saved(node)
     replica.close()
     prompts[0].wait_out(lives_s[0] + 1)
     patch.write_text(code)
-    node.start()
+    start_with_drive(node)
     replica = replica_of(cluster, machines=1)
     for prompt in prompts:
         prompt.replica = replica
@@ -83,8 +94,9 @@ def test_a_reboot_with_the_date_ahead_only_hides(cluster, tmp_path):
 def test_two_machines_that_disagree_store_only_what_does_not_expire(cluster, tmp_path):
     node = start_node(cluster, tmp_path / "sitecustomize.py", WRONG.format(3600))
     replica = replica_of(cluster, machines=1)
-    assert run(replica, "offload", [b"new"], [0], expire_s=60).reasons == (Reason.CLOCK,)
-    assert Prompt(replica, retain_s=60).hits() == 4
+    done = without_fault(lambda: run(replica, "offload", [b"new"], [0], expire_s=60))
+    assert done.reasons == (Reason.CLOCK,)
+    assert PatientPrompt(replica, retain_s=60).hits() == 4
     stats = node.stats()
     assert stats.refused_for_clock and stats.blocks == 4
 
@@ -94,9 +106,9 @@ def test_a_third_machine_outvotes_a_wrong_node(cluster, tmp_path, ahead_s):
     """K545: its second copies last as long as the others."""
     wrong = start_node(cluster, tmp_path / "sitecustomize.py", WRONG.format(ahead_s))
     right, replica = cluster.node(), replica_of(cluster, machines=1)
-    first = Prompt(replica, 32)  # which lies on both nodes, so both have been heard
-    eventually(lambda: all(first.offload(copies=2).ok), 30)
-    prompt = stored(replica, blocks=32, copies=2, expire_s=600)
+    first = PatientPrompt(replica, 32)  # which lies on both nodes, so both have been heard
+    assert all(first.offload(copies=2).ok)
+    prompt = AfterAStep(replica, blocks=32, copies=2, expire_s=600)
     assert prompt.hits() == 32
     eventually(lambda: right.stats().blocks >= 64 and wrong.stats().blocks >= 64, 30)
     if ahead_s > 0:

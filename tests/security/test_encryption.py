@@ -8,7 +8,8 @@ from cluster import NAMESPACE, eventually, slice_of, together_and_apart
 from disk.nodes import quiet_folder
 from membership.blocks import stop
 from proxy import Proxy
-from retention.prompts import Prompt, replica_of, run
+from retention.patience import PatientPrompt
+from retention.prompts import replica_of, run
 
 from kvpact import Catalog, Executor, HostPool, Reason, ReplicaError, Verdict
 from kvpact.cli import main
@@ -92,8 +93,9 @@ def test_each_reader_finds_the_write_of_its_key_on_a_drive_and_in_a_copy(cluster
     flags = "--disk", quiet_folder(cluster), "--disk-capacity", "16MiB"
     nodes, prompts = [cluster.node("8MiB", *flags), cluster.node("8MiB")], []
     for keys in (OLD, NEW):
-        prompts.append(prompt := Prompt(replica_of(cluster, encryption_keys=keys), 8, number=861))
-        eventually(lambda p=prompt: all(p.offload(copies=2).ok), 30)
+        replica = replica_of(cluster, encryption_keys=keys)
+        prompts.append(prompt := PatientPrompt(replica, 8, number=861))
+        assert all(prompt.offload(copies=2).ok)
     assert prompts[0].stored.exact_keys != prompts[1].stored.exact_keys
     assert [prompt.hits() for prompt in prompts] == [8, 8]
     eventually(lambda: nodes[0].stats().disk_blocks == 16, 30)
