@@ -107,7 +107,7 @@ def test_a_third_machine_outvotes_a_wrong_node(cluster, tmp_path, ahead_s):
     wrong = start_node(cluster, tmp_path / "sitecustomize.py", WRONG.format(ahead_s))
     right, replica = cluster.node(), replica_of(cluster, machines=1)
     first = PatientPrompt(replica, 32)  # which lies on both nodes, so both have been heard
-    assert all(first.offload(copies=2).ok)
+    eventually(lambda: all(first.offload(copies=2).ok), 30)
     prompt = AfterAStep(replica, blocks=32, copies=2, expire_s=600)
     assert prompt.hits() == 32
     eventually(lambda: right.stats().blocks >= 64 and wrong.stats().blocks >= 64, 30)

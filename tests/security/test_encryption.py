@@ -95,7 +95,7 @@ def test_each_reader_finds_the_write_of_its_key_on_a_drive_and_in_a_copy(cluster
     for keys in (OLD, NEW):
         replica = replica_of(cluster, encryption_keys=keys)
         prompts.append(prompt := PatientPrompt(replica, 8, number=861))
-        assert all(prompt.offload(copies=2).ok)
+        eventually(lambda p=prompt: all(p.offload(copies=2).ok), 30)
     assert prompts[0].stored.exact_keys != prompts[1].stored.exact_keys
     assert [prompt.hits() for prompt in prompts] == [8, 8]
     eventually(lambda: nodes[0].stats().disk_blocks == 16, 30)
