@@ -51,6 +51,10 @@ class Prompt:
         self.ended_s = time.monotonic()
         return done
 
+    def offload_again(self, **terms):
+        """Its blocks are stored already, so a fault may repeat this."""
+        return answered(self.replica, "offload", self.keys, range(len(self.keys)), **terms)
+
     def hits(self):
         """By its exact keys, once its nodes answer. A match must find no more and no fewer."""
 

@@ -14,11 +14,6 @@ from kvpact import Reason, Verdict
 from kvpact.node.volume.saved_logs import LogFile
 
 
-def offload(prompt, **terms):
-    """Of blocks that are stored already."""
-    return answered(prompt.replica, "offload", prompt.keys, range(len(prompt.keys)), **terms)
-
-
 @together_and_apart
 def test_53_retained_prompts_outlast_four_turnovers(cluster):
     nodes = [cluster.node("4MiB") for _ in range(3)]
@@ -66,7 +61,7 @@ def test_the_terms_outlast_a_restart(cluster, kept_in):
     kept, renewed = Prompt(replica, retain_s=300), Prompt(replica)
     expiring, lasting = Prompt(replica, expire_s=3), Prompt(replica, expire_s=300)
     assert all(renewed.match(retain_s=300).retained)
-    assert set(offload(lasting, expire_s=3).reasons) == {Reason.OUTLASTS}
+    assert set(lasting.offload_again(expire_s=3).reasons) == {Reason.OUTLASTS}
     if kept_in == "drive":
         eventually(lambda: not node.stats().retained_bytes)
     restart(node)
@@ -87,7 +82,7 @@ def test_a_write_keeps_its_own_expiry_and_the_block_can_then_be_stored_anew(clus
     assert all(answered(replica, "lookup", late.keys, expire_s=600).ok)
     run(replica, "lookup", early.keys, expire_s=300)
     for expire_s in (200, 2):
-        done = offload(late, expire_s=expire_s)
+        done = late.offload_again(expire_s=expire_s)
         assert (set(done.verdicts), set(done.reasons)) == ({Verdict.FAILED}, {Reason.OUTLASTS})
     late.wait_out(2)
     assert (early.hits(), late.hits()) == (0, 4)
@@ -156,7 +151,7 @@ def test_offloads_with_one_deadline_or_one_expire_s_hit_and_add_nothing_to_the_l
     prompt = Prompt(replica, 1, expire_s=86_400)
     for _ in range(20):
         for expire_s in (86_400, deadline_s - time.monotonic()):
-            assert set(offload(prompt, expire_s=expire_s).verdicts) == {Verdict.HIT}
+            assert set(prompt.offload_again(expire_s=expire_s).verdicts) == {Verdict.HIT}
     assert len(LogFile(log).records) == before
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 from cluster import eventually
-from retention.prompts import Prompt, replica_of, run, share
+from retention.prompts import Prompt, answered, replica_of, run, share
 
 from kvpact import Reason, Verdict
 from tests.valkey.steps import count_hits, log_length
@@ -39,20 +39,20 @@ def test_a_call_that_finds_a_longer_write_changes_nothing(cluster, start, machin
     held = [key for _, key in store.held()]
     before, longer = state(), (Reason.OUTLASTS,) * 4
     for expire_s in 0, 3000:
-        assert prompt.offload(expire_s=expire_s).reasons == longer
-        assert run(replica, "lookup", prompt.keys, expire_s=expire_s).reasons == longer
-    keys = run(replica, "match", [*prompt.hashes, b"new"]).keys
-    done = run(replica, "offload", keys, range(5), expire_s=300)
+        assert prompt.offload_again(expire_s=expire_s).reasons == longer
+        assert answered(replica, "lookup", prompt.keys, expire_s=expire_s).reasons == longer
+    keys = answered(replica, "match", [*prompt.hashes, b"new"]).keys
+    done = answered(replica, "offload", keys, range(5), expire_s=300)
     assert done.reasons == (*longer, None) and done.verdicts[4] is Verdict.STORED
-    assert run(replica, "lookup", keys, expire_s=300).reasons == (*longer, None)
-    assert all(prompt.offload(expire_s=life_s).ok)
+    assert answered(replica, "lookup", keys, expire_s=300).reasons == (*longer, None)
+    assert all(prompt.offload_again(expire_s=life_s).ok)
     assert state() == before and prompt.hits() == 4 and not log_length(server)
 
 
 def test_a_later_offload_ends_no_copy_of_a_shared_prompt(cluster, start):
     replica = replica_of(cluster, store=start(2).url)
     copies = share(prompt := Prompt(replica, number=WITH_TWO_HOMES))
-    assert set(prompt.offload(expire_s=0).reasons) == {Reason.OUTLASTS}
+    assert set(prompt.offload_again(expire_s=0).reasons) == {Reason.OUTLASTS}
     assert all(count_hits(replica, keys) == 4 for keys in copies)
 
 

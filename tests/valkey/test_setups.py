@@ -315,14 +315,16 @@ def test_a_cluster_needs_the_documented_permissions(cluster, start, rules):
             server.ask("ACL", "SETUSER", "ranks", "on", f">{PASSWORD}", *words)
 
     for rule in rules["cluster"]:
+        if rule == "+asking":  # its lack costs only old plain keys whose hash slot is moving
+            continue
         allow(*rules["server"], *rules["cluster"], f"-{rule[1:]}")
         assert re.search(f"permission|{rule.partition('|')[2]}", refusal(cluster, url))
-    allow(*rules["cluster"])
+    allow(*rules["cluster"], "-asking")
     replica = cluster.replica(store=url)
     write(replica, "allowed")
     assert replica.run("match", [b"a"]).end.placed
     assert set(replica.ranks[0].stats().nodes.values()) == {1}
-    allow(*rules["retire"])
+    allow(*rules["cluster"], *rules["retire"])
     assert idle_times(parse_location(url), "mistyped") == [None, None]
     assert sum(idle_s is not None for idle_s in idle_times(parse_location(url), "g1")) == 1
     assert retire(parse_location(url), "g1") == [None, None]
