@@ -143,12 +143,14 @@ They had four cores of a busy machine. [The checks of the new rules](checks-0.12
 | 533cbb90 | 911000-911499 | 500 | 911061 |
 | cbd8e199 | 2000-2089 in etcd | 90 | |
 | 8e3b8cfe | 912000-912599 | 600 | 912037, 912042 |
+| 7b492e60 | 913000-913799 | 800 | 913265, 913266 |
+| 7b492e60 | `mixed_storm`, 3000-3039 | 40 | |
 
 | Seed | Check | Cause |
 |---|---|---|
-| 100279, 911061 | Retained | As 900007: the prompt's other copy was on a node that was dead or cut off, which the check does not count among the call's |
+| 100279, 911061, 913266 | Retained | As 900007: the prompt's other copy was on a node that was dead or cut off, which the check does not count among the call's |
 | 910289 | Calls end in 2 s | K393, as it seems: an offload with a retention was still open after 2.004 s, while its replica was cut from a node. Its waits were not traced one by one |
-| 912037 | Quota | A tenant with pairs ends 32 KiB over its quota on drives, though each node is within its own part. That looks like what [K492](bugs/K492-quota-in-a-handover.md) leaves of a mix of one and two copies. It was not traced further |
+| 912037, 913265 | Quota | A tenant ends 32 KiB, or 512 bytes, over its quota on drives, in a run with pairs, though each node is within its own part. That looks like what [K492](bugs/K492-quota-in-a-handover.md) leaves of a mix of one and two copies. Neither was traced further |
 | 912042 | Work succeeds | A dead replica's write kept a rival out 18 s later, but only 4 s after its node had thawed from a freeze of 14 s. Promise 6 allows 10 s from then. The check counts the frozen time too, and was left as it is |
 | 1162 | Saved means readable | A flaw of the new check. A date was 0.6 s behind at the write and 0.6 s ahead at the read, and it allowed for only one of those |
 | `last_map`, about 1 in 60 | Recovery | A flaw of that story. etcd went down between a commit and its reply, so no node knew the last map. The story now waits until one does |
