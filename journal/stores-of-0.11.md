@@ -34,12 +34,12 @@ So `migrations/expiries.py` pays each once, in 0.11's own forms, and then it con
 | Read a block's trailer to learn when it began | An earlier process's write counts as earlier than any call | A block that was stored anew, just before a restart, may end early |
 | Kept its clock at the date through a reboot | Its timer leaves the reboot out | If a debt comes late, a write from soon after that reboot looks earlier than the call, and may end early |
 | Spared a drive that 0.10 had filled after a drain (K897) | It pays that drain's blanket | That drive's blocks, once |
-| Emptied a drained node's drives | They count as a backup | Such a copy may keep its own time |
 
 The list of writes that a drive's index has forgotten was to go too. It stays, because replicas of 0.11 may shorten until the upgrade is finished.
 
 **A roll,** measured once on one busy machine: 8 nodes in etcd were restarted 5 s apart, and then upgraded, under a replica of each release whose offloads all had an `expire_s` (`benchmarks.upgrade --nodes 8 --expire-s 600`). The replicas kept 98.0% and 97.6% of their calm hit ratios, with no wrong or lost block.
 
 **What the tests found.** `tests/upgrade/test_old_expiries.py` has the real programs of 0.11 and 0.10 write each scene. A new node that ran without one of its drives confirmed an old replica's earlier expiry, and kept nothing for that drive. It now enters a debt.
+A first version no longer emptied a drained node's drives, so one that rejoined could serve a block that had been shortened meanwhile. It does again, until the upgrade is finished.
 After a reboot in a new container, a drive paid its debts into no store's log, since none counted as saved yet. That served a block late, and was found by reading.
 In that scene under 0.11, the second call left the drive's write its own time if its `expire_s` was longer than the first call's. Probably 0.11 had not counted that drive's blocks among the longer-lived, and so left no debt.

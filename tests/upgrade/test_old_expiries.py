@@ -219,6 +219,26 @@ def test_a_drive_pays_its_debts_when_another_drive_is_all_else_that_is_left(flee
     scene.start_all(NEW).assert_serves([kept], [ended])
 
 
+@pytest.mark.etcd
+def test_a_drained_node_brings_back_no_block_that_was_shortened_while_it_was_out(fleet):
+    """Its drive still has what it handed over, and no call reaches it."""
+    scene = Scene(fleet, 2, in_etcd=True)
+    (ended,), (home, other), admin = scene.store(1), fleet.nodes, fleet.etcd.admin()
+    scene.start_all(NEW)
+    eventually(lambda: home.stats().disk_blocks, PATIENCE_S)
+    admin.start_drain(home.address)
+    home.process.wait(PATIENCE_S)
+    fleet.stop(other)  # which loses its copy, as by eviction
+    (fleet.root / "node-1" / BLOCKS).unlink()
+    (fleet.root / "disk-1/kvpact.disk").unlink()
+    other.start()
+    Caller(fleet, LAST).shorten(ended, 0)
+    eventually(lambda: fleet.command("drain", "--undo", home.address).returncode == 0, PATIENCE_S)
+    home.start()
+    admin.wait_even(2, PATIENCE_S)
+    scene.old.assert_serves(scene.store(1), [ended])
+
+
 def leave_a_blanket(fleet):
     """Returns it with a write of another tenant, one that has ended, and one more of its tenant."""
     scene = Scene(fleet, 2)

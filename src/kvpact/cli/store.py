@@ -284,7 +284,7 @@ def run(arguments: argparse.Namespace) -> None:
         level,
         timer,
     )
-    OldExpiries(node.context, node.logs, volume, mounts.records, notes)
+    old_expiries = OldExpiries(node.context, node.logs, volume, mounts.records, notes)
     node.rack = rack
     saved_logs = volume.saved_logs if isinstance(volume, DataDirectory | CachedVolume) else None
     had_files = max(labelled, default=0) >= NAMES_LEVEL or (has_header and level >= NAMES_LEVEL)
@@ -329,6 +329,7 @@ def run(arguments: argparse.Namespace) -> None:
         if is_ending or (detacher and detacher.has_room_again):
             node.stop()
         sleep_s = node.turn()
+        old_expiries.turn()
         # Only blocks in files outlive the process, so only they are worth waiting for.
         if node.stopped if data_dir or disks else node.stopping:
             break
