@@ -1,5 +1,7 @@
 """A node asks for no larger a share than its memory, or its memory and drives, can hold (K918)."""
 
+from contextlib import suppress
+
 import pytest
 from cluster import eventually
 from disk.nodes import Stored, disk_flags, quiet_folder
@@ -110,7 +112,12 @@ def test_a_node_with_more_memory_takes_no_more_than_it_can_hold(cluster):
     nodes = [cluster.add_node("1MiB", *disk_flags(root / n, capacity="32MiB")) for n in "ab"]
     cluster.start()
     replica, admin = cluster.replica(1, 8, 64 << 10), cluster.etcd.admin()
-    chains = [Stored(replica, 4, *nodes) for _ in range(96)]
+
+    def store():
+        with suppress(AssertionError):  # a starved node fails an offload
+            return Stored(replica, 4, *nodes)
+
+    chains = [eventually(store, 60) for _ in range(96)]
     cluster.node("8MiB", *disk_flags(root / "c", capacity="8MiB"))
     admin.wait_even(3, 120)
     eventually(lambda: all(chain.hits(replica) == 4 for chain in chains), 60)

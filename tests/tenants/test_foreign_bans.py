@@ -7,6 +7,8 @@ tests/simulated/test_foreign_bans.py shows that they come before the first read.
 import os
 import shutil
 import time
+from contextlib import suppress
+from subprocess import CalledProcessError
 
 import pytest
 from backups import from_afar
@@ -15,7 +17,7 @@ from disk.nodes import disk_flags, quiet_folder
 from membership.blocks import stop
 from retention.test_beside_0_11 import Caller
 from searching import names
-from tenants.test_changed_lists import hides, id_of, listed, run, used
+from tenants.test_changed_lists import hides, id_of, listed, run
 
 from benchmarks.upgrade.rig import LAST
 from kvpact import Reason, Verdict
@@ -69,18 +71,30 @@ class Story:
         self.keys = store(replica, "acme").exact_keys
         self.spared = store(replica, "other").exact_keys
         replica.close()
-        self.held = eventually(self.held_by_own)
+        self.held = eventually(self._all_published, 60)[self.own.address]
+        assert self.held
+
+    def _holdings(self):
+        held = ask_about(parse_store(self.store), tenant_id("acme"))
+        return {node: each.blocks for node, each in held.items()}
+
+    def _all_published(self):
+        held = self._holdings()
+        return sum(held.values()) == COUNT and held
 
     def held_by_own(self):
-        held = ask_about(parse_store(self.store), tenant_id("acme")).get(self.own.address)
-        return held and held.blocks
+        def ask():
+            held = self._holdings()
+            return self.own.address in held and held
+
+        return eventually(ask, 60)[self.own.address]
 
     def replica(self):
         return self.cluster.replica(1, COUNT, store=self.store)
 
     def ban(self, *command):
-        used(self.cluster, self.shared, self.other)[0].close()
-        from_afar(self.tmp_path, listed(self.shared, self.other), *command, "--gone")
+        used(self.cluster, self.shared, self.other).close()
+        confirm(self.tmp_path, listed(self.shared, self.other), *command, "--gone")
 
     def told_replica(self):
         replica = self.replica()
@@ -98,6 +112,21 @@ def store(replica, tenant, **terms):
         return all(done.ok) and done
 
     return eventually(offload, 60)
+
+
+def used(cluster, *nodes):
+    store(replica := cluster.replica(1, COUNT, store=listed(*nodes)), "acme")
+    return replica
+
+
+def confirm(folder, nodes, *command):
+    """A command fails while a node is silent, and is then to be run again."""
+
+    def attempt():
+        with suppress(CalledProcessError):
+            return from_afar(folder, nodes, *command) or True
+
+    eventually(attempt, 90)
 
 
 def found(replica, keys, tenant=None):
@@ -133,7 +162,7 @@ def test_a_ban_that_is_repeated_destroys_the_blocks_and_blames_nobody(cluster, t
     story = Story(cluster, tmp_path)
     story.ban(*ERASE)
     assert not found(story.told_replica(), story.keys) and story.blamed()
-    from_afar(tmp_path, f"{story.store},{story.other.address}", *ERASE)
+    confirm(tmp_path, f"{story.store},{story.other.address}", *ERASE)
     eventually(lambda: story.held_by_own() == 0 and not story.blamed())
 
 
@@ -203,11 +232,11 @@ def test_a_node_that_has_forgotten_the_list_still_tells_it_of_the_ban(cluster):
 def test_a_spare_that_was_refilled_after_a_return_serves_nothing_erased(cluster):
     """K954."""
     kept, out, spare = (cluster.node() for _ in range(3))
-    used(cluster, kept, out)[0].close()
+    used(cluster, kept, out).close()
     later = cluster.replica(1, COUNT, store=listed(kept, spare))
     keys = store(later, "acme", copies=2).exact_keys
     later.close(), stop(spare)
-    used(cluster, kept, out)[0].close()
+    used(cluster, kept, out).close()
     spare.start()
     eventually(lambda: spare.stats().blocks == COUNT, 60)
     # What `kvpact erase --gone` sends, which it does only ten minutes after such a return.
@@ -230,7 +259,8 @@ def test_giving_up_on_a_node_that_still_has_blocks_says_so(cluster, tmp_path, ca
 def test_a_replica_of_0_11_passes_notices_on_and_misses(cluster):
     own, shared = cluster.node(), cluster.node()
     keys, caller = KEYS[:8], Caller(cluster, LAST)
-    caller.store(*keys, tenant="acme", copies=2)
+    terms = {"tenant": "acme", "copies": 2}  # a starved second node fails it as `no_second_copy`
+    eventually(lambda: set(caller.call("offload", keys, **terms)) <= {"stored", "hit"}, 60)
     ban = Revoke(1, erasure(tenant_id("acme"), int(time.time()) + 1))
     ask_nodes([shared.address], ban, None, 30, id_of(listed(shared)))
     eventually(lambda: hides(own, cluster.store), 60)
