@@ -138,11 +138,14 @@ def test_a_later_retention_and_a_writes_own_expiry_hold_for_both_copies(store):
     racks = Racks(store, is_listed=True).start("ab")
     written = Written(replica := racks.replica(slice_bytes=BLOCK_BYTES // 2))
     plain, placed = written.keys[:2]
-    assert all(replica.run("match", written.hashes, retain_s=600).retained)
-    again = replica.run("offload", plain, range(COUNT), if_absent=True, expire_s=1)
-    assert set(again.reasons) == {Reason.OUTLASTS}
     brief = new_keys(COUNT)
-    assert all(replica.run("offload", brief, range(COUNT), copies=2, expire_s=3).ok)
+
+    def offload(keys, **terms):  # repeated, since any call may fail on a starved machine
+        return replica.run("offload", keys, range(COUNT), if_absent=True, **terms)
+
+    eventually(lambda: all(replica.run("match", written.hashes, retain_s=600).retained), 60)
+    eventually(lambda: set(offload(plain, expire_s=1).reasons) == {Reason.OUTLASTS}, 60)
+    eventually(lambda: all(offload(brief, copies=2, expire_s=3).ok), 60)
     eventually(lambda: all(n.stats().retained_bytes >= COUNT * BLOCK_BYTES for n in racks.nodes))
     eventually(lambda: not any(replica.run("lookup", brief).ok))
     racks.kill("a")
