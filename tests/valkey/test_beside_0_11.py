@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from cluster import eventually
+from retention.prompts import answered
 
 from kvpact import Reason
 from kvpact.backends.valkey import log
@@ -69,8 +70,12 @@ def test_a_store_keeps_its_times_and_its_earlier_times(cluster, start, earlier, 
     restart(store[0])
     new, keys = cluster.replica(1, store=store.url), [*long, *own, *lasting]
     assert (count_hits(new, ended + brief), count_hits(new, keys)) == (0, 3)
-    assert new.run("lookup", keys, expire_s=DAY_S).reasons == (None, None, Reason.OUTLASTS)
-    assert set(new.run("lookup", keys, expire_s=DAY_S - 600).reasons) == {Reason.OUTLASTS}
+    assert answered(new, "lookup", keys, expire_s=DAY_S).reasons == (
+        None,
+        None,
+        Reason.OUTLASTS,
+    )
+    assert set(answered(new, "lookup", keys, expire_s=DAY_S - 600).reasons) == {Reason.OUTLASTS}
 
 
 def test_0_11_ends_a_write_of_this_release_that_it_finds(cluster, start, earlier):
