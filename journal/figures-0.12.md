@@ -11,6 +11,9 @@ Runs are on fresh 32-core AMD EPYC VMs over loopback, and are listed in order. T
 At dfd1e8f6: `taskset -c 0-15 python -m benchmarks.compare run SYSTEM --depth D --replicas R --stores S --slice-bytes SIZE --seconds 3`, with `--capacity 16GiB` from 640 KiB.
 [rates.csv](../benchmarks/charts/rates.csv) has every run. None gave a wrong byte. The shapes are [those of 0.10](figures-0.10.md), and were not searched again.
 
+The first working version, 18f3856, took turns with f854bb11 on another VM, at 2 MiB in the shape 2, 2, 4, for 4 s a run. It made 896, 884 and 940 blocks a second, with a reload p99 of 89, 100 and 81 ms.
+Release 0.12 made 1,007, 960 and 988, with 65, 73 and 75 ms. Both hit every block.
+
 ## Capped links
 
 At 1ed8760c. No run had a violation.
