@@ -11,7 +11,7 @@ and whether a new test can fail by chance on a starved machine. It is a reading 
 | The same | `outlasts` is no failure | As strict: two new rules require that a longer write exists, and that no call is ok for one. Planted bugs trip each |
 | `absences` | Its excuses for K877, K545 and withheld blocks are gone, and every offload must succeed | Stricter |
 | The simulation | No excuse for a shortening that needs an absent node | Stricter |
-| The simulation | One wrong machine excused a hit up to 1.5 s late, for the whole run | **Looser than promise 9, and narrowed.** With 0.05 s, 136 of 137 seeds passed, and the other was not late. Its author then took the excuse out, and 2 of 400 seeds showed a real hole: an executor whose clocks are slewed forward |
+| The simulation | One wrong machine excused a hit up to 1.5 s late, for the whole run | **Looser than promise 9, and narrowed.** With 0.05 s, 136 of 137 seeds passed, and the other was not late. Its author then took the excuse out, and 2 of 400 seeds showed a real hole: an executor whose clocks are slewed forward. A write may still end up to 1 s early, which is how far dates can differ and agree |
 | The simulation | `clock`, and a miss, while the store date is in doubt | New excuses, which docs/retention.md states. A fault alone does not excuse `clock` |
 | The simulation | `cancelled` for an offload that meets an erasure | New, and allowed: such an offload "may fail, be erased or stay" |
 | The audit | A replica of 0.11 may get `store_full` after the upgrade, only where a longer write exists. It lost its excuses for expiring and paired blocks | Stricter on the whole |
@@ -31,6 +31,9 @@ and whether a new test can fail by chance on a starved machine. It is a reading 
 | Programs of 0.9 and 0.10 beside this release; untagged slices and plain links that 0.10 had used | Withdrawn. New tests require the refusal, and that old stores open |
 | A terabyte's index takes under 10 MB | **Loosened to 11 MB.** Each entry has a date and a key id. It is a real cost, and docs/disk.md states it |
 | Nodes of the previous release as editors | Weaker: only editors of 0.9 needed every node's record |
+| The story `last_map` waits until some node has the map | **Narrower, and the old form was wrong.** etcd could go down between its commit and its reply, and no rule can act on a map that nobody has read. The wait has a limit of its own |
+| K698: the copy must exit | The bug's test asked which twin exits. Now neither may, and no block may be lost. Stricter |
+| K918 and K882 | Their expected failures now pass, with more cases. K918's real test waits up to 60 s for all blocks, which a lost one never meets |
 | The fuzzer of requests | It usually gives a valid filter, so that more nonsense gets past the decoder. Same seeds and limits |
 
 ## Failures by chance

@@ -5,7 +5,7 @@ from the bugs' pages and the code. Nothing was run for it. It asks three things 
 
 | Id | Harm | The argument | Does it cover the whole bug? |
 |---|---|---|---|
-| K6 | A banned block is served | Holds | No: Valkey's silent servers, restores that a node can notice, and wrong dates |
+| K6 | A banned block is served | Holds | No: restores that a node can notice, and wrong dates. Valkey's silent servers are now closed in part |
 | K867 | A banned block is served | Holds, given promise 7 | Yes, once a reader obeys every ban that its nodes know |
 | K1 | Slices of two attempts | Holds, given that a name alone pairs calls | Up to the repeat. Not the second after it |
 | K181 | A miss | Holds, given promises 1 and 3 | No: three short waits, and Valkey's 10 minutes |
@@ -19,10 +19,11 @@ A ban followed by a restore of every copy leaves the same bytes as that restore 
 It does not cover these:
 
 - **A silent Valkey server.** If one server has the ban and is away, a copy exists. Passing over it is a choice for availability, and kvpact's own nodes choose otherwise: they withhold old blocks until a whole log vouches for them.
+  A restarted server of a cluster now [hears from half of the primaries first](bugs/K6-valkey-forgets-retirements.md), which leaves the case that about half are put back.
 - **Files that were copied back on all nodes.** Each node sees that its seal is broken. It treats that like a reboot, and serves once all have answered. It could tell the two apart, and wait for the operator.
   Only the sentence in docs/store.md that a restored node "has the blocks of that copy" forces the hit. The price would be a manual step after moving all nodes at once.
 - **Wrong dates.** A log vouches for a node if it is whole since before that node was born, and those two times come from different machines.
-  A restored node whose date is behind can thus vouch for a younger restored one, while the only node with the ban is away.
+  A restored node whose date is behind can thus vouch for a younger restored one, while the only node with the ban is away. The later of the date and the timer counts, so a timer that was restored does no harm by itself.
 
 **To avoid it,** keep your own list of erasures and retirements, and repeat them after any restore, before replicas start. Give a tenant a new name after an erasure: nobody then asks for the old blocks.
 That alone does not remove restored bytes from the files. Blocks with an `expire_s` end by the store's date, also in a backup.
