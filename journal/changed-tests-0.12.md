@@ -38,10 +38,12 @@ and whether a new test can fail by chance on a starved machine. It is a reading 
 
 ## Failures by chance
 
-Most new tests are simulated, or repeat a call until no fault is among its reasons. No new strict expected failure depends on a race: K970's holds the executors' replies, and the others are simulated or count calls.
+Most new tests are simulated, or repeat a call until no fault is among its reasons. Some made a call once, and so failed if a node got no CPU for about a second:
+those of dates, of lookups, of expiry on Valkey, of foreign bans, of weights and of a later retention. Their authors now repeat such calls, with the same assertions. Prompts that are made as older tests make them still offload once.
 
-These make a call once, as many older tests do. They fail if a node gets no CPU for about a second:
-
-- tests/retention/test_stepped_dates.py, wherever it makes a `Prompt`, and where it expects `clock`;
-- the new cases of tests/retention/test_lookups.py and tests/valkey/test_expiry.py;
-- `test_a_replica_of_0_11_passes_notices_on_and_misses`, which does not repeat an offload that fails as `no_second_copy`.
+| Change | Verdict |
+|---|---|
+| A node's count of outlasting blocks: exactly 9, to at least 3 | A repeat counts again. The exact count moved to a simulated test |
+| K970's strict expected failure | This review passed it, and was wrong: it could pass by chance with no reload open. Its author now requires both reloads |
+| SGLang's backup of pages that outlast | It checked each page's bytes, by a call that could not run. It now checks that all pages are found |
+| Each documented Valkey permission is needed | `+asking` is left out of that loop, since only old plain keys in a moving hash slot need it. The test shows that all else works without it |
