@@ -63,7 +63,7 @@ All seven scenes ran side by side on f854bb11, after the last change to the sour
 | vLLM reports a misplaced field; and blocks that outlast the request | 45 and 93 answers | 0 |
 | `cached_tokens` counts no more than arrived | One server's total | 0 |
 
-The failed offload was on Valkey. It found a write that expired during its 40 ms, and that one block failed as `incomplete_write`. The simulation has excused that since before 0.12, but promise 7 had no such exception. The judge was left to flag it.
+The failed offload was on Valkey. It found a write that expired during its 40 ms, and that one block failed as `incomplete_write`. The simulation has excused that since before 0.12, but promise 7 has no such exception. So the judge was left to flag it, and it is open as K1046.
 
 The run before, on f605e4e9 with another seed, passed with 106,859 calls. Earlier runs on the way to 0.12 found no wrong answer or loss either. No seed was run again to get a pass, except once after the rig's mistake below.
 
