@@ -15,6 +15,10 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Where the manual promised less than the brief](weaker-promises.md)
 - [What is off by default](defaults.md)
 - [What the fixes of 0.11 cost](costs-0.11.md), and [the state of the manual's caveats](caveats.md)
+- [Designs that were built for 0.12, and whose code is lost](lost-designs.md)
+- [A write's expiry never changes](fixed-expiries.md)
+- [Only a timer deletes, and a date only hides](timer-and-store-date.md)
+- [Bans that a node got under another list](foreign-bans.md)
 
 ## Ranks and their executor
 
@@ -53,6 +57,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A node with 15,000 links, and a rank among 1,000 nodes](many-links.md)
 - [Reloads on time past the loop's limit (K405)](full-loop.md)
 - [Why short reloads are late in a fleet, and a pace that did not help](paced-turns.md)
+- [Each turn is judged by its own path](far-paths.md)
 
 ## A node
 
@@ -79,6 +84,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [One copier between nodes](node-copier.md)
 - [What a match's keys name](keys-name-homes.md)
 - [How long an offload waits for its second copy](waiting-for-a-second.md)
+- [An absent node idled its group](absent-nodes-share.md)
+- [How large a share a node asks for](weights.md)
 
 ## Nodes that come and go
 
@@ -94,6 +101,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [No eviction by a minority](minorities.md)
 - [Neighbouring releases work together](rolling-upgrades.md)
 - [Kubernetes](kubernetes.md)
+- [Two processes with copies of one directory](twins.md)
+- [A node that moves while etcd is down](relocations.md)
+- [Opening what release 0.11 stored, and going back to it](stores-of-0.11.md)
 
 ## Tenants, bans and security
 
@@ -106,11 +116,13 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Authenticated slices](authenticated-slices.md)
 - [Encryption at the ranks](encryption.md)
 - [An expiry for writes that the offload cannot see](unseen-writes.md)
+- [Overwriting expired bytes](expired-bytes.md)
 
 ## Valkey
 
 - [Valkey as the store](valkey.md)
 - [Valkey holds write-once blocks](valkey-write-once.md)
+- [A fixed expiry on Valkey, beside replicas that still shorten](fixed-expiries-on-valkey.md)
 
 ## Engines and routers
 
@@ -122,6 +134,9 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Naming the settings that keep two servers apart](layout-parts.md)
 - [Tenants and other terms in the engines](engine-terms.md)
 - [What a router asks with](routers.md)
+- [Fields that nothing reads](unread-fields.md)
+- [Telling a request that older blocks outlast its expiry](engine-expiry.md)
+- [Moving a shared prefix once](shared-transfers.md)
 
 ## Checking
 
@@ -142,6 +157,10 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Many seeds for release 0.10](many-seeds.md)
 - [Changed tests](changed-tests.md)
 - [Changed tests in 0.9](changed-tests-0.9.md)
+- [Changed tests of 0.12](changed-tests-0.12.md)
+- [Checking the three rules of 0.12](checks-0.12.md)
+- [A newcomer's path through release 0.12](newcomers-path-0.12.md)
+- [Six bugs that were said to have no fix](unfixable-bugs-reviewed.md)
 
 ## Figures and large runs
 
@@ -159,3 +178,4 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Figures of 0.8](figures-0.8.md)
 - [Figures of 0.9](figures-0.9.md)
 - [Figures of 0.10](figures-0.10.md)
+- [The large runs of release 0.12](fleet-0.12.md)
