@@ -1,10 +1,6 @@
 # Bugs
 
-**Hand-in 5 of the round for correctness, after CI refused the fourth.** Fixed 19 (316 in the round), open 71, new 21. Next free id: K957.
-
-Open, worst first. Wrong answers: K541 K938 K638 K956 K545 K6 K853 K867 K954 K929 K860 K924 K550 K1. Losses: K877 K918 K898 K955 K952 K883 K698 K181 K748 K15 K16 K873 K882 K396 K861 K358. Failures: K810 K926 K22 K887 K709. Rest: README.
-
-Cost: K942's fix causes the loss K952; `retire` and `erase` take 2.3 s longer on Valkey, and a slow reload there may miss (K929); a put bears a stall of 1.3-1.5 s, not 1.5-1.7 (K933); up to 12 s over a quota after a restart (K928). Speed against 0.10: 1.10x, 1.04x, 0.92x at 2 MiB, 64 KiB, 4 KiB, within noise.
+Next free id: K1153. Ids from K976 up that are not listed here are unused, or belonged to [code that is lost](../lost-designs.md). [The state of 0.12](../state-0.12.md) says what it fixed.
 
 K947 to K949 are the losses that [K918](../../docs/known-issues.md)'s undone fix caused, and have no files.
 
