@@ -19,6 +19,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A write's expiry never changes](fixed-expiries.md)
 - [Only a timer deletes, and a date only hides](timer-and-store-date.md)
 - [Bans that a node got under another list](foreign-bans.md)
+- [The state of release 0.12](state-0.12.md)
 
 ## Ranks and their executor
 
@@ -179,3 +180,4 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Figures of 0.9](figures-0.9.md)
 - [Figures of 0.10](figures-0.10.md)
 - [The large runs of release 0.12](fleet-0.12.md)
+- [Figures of 0.12](figures-0.12.md)
