@@ -162,6 +162,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Checking the three rules of 0.12](checks-0.12.md)
 - [A newcomer's path through release 0.12](newcomers-path-0.12.md)
 - [Six bugs that were said to have no fix](unfixable-bugs-reviewed.md)
+- [The independent check of 0.12](independent-check-0.12.md)
 
 ## Figures and large runs
 

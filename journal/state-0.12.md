@@ -34,7 +34,7 @@ Four of the eleven wrong answers that ended are withdrawn with their promise, no
 | Inbound loss: 95% | Missed | 63-71%. A fix reached 89%, failed a seed, and lies in experiments/ |
 | Unequal nodes, `drain --within`, 1,000 nodes | Not tried | |
 | Hybrid models, other layouts, a second store | Not tried | |
-| An independent check with everything on | Met | [No wrong answer or loss](independent-check-0.12.md) |
+| An independent check with everything on | Met, with one find | [No wrong answer or loss](independent-check-0.12.md). One offload on Valkey failed with no fault (K1046) |
 | New seeds | Partly met | [6 of 2,400 failed](many-seeds.md), none by a wrong answer or a loss. Not all were traced to the end |
 | A soak of 30 minutes | Partly met | Nothing failed. Nodes [still grew by 0.6 MiB a minute](bugs/README.md) (K25) |
 | 48 VMs: 99% on time, and no broken promise. Then 192 | Missed; not tried | [78-82%](fleet-0.12.md) |

@@ -716,3 +716,4 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K996](K996-shared-machine-stands-still.md) | Fixed | After a machine with a rank and a node has stood still, its first reads can be late |
 | [K1006](K1006-unread-key-is-never-sifted.md) | Fixed | On Valkey, a replaced write of 0.7 is served if its server could not show it at the upgrade |
 | [K1036](K1036-drain-among-full-pairs-never-ends.md) | Fixed | A drain among full nodes with two copies may never end |
+| [K1046](K1046-found-write-expires.md) | Open | On Valkey, an offload fails if the write that it finds expires during the call |
