@@ -58,7 +58,8 @@ At a186d7dd, before the window for each path: `targets idle --seconds 4`, `tiny 
 | At 2,240 | 2,168; 2,143; 2,158 | None; 2,171; 2,166 |
 | Hits after the power cut | 100% each | 100% each |
 
-We did not keep which rule the overloaded runs broke. In 0.10's runs of that row it was `failed`.
+We did not keep which rule the overloaded runs broke. So the load of 13,500 ran three more times on each release, alone on a VM, with 0.12 at 1e49abb7.
+Only the rule `failed` was broken: 0, 1,715 and 0 times by 0.12, and 0, 0 and 888 times by 0.11. The first example of each was a match that ended as `overloaded`. No run gave a wrong answer.
 
 ## The trace
 
