@@ -55,4 +55,3 @@ Four of the eleven wrong answers that ended are withdrawn with their promise, no
 - **The engines:** the tests of K969 and SGLang's new ones were not seen to fail without their changes. Some ran 10 times on crowded cores, not 20.
 - **The restart after a full directory** (K926) has not run on ZFS or btrfs.
 - `slow_node(8, 10, seed, settling_s=10)` breaks the bound of 2 s by up to 0.1 s in three of six seeds (K29). The pinned seed is not among them.
-- **Violations under overload.** With tiny requests at three times the limit, 0.11 and 0.12 both [broke the bench's checks](figures-0.12.md), and the rule's name was not kept. Five runs of 0.12 on another machine broke none. K405's refusals are the guess.
