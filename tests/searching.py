@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from contextlib import suppress
 
 from kvpact.net.query import node_stats
 
@@ -31,8 +32,13 @@ def names(count, prefix="k"):
 
 
 def files_with_secret(folder):
-    files = [path for path in folder.rglob("*") if path.is_file()]
-    return {path.name for path in files if SECRET in path.read_bytes()}
+    """A running node renames its notes into place. The search then begins again, so that it skips
+    no file."""
+    for _ in range(100):
+        with suppress(FileNotFoundError):
+            files = [path for path in folder.rglob("*") if path.is_file()]
+            return {path.name for path in files if SECRET in path.read_bytes()}
+    raise AssertionError(f"the files in {folder} never stood still")
 
 
 def kvpact(*words):
