@@ -164,7 +164,8 @@ def test_a_drive_that_is_restored_into_a_new_container_serves_nothing_erased(
     from_afar(tmp_path, cluster.store, *BANS["erase"])
     away.kill(), stop(node), restore(), second.start()
     for path, data in backup.items():
-        if copied == "all files" or path.read_bytes() != data:
+        # A note that was being written at the stop has been renamed since, and so differs too.
+        if copied == "all files" or not path.exists() or path.read_bytes() != data:
             path.write_bytes(data)
     for container in "cd":
         node.env["XDG_CACHE_HOME"] = str(tmp_path / container)
