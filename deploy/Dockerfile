@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f deploy/Dockerfile -t kvpact:0.12.0 .
+# From the repository's root: docker build -f deploy/Dockerfile -t kvpact:0.13.0 .
 FROM python:3.11-bookworm AS build
 WORKDIR /source
 COPY pyproject.toml constraints.txt README.md LICENSE ./

@@ -11,10 +11,10 @@ from tempfile import TemporaryDirectory
 
 from kvpact.harness.cluster import LocalStore, reserve_rank_ports
 
-_VENVS = {"0.9": ".venv-previous", "0.10": ".venv-0.10", "0.11": ".venv-0.11"}
+_VENVS = {"0.9": ".venv-previous", "0.10": ".venv-0.10", "0.11": ".venv-0.11", "0.12": ".venv-0.12"}
 # Their Pythons, as scripts/install-previous builds them.
 RELEASES = {name: str(Path(__file__).parents[2] / _VENVS[name] / "bin/python") for name in _VENVS}
-LAST = RELEASES["0.11"]
+LAST = RELEASES["0.12"]
 NEW = sys.executable
 PATIENCE_S = 90
 

@@ -320,7 +320,7 @@ def test_ranks_that_share_a_key_value_head_store_it_once(tmp_path):
 
 
 def test_servers_of_this_release_and_the_previous_one_share_blocks(cluster, tmp_path):
-    previous = Path(__file__).parents[2] / ".venv-0.11"
+    previous = Path(__file__).parents[2] / ".venv-0.12"
     if not (previous / "commit").exists():
         pytest.skip("run scripts/install-previous first")
     (tmp_path / "kvpact").symlink_to(next(previous.glob("lib/*/site-packages/kvpact")))

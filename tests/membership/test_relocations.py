@@ -107,12 +107,12 @@ def test_a_node_that_takes_the_old_address_gets_its_own_work_afterwards():
         world.require_one_copy_of_each()
 
 
-def test_it_is_not_read_before_an_upgrade_is_finished():
-    """It would hear nothing of an expiry that a replica of 0.11 shortens."""
+def test_it_is_read_before_an_upgrade_is_finished():
+    """K1206."""
     with World(0) as world:
         node = begin_outage(world, 3)[0]
         node.kill()
         moved = world.start(node, world.new_host())
         moved.node.level.in_force, moved.node.level.presume = NAMES_LEVEL, lambda _: None
         world.wait(25)
-        assert moved.serving and moved.address not in addresses_of_ranks(world)
+        assert moved.serving and moved.address in addresses_of_ranks(world)

@@ -51,13 +51,14 @@ def test_the_one_that_gives_way_joins_under_a_new_id_and_no_block_is_lost(seed, 
 
 
 @pytest.mark.slow
-def test_it_still_exits_before_an_upgrade_is_finished():
-    """A replica of 0.11 may have shortened an expiry, which only the other twin has heard of."""
+def test_it_joins_under_a_new_id_before_an_upgrade_is_finished():
     with World(0) as world:
         first = form(world, 3, durable=True)[0]
         first.node.level.in_force, first.node.level.presume = NAMES_LEVEL, lambda _: None
         world.wait(1)
-        assert copy_during_a_pause(world, first, 25).alive and first.was_refused
+        assert copy_during_a_pause(world, first, 25).alive and first.alive
+        world.settle(30)
+        world.require_all_blocks()
 
 
 @real

@@ -15,11 +15,9 @@ from backups import from_afar
 from cluster import NAMESPACE, eventually
 from disk.nodes import disk_flags, quiet_folder
 from membership.blocks import stop
-from retention.test_beside_0_11 import Caller
 from searching import names
 from tenants.test_changed_lists import hides, id_of, listed, run
 
-from benchmarks.upgrade.rig import LAST
 from kvpact import Reason, Verdict
 from kvpact.cli.revoking import ask_about
 from kvpact.cli.survey import FOREIGN_BANS, Survey
@@ -253,16 +251,3 @@ def test_giving_up_on_a_node_that_still_has_blocks_says_so(cluster, tmp_path, ca
     used(cluster, story.shared, story.other)
     eventually(lambda: run("erase acme --yes --gone", story.shared, story.other) == 0, 60)
     assert f"{story.own.address} still runs, and has blocks" in capsys.readouterr().err
-
-
-@pytest.mark.skipif(not os.path.exists(LAST), reason="run scripts/install-previous first")
-def test_a_replica_of_0_11_passes_notices_on_and_misses(cluster):
-    own, shared = cluster.node(), cluster.node()
-    keys, caller = KEYS[:8], Caller(cluster, LAST)
-    terms = {"tenant": "acme", "copies": 2}  # a starved second node fails it as `no_second_copy`
-    eventually(lambda: set(caller.call("offload", keys, **terms)) <= {"stored", "hit"}, 60)
-    ban = Revoke(1, erasure(tenant_id("acme"), int(time.time()) + 1))
-    ask_nodes([shared.address], ban, None, 30, id_of(listed(shared)))
-    eventually(lambda: hides(own, cluster.store), 60)
-    assert set(caller.call("lookup", keys, tenant="acme")) == {"absent"}
-    assert own.stats().blocks >= len(keys)

@@ -22,6 +22,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.timeout(600)]
 in_both = pytest.mark.parametrize("in_etcd", [False, pytest.param(True, marks=pytest.mark.etcd)])
 on_both = pytest.mark.parametrize("tier", ["memory", "drive"])
 
+OLD = RELEASES["0.11"]
 LONG_S = 3000
 NO_ROOM = "from kvpact.protocol import debts\ndebts.MOST_DEBTS = 0\n"
 AHEAD = "import time\ntime.time = lambda date=time.time: date() + 10**6\n"
@@ -30,7 +31,7 @@ AHEAD = "import time\ntime.time = lambda date=time.time: date() + 10**6\n"
 class Scene:
     """The first node is the blocks' `home`. Any other keeps what it is owed."""
 
-    def __init__(self, fleet, nodes, in_etcd=False, python=LAST):
+    def __init__(self, fleet, nodes, in_etcd=False, python=OLD):
         fleet.found(nodes, in_etcd, disks=True, python=python)
         self.fleet, self.home = fleet, fleet.nodes[0]
         self.old = Caller(fleet, python)
@@ -167,14 +168,13 @@ def test_a_node_that_goes_back_finds_its_debts_paid(fleet, tier):
     scene.start_all(LAST, tier).assert_serves(kept, ended)
 
 
-@pytest.mark.parametrize("python", [LAST, NEW], ids=["before the upgrade", "during it"])
-def test_a_drive_that_was_left_out_pays_its_debts(fleet, python):
+def test_a_drive_that_was_left_out_pays_its_debts(fleet):
     scene = Scene(fleet, 1)
     kept, ended, shortened = scene.store(3)
     whole = scene.home.command
     scene.home.command = whole[: whole.index("--disk")]
-    scene.start_all(python, "drive")
-    old = Caller(fleet, LAST)
+    scene.start_all(OLD, "drive")
+    old = Caller(fleet, OLD)
     old.shorten(shortened, LONG_S)
     old.shorten(ended, 0)
     old.close()
@@ -184,17 +184,19 @@ def test_a_drive_that_was_left_out_pays_its_debts(fleet, python):
 
 
 def test_a_drive_that_is_owed_too_much_starts_empty_once(fleet):
-    scene = Scene(fleet, 1)
-    ended, untouched = scene.store(2)
-    whole = scene.home.command
-    scene.home.command = whole[: whole.index("--disk")]
-    scene.start_all(NEW, "drive")
-    scene.plant(scene.home, "from kvpact.migrations import expiries\nexpiries.MOST_OWN_DEBTS = 0\n")
-    fleet.restart(scene.home, NEW)
-    Caller(fleet, LAST).shorten(ended, 0)
-    scene.home.command = whole
+    scene, untouched, ended, _ = leave_debts(fleet)
+    (home, keeper), whole = fleet.nodes, scene.home.command
+    scene.old.close()
+    fleet.restart(keeper, NEW)
+    (fleet.root / "node-0" / BLOCKS).unlink()
+    home.command = [NEW, *whole[1 : whole.index("--disk")]]
+    scene.plant(home, "from kvpact.migrations import expiries\nexpiries.MOST_OWN_DEBTS = 0\n")
+    home.start()
+    scene.old = Caller(fleet, NEW)
+    eventually(lambda: any(is_blanket(e) for _, e in scene.saved(f"node-0/{LOG}")), PATIENCE_S)
+    home.command = whole
     later = scene.store(1, scene.start_all(NEW))
-    scene.assert_whole("drive", later, [ended, untouched])
+    scene.assert_whole("drive", later, [*ended, *untouched])
 
 
 def test_a_drive_pays_its_debts_when_another_drive_is_all_else_that_is_left(fleet):
@@ -204,7 +206,7 @@ def test_a_drive_pays_its_debts_when_another_drive_is_all_else_that_is_left(flee
     whole, other = scene.home.command, ["--disk", str(fleet.root / "other")]
     at = whole.index("--disk")
     scene.home.command = [*whole[:at], *other, *whole[at + 2 :]]
-    scene.start_all(LAST, "drive").shorten(ended, 0)
+    scene.start_all(OLD, "drive").shorten(ended, 0)
 
     def has_saved_the_debt():
         return any(
@@ -219,33 +221,13 @@ def test_a_drive_pays_its_debts_when_another_drive_is_all_else_that_is_left(flee
     scene.start_all(NEW).assert_serves([kept], [ended])
 
 
-@pytest.mark.etcd
-def test_a_drained_node_brings_back_no_block_that_was_shortened_while_it_was_out(fleet):
-    """Its drive still has what it handed over, and no call reaches it."""
-    scene = Scene(fleet, 2, in_etcd=True)
-    (ended,), (home, other), admin = scene.store(1), fleet.nodes, fleet.etcd.admin()
-    scene.start_all(NEW)
-    eventually(lambda: home.stats().disk_blocks, PATIENCE_S)
-    admin.start_drain(home.address)
-    home.process.wait(PATIENCE_S)
-    fleet.stop(other)  # which loses its copy, as by eviction
-    (fleet.root / "node-1" / BLOCKS).unlink()
-    (fleet.root / "disk-1/kvpact.disk").unlink()
-    other.start()
-    Caller(fleet, LAST).shorten(ended, 0)
-    eventually(lambda: fleet.command("drain", "--undo", home.address).returncode == 0, PATIENCE_S)
-    home.start()
-    admin.wait_even(2, PATIENCE_S)
-    scene.old.assert_serves(scene.store(1), [ended])
-
-
 def leave_a_blanket(fleet):
     """Returns it with a write of another tenant, one that has ended, and one more of its tenant."""
     scene = Scene(fleet, 2)
     (kept,), (ended, covered) = scene.store(1), scene.store(2, tenant="acme")
     fleet.stop(scene.home)
     scene.plant(keeper := fleet.nodes[1], NO_ROOM)
-    fleet.restart(keeper, LAST)
+    fleet.restart(keeper, OLD)
     scene.old.shorten(ended, 0)
     eventually(lambda: scene.owed(is_blanket), PATIENCE_S)
     return scene, kept, ended, covered
@@ -266,7 +248,7 @@ def test_a_node_that_goes_back_finds_its_blanket_paid(fleet):
 
 def test_a_drives_mark_holds(fleet):
     scene, kept, ended, covered = leave_a_blanket(fleet)
-    scene.start_all(LAST).assert_serves([kept], [ended])
+    scene.start_all(OLD).assert_serves([kept], [ended])
     eventually(scene.marks, PATIENCE_S)
     later = scene.store(1, tenant="acme")
     scene.assert_whole("drive", [kept, *later], [ended, covered])
@@ -290,7 +272,7 @@ def test_a_clock_that_is_ahead_of_the_date_makes_no_block_late(fleet, tier, even
     fleet.stop(scene.home)
     (note := fleet.root / "node-0/kvpact.note-clock").write_bytes(b"none")
     scene.home.start()
-    scene.start_all(LAST)
+    scene.start_all(OLD)
     ahead_s, boot, *_ = json.loads(note.read_bytes())
     assert ahead_s > 10**6 / 2
     (kept,), (lasting,) = scene.store(1, expire_s=10 * LONG_S), scene.store(1, expire_s=LONG_S)

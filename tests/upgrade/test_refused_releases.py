@@ -1,4 +1,4 @@
-"""Programs of releases before 0.11 do not work beside this one, and say why."""
+"""Programs of releases before 0.12 do not work beside this one, and say why."""
 
 import subprocess
 from pathlib import Path
@@ -11,7 +11,7 @@ from kvpact.harness.cluster import reserve_rank_ports
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.parametrize("release", ["0.9", "0.10"])
+@pytest.mark.parametrize("release", ["0.9", "0.10", "0.11"])
 @pytest.mark.parametrize("old", ["replica", "node"])
 def test_a_replica_is_told_which_side_to_upgrade(fleet, old, release):
     pythons = {"replica": NEW, "node": NEW, old: RELEASES[release]}

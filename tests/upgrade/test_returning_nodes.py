@@ -1,4 +1,4 @@
-"""Nodes that come back with release 0.11, after this one has run in their store."""
+"""Nodes that come back with the last release, after this one has run in their store."""
 
 import json
 import shutil

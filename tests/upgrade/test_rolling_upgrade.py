@@ -39,8 +39,8 @@ def assert_shares_the_chats(fleet, python, seed):
 @pytest.mark.cores(2)
 @pytest.mark.parametrize("terms", [{}, {"expire_s": 3000}], ids=["lasting", "expiring"])
 def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch, terms):
-    """A store of 0.11 has the formats of 0.10 until its own upgrade is finished. Each sort of store
-    is rolled from both states."""
+    """A store of 0.12 has earlier formats until its own upgrade is finished. Each sort of store is
+    rolled from both states."""
     if in_etcd:
         monkeypatch.setenv("KVPACT_SECRET", "the same for both releases")
     fleet.found(4, in_etcd, disks=True)
@@ -51,7 +51,7 @@ def test_a_roll_under_load_loses_no_block(fleet, in_etcd, monkeypatch, terms):
         chats.serve(100)
     for node in fleet.nodes:
         refused = fleet.command("upgrade")
-        assert refused.returncode == 2 and "still runs 0.11" in refused.stderr
+        assert refused.returncode == 2 and "still runs 0.12" in refused.stderr
         fleet.restart(node, NEW)
         for chats in replicas:
             chats.serve(30)
@@ -96,7 +96,7 @@ def test_terms_hold_at_each_step_from_the_last_release_and_back(fleet, in_etcd):
 
     (node := fleet.nodes[0]).kill()
     back = subprocess.run([LAST, *node.command[1:]], capture_output=True, text=True, timeout=60)
-    assert back.returncode == 2 and "data format version 10" in back.stderr
+    assert back.returncode == 2 and "data format version 11" in back.stderr
 
 
 @in_both
@@ -160,7 +160,7 @@ def test_terms_are_refused_until_the_upgrade_is_finished_and_then_hold(fleet, in
 
     (node := fleet.nodes[0]).kill()
     back = subprocess.run([OLD, *node.command[1:]], capture_output=True, text=True, timeout=60)
-    assert back.returncode == 2 and "data format version 10" in back.stderr
+    assert back.returncode == 2 and "data format version 11" in back.stderr
     node.start()
     eventually(lambda: set(offload({"tenant": "acme"}).verdicts) == {Verdict.HIT}, 30)
     assert not node.stats().published
@@ -211,7 +211,7 @@ def test_status_shows_both_releases(fleet):
     fleet.found(2, in_etcd=False)
     fleet.restart(fleet.nodes[0], NEW)
     status = json.loads(fleet.command("status", "--json", "--timeout", "60").stdout)
-    assert {node["release"] for node in status["nodes"]} == {"0.11.0", RELEASE}
+    assert {node["release"] for node in status["nodes"]} == {"0.12.0", RELEASE}
     assert "releases differ" in fleet.command("status", "--timeout", "60").stdout
 
 

@@ -10,9 +10,8 @@ from kvpact.backends.valkey.keys import key_in_slot, write_key
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.server import Server
 from kvpact.keys.identity import tenant_id
-from kvpact.migrations.valkey.shortening import Lives, closing_of
+from kvpact.migrations.valkey.shortening import closing_of
 from kvpact.protocol import codes
-from kvpact.protocol.revocations import Log
 from tests.valkey.entries import blanket, debt, enter, expiries
 from tests.valkey.steps import call, publish, step
 
@@ -72,16 +71,6 @@ def test_a_server_takes_only_writes_that_an_open_blanket_leaves_whole(start):
     for key in earlier, put(server, 4, life_ms=300_000):  # no call gave them under 300 s
         assert step(server, "get", key)[0] == codes.HIT
     assert step(server, "get", earlier, 0, "copy")[0] == codes.ABSENT
-
-
-def test_a_tenants_lives_cover_its_writes_with_few_entries():
-    lives = Lives(own := Log())
-    assert not lives.are_kept
-    for life_s in [*range(1, 5000), None]:
-        own.merge(lives.entries_for(ACME, life_s))
-        longest_ms = int.from_bytes(own.entries[-1][-8:], "little")
-        assert longest_ms >= 1000 * (life_s or 1e15) and not lives.entries_for(ACME, life_s)
-    assert lives.are_kept and len(own.entries) < 72 and lives.entries_for(b"", 0)
 
 
 def test_a_server_is_not_brought_again_what_it_has_saved_itself(start):

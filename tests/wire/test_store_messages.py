@@ -36,7 +36,6 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.requests import Request, decode_request
 from kvpact.protocol.revocations import ENTRY, PAGE_ENTRIES, retirement, withdrawal
-from kvpact.protocol.shortening import Shorten
 from kvpact.protocol.stamps import first_stamp, stamps_from
 from kvpact.protocol.version import LEVEL
 from kvpact.sizes import MAX_KEYS, MAX_RANKS
@@ -47,7 +46,6 @@ OFFLOAD, PART, JOB = Offload(ID, ID, 2, 1, 1), Part((0,), (0,), 1), Job(ID, 1, 1
 REQUESTS = [
     Revoke(1, ENTRIES),
     AskLog(1, ID, 3),
-    Shorten(1),
     Lookup(1, ID * 2, True, STAMPS),
     Get(1, JOB, PART, ID * 2, 2, True, wanted=STAMPS),
     Put(1, OFFLOAD, PART, bytes(4), ID * 2, stamps=STAMPS, earlier=bytes(8)),

@@ -1,4 +1,4 @@
-# Required. Built from deploy/Dockerfile, as in registry.example.com/kvpact:0.12.0.
+# Required. Built from deploy/Dockerfile, as in registry.example.com/kvpact:0.13.0.
 image: ""
 imagePullSecrets: []
 

@@ -21,7 +21,6 @@ from kvpact.protocol.queries import (
     Wiped,
 )
 from kvpact.protocol.revocations import store_id
-from kvpact.protocol.version import OLDEST_LEVEL
 from kvpact.store_option.locator import EtcdStore, FixedStore
 from kvpact.timing import HEARTBEAT_S, VERDICT_S
 
@@ -120,7 +119,7 @@ def _add_in_list(store: FixedStore, entry: bytes, gives_up: bool) -> Outcome:
     checked = check_whole(store, outcome.store_id, entry, nodes, gives_up)
     for node, stats in zip(nodes, ask_nodes(nodes, AskStats(0), None, TIMEOUT_S), strict=True):
         trouble = "it has fallen silent"
-        if isinstance(stats, NodeStats) and (node in checked or stats.level <= OLDEST_LEVEL):
+        if isinstance(stats, NodeStats) and node in checked:
             # It answers without a drive that it cannot open, but a reboot may leave only that one.
             trouble = stats.disk_trouble
         if trouble:

@@ -46,7 +46,6 @@ from kvpact.protocol.debts import (
 from kvpact.protocol.expiries import Outlasting, expiries
 from kvpact.protocol.horizons import Record, add_records, horizon
 from kvpact.protocol.revocations import Log
-from kvpact.protocol.version import ENDS_LEVEL
 
 MOST_OWN_DEBTS = 1 << 18  # beyond these, a drive that is away loses all its blocks
 OWN_TICK_S = 2  # the times of the own log count in these
@@ -68,7 +67,6 @@ class OldExpiries:
         """Before the node's first turn."""
         self._node, self._index, self._logs, self._volume = node, node.index, logs, volume
         self._own = Log(volume.logs.get(OWN_LOG, ()))
-        self._has_parted = False
         self._has_given_up = False  # on the drives that are away
         self._drives = [_Drive(self, bay) for bay in (node.tier.bays if node.tier else ())]
         noted = int(note) if (note := notes.read_note(DRIVES)).isdigit() else 0
@@ -78,16 +76,7 @@ class OldExpiries:
         for drive in self._drives:
             drive.owe(self._own.entries, are_paid=False)
         self.learn(on_drives)
-        logs.pay, logs.lacks_a_drive = self._pay, self._lacks_a_drive
-
-    def turn(self) -> None:
-        """A drained node's drives still have what it has handed over, and no call will reach them.
-        So they are emptied, if replicas of 0.11 may yet shorten."""
-        member = self._node.member
-        if member and member.is_parting and not self._has_parted:
-            self._has_parted = True
-            if self._logs.level.in_force < ENDS_LEVEL:
-                self._mark_drives([Blanket(ALL_TENANTS, b"", self._node.clock(), 0)])
+        logs.pay = self._pay
 
     def learn(self, records: Iterable[Record]) -> None:
         """A drive's log may be all that is left of the own log."""

@@ -42,10 +42,6 @@ class Debt(NamedTuple):
         what = _packed(self.called_s), _DEBT, self.name, _packed(self.expires_s)
         return _ENTRY.pack(EXPIRY, until_s, tenant, *what, tenant[3:])
 
-    def for_clock(self, lead_s: float) -> "Debt":
-        """That is so far ahead."""
-        return Debt(self.name, self.called_s + lead_s, self.expires_s and self.expires_s + lead_s)
-
 
 class Blanket(NamedTuple):
     account: bytes

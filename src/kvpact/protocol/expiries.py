@@ -1,6 +1,6 @@
 """Entries of the log that shorten the time of stored writes. Pure: no I/O and no clock.
 
-Only replicas of releases 0.10 and 0.11 ask for that. A write's own expiry is stored with every copy
+Releases 0.10 and 0.11 made them, and they still hold. A write's own expiry is stored with each copy
 of it, and nothing notes where the copies lie. So the earlier time goes into the log, which reaches
 all copies, also those on nodes that are away or in backups. When it comes, they are withdrawn.
 
@@ -15,10 +15,7 @@ from typing import NamedTuple
 
 from kvpact.protocol.debts import is_debt
 from kvpact.protocol.horizons import EXPIRY, FOR_EVER
-from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.revocations import WINDOW_STAMPS, Log
-from kvpact.protocol.terms import MAX_TERM_S
-from kvpact.timing import OVERDUE_S
 
 SKEW_S = 60  # by which the nodes' clocks may differ
 ROUND_S = 300  # entries leave the log this often, many at a time
@@ -35,22 +32,6 @@ class Outlasting(NamedTuple):
     tenant: bytes = b""
     expires_s: float = inf
     date_s: float = inf
-
-
-class End(NamedTuple):
-    """When a call's blocks are to expire, by a node's clock."""
-
-    time_s: float  # that a write is given, if it needs one
-    latest_s: float  # it needs none if it ends by then
-
-    @classmethod
-    def of_call(cls, clock_s: float, age_s: float, expire_s: float) -> "End":
-        """The call's first OVERDUE_S count as one moment, so that no message of it shortens again
-        what another has."""
-        left_s = with_lead(min(expire_s, MAX_TERM_S)) - age_s
-        latest_s = clock_s + max(expire_s - max(age_s - OVERDUE_S, 0.0), 0.0)
-        # A time that has come is written as 0, which has come by every node's clock.
-        return cls(clock_s + left_s if left_s > 0 else 0.0, latest_s)
 
 
 class _Expiry(NamedTuple):

@@ -34,13 +34,12 @@ from kvpact.protocol.messages import (
 )
 from kvpact.protocol.queries import AskIdentities, AskStats, AskTenants, AskWiped
 from kvpact.protocol.relays import Entrust, Forks
-from kvpact.protocol.shortening import Expire, Itemize, Shorten
 from kvpact.protocol.vouching import Doubt, Vouch
 
 WriteRequest = Put | Ask | Claim | Settle | Abstain | Hold
 BlockRequest = WriteRequest | Get | Lookup | Walk | Mark | Prefetch | Release | Withdraw | Drop
 NodeRequest = Ping | AskClocks | Trial | Echo | Identify | AskStats | AskIdentities | AskMap | Hand
-LogRequest = Revoke | AskLog | Vouch | Doubt | Shorten | Expire | Itemize
+LogRequest = Revoke | AskLog | Vouch | Doubt
 TenantRequest = AskWiped | AskTenants
 CopyRequest = Check | Parcel | Load | Copy | Roster | AskOwed | Forks | Entrust
 Request = BlockRequest | Watch | NodeRequest | LogRequest | CopyRequest | TenantRequest

@@ -33,9 +33,9 @@ UPGRADE = 7  # no subject; the number is the level that is in force from now on
 RACK = 8  # the subject is a node's position in a fixed list, and its rack; the number is a version
 # 9 and 11 are in `horizons.py`.
 PAIRS = 10  # no subject; a number stands for some tenants
-LIFE, CENSUS = 20, 21  # for replicas of release 0.11; see `node/serve/old_replicas.py`
+LIFE, CENSUS = 20, 21  # old logs have them, for replicas of release 0.11
 ERA = 30  # as an erasure, but it only begins the era, and leaves earlier writes alone
-# 40 is in `backends/valkey/blankets.py`.
+# 40 is in `migrations/valkey/shortening.py`.
 # 50 to 56 are in `notices.py`.
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 EVERY_TENANT = bytes(TENANT_BYTES)  # in an ERA

@@ -10,19 +10,20 @@ In an upgraded store that rises only with `kvpact upgrade`, so until then every 
 
 PROTOCOL_VERSION = 10
 
-RELEASE = "0.12.0"
+RELEASE = "0.13.0"
 OLDEST_LEVEL = 10  # of release 0.9, whose greetings name none
 TERMS_LEVEL = 11  # of 0.10: a write may have terms, such as a tenant or an expiry
 NAMES_LEVEL = 12  # of 0.11: a node finds a block's writes by its name, at any place
-ENDS_LEVEL = 13  # a write's expiry never changes
-LEVEL = 13
-LEAST_PEER_LEVEL = NAMES_LEVEL  # of any replica or node that this release works with
+ENDS_LEVEL = 13  # of 0.12: a write's expiry never changes
+LEVEL = 14
+LEAST_PEER_LEVEL = ENDS_LEVEL  # of any replica or node that this release works with
+
+_RELEASES = {TERMS_LEVEL: "0.10", NAMES_LEVEL: "0.11"}
 
 
 def too_old(role: str, level: int) -> str:
     """Why a peer below LEAST_PEER_LEVEL is refused."""
-    release = "0.10" if level == TERMS_LEVEL else "0.9"
     return (
-        f"the {role} runs kvpact {release}, and {RELEASE} works only beside 0.11 and later; "
-        f"upgrade the {role}"
+        f"the {role} runs kvpact {_RELEASES.get(level, '0.9')}, and {RELEASE} works only beside "
+        f"0.12 and later; upgrade the {role}"
     )

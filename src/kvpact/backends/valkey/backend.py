@@ -12,7 +12,6 @@ from kvpact.backends.valkey.forwarder import Forwarder, Verdict
 from kvpact.backends.valkey.keys import HASH_SLOTS, hash_slot
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.neighbours import Neighbours
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.tags import Demands
 from kvpact.backends.valkey.topology import Topology
@@ -39,7 +38,6 @@ class ValkeyBackend:
         self.racks: dict[str, str] = {}
         assert isinstance(context.network, TcpNetwork), "links use real sockets"
         self.demands = Demands(context.network.secrets[0], context.key_ids)
-        self.neighbours = Neighbours(location, context.log)
         self._topology: Topology | None = None
         self._clients: dict[str, ValkeyClient] = {}
         loop = context.network.loop
@@ -50,7 +48,6 @@ class ValkeyBackend:
             self._worth_asking,
             self._adopt,
             self._reached,
-            self.neighbours,
         )
         self._forwarder = Forwarder(location, loop, lambda slot: self.owners[slot], self.redirected)
         start_thread(self._follower.run)
@@ -77,7 +74,7 @@ class ValkeyBackend:
     # What the clients ask for, and report.
 
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None:
-        self._forwarder.forward(verdicts, self.neighbours.shorten, done)
+        self._forwarder.forward(verdicts, done)
 
     def redirected(self, node: str) -> None:
         self._follower.redirected(node)
@@ -87,7 +84,6 @@ class ValkeyBackend:
 
     def connected(self, node: str, setup: Setup) -> None:
         """Every link to the server has opened."""
-        self.neighbours.have_been_seen |= setup.has_0_11
         if self._topology is None and setup.advice:
             log.warning("Valkey at %s %s", node, setup.advice)
         self._adopt(setup.topology)

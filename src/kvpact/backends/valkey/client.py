@@ -13,12 +13,10 @@ from kvpact.backends.valkey.forwarder import Verdict
 from kvpact.backends.valkey.jobs import (
     MOVED,
     AskBans,
-    AskFirstLife,
     BatchJob,
     Check,
     MarkFork,
     Open,
-    PublishThroughRelease011,
     ReadLog,
     Revoke,
     WalkJob,
@@ -29,7 +27,6 @@ from kvpact.backends.valkey.jobs import (
 )
 from kvpact.backends.valkey.link import ValkeyLink
 from kvpact.backends.valkey.location import ValkeyLocation
-from kvpact.backends.valkey.neighbours import Neighbours
 from kvpact.backends.valkey.preparation import Setup
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.slices import fields_of
@@ -48,7 +45,6 @@ class Cluster(Protocol):
     """Knows all the servers."""
 
     demands: Demands
-    neighbours: Neighbours
 
     def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None: ...
 
@@ -114,30 +110,12 @@ class ValkeyClient:
             self._begin_era()
         if _may_hit(batch) and self._age_s(task) > OVERDUE_S:
             self._ask_bans(task)  # it may be stopped before it can ask at its end
-        if step is Step.PUT and not task.wanted:
-            self._note_life(link, task)
         link.add(job, partial(self._check_bans, job))
 
     def _begin_era(self) -> None:
         """So that no erasure which the server has lost takes new writes, if it is brought back."""
         if self.setup:
             self._enter(self._context.log.shared_era_from(self.setup.log_began_s))
-
-    def _note_life(self, link: ValkeyLink, task: Task) -> None:
-        """See `neighbours.py`."""
-        neighbours, terms = self._cluster.neighbours, task.terms or NO_TERMS
-
-        def enter() -> None:
-            if neighbours.shorten:
-                self._enter(neighbours.lives.entries_for(terms.tenant, terms.expire_s))
-
-        def answered() -> None:
-            self._listener.revoked(self.node, question.entries)
-            enter()
-
-        if neighbours.are_possible and not neighbours.shorten:
-            link.add(question := AskFirstLife(), answered)
-        enter()
 
     def _enter(self, entries: list[bytes]) -> None:
         """Into the log of this server, ahead of its next batch, and into those of all others."""
@@ -155,9 +133,6 @@ class ValkeyClient:
             # Neither has a write to abort, and a late rank must still find the block.
             elif code not in (codes.HIT, codes.OUTLASTS):
                 steps[b"publish" if code == codes.STORED else b"abort"].append(position)
-        if (stored := steps.get(b"publish")) and self._cluster.neighbours.shorten:
-            writes = keys_at(notice, stored), tickets_at(notice, stored)
-            self._links[0].add(PublishThroughRelease011(*writes))
         calls = [(step, keys_at(notice, at), tickets_at(notice, at)) for step, at in steps.items()]
         job = WriteSteps(calls)
         self._links[0].add(job, partial(self._settled, job, done))

@@ -8,10 +8,10 @@ from functools import partial
 from queue import Empty, Full, Queue
 
 from kvpact.backends.valkey import log
+from kvpact.backends.valkey.blankets import Blankets
 from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.members import Members
-from kvpact.backends.valkey.neighbours import Neighbours
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
 from kvpact.net.links import EventLoop
@@ -29,7 +29,6 @@ class TopologyFollower:
         servers: Callable[[], list[str]],
         adopt: Callable[[Topology], None],
         reached: Callable[[str, str, float], None],
-        neighbours: Neighbours,
     ) -> None:
         """`servers` gives those to try in turn. `reached` is told an address, the process that
         answered there, and when it was dialled. It and `adopt` are called on the loop's thread."""
@@ -37,7 +36,7 @@ class TopologyFollower:
         self._servers, self._adopt, self._reached = servers, adopt, reached
         self._adopted, self._members = adopted, Members(location)
         self._redirecting: Queue[str] = Queue(maxsize=1)
-        self._neighbours, self.is_wanted = neighbours, True
+        self._blankets, self.is_wanted = Blankets(location), True
 
     def redirected(self, address: str) -> None:
         """The server has turned a block away, so it knows more than this executor."""
@@ -60,7 +59,7 @@ class TopologyFollower:
                         self._call_loop(partial(self._adopt, topology))
                     if topology.myself not in topology.idle:
                         log.catch_up(server)
-                        self._neighbours.close_blankets(server, adopted)
+                        self._blankets.close_open(server, adopted)
                     break
             time.sleep(SHORTEST_GAP_S)
 

@@ -17,7 +17,6 @@ from kvpact.backends.valkey.keys import slot_of_key
 from kvpact.backends.valkey.link import start_thread
 from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.server import Server
-from kvpact.migrations.valkey.shortening import LIBRARY_OF_0_11
 from kvpact.net.links import EventLoop
 
 TIMEOUT_S = 0.5
@@ -47,13 +46,10 @@ class Forwarder:
         self._location, self._call_loop = location, loop.call_from_thread
         self._owner, self._redirected = owner, redirected
         self._parcels: SimpleQueue[_Parcel] = SimpleQueue()
-        self._started = self._through_0_11 = False
+        self._started = False
 
-    def forward(
-        self, verdicts: list[Verdict], through_0_11: bool, done: Callable[[], None]
-    ) -> None:
-        """Called on the loop's thread, as `done` will be. See `neighbours.py`."""
-        self._through_0_11 = through_0_11
+    def forward(self, verdicts: list[Verdict], done: Callable[[], None]) -> None:
+        """Called on the loop's thread, as `done` will be."""
         self._parcels.put(_Parcel(verdicts, done, time.monotonic()))
         if not self._started:
             self._started = True
@@ -85,9 +81,6 @@ class Forwarder:
                 for step, key, ticket in some:
                     name, *more = step.split()
                     words = name, key, b"%016x" % ticket, *more
-                    if self._through_0_11 and name == b"publish":
-                        with suppress(ServerError):  # the server may lack that library
-                            server.ask("FCALL", LIBRARY_OF_0_11, 0, *words)
                     if server.call(*words)[0] == MOVED:
                         self._redirected(address)
                     else:

@@ -23,7 +23,6 @@ from kvpact.backends.valkey.slices import Loan, SliceFields
 from kvpact.backends.valkey.stream import REDIRECTS, RedirectError, Stream, command
 from kvpact.backends.valkey.tags import Demands
 from kvpact.keys.identity import ID_BYTES, split_ids
-from kvpact.migrations.valkey.shortening import LIBRARY_OF_0_11
 from kvpact.protocol import codes
 from kvpact.protocol.keeping import with_lead
 from kvpact.protocol.messages import HELD, LogPage, Reach, Serial
@@ -87,19 +86,6 @@ class Open(LinkJob):
 
     def receive(self, stream: Stream) -> bool:
         self.log_sum = unhexlify(stream.string())
-        return True
-
-
-class AskFirstLife(LinkJob):
-    """Servers announce nothing, so an offload asks whether release 0.11 has begun to keep lives."""
-
-    entries: list[bytes]
-
-    def send(self, stream: Stream) -> None:
-        stream.send([library_call(b"first_life")])
-
-    def receive(self, stream: Stream) -> bool:
-        self.entries = split_entries(unhexlify(stream.string()))
         return True
 
 
@@ -196,22 +182,6 @@ class WriteSteps(LinkJob):
             for key, ticket, code in zip(keys, tickets, answer, strict=True)
             if code == MOVED
         ]
-
-
-class PublishThroughRelease011(LinkJob):
-    """See `neighbours.py`. This release's step must follow, and tells what became of the writes."""
-
-    def __init__(self, keys: list[bytes], tickets: Sequence[int]) -> None:
-        writes = pack_writes(keys, tickets)
-        self._command = command(b"FCALL", LIBRARY_OF_0_11, b"0", b"publish", *writes)
-
-    def send(self, stream: Stream) -> None:
-        stream.send([self._command])
-
-    def receive(self, stream: Stream) -> bool:
-        if (line := stream.line()).startswith(b"$"):  # it is an error if the server lacks it
-            stream.skip_string(int(line[1:]))
-        return True
 
 
 class BatchJob(LinkJob):

@@ -9,7 +9,6 @@ from kvpact.backends.valkey.restarts import hear_from_members
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
 from kvpact.migrations.valkey import labels
-from kvpact.migrations.valkey.shortening import LIBRARY_OF_0_11
 
 OLDEST_VERSION = (7, 2)
 
@@ -19,7 +18,6 @@ class Setup:
     topology: Topology
     process: str  # differs between servers, and after a restart
     advice: str = ""
-    has_0_11: bool = False  # that release's library
     log_began_s: int = 0  # by the server's clock
 
 
@@ -41,8 +39,8 @@ def prepare(server: Server) -> Setup:
     cluster = labels.Cluster(topology.myself, others) if topology.clustered else None
     opened = labels.open_blocks(server, cluster, partial(log.add, server))
     advice = [opened, _eviction_advice(server)]
-    has_0_11, began_s = server.has_library(LIBRARY_OF_0_11), server.call("began")
-    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), has_0_11, began_s)
+    began_s = server.call("began")
+    return Setup(topology, about["run_id"], ". It ".join(filter(None, advice)), began_s)
 
 
 def _eviction_advice(server: Server) -> str:

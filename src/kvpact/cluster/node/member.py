@@ -49,7 +49,7 @@ from kvpact.protocol.messages import (
     Relocation,
 )
 from kvpact.protocol.revocations import Log, split_entries
-from kvpact.protocol.version import ENDS_LEVEL, LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import LEVEL, TERMS_LEVEL
 from kvpact.timing import HEARTBEAT_S, TICK_S
 
 PEERS_ASKED = 4  # for their maps and logs, about once a second while etcd is away
@@ -68,7 +68,6 @@ class View(NamedTuple):
     log_count: int
     is_polled: bool = False  # lately, by an editor with the same map and log
     is_caught_up: bool = True
-    level_in_force: int = LEVEL
     has_relocated: bool = False  # so ranks may have used it, whatever the map says
 
 
@@ -223,7 +222,7 @@ class Member:
         is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S
         return View(
             *(record, current, self._packed_map, self._latest, log.sum, len(log.entries)),
-            *(is_polled, self._is_caught_up, self._logs.level.in_force, self._has_relocated),
+            *(is_polled, self._is_caught_up, self._has_relocated),
         )
 
     def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:
@@ -288,12 +287,7 @@ class Member:
             return ()
         if self._is_in_touch:
             known.clear()
-        # A replica of 0.11 may shorten an expiry until the upgrade, and would pass this node over.
-        elif (
-            self._ranges.displaced
-            and self._is_caught_up
-            and self._logs.level.in_force >= ENDS_LEVEL
-        ):
+        elif self._ranges.displaced and self._is_caught_up:
             own = self._record
             known.merge([Relocation(own.volume.name, own.volume.address, own.started_s)])
             self._has_relocated = True

@@ -46,7 +46,6 @@ from kvpact.cluster.timing import (
     VISIT_S,
 )
 from kvpact.keys.identity import ID_BYTES
-from kvpact.protocol.version import ENDS_LEVEL
 from kvpact.timing import RECOVERY_S
 
 RECORDS_A_SECOND = 2500  # that one editor reads
@@ -187,8 +186,7 @@ class Rounds:
             self.trouble = ""
             change = change or self._rewrite(snapshot, own, view) or self._edit(volume.name)
         if not self.trouble:
-            # Until then a replica of 0.11 may shorten an expiry, and the copy would confirm that.
-            self._may_rename = volume.has_directory and view.level_in_force >= ENDS_LEVEL
+            self._may_rename = volume.has_directory
         if change and self._etcd.commit(change):
             if change.cause:
                 log.info("%s", change.cause)

@@ -65,7 +65,6 @@ def of_keys(task: Task, terms: Terms, vote: Vote, progress: Progress) -> Amendin
         terms=terms,
         called_s=task.progress.taken_s,
         amends_offload=task.offload is not None,
-        made={task.stamps[at] for at in positions if task.codes[at] == codes.STORED},
         progress=progress,
     )
     return Amending(lookup, vote, positions, task.count)

@@ -5,7 +5,7 @@ local note_shortening, shortened_ms, blanketed_ms, end_of_0_10_ms
 
 do
   local EXPIRY = '0900000000' -- the start of a tenant's id follows
-  local LIFE, CENSUS, CLOSING = '1400000000000000', '1500000000000000', '2800000000000000'
+  local CLOSING = '2800000000000000'
   local DEBT, BLANKET, RECEIPT = 'deff', 'ddff', 'dcff' -- in place of the top of an expiry's stamp
   local SLOTS_A_LIST, NO_TENANT, ALL_TENANTS = 256, '0000000000', 'ffffffffff'
   local SHORTEST_MS = 3000 -- that a blanket stays open, or a server that only some reach would fill the log
@@ -15,7 +15,7 @@ do
   local debts = {} -- by a block's name: when each call began, and the time that it gave
   local blankets = {} -- by the start of a tenant's id, and then by the first of some hash slots
   local open, closed_ms = {}, {} -- by the digest of a blanket's entry
-  local offered_ms, first_life = 0, nil
+  local offered_ms = 0
 
   -- The end of its block's id, which is the same at every place.
   local function name_in(key)
@@ -78,8 +78,6 @@ do
     elseif kind == CLOSING then
       local at_ms = little_endian(sub(entry, 49))
       closed_ms[subject], open[subject] = math.min(at_ms, closed_ms[subject] or at_ms), nil
-    elseif kind == LIFE or kind == CENSUS then
-      first_life = first_life or entry
     end
   end
 
@@ -124,11 +122,6 @@ do
     if ends_ms < 0 then return math.huge end
     call('HSET', key, 'expires', string.format('%.0f', ends_ms))
     return ends_ms
-  end
-
-  -- Answers an entry that shows that release 0.11 has been given an `expire_s` here, if there is one.
-  function requests.first_life()
-    return first_life or ''
   end
 
   -- Answers the entries of the blankets that the caller should try to close.

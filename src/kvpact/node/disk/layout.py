@@ -37,11 +37,16 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.volume.volume import NO_ID as NO_ID
 from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.version import LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import ENDS_LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import MAX_RANKS, format_size
 
 MAGIC, PLAIN_VERSION, TERMS_VERSION, VERSION = b"kvpact.d", 1, 2, 4
-VERSIONS = {OLDEST_LEVEL: PLAIN_VERSION, TERMS_LEVEL: TERMS_VERSION, NAMES_LEVEL: 3, LEVEL: VERSION}
+VERSIONS = {  # by the level that brought each
+    OLDEST_LEVEL: PLAIN_VERSION,
+    TERMS_LEVEL: TERMS_VERSION,
+    NAMES_LEVEL: 3,
+    ENDS_LEVEL: VERSION,
+}
 SECTOR_BYTES, PAGE_BYTES = 512, 4096
 LEAST_CELL_BYTES, MOST_CELL_BYTES, WANTED_CELLS = 64 << 10, 1 << 30, 64
 PAGED_BYTES = 256 << 10  # blocks of this size and more take whole pages, and others whole sectors

@@ -24,10 +24,7 @@ from kvpact.timing import RECOVERY_S, SYNC_WAIT_S
 class Amending:
     """An `Attempt`. It waits only for the drives, and for the nodes with second copies."""
 
-    def __init__(
-        self, channel: Channel, lookup: Lookup, amendment: Amendment, refusal: int = codes.OUTLASTS
-    ) -> None:
-        """`refusal` is the code for a write that ends later than the amendment asks."""
+    def __init__(self, channel: Channel, lookup: Lookup, amendment: Amendment) -> None:
         self._channel, self._id = channel, lookup.id
         self._index, self._asked_s = channel.node.index, channel.node.loop.now
         self._blocks = unpack_ids(lookup.blocks)
@@ -36,13 +33,13 @@ class Amending:
         self._stamps, clock_s = stamps, self._index.clock_s
         self._wanted = amendment.on_arrival(clock_s)
         self._until_s = amendment.retain_s and retained_until(clock_s, amendment.retain_s)
-        # An offload's writes got their time after it began. Release 0.10 does not say who calls.
+        # An offload's writes got their time after it began.
         self._own_s = self._wanted.retained_s - amendment.age_s - RECOVERY_S
         self._is_readers = amendment.is_readers
         self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
         self._writes, copying = list(zip(self._blocks, stamps, strict=True)), channel.node.copying
         expires = amendment.expire_s is not None
-        self._outlasting = self._find_outlasting(lookup.filter, refusal) if expires else {}
+        self._outlasting = self._find_outlasting(lookup.filter) if expires else {}
         pairs = copying.pairs_of(channel.store_id) if self._until_s else None
         amended = [write for write in self._writes if write not in self._outlasting]
         self._seconding = Seconding(copying.copier, pairs, amended, self._until_s, self._wake)
@@ -90,9 +87,7 @@ class Amending:
     def _wake(self) -> None:
         self._channel.node.settled = True
 
-    def _find_outlasting(
-        self, accepted: Filter | None, refusal: int
-    ) -> dict[tuple[bytes, int], int]:
+    def _find_outlasting(self, accepted: Filter | None) -> dict[tuple[bytes, int], int]:
         """Each with its code."""
         ends, dates, latest_s = self._ends(), self._channel.node.dates, self._wanted.expires_s
         # A hit of the offload that has gone since stays a hit, as with no expiry.
@@ -103,7 +98,7 @@ class Amending:
             if stamp in ends and dates.timer_at_end_s(ends[stamp], stamp, None) > latest_s:
                 # The timer is behind after a reboot, so the date may still end it in time.
                 if dates.timer_at_end_s(ends[stamp], stamp, accepted) > latest_s:
-                    found[block, stamp] = refusal
+                    found[block, stamp] = codes.OUTLASTS
                 elif accepted and not accepted.is_sure:
                     found[block, stamp] = codes.CLOCK
         return found

@@ -68,7 +68,6 @@ class Logs:
         self.implied: Callable[[list[bytes]], list[bytes]] = lambda _: []
         # The entries that pay these debts of a store, and then the debts that are paid.
         self.pay: Callable[[bytes, list[bytes]], list[bytes]] = lambda _, debts: debts
-        self.lacks_a_drive: Callable[[], bool] = bool  # for which `pay` would keep them
         self._tier: Tier | None = None
         self._unsaved: dict[bytes, dict[bytes, None]] = {}  # by store: on their way to the drives
         self._unsaved_bans: dict[bytes, set[bytes]] = {}  # by store, also those that were refused

@@ -55,11 +55,12 @@ from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_
 from kvpact.node.volume.timer import noted_s
 from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
-from kvpact.protocol.version import LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
+from kvpact.protocol.version import ENDS_LEVEL, LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
 from kvpact.sizes import format_size
 from kvpact.timing import DRIVE_REST_S
 
-FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8, NAMES_LEVEL: 9, LEVEL: 10}  # by the level in force
+# By the level in force. The number keeps earlier releases out, even where no file differs.
+FORMATS = {OLDEST_LEVEL: 7, TERMS_LEVEL: 8, NAMES_LEVEL: 9, ENDS_LEVEL: 10, LEVEL: 11}
 FORMAT_VERSION = FORMATS[LEVEL]
 HEADER, BLOCKS, LEDGER, DIGEST, LOG = FILES = (
     "kvpact.json",

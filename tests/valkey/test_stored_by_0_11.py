@@ -1,4 +1,4 @@
-"""What real replicas of earlier releases were confirmed holds, before and during a roll."""
+"""What real replicas of earlier releases were confirmed holds once they have stopped."""
 
 import os
 import time
@@ -11,11 +11,9 @@ from retention.prompts import answered
 
 from kvpact import Reason
 from kvpact.backends.valkey import log
-from kvpact.cli import main
-from kvpact.migrations.valkey.shortening import LIBRARY_OF_0_11
 from tests.valkey.earlier_replica import EarlierReplica
 from tests.valkey.entries import debt
-from tests.valkey.steps import call, count_hits, is_block, restart
+from tests.valkey.steps import call, count_hits, restart
 from tests.valkey.test_saved_log import link_to
 
 PYTHONS = {
@@ -76,46 +74,6 @@ def test_a_store_keeps_its_times_and_its_earlier_times(cluster, start, earlier, 
         Reason.OUTLASTS,
     )
     assert set(answered(new, "lookup", keys, expire_s=DAY_S - 600).reasons) == {Reason.OUTLASTS}
-
-
-def test_0_11_ends_a_write_of_this_release_that_it_finds(cluster, start, earlier):
-    store = (server,) = start()
-    old, new = earlier(store), cluster.replica(1, store=store.url)
-    keys, spared = offload(new, [b"a"]), offload(new, [b"b"])
-    dumps = [(key, 0, server.ask("DUMP", key)) for _, key in store.held()]
-    assert count_hits(old, keys)
-    offload(old, [b"a"], expire_s=0)
-    for dump in dumps:  # as a backup would
-        server.ask("RESTORE", *dump, "REPLACE")
-    assert (count_hits(new, keys), count_hits(new, spared), count_hits(old, spared)) == (0, 1, 1)
-    assert server.ask("FUNCTION", "LIST", "LIBRARYNAME", LIBRARY_OF_0_11)
-
-
-def hidden_chat(replica, store, name):
-    """Stores it behind a fork point, which is then evicted. Returns its hashes and exact key."""
-    prompt, before = b"before " + name, set(store.held())
-    offload(replica, [prompt])
-    for other in b"first", b"second":
-        replica.run("match", [prompt, other])
-    ((server, key),) = [each for each in set(store.held()) - before if is_block(each[1])]
-    _, exact_key = offload(replica, [prompt, name])
-    server.ask("DEL", key)
-    return [prompt, name], exact_key
-
-
-@pytest.mark.parametrize("is_upgraded", [False, True])
-def test_0_11_ends_a_write_of_this_release_at_another_place(cluster, start, earlier, is_upgraded):
-    """It has read the server's keys before, and has found no life that is longer than its own."""
-    old = earlier(store := start())
-    old.run("lookup", [b"first"])  # by when its library is there
-    if is_upgraded:
-        assert main(["upgrade", "--store", store.url]) == 0
-    new = cluster.replica(1, store=store.url)
-    offload(old, [b"first"], expire_s=0)
-    (hashes, ended), (_, spared) = (hidden_chat(new, store, name) for name in (b"a", b"b"))
-    assert count_hits(new, [ended, spared]) == 2
-    offload(old, hashes, expire_s=0)
-    assert (count_hits(new, [ended]), count_hits(new, [spared])) == (0, 1)
 
 
 def fill_log_with_debts(store):

@@ -1,10 +1,5 @@
-"""Keeps true what replicas of release 0.11 are confirmed while they work beside this one.
-
-They still shorten expiries, through their own library, and this release's library obeys their
-entries. `migrations/valkey/shortening.py` explains those. But they must also find this release's
-writes. So in a store where they have used `expire_s`, each offload enters its life, and is
-published through their library, which finds a block by its name only if it has published it.
-"""
+"""Closes the blankets that replicas of release 0.11 have left open, which would refuse long-lived
+writes for good. `migrations/valkey/shortening.py` explains them."""
 
 import threading
 from binascii import unhexlify
@@ -18,29 +13,15 @@ from kvpact.backends.valkey.location import ValkeyLocation
 from kvpact.backends.valkey.preparation import prepare
 from kvpact.backends.valkey.server import Server
 from kvpact.backends.valkey.topology import Topology
-from kvpact.migrations.valkey.shortening import Lives, closing_of, receipt_for, slots_of
-from kvpact.protocol.revocations import Log, upgrade_to
-from kvpact.protocol.version import ENDS_LEVEL
+from kvpact.migrations.valkey.shortening import closing_of, receipt_for, slots_of
 from kvpact.timing import NODE_SILENCE_S
 
-_UPGRADED = upgrade_to(ENDS_LEVEL)
 
+class Blankets:
+    def __init__(self, location: ValkeyLocation) -> None:
+        self._location, self._closing = location, threading.Lock()
 
-class Neighbours:
-    def __init__(self, location: ValkeyLocation, own_log: Log) -> None:
-        self.lives = Lives(own_log)
-        self.have_been_seen = False  # some server has their library
-        self._location, self._log, self._closing = location, own_log, threading.Lock()
-
-    @property
-    def are_possible(self) -> bool:
-        return self.have_been_seen or _UPGRADED not in self._log
-
-    @property
-    def shorten(self) -> bool:
-        return self.are_possible and self.lives.are_kept
-
-    def close_blankets(self, server: Server, topology: Topology) -> None:
+    def close_open(self, server: Server, topology: Topology) -> None:
         """Those that `server` knows to be open, since whoever opened them may have gone. That dials
         servers which may be away, and so gets a thread of its own. What fails is offered again."""
 
@@ -53,7 +34,7 @@ class Neighbours:
 
 
 def _close(location: ValkeyLocation, topology: Topology, blankets: Sequence[bytes]) -> None:
-    """While a blanket's servers are away, a replica of 0.11 would only open another."""
+    """A blanket stays open while any of its servers is away."""
     with suppress(ServerError), ExitStack() as stack:
         reached = {}
         for address in topology.servers:
@@ -64,7 +45,7 @@ def _close(location: ValkeyLocation, topology: Topology, blankets: Sequence[byte
         if due := [each for each in blankets if owners[each] and owners[each] <= reached.keys()]:
             for server in reached.values():
                 log.bring(server, [*due, *map(receipt_for, due)])
-                log.save(server)  # which takes the receipts to the library of 0.11
+                log.save(server)
             now_ms = max(_date_ms(reached[owner]) for each in due for owner in owners[each])
             for server in reached.values():
                 log.bring(server, [closing_of(each, now_ms) for each in due])
