@@ -6,6 +6,7 @@ from unittest.mock import patch
 
 import pytest
 from cluster import Cluster
+from parallel.stalls import Stalls
 
 from kvpact.client import process
 from kvpact.harness.cluster.drive import why_no_drives
@@ -58,6 +59,13 @@ def cluster(rank_layout):
     with Cluster() as cluster:
         cluster.together = rank_layout == "together"
         yield cluster
+
+
+@pytest.fixture
+def stalls():
+    """For a call that may fail only if the machine stood still. See docs/testing.md."""
+    with Stalls() as stalls:
+        yield stalls
 
 
 @pytest.fixture

@@ -23,6 +23,7 @@ from kvpact.lifetime import STORE_OWNER
 from parallel import costs
 from parallel.cores import POLL_S, QUEUE_VARIABLE, Queue
 from parallel.isolation import isolate
+from parallel.stalls import SKIPPED
 
 
 def pytest_addoption(parser):
@@ -140,9 +141,12 @@ class Run:
         hook.pytest_runtest_logreport(report=report)
         if report.failed:  # now, since the summary may be minutes away
             self._say(f"FAILING on {len(child.cores)} cores: {report.nodeid}")
+            self._say(f"BECAUSE {_error_line(report)}")
             self._say(report.longreprtext)
             for title, text in report.sections:
                 self._say(f"--- {title}\n{text}")
+        elif report.skipped and SKIPPED in (why := _reason_of_skip(report)):
+            self._say(f"STALLED {report.nodeid}: {why.partition(SKIPPED)[2].strip()}")
         if report.when == "teardown":
             hook.pytest_runtest_logfinish(nodeid=report.nodeid, location=report.location)
 
@@ -150,6 +154,16 @@ class Run:
         writer = self._config.get_terminal_writer()
         writer.line(("\n" if writer.width_of_current_line else "") + text)
         writer.flush()
+
+
+def _error_line(report):
+    crash = getattr(report.longrepr, "reprcrash", None)
+    return (crash.message if crash else report.longreprtext).strip().partition("\n")[0]
+
+
+def _reason_of_skip(report):
+    """An expected failure counts as skipped too, but has a traceback in this place."""
+    return report.longrepr[2] if isinstance(report.longrepr, tuple | list) else ""
 
 
 class Child:

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -31,6 +32,12 @@ def test_follows_one_that_died():
 def test_known_bug():
     assert False
 
+def test_stalled():
+    pytest.skip("stalled: for 1.2 s")
+
+def test_skipped():
+    pytest.skip("no drive")
+
 @pytest.fixture
 def broken_at_its_end():
     yield
@@ -51,10 +58,12 @@ def run_pytest(folder, tests):
 def test_every_outcome_is_reported_once(tmp_path):
     done = run_pytest(tmp_path, SAMPLE)
     assert done.returncode == 1
-    assert "2 failed, 3 passed, 1 xfailed, 1 warning, 1 error" in done.stdout
+    assert "2 failed, 3 passed, 2 skipped, 1 xfailed, 1 warning, 1 error" in done.stdout
     while_running = done.stdout.partition("= ERRORS =")[0]
     for said in ("::test_fails", "what it printed", "its process ended with status 0"):
         assert said in while_running
+    assert "::test_fails\nBECAUSE assert (1 + 1) == 3\n" in while_running
+    assert re.findall("STALLED (.*)", done.stdout) == ["test_sample.py::test_stalled: for 1.2 s"]
 
 
 @pytest.mark.skipif(subprocess.call(["sh", "-c", "unshare -mn true 2>&-"]), reason="needs root")
