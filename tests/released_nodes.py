@@ -23,9 +23,9 @@ from kvpact import Executor, HostPool, Namespace
 
 RELEASES = {"aed237f": 1, "d101ca9": 2, "10c6a28": 3, "3996df4": 4, "a72ce54": 5}  # and formats
 WITH_WITNESSES = list(RELEASES)
-RELEASES |= {"162b8f6": 6, "cb55796": 7, "451f76b": 8, "1fe38c64": 9}
+RELEASES |= {"162b8f6": 6, "cb55796": 7, "451f76b": 8, "1fe38c64": 9, "aeda2901": 10}
 # Their nodes of a list also have a drive each, of that format.
-WITH_DRIVES = {"cb55796": 1, "451f76b": 2, "1fe38c64": 3}
+WITH_DRIVES = {"cb55796": 1, "451f76b": 2, "1fe38c64": 3, "aeda2901": 4}
 ROLLED_BACK = "80f26a1"  # release 0.5
 FORMATS = RELEASES | {ROLLED_BACK: 5}
 HOST, CAPACITY = "127.77.3.1", "1MiB"
