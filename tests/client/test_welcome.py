@@ -187,3 +187,23 @@ def test_a_slow_node_does_not_prolong_an_overload():
     model.run(3, 6)
     model.run(0.8, 2, slow_share=0.5)
     assert model.run(0.8, 2, slow_share=0.5)[0] == 0
+
+
+@pytest.mark.parametrize("gaps_s", [[0.05] * 2000, [3600]], ids=["a slight overload", "a pause"])
+def test_a_long_time_with_no_queue_lets_all_in_though_the_core_stays_busy(gaps_s):
+    """K1217."""
+    welcome, now = Welcome(), 0.0
+
+    def review(gap_s, operations):
+        nonlocal now
+        now += gap_s
+        for _ in range(10):
+            welcome.offered(), welcome.arrived()
+        return welcome.review(now, operations, 1.0, LoopUse(ran_s=now))
+
+    assert [review(0.05, 9 * n) for n in range(60)][-1].turned_away
+    for number, gap_s in enumerate(gaps_s):
+        if number % 20 == 19:
+            welcome.dropped()
+        news = review(gap_s, 0)
+    assert not news.turned_away

@@ -16,7 +16,7 @@ cannot begin in time (`backlog.py`), and the share is such that this is little.
 journal/overload.md has the alternatives and their figures.
 """
 
-from math import exp, inf
+from math import exp, inf, log
 
 from msgspec import Struct
 
@@ -33,6 +33,7 @@ CARRIED_OPERATIONS = 500  # and the rate that is carried over this many, or RAMP
 GAIN = 0.35  # for a queue of twice the aim, about this much less is let in than has been carried
 AIM_DROPPED = 0.07  # of the requests that are let in. With fewer, the loop would often idle
 LOWEST_SHARE = 0.01
+LEAST_EXCESS = log(LOWEST_SHARE / 2) / GAIN  # with which even the lowest share becomes whole
 LEAST_CHANGE = 0.15  # ranks hear of a change at different times, and may then choose differently
 
 
@@ -124,7 +125,7 @@ class Welcome:
     def _choose_share(self, rate: float) -> None:
         excess = self._level - 1
         if self._calm_s > SWEEP_S:  # the shortage is over, so it opens ever faster
-            excess = -((self._calm_s / SWEEP_S) ** 2)
+            excess = max(-((self._calm_s / SWEEP_S) ** 2), LEAST_EXCESS)
         share = max(self._carried / rate, LOWEST_SHARE) * exp(-GAIN * excess)
         if share >= 1 and excess < 0:
             # In a slight overload, only the drops keep the queue short.
