@@ -20,6 +20,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Only a timer deletes, and a date only hides](timer-and-store-date.md)
 - [Bans that a node got under another list](foreign-bans.md)
 - [The state of release 0.12](state-0.12.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Ranks and their executor
 
@@ -108,6 +109,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Tenants, bans and security
 
+- [Passing on what a node has announced](heard-entries.md)
 - [The rank's part in the log of revocations](ranks-and-the-log.md)
 - [Erasing a tenant](tenant-erasure.md)
 - [Keeping a flood from the other tenants](tenant-fairness.md)

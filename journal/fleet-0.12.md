@@ -36,7 +36,7 @@ The second cluster was borrowed because one power cut on the first had favoured 
 ## What they show
 
 - **No answer was wrong.** Promises 1, 2 and 5 held in every run. No run had expiries or erasures.
-- **Each cluster's first run was far the worst,** whichever release it had, and before any fault. Our first guess, that K965's fix had doubled the calm hits, was wrong. Throw a run away first.
+- **Each cluster's first run was far the worst,** whichever release it had, and before any fault. Our first guess, that K965's fix had doubled the calm hits, was wrong. The cause was [K1210](bugs/K1210-log-entries-are-echoed.md), which a warm cache folder hides.
 - **Hits on time are level with 0.11,** within what its own runs differ by. So the changes stay. During a power cut, 0.12's mean is lower: 24% in four runs against 27% in three.
 - **After a power cut, 0.12 sheds offloads for about 3 s longer.** In each of those four runs, 76 to 109 were refused as `overloaded` 20 s and more after the nodes were back, against 10 to 26 with 0.11. K967's fix is not the cause. It was not traced, and K965's is the next to suspect.
 - **The aim of 99% is missed,** and short reloads are almost all late: 7-19% were on time in calm. So 192 nodes were not tried.

@@ -536,7 +536,7 @@ def notice_outlasts_its_node():
 
 
 def rank_does_not_save_its_log():
-    return _edit(LogExchange, "learn", "if self._copy:", "if False:")
+    return _edit(LogExchange, "_merge", "if self._copy:", "if False:")
 
 
 # Expiry.

@@ -717,3 +717,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1006](K1006-unread-key-is-never-sifted.md) | Fixed | On Valkey, a replaced write of 0.7 is served if its server could not show it at the upgrade |
 | [K1036](K1036-drain-among-full-pairs-never-ends.md) | Fixed | A drain among full nodes with two copies may never end |
 | [K1046](K1046-found-write-expires.md) | Open | On Valkey, an offload fails if the write that it finds expires during the call |
+| [K1169](K1169-going-back-serves-expired-blocks.md) | Gone with 0.11 | Expired blocks hit again on a node that goes back to 0.11 |
+| [K1199](K1199-blocks-end-early-beside-0.11.md) | Gone with 0.11 | Where 0.12 meets 0.11 after a reboot, blocks end early and a drain stands still |
+| [K1210](K1210-log-entries-are-echoed.md) | Fixed | Every executor passes each new entry of the log on to every node |
+| [K1217](K1217-overload-kills-the-executor.md) | Fixed | An executor dies of `OverflowError` after 45 s of slight overload |

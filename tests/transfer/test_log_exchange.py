@@ -56,6 +56,26 @@ def test_a_node_that_has_lost_its_log_gets_it_back_before_the_first_request():
     assert store.nodes["b"].requests[0] == (GET, 3)
 
 
+def test_a_ban_that_one_node_has_announced_reaches_another_ahead_of_the_next_request():
+    rank = Rank(store := Store("abab"))
+    store.run(0.2)
+    rank.transfers.nodes.revoked("a", entries([1]))
+    rank.finish(rank.start(GET, BLOCKS))
+    assert store.nodes["b"].requests == [(GET, 1)]
+
+
+def test_such_a_ban_follows_a_request_that_is_open_at_once():
+    rank = Rank(store := Store("abab"))
+    store.run(0.2)
+    store.nodes["b"].is_silent = True
+    rank.start(GET, BLOCKS)
+    store.run(0.1)
+    rank.transfers.nodes.revoked("a", entries([1]))
+    store.nodes["b"].is_silent = False
+    store.run(0.1)
+    assert store.nodes["b"].log.entries == entries([1])
+
+
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("rank_is", ["new", "running"])
 def test_no_request_goes_to_a_node_before_the_logs_of_slower_nodes_are_read(seed, rank_is):
@@ -153,7 +173,7 @@ def test_a_cache_folder_that_cannot_be_written_costs_only_a_warning(tmp_path, ca
 def test_a_reading_that_began_before_a_link_opened_does_not_count_for_it():
     """Its answer may be from before the revocation that the link's node has lost."""
     others = {"a": {"b": NODE_SILENCE_S}, "b": {}}
-    exchange = LogExchange(None, lambda: 0.0, lambda _: None, others.get, Vouching(list, bool))
+    exchange = LogExchange(None, float, lambda _: None, others.get, Vouching(list, bool), Random(0))
     a, b = Mock(log_sum=Log().sum), Mock(log_sum=b"unknown")
 
     def answer_with(log):

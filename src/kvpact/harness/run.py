@@ -56,6 +56,8 @@ def run(plan: Plan, say: Say, machine: str = "", log_path: Path | None = None) -
         history = History(plan.without_password(), [machine], CAUSES)
         context = Context(log, history.crashes.append)
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kvpact-")))
+        # What an earlier run left in the cache folder would hide the cost of a new store.
+        context.environment["XDG_CACHE_HOME"] = str(scratch / "cache")
         if any(fault.action == "crash" for fault in plan.faults):
             context.environment["KVPACT_CRASH_DIR"] = str(scratch)
         if isinstance(named := plan.named_store, FixedStore) and not plan.spread:

@@ -1,8 +1,9 @@
 """A rank's copy of its store's log of revocations, and how it keeps the nodes' copies whole.
 
 A node may come back with an old log, or none. So the rank compares logs whenever a link opens, and
-brings what the node lacks ahead of its first batch. Whatever it learns later goes at once to every
-node that it has a link to. No node thus serves this rank a block that the rank knows to be revoked.
+brings what the node lacks ahead of its first batch. Whatever it learns later goes to every node
+that it has a link to: at once, or if a node has announced it, as `heard_entries.py` says. But a ban
+never waits behind work. No node thus serves this rank a block that the rank knows to be revoked.
 
 The rank's own copy may be old too. So a link that has opened carries no work until the rank has
 read the other copies that it can reach anew: its machine's, and those of other nodes.
@@ -18,6 +19,7 @@ from random import Random
 from typing import NamedTuple, Protocol
 
 from kvpact.backends.base import NodeClient
+from kvpact.executor.transfer.heard_entries import HeardEntries
 from kvpact.executor.transfer.vouching import Vouching
 from kvpact.protocol.messages import LogPage, Offload
 from kvpact.protocol.notices import has_witness
@@ -67,16 +69,17 @@ class LogExchange:
         written_to: Callable[[str], None],
         call_others: Callable[[str], Mapping[str, float]],
         vouching: Vouching,
+        rng: Random,
     ) -> None:
         """`written_to` is told of each node that is sent something between its batches.
         `call_others` dials the nodes whose logs a node's new link waits for, and says how long each
         may be silent."""
         self.log = Log(copy.load() if copy else ())
-        self.sent_batches = 0  # so far. Whoever sends them counts them
+        self.sent_batches = 0  # so far
         self._erased_at: dict[bytes, int] = {}  # by tenant: that count when its era last rose
         self._copy, self._vouching = copy, vouching
         self._now, self._written_to, self._call_others = now, written_to, call_others
-        self._serials = count()
+        self._serials, self._heard = count(), HeardEntries(rng)
         # By node, while its link is open.
         self._clients: dict[str, NodeClient] = {}
         self._comparing: set[str] = set()
@@ -112,6 +115,8 @@ class LogExchange:
 
     def tick(self) -> None:
         now = self._now()
+        for node in self._heard.overdue(now):
+            self._pass_on(node, self._heard.take(node))
         if self._unanswered_s:
             self._unanswered_s = {n: at_s for n, at_s in self._unanswered_s.items() if at_s >= now}
         for node, wait in [] if self._unanswered_s else list(self._waits.items()):
@@ -122,7 +127,8 @@ class LogExchange:
                 wait.then()
 
     def vouch(self) -> None:
-        for node in self._vouching.vouch(self._read, self._begin_era):
+        informed = {node for node in self._read if not self._heard.may_lack_a_ban(node)}
+        for node in self._vouching.vouch(informed, self._begin_era):
             self._written_to(node)
 
     def read_again(self, node: str) -> None:
@@ -139,19 +145,31 @@ class LogExchange:
             self._written_to(node)
 
     def learn(self, entries: Iterable[bytes], source: str = "") -> None:
-        if new := self.log.merge(entries):
-            self._erased_at |= dict.fromkeys(erased_by(new), self.sent_batches)
-            if self._copy:
-                self._copy.add_later(new)
+        if new := self._merge(entries):
             for node in [node for node in self._read if node != source]:
-                self._bring(node, new)
-                self._written_to(node)
+                self._pass_on(node, new)
+
+    def hear(self, entries: Sequence[bytes], source: str, has_work: Callable[[str], bool]) -> None:
+        """That node has announced them. `has_work` says whether a node has a batch of ours."""
+        self._heard.remove(source, entries)
+        if has_witness(entries):  # a node may contradict it, and new links wait for that
+            return self.learn(entries, source)
+        if new := self._merge(entries):
+            others = [node for node in self._read if node != source]
+            self._heard.add(others, new, self._now())
+            for node in filter(has_work, others):
+                self._bring_bans(node)
+
+    def before_batch(self, node: str) -> None:
+        self.sent_batches += 1
+        self._bring_bans(node)
 
     def closed(self, node: str) -> None:
         self._clients.pop(node, None)
         self._read.pop(node, None)
         self._comparing.discard(node)
         self._waits.pop(node, None)
+        self._heard.take(node)
         self._vouching.closed(node)
 
     def is_awaited(self, node: str) -> bool:
@@ -160,6 +178,23 @@ class LogExchange:
     def unreachable(self, node: str) -> None:
         """An attempt to open a link to it has failed."""
         self._end_waits_for(node, next(self._serials))
+
+    def _merge(self, entries: Iterable[bytes]) -> list[bytes]:
+        """Returns those that were new."""
+        if new := self.log.merge(entries):
+            self._erased_at |= dict.fromkeys(erased_by(new), self.sent_batches)
+            if self._copy:
+                self._copy.add_later(new)
+        return new
+
+    def _bring_bans(self, node: str) -> None:
+        """The node owes the answer to a batch, so it needs no probe."""
+        if self._heard.may_lack_a_ban(node):
+            self._bring(node, self._heard.take(node))
+
+    def _pass_on(self, node: str, entries: list[bytes]) -> None:
+        self._bring(node, entries)
+        self._written_to(node)
 
     def _begin_era(self, started_s: float) -> None:
         if self.log.shared_eras:  # or a node begins one before any tenant writes

@@ -97,9 +97,13 @@ class NodeState:
         self.line_for = dict.fromkeys(Step, self.questions) | with_slices
 
     @property
+    def has_batches(self) -> bool:
+        return bool(self.questions.flying or self.reloads.flying or self.offloads.flying)
+
+    @property
     def waiting(self) -> bool:
         """Whether the node owes an answer."""
-        if self.questions.flying or self.reloads.flying or self.offloads.flying or self.probing:
+        if self.has_batches or self.probing:
             return True
         return self.linked and (bool(self.owed) or self.withdrawn_s > self.heard_s)
 

@@ -132,11 +132,13 @@ class Logs:
         if not (new := own.lacks(entries)):
             return True
         saving = self._unsaved.get(store_id, ())
-        if debts := [e for e in new if is_debt(e) and not are_paid and e not in saving]:
+        if not (new := [entry for entry in new if entry not in saving]):
+            return False
+        if debts := [entry for entry in new if is_debt(entry) and not are_paid]:
             others = [entry for entry in new if not is_debt(entry)]
             self._index.revoke(debts)
             self.add(store_id, self.pay(store_id, debts) + others, are_paid=True)
-            return not self.of(store_id).lacks(new)
+            return not self.of(store_id).lacks(entries)
         if implied := self.implied(new):
             new = own.lacks(implied + new)
         if sum(len(each.entries) for each in self._by_store.values()) + len(new) > MAX_ENTRIES:
