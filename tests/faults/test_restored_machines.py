@@ -1,6 +1,7 @@
 """K6, X9 and X34: a node of a fixed list serves no old block while only absent nodes may know of
 its ban."""
 
+import json
 import shutil
 import time
 from unittest.mock import Mock
@@ -11,16 +12,20 @@ from cluster import eventually
 from disk.nodes import disk_flags, quiet_folder
 from durable import restart
 from membership.blocks import stop
-from raw import revoke
+from raw import RawClient, revoke
 from writes import new_keys
 
 from kvpact import Reason, Verdict
+from kvpact.cli import main
 from kvpact.keys.identity import tenant_id
-from kvpact.node.index.index import Index
-from kvpact.node.serve.quarantine import Quarantine
+from kvpact.node.quarantine.withholding import Quarantine
 from kvpact.node.serve.resuming import resume
+from kvpact.node.volume.directory import LOG
 from kvpact.node.volume.notes import Notes
-from kvpact.protocol.revocations import erasure
+from kvpact.node.volume.saved_logs import LogFile
+from kvpact.protocol.messages import AskLog, LogPage
+from kvpact.protocol.revocations import Log, erasure, store_id
+from kvpact.protocol.vouching import NEVER, Vouch
 
 SLOTS = range(64)
 BANS = {"retire": ("retire", "g1", "--force"), "erase": ("erase", "acme", "--yes")}
@@ -107,14 +112,12 @@ def test_a_plain_restart_needs_no_other_node_but_ends_no_quarantine(cluster, tmp
     assert not hits(replica_of(cluster), keys)
 
 
-def test_one_whole_log_is_enough_though_a_node_has_never_run(cluster, tmp_path):
-    node, _ = (machine(cluster, tmp_path / name) for name in "ab")
-    cluster.add_node("4MiB")
-    stored = sum((writer := replica_of(cluster)).run("offload", keys := new_keys(64), SLOTS).ok)
-    writer.close()
-    back_up(node)()
-    node.start()
-    assert hits(replica_of(cluster), keys) == stored > node.stats().blocks > 0
+def test_one_whole_log_is_enough_though_another_node_is_dead(cluster, tmp_path):
+    node, whole, dead = (machine(cluster, tmp_path / name) for name in "abc")
+    keys, _ = store_some(cluster)
+    dead.kill(), back_up(node)(), node.start()
+    assert hits(replica_of(cluster), keys) == node.stats().blocks + whole.stats().blocks
+    assert node.stats().blocks
 
 
 @pytest.mark.parametrize("the_store_is", ["emptied", "restored"])
@@ -223,19 +226,58 @@ def test_copies_of_withheld_blocks_are_withheld_too(cluster, tmp_path, is_banned
     eventually(lambda: not restored.stats().blocks if is_banned else hits(reader, keys) >= held)
 
 
-def test_a_timer_that_is_behind_vouches_for_no_earlier_time():
-    """The node was put back to a backup, note and all, and its log is whole only from now on."""
-    node, mounts = Mock(), Mock(seals=set(), are_all_read=True)
+def test_a_volume_that_is_put_back_to_a_snapshot_serves_nothing_erased(cluster, tmp_path):
+    """K1156. A snapshot of a device keeps inodes and their times, and so the seals in its files."""
+    node, other = (machine(cluster, tmp_path / name) for name in "ab")
+    _, exact = store_some(cluster, tenant="acme")
+    restore = back_up(node)
+    from_afar(tmp_path, cluster.store, *BANS["erase"])
+    other.kill(), restore()
+    log = tmp_path / "a/data" / LOG
+    LogFile(log).seal(content := log.with_suffix(".note-seal").read_bytes().partition(b" ")[2])
+    assert LogFile(log).sealed == content != b""
+    node.start()
+    assert node.stats().blocks and not hits(replica_of(cluster), exact)
+
+
+def test_a_log_that_is_whole_only_since_some_date_frees_nothing(cluster, tmp_path):
+    """K1155. An emptied node's date may be behind. Release 0.12 would pass that on."""
+    node, other = (machine(cluster, tmp_path / name) for name in "ab")
+    _, exact = store_some(cluster)
+    back_up(node)(), other.kill(), node.start()
+    with RawClient(node.address, greeting=store_id(cluster.store)) as client:
+        client.ask(Vouch(1, 1000.0))
+        client.send(AskLog(2, bytes(16)))
+        assert client.receive(LogPage).whole_since_s == NEVER
+    assert node.stats().blocks and not hits(replica_of(cluster), exact)
+
+
+def test_status_names_the_node_that_is_awaited(cluster, tmp_path, capsys):
+    """K1203."""
+    node, other = (machine(cluster, tmp_path / name) for name in "ab")
+    store_some(cluster)
+    restores = back_up(node), back_up(other)
+    other.kill()
+
+    def status():
+        code = main(["status", "--store", cluster.store, "--interval", "0.05", "--json"])
+        nodes = json.loads(capsys.readouterr().out)["nodes"]
+        return code, [each["address"] for each in nodes if "withhold" in (each["cause"] or "")]
+
+    assert status() == (1, [])
+    for restore in restores:
+        restore()
+    node.start()
+    assert status() == (1, [other.address])
+    other.start()  # the first replica will vouch for both
+    assert not status()[1]
+
+
+def test_a_node_whose_drive_has_not_answered_may_have_old_blocks():
+    """K900: that drive may have been restored. The node's timer may be behind, too."""
+    node, mounts = Mock(), Mock(seals=set(), versions=set(), are_all_read=False)
     node.timer.with_date = lambda: (9000.0, 100.0)
-    node.context.quarantine = quarantine = Quarantine(Index(1 << 20))
-    resume(node, Notes([]), None, mounts, had_files=True, level=0)
-    assert quarantine.whole_since_s(b"any store") == 9000
-
-
-def test_a_node_whose_drive_has_not_answered_may_be_of_any_age():
-    """K900: that drive may have been restored, and it has the only note."""
-    node, mounts = Mock(), Mock(seals=set(), are_all_read=False)
-    node.timer.with_date = lambda: (time.time(), time.time())
-    node.context.quarantine = quarantine = Quarantine(Index(1 << 20))
+    node.context.quarantine = quarantine = Quarantine(Log())
     resume(node, Notes([]), None, mounts, had_files=False, level=0)
-    assert quarantine.holds_for(b"any store")
+    assert quarantine.may_withhold(b"any store") and not quarantine.serves(b"any store", [1])
+    assert quarantine.doubted_s == 9000

@@ -16,10 +16,12 @@ from kvpact.node.copy.ends import Ends, Way
 from kvpact.node.copy.service import Copying
 from kvpact.node.copy.shelf import Shelf
 from kvpact.node.link.turns import Turns
+from kvpact.node.quarantine.withholding import Quarantine
 from kvpact.protocol.copies import Hand, Load, Parcel
 from kvpact.protocol.messages import Answer, NodeGreeting, Ping
 from kvpact.protocol.requests import decode_request
 from kvpact.protocol.version import LEVEL
+from kvpact.protocol.vouching import Doubt
 from kvpact.timing import TICK_S
 
 CAPACITY_BYTES = 4 << 20
@@ -61,7 +63,7 @@ class Wire:
 class FarEnd:
     """The taker's session."""
 
-    round_trip_s = 0.0
+    round_trip_s, store_id, has_doubted = 0.0, STORE, False
 
     def __init__(self, side):
         self.side, self.replies = side, deque()
@@ -80,6 +82,8 @@ class FarEnd:
                 into.arrived(True)
             case Hand():
                 self.send(answer_hand(self.side.ranges, request))
+            case Doubt():
+                self.has_doubted = True
             case Ping():
                 self.send(Answer(request.id))
             case _:
@@ -105,7 +109,8 @@ class Side:
         clock = (lambda: rig.now) if rig else (lambda: self.date)
         self.shelf = Shelf(self.index, rig and rig.tier, clock, lambda: self.in_force)
         ways, process = [Way.beside(Turns(1)) for _ in range(2)], id(self).to_bytes(16)
-        self.ends = Ends(self, process, self.region, self.shelf, self.index.stats, *ways)
+        self.quarantine, stats = Quarantine(self.index.published.revoked), self.index.stats
+        self.ends = Ends(self, process, self.region, self.shelf, self.quarantine, stats, *ways)
         self.copying = Copying(self.ends, str, self.index.published.revoked)
         self.ranges = Ranges(self._volume)
         self.giver = Giver(STORE, self.ranges, self.copying)

@@ -296,8 +296,8 @@ def test_a_refusal_at_start_loses_nothing(node, data):
     node.kill()
     assert "TiB of space" in refusal("--data-dir", data, "--capacity", "4000TiB")
     header = (data / "kvpact.json").read_bytes()
-    edit_header(data, kvpact_data_version=11)
-    assert "format version 11" in refusal("--data-dir", data)
+    edit_header(data, kvpact_data_version=12)
+    assert "format version 12" in refusal("--data-dir", data)
     (data / "kvpact.json").write_bytes(header)
     node.start()
     with RawClient(node.address) as client:

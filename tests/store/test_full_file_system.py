@@ -31,7 +31,7 @@ def test_a_node_outlives_a_full_disk_that_needs_new_space_for_each_write(
 ):
     """K899: it confirms nothing more. A hole stands for pages that a snapshot shares."""
     node, folder = node_on_a_small_disk(cluster, tmp_path)
-    with RawClient(node.address) as client:
+    with RawClient(node.address, greeting=bytes(16)) as client:
         # A hole in the ledger damages what it has.
         old = client.store(block_id("old"), b"o" * 2048) if "blocks" in hole else 0
         unsettled = client.put(block_id("unsettled"), b"u" * 2048) if old else b""

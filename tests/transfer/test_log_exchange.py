@@ -219,3 +219,34 @@ def test_a_rank_vouches_only_after_a_whole_log_or_all_however_many_nodes(seed, m
     store.nodes[knowing].is_silent = False
     store.run(60)
     assert "node 0" in vouched and set(vouched.values()) == {1}
+
+
+def test_no_date_makes_a_log_whole():
+    """K1155."""
+    vouching, restored = Vouching(lambda: "abc", bool), Mock(Vouchee, whole_since_s=9000.0)
+    vouching.opened("a", restored, 1)
+    vouching.has_read("b", 2, 5.0)  # an emptied node, whose date is behind
+    assert not vouching.vouch("a", Mock()) and vouching.wanted() == ["c"]
+
+
+def test_a_rank_vouches_as_soon_as_the_absent_node_is_given_up_on(monkeypatch):
+    """K1203. The node had no old write when the link opened, and the rank is idle by now."""
+    store, vouched = Store(["new"]), []
+
+    class Doubting(Client, Vouchee):
+        whole_since_s = born_s = 9.0
+
+        def read_log(self, known_sum, skip, done):
+            super().read_log(known_sum, skip, lambda p: done(structs.replace(p, whole_since_s=9.0)))
+
+        def vouch(self, since_s):
+            vouched.append(since_s)
+
+    monkeypatch.setattr("transfer.moving_store.Client", Doubting)
+    monkeypatch.setattr("transfer.moving_store.Backend.has_absent", True)
+    (rank := Rank(store)).start(GET, BLOCKS[:1])
+    store.run(5)
+    assert not vouched
+    monkeypatch.setattr("transfer.moving_store.Backend.has_absent", False)
+    rank.transfers.nodes.nodes_changed()
+    assert vouched == [0]

@@ -29,6 +29,11 @@ FOREIGN_BANS = (
     "it has bans from another list, so blocks on other nodes miss. If they are this store's, "
     "repeat them with this --store. If not, empty the node; see docs/weights.md"
 )
+IS_AWAITED = (
+    "it may know of a ban, so the others withhold their earlier blocks until it is back or given "
+    "up on; see docs/weights.md"
+)
+AWAITS_REPLICA = "it withholds its earlier blocks, since its replicas cannot reach the other nodes"
 
 
 class NodeStatus(Struct):
@@ -90,7 +95,7 @@ class Survey:
         culprits = {
             node for each in replies if isinstance(each, NodeStats) for node in each.foreign_bans_on
         }
-        nodes = []
+        nodes, withholding = [], _withholding(members, outcomes, self._earlier)
         for node in members.nodes:
             outcome = None if node.health == "evicted" else outcomes.get(node.address)
             if isinstance(outcome, NodeStats):
@@ -102,9 +107,9 @@ class Survey:
                 cause = str(outcome).removeprefix(f"{node.address}: ")
                 node = structs.replace(node, health="down", cause=cause)
             if node.address in culprits:
-                health = "degraded" if node.health == "ok" else node.health
-                cause = "; ".join(filter(None, [node.cause, FOREIGN_BANS]))
-                node = structs.replace(node, health=health, cause=cause)
+                node = _degraded(node, FOREIGN_BANS)
+            if node.address in withholding:
+                node = _degraded(node, withholding[node.address])
             nodes.append(node)
         self._earlier = {a: o for a, o in outcomes.items() if isinstance(o, NodeStats)}
         hit_ratios = _hit_ratios(self._earlier.values())
@@ -124,6 +129,30 @@ class Survey:
             return structs.replace(self._members, trouble=str(error))
         self._store_id = admin.store_id
         return _members_in(snapshot)
+
+
+def _degraded(node: NodeStatus, cause: str) -> NodeStatus:
+    health = "degraded" if node.health == "ok" else node.health
+    return structs.replace(node, health=health, cause="; ".join(filter(None, [node.cause, cause])))
+
+
+def _withholding(
+    members: StoreStatus, outcomes: Mapping[str, object], earlier: Mapping[str, NodeStats]
+) -> dict[str, str]:
+    """The nodes for whose sake blocks are withheld, each with why. It says nothing of a node that
+    only awaits its first replica, which vouches for it before its first request."""
+    answers = {node: each for node, each in outcomes.items() if isinstance(each, NodeStats)}
+    away = [node.address for node in members.nodes if node.address not in answers]
+    # A node of an earlier release does not say.
+    may_be_whole = any(each.has_whole_log or each.level < LEVEL for each in answers.values())
+    doubting = {node: each for node, each in answers.items() if each.may_withhold}
+    if away and doubting and not may_be_whole:
+        return dict.fromkeys(away, IS_AWAITED)
+    return {
+        node: AWAITS_REPLICA
+        for node, each in doubting.items()
+        if each.withheld > earlier.get(node, each).withheld
+    }
 
 
 def _members_in(snapshot: "Snapshot") -> StoreStatus:

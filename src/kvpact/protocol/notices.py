@@ -16,17 +16,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from kvpact.protocol.revocations import (
-    ENTRY,
-    ERA,
-    ERASURE,
-    IDENTITY_RETIREMENT,
-    MODEL_RETIREMENT,
-    RETIREMENT,
-    Log,
-)
+from kvpact.protocol.revocations import BANS as BANS
+from kvpact.protocol.revocations import ENTRY, ERA, Log
 
-BANS = frozenset({RETIREMENT, ERASURE, MODEL_RETIREMENT, IDENTITY_RETIREMENT})
 WITNESS = 50
 NOTICE = 50  # plus the ban's kind. The subject is the ban's, and the number names its list
 NOBODY = 0

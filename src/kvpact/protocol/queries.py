@@ -17,7 +17,7 @@ MAX_COMPARED_IDENTITIES = 16  # whose layouts' parts one answer holds
 
 class AskStats(Tagged, tag=8):
     id: int
-    store_id: bytes = b""  # of the fixed list that `foreign_bans_on` is to be about
+    store_id: bytes = b""  # of the fixed list that the answer is to be about
 
 
 class AskIdentities(Tagged, tag=19):
@@ -190,6 +190,9 @@ class NodeStats(Struct, tag=11, array_like=True):
     outlasted: int = 0  # blocks that a call found, and that end later than its `expire_s`
     hidden_by_foreign_bans: int = 0  # how often a request has passed over writes for such a ban
     foreign_bans_on: tuple[str, ...] = ()  # the nodes whose bans those were
+    withheld: int = 0  # how often a request has passed over old writes, as in `vouching.py`
+    may_withhold: int = 0  # 1 if it may have some, and its log for the caller's store is not whole
+    has_whole_log: int = 0  # 1 if that log is
 
 
 HIT_RATIOS = {

@@ -37,6 +37,7 @@ LIFE, CENSUS = 20, 21  # old logs have them, for replicas of release 0.11
 ERA = 30  # as an erasure, but it only begins the era, and leaves earlier writes alone
 # 40 is in `migrations/valkey/shortening.py`.
 # 50 to 56 are in `notices.py`.
+BANS = frozenset({RETIREMENT, ERASURE, MODEL_RETIREMENT, IDENTITY_RETIREMENT})
 HAS_PAIRS = ENTRY.pack(PAIRS, b"", 0)  # the store has been asked for two copies of some block
 EVERY_TENANT = bytes(TENANT_BYTES)  # in an ERA
 PAGE_ENTRIES = 2048  # in one message
@@ -160,6 +161,7 @@ class Log:
         self.quotas: dict[bytes, Quota] = {}  # by tenant
         # The entries whose writes are to be overwritten, each with how many came before it.
         self.erasing: dict[bytes, int] = {}
+        self.ban_count = 0
         self.has_pairs = False  # whether HAS_PAIRS is among the entries
         self._known: set[bytes] = set()
         self._sum = 0
@@ -195,6 +197,7 @@ class Log:
                 self.lasting += 1
             elif entry != horizon(until_s):
                 self.passing[until_s] = self.passing.get(until_s, 0) ^ own_sum
+            self.ban_count += kind in BANS
             if kind in (RETIREMENT, IDENTITY_RETIREMENT, ERASURE):
                 self.erasing[entry] = len(self.erasing)
             if kind == RETIREMENT:

@@ -7,6 +7,7 @@ from kvpact.net.links import Network
 from kvpact.node.copy.shelf import Shelf
 from kvpact.node.link.spare import SpareTurns
 from kvpact.node.link.turns import Turns
+from kvpact.node.quarantine.withholding import Quarantine
 from kvpact.protocol.queries import NodeStats
 
 
@@ -29,6 +30,7 @@ class Ends(NamedTuple):
     process: bytes  # as in `NodeGreeting`
     region: Region
     shelf: Shelf
+    quarantine: Quarantine
     stats: NodeStats
     inbound: Way
     outbound: Way

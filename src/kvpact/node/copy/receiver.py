@@ -5,6 +5,7 @@ givers there are, they evict little ahead of their bytes, and none while the dis
 `moves.py` says when they may evict at all.
 """
 
+from array import array
 from collections import OrderedDict
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
@@ -36,6 +37,9 @@ LET_IN_SHARE = 1 / 16  # of the capacity; with so much reserved, no further one 
 
 class Peer(Protocol):
     """A link to this node."""
+
+    store_id: bytes
+    has_doubted: bool  # it has brought a `Doubt`
 
     @property
     def round_trip_s(self) -> float: ...
@@ -234,12 +238,20 @@ class Receiver:
         outcome = _for_all(parcel, codes.MOVED)
         if self._belongs_here(parcel):
             berths, arriving.berths = arriving.berths, []
+            self._note_ages(arriving.peer, parcel)
             self.is_moving_in = parcel.is_move
             how = now, parcel.is_urgent, parcel.is_move
             outcome = _if_saved(b"".join([self._shelf.adopt(each, *how) for each in berths]))
             self.is_moving_in = False
         self._end(arriving)
         arriving.peer.send(Answer(parcel.id, outcome))
+
+    def _note_ages(self, peer: Peer, parcel: Parcel) -> None:
+        for piece in parcel.pieces:
+            if piece.is_served or not peer.has_doubted:
+                self._ends.quarantine.note_new(peer.store_id, array("Q", piece.stamps))
+            else:
+                self._ends.quarantine.note_old()
 
     def _end(self, arriving: _Arriving) -> None:
         del self._givers[arriving.peer].parcels[arriving.parcel.id]

@@ -162,6 +162,12 @@ class Shelf:
                 found, count = [], 0
         yield found
 
+    def all_stamps(self) -> Iterator[Sequence[int]]:
+        """As `scan`, with the writes that have no verdict. Those come first, as they may get it."""
+        yield from self._index.staged_stamps()
+        for some in self.scan():
+            yield [stamp for held in some for stamp in held.stamps]
+
     def on_drives(self, writes: Sequence[Write]) -> list[Write]:
         """As `Tier.listed`."""
         return [writes[at] for at in self._tier.listed(*_apart(writes))] if self._tier else []

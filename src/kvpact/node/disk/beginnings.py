@@ -1,7 +1,7 @@
 """When a drive's writes began. Pure: no I/O and no clock.
 
-An entry does not say, so that is known only for what this process has written. A quarantine goes
-by it, and so does an earlier expiry of release 0.11, which spares the writes after its call.
+An entry does not say, so that is known only for what this process has written. An earlier expiry
+of release 0.11 goes by it, since it spares the writes after its call.
 """
 
 from array import array

@@ -5,11 +5,11 @@ from math import inf
 from operator import not_
 
 from kvpact.node.index.below import Recorded
-from kvpact.node.index.hiding import Hiding
+from kvpact.node.index.hiding import WITHHELD, Hiding
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes, details
 
-_HIDDEN_AS = {codes.ABSENT: details.EXPIRED, codes.RETIRED: details.REVOKED}
+_HIDDEN_AS = {codes.ABSENT: details.EXPIRED, codes.RETIRED: details.REVOKED, WITHHELD: details.LOST}
 
 
 def cause_of_ban(index: Index, write: Recorded) -> int:

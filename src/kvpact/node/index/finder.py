@@ -50,6 +50,11 @@ class Finder:
         for staging in list(self._by_tag.values()):
             yield [block for writes in staging.distinct_writes() for block in writes.ids]
 
+    def staged_stamps(self) -> Iterator[Numbers]:
+        """As `staged_blocks`."""
+        for staging in list(self._by_tag.values()):
+            yield staging.stamps_at(list(staging.writes))
+
     def ids_named(self, names: list[bytes]) -> list[bytes]:
         """As `Listing.ids_named`, with the writes in doubt."""
         found = self.published.ids_named(names) + with_names(self._in_doubt, names)

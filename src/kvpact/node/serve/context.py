@@ -13,12 +13,12 @@ from kvpact.node.copy.service import Copying
 from kvpact.node.disk.tier import Tier
 from kvpact.node.index.index import Index
 from kvpact.node.link.turns import Turns
+from kvpact.node.quarantine.withholding import Quarantine
 from kvpact.node.serve.clients import Client, Clients
 from kvpact.node.serve.dates import Dates
 from kvpact.node.serve.foreign_bans import ForeignBans
 from kvpact.node.serve.lists import Lists
 from kvpact.node.serve.member import Member
-from kvpact.node.serve.quarantine import Quarantine
 from kvpact.node.serve.twins import Twins
 from kvpact.node.volume.timer import Timer
 from kvpact.protocol.messages import Busy
@@ -69,7 +69,7 @@ class Context:
         self.tier: Tier | None = None
         self.clients, self.lists, self.foreign_bans = Clients(), lists, foreign_bans
         self.dates = Dates(timer, network.machine(), index, self.clients)
-        self.quarantine = Quarantine(index)
+        self.quarantine = Quarantine(index.published.revoked)
         self.twins = Twins()
         self.inbound = Turns(OFFLOAD_STRETCH)
         self.outbound = Turns(RELOAD_STRETCH, leads=self.inbound)

@@ -21,10 +21,9 @@ NAMES = (
     "born",
     "forks",
     "verdicts",
-    "new",
     "standing",
 )
-MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, NEW, STANDING = NAMES
+MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, STANDING = NAMES
 
 
 class Place(Protocol):
