@@ -15,6 +15,7 @@ if TYPE_CHECKING:  # so that other commands start without them
 
 # The unfinished write of a dead replica holds its room, and so a wipe, until it expires.
 PATIENCE_S = EXPIRY_S + 2 * VERDICT_S
+FORCE_HINT = " If not, give --force"
 
 
 def add_parser(subparsers: Subparsers) -> None:
@@ -46,6 +47,8 @@ def run(arguments: argparse.Namespace) -> int:
     if not arguments.yes:
         _confirm(name)
     if isinstance(store, ValkeyStore):
+        if not arguments.force:  # a server cannot say whether it has the tenant
+            check_name(name, [], FORCE_HINT)
         unconfirmed = _erase_on_valkey(store, name, tenant, LogFile(arguments.store))
     else:
         unconfirmed = _erase_on_nodes(
@@ -66,7 +69,7 @@ def check_name(name: str, held: "Iterable[HeldTenant]", hint: str = "") -> None:
     bare = name.strip().removeprefix("\ufeff")
     if bare != name and all(each == type(each)(each.tenant, era=each.era) for each in held):
         raise ValueError(
-            f"no node knows {name!r}, so nothing was changed; did you mean {bare!r}?{hint}"
+            f"no node reports {name!r}, so nothing was changed; did you mean {bare!r}?{hint}"
         )
 
 
@@ -93,7 +96,7 @@ def _erase_on_nodes(
 
     held = ask_about(store, tenant)
     if not force:
-        check_name(name, held.values(), " If not, give --force")
+        check_name(name, held.values(), FORCE_HINT)
     eras = [Log(own_log.load()).eras.get(tenant, 0), *(each.era for each in held.values())]
     entry = erasure(tenant, number_after(eras))
     outcome = add_entry(store, entry, gives_up).only_of(held)
