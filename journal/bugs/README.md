@@ -721,3 +721,6 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1199](K1199-blocks-end-early-beside-0.11.md) | Gone with 0.11 | Where 0.12 meets 0.11 after a reboot, blocks end early and a drain stands still |
 | [K1210](K1210-log-entries-are-echoed.md) | Fixed | Every executor passes each new entry of the log on to every node |
 | [K1217](K1217-overload-kills-the-executor.md) | Fixed | An executor dies of `OverflowError` after 45 s of slight overload |
+| [K1268](K1268-stale-ledger-shields-erased-bytes.md) | Fixed | After a power cut, `erase` leaves a tenant's bytes in a data directory |
+| [K1269](K1269-offload-confirms-a-stale-block.md) | Fixed | After a power cut, an offload confirms blocks whose bytes are gone |
+| [K1281](K1281-valkey-erases-a-name-with-its-line-end.md) | Fixed | On Valkey, `erase` of a name with its line's end succeeds and erases nothing |

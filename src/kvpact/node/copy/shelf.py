@@ -12,9 +12,7 @@ from itertools import accumulate, compress, groupby
 from math import inf
 from typing import NamedTuple
 
-from kvpact.backends._blocks import salts
 from kvpact.keys.identity import ID_BYTES, split_ids
-from kvpact.net._pump import mix_stored_checksums
 from kvpact.net.transfer import DISCARD
 from kvpact.node.copy.moves import HEADROOM_SHARE
 from kvpact.node.copy.outcomes import IN_DOUBT, KEPT, SAVING, UNRETAINED, UNWANTED
@@ -27,6 +25,7 @@ from kvpact.node.index.listing import Stretch
 from kvpact.node.index.staging import Staging
 from kvpact.node.memory.arena import Numbers, footprints
 from kvpact.node.memory.segment import Origin, Segment
+from kvpact.node.memory.soundness import is_surely_sound
 from kvpact.protocol import codes
 from kvpact.protocol.copies import MAX_PIECES, Known, Parcel, Piece, Wish
 from kvpact.protocol.keeping import Amendment, Keeping
@@ -355,7 +354,7 @@ class Shelf:
             for n, size in enumerate(segment.stored_sizes(start, stop)):
                 extents = arena.slices([segment.starts[start + n]], 0, size)
                 differs = digest_of(memory, extents) != known.digests[at + n]
-                if differs and not _is_surely_sound(segment, start + n, memory, extents):
+                if differs and not is_surely_sound(segment, start + n, memory, extents):
                     outcome[at + n] = codes.CHECKSUM
         if known.replaces and (others := list(compress(writes, map(KEPT.__ne__, outcome)))):
             self.drop(others, self.terms(others))
@@ -576,22 +575,6 @@ class Shelf:
             keeping=terms,
             key_id=origin.key_id,
         )
-
-
-def _is_surely_sound(segment: Segment, at: int, memory: memoryview, extents: list[Extent]) -> bool:
-    """A node is not told where a block's slices begin, so it can check only those of one size."""
-    ranks = segment.origin.ranks
-    (slice_bytes, odd), own = (
-        divmod(segment.origin.size, ranks),
-        slice(at * ranks, (at + 1) * ranks),
-    )
-    sums, sizes = segment.sums[own], segment.sizes[own] or array("I", [slice_bytes]) * ranks
-    if odd or max(sizes) > slice_bytes:
-        return False
-    mix_stored_checksums(memory, extents, slice_bytes, sums, sizes)
-    return sums.tobytes() == salts(
-        segment.ids[at], segment.stamps[at : at + 1], bytes(range(ranks))
-    )
 
 
 def _arrival(piece: Piece) -> Arrival:

@@ -3,8 +3,9 @@
 A node is its directory, at whatever address and on whatever machine. Blocks never change, so the
 files need no proof of being current: a copy or a backup has right blocks, only fewer.
 
-The blocks and the ledger are mapped and never synced. They outlast a kill and a clean reboot. After
-a power cut the ledger seldom matches its digest, and the node then starts without blocks.
+The blocks and the ledger are mapped, and synced only when the node stops. They outlast a kill and a
+clean reboot. After a power cut the ledger seldom matches its digest, and the node then starts
+without blocks. `unsynced.py` has what it does otherwise.
 
     kvpact.json       the `Header`
     kvpact.blocks     the arena
@@ -34,7 +35,7 @@ import msgspec
 import psutil
 
 from kvpact.keys.identity import ID_BYTES
-from kvpact.linux import is_in_memory, write_in_place
+from kvpact.linux import boot_id, is_in_memory, write_in_place
 from kvpact.memory import HUGE_PAGE_BYTES, Region, available_bytes
 from kvpact.node.index.staging import Abstentions
 from kvpact.node.memory.arena import GRAIN_BYTES
@@ -53,6 +54,7 @@ from kvpact.node.volume.notes import CLOCK, GUESS
 from kvpact.node.volume.resizing import resize
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
 from kvpact.node.volume.timer import noted_s
+from kvpact.node.volume.unsynced import SYNCED, USE, drop_unsound
 from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
 from kvpact.protocol.version import ENDS_LEVEL, LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
@@ -204,6 +206,14 @@ class DataDirectory(ExitStack):
             self.checked_bytes += count
         self._folder.check_reachable(BLOCKS, self.region.fd)
 
+    def sync_for_good(self) -> None:
+        """Once no listed block will change. It spares the next boot a check of them all."""
+        with suppress(OSError):
+            for name in self._sizes:
+                with self._folder.open(name) as file:
+                    os.fsync(file.fileno())
+            self.write_note(USE, SYNCED)
+
     def date_files(self) -> None:
         """If they have changed. Backups go by their times, which writes to a mapping leave."""
         if (digest := bytes(self._digest)) != self._dated_digest:
@@ -243,6 +253,7 @@ class DataDirectory(ExitStack):
             self._start_afresh(header, log_file)
             self.saved = Saved(array("I"), 0, inf)
             log.warning("starting empty in %s: %s", self.path, why)
+        self._note_use()
         self.earlier_address = header.earlier_address
         self.level = min(n for n in FORMATS if FORMATS[n] == header.kvpact_data_version)
         self.saved_logs = SavedLogs(log_file, spare_path(self.id.hex()))
@@ -279,9 +290,28 @@ class DataDirectory(ExitStack):
         self._allocate()  # a tool may have punched holes since
         self._check_readable(LEDGER)
         self._check_readable(DIGEST)
+        last_use = self._last_use()
+        with self._folder.open(BLOCKS) as blocks:
+            is_on_disk = not is_in_memory(blocks.fileno())
+            if is_on_disk and last_use not in (b"", SYNCED, boot_id().encode()):
+                log.info("checking the blocks in %s, which was in use at a reboot", self.path)
+                if lost := drop_unsound(self._map_ledger(), blocks.fileno(), self._capacity_bytes):
+                    log.warning("dropping %d blocks that fail the check", lost)
         self.ledger = self._map_ledger()
-        with self._folder.open(LEDGER) as file:
-            return self.ledger.load()._replace(may_be_stale=not is_in_memory(file.fileno()))
+        return self.ledger.load()._replace(may_be_stale=is_on_disk and not last_use)
+
+    def _last_use(self) -> bytes:
+        with suppress(OSError):
+            return self.read_note(USE)
+        return b"unreadable"
+
+    def _note_use(self) -> None:
+        """Before anything is written to the blocks."""
+        if self._last_use() != (boot := boot_id().encode()):
+            try:
+                self.write_note(USE, boot)
+            except OSError:  # a full disk must not leave SYNCED there
+                self._folder.remove(f"kvpact.note-{USE}")
 
     def _check_sizes(self, sizes: dict[str, int]) -> None:
         for name, size in sizes.items():

@@ -25,7 +25,7 @@ def resize(
 ) -> None:
     """Fills the `new` ledger. If it raises Unproven or ValueError, it has changed nothing."""
     arena, end = Arena(len(blocks)), Arena(capacity_bytes).capacity_bytes
-    held = _read(old, arena)
+    held = read_all(old, arena)
 
     def worth(each: _Held) -> tuple[bool, float]:
         _, segment = each
@@ -47,7 +47,7 @@ def resize(
                 new.mark_fork(entries[-1])
 
 
-def _read(ledger: Ledger, arena: Arena) -> list[_Held]:
+def read_all(ledger: Ledger, arena: Arena) -> list[_Held]:
     saved = ledger.load()
     held: list[_Held] = list(ledger.read_doubts(saved, arena))
     with mmap(-1, 16 * (saved.blocks + 1)) as unused_hints:
