@@ -81,14 +81,22 @@ class Logs:
         level.rise(level_after(saved))
         self._of_address: SavedLogs | None = None
         self._left_here: dict[bytes, list[bytes]] = {}  # by earlier nodes at the address, by store
+        self._left_with_bans = set[bytes]()
 
     def share_with_address(self, saved: SavedLogs) -> None:
         self._of_address, self._left_here = saved, saved.logs
+        self._left_with_bans = {
+            store for store, left in self._left_here.items() if any(e[0] in BANS for e in left)
+        }
 
     def take_over(self, store_id: bytes) -> None:
         """For a new caller. Only that shows that the node is in an earlier one's list."""
         if left := self._left_here.pop(store_id, None):
             self.add(store_id, left)
+
+    def left_with_bans(self) -> list[bytes]:
+        """The stores whose bans lie with the address, and have not been taken over."""
+        return list(self._left_here.keys() & self._left_with_bans)
 
     @property
     def awaits_drives(self) -> bool:
@@ -141,7 +149,8 @@ class Logs:
             return not self.of(store_id).lacks(entries)
         if implied := self.implied(new):
             new = own.lacks(implied + new)
-        if sum(len(each.entries) for each in self._by_store.values()) + len(new) > MAX_ENTRIES:
+        in_force = self._index.published.revoked  # so an entry counts once, in however many logs
+        if (more := in_force.lacks(new)) and len(in_force.entries) + len(more) > MAX_ENTRIES:
             log.error("refusing a revocation: the log has its %d entries", MAX_ENTRIES)
             return False
         self._index.revoke(new)
