@@ -6,6 +6,7 @@ from itertools import count
 import pytest
 from cluster import eventually
 from retention.prompts import Prompt, replica_of, run
+from tenants.test_age_of_an_offload import check_erasure_covers_earlier_requests
 
 from kvpact.backends.valkey import log, retire
 from kvpact.backends.valkey.library import FUNCTION
@@ -53,6 +54,11 @@ def test_an_erasure_takes_one_tenants_earlier_blocks(
     assert replica.holds(1, "new")
     assert main(["erase", "acme", "--store", store.url, "--yes"]) == 0
     assert not hits(replica, new)
+
+
+def test_an_erasure_covers_the_offloads_of_earlier_requests_before_it_is_heard_of(cluster, start):
+    store = start()
+    check_erasure_covers_earlier_requests(cluster.replica(2, store=store.url), store.url)
 
 
 @pytest.mark.parametrize("has_snapshot", [False, True])

@@ -156,6 +156,15 @@ def checked_deadline(deadline_s: float, now_ns: int) -> int:
     return max(now_ns + int(float(min(deadline_s, MAX_WAIT_S)) * 1e9), 1)
 
 
+def checked_age(age_s: float, now_ns: int) -> int:
+    """As a time on the clock of `now_ns`. Never 0, which means none."""
+    if not isinstance(age_s, (float, Real)):
+        raise TypeError(f"age_s is a number of seconds, not {type(age_s).__name__}")
+    if not age_s >= 0:
+        raise ValueError(f"age_s counts back from the submit, so it cannot be {age_s}")
+    return max(now_ns - int(float(min(age_s, now_ns / 1e9)) * 1e9), 1)
+
+
 def checked_queue_limit(blocks: int) -> int:
     if not 1 <= operator.index(blocks) <= MAX_QUEUED_BLOCKS:
         raise ValueError(f"max_queued_blocks must be at least 1 and at most 2**32, not {blocks}")

@@ -16,6 +16,7 @@ from kvpact.client.arguments import (
     PLACED_HASH,
     Keys,
     Label,
+    checked_age,
     checked_cpus,
     checked_deadline,
     checked_id,
@@ -292,6 +293,9 @@ class Executor:
         # With 2, blocks outlast a rack. Off, since it takes twice the memory. Give it for blocks
         # that cost too much to compute again. See journal/two-copies.md.
         copies: int = 1,
+        # An erasure of the tenant within so many seconds fails the call. Off, since only you know
+        # when their request came. Give it if offloads can lag. See journal/engine-rules.md.
+        age_s: float | None = None,
         label: Label = None,
         deadline_s: float | None = None,
     ) -> Submission:
@@ -308,8 +312,9 @@ class Executor:
             if not (if_absent or checked.pieces):
                 raise ValueError(_REPLACING)
             terms = checked_terms(checked, tenant, retain_s, expire_s, copies)
+            since_ns = 0 if age_s is None else checked_age(age_s, self._system.now_ns())
             return self._submit(
-                OFFLOAD, op_id, label, deadline_s, checked, terms, slots, generation
+                OFFLOAD, op_id, label, deadline_s, checked, terms, slots, generation, None, since_ns
             )
         finally:
             release_collections()
@@ -448,6 +453,7 @@ class Executor:
         slots: Iterable[int],
         computed_under: str | None = None,
         after: Cursor | None = None,
+        since_ns: int = 0,
     ) -> Submission:
         keys, lengths, joined, pieces, origin, wanted, _, _ = checked
         count = len(keys)
@@ -505,7 +511,7 @@ class Executor:
                 ):
                     submit = Submit(
                         kind, number, name, generations.id, lengths, joined, pieces, packed,
-                        wanted, after, generations.draw, deadline_ns, terms,
+                        wanted, after, generations.draw, deadline_ns, terms, since_ns,
                     )  # fmt: skip
                     if calls.accept(submission, submit):
                         return submission

@@ -36,6 +36,7 @@ class Call(Struct, eq=False, gc=False):
     deadline_s: float = inf  # the earliest
     draw: int = 0  # of all together
     code: int = 0  # why it has failed
+    since_s: float = inf  # the earliest; see `Submit.since_ns`
 
 
 class Failure(Struct, gc=False):
@@ -97,7 +98,7 @@ class Gathering:
         """The call is an operation if it now has neither `missing` nor `code`."""
         call = self._reach(index, submit.kind, submit.op_id, submit.name)
         slots, draw = submit.slots, submit.draw
-        submit.slots, submit.draw, submit.deadline_ns = b"", 0, 0
+        submit.slots, submit.draw, submit.deadline_ns, submit.since_ns = b"", 0, 0, 0
         if call.submit is None:
             if not call.code:
                 call.submit, call.first_s = submit, now

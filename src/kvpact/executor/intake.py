@@ -28,7 +28,7 @@ MAX_REQUESTS_A_TURN = 256  # of one rank
 _decode = msgpack.Decoder(Request).decode
 _decode_call = msgpack.Decoder(Submit | Refused).decode
 _record = itemgetter(0)  # of a head
-_OWN = ("slots", "draw", "deadline_ns")  # in which the ranks' calls may differ
+_OWN = ("slots", "draw", "deadline_ns", "since_ns")  # in which the ranks' calls may differ
 _own = attrgetter(*_OWN)
 _common = attrgetter(*(name for name in Submit.__struct_fields__ if name not in _OWN))
 
@@ -122,10 +122,12 @@ class Intake:
         alike = list(map(_common, submits)).count(_common(first)) == len(submits)
         if not (alike and self.gathering.pass_together(first.kind, first.op_id, first.name)):
             return False
-        slots, draws, deadlines_ns = zip(*map(_own, submits), strict=True)
+        slots, draws, deadlines_ns, sinces_ns = zip(*map(_own, submits), strict=True)
         by_s = self._on_loop(min(filter(None, deadlines_ns)), now) if any(deadlines_ns) else inf
         key = (first.kind, first.name if first.op_id is None else first.op_id)
         call = Call(key, 0, list(handles), list(slots), first, now, by_s, reduce(xor, draws))
+        if any(sinces_ns):
+            call.since_s = self._on_loop(min(filter(None, sinces_ns)), now)
         if not (first.pieces or first.after):
             self._operations.welcome.offered()
         schedulers.advance_all(handles)
@@ -171,7 +173,9 @@ class Intake:
                 index, Done(handle, codes.whole(codes.REPLICA_INCOMPLETE))
             )
         by_s = self._on_loop(submit.deadline_ns, now) if submit.deadline_ns else inf
+        since_s = self._on_loop(submit.since_ns, now) if submit.since_ns else inf
         call = self.gathering.take(index, handle, submit, by_s, now)
+        call.since_s = min(call.since_s, since_s)
         self._schedulers.take(index, handle, call)
         if not (call.missing or call.code):
             self._operations.take(call)

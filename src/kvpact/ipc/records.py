@@ -48,6 +48,7 @@ class Submit(RingRecord, tag=0):
     draw: int = 0  # this rank's part in the visit that a match's keys will name
     deadline_ns: int = 0  # on the scheduler's clock; 0 for none
     terms: Terms | None = None
+    since_ns: int = 0  # on that clock too: an erasure from then on covers this offload. 0 for none
 
 
 class Refused(RingRecord, tag=1):

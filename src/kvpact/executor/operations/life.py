@@ -31,7 +31,7 @@ from functools import partial
 from heapq import heappop, heappush
 from math import inf
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, msgpack, structs
 from xxhash import xxh3_128_digest
 
 from kvpact import crashpoints
@@ -116,6 +116,7 @@ class _Operation(Struct, gc=False):
     renews_until_s: float = inf  # if a fault has left it little time
     identity: bytes = b""  # of the blocks, if its vote rests on the nodes' answers
     sent_batches: int = 0  # by the executor, before those
+    since_s: float = inf  # an erasure of its tenant from then on covers this offload
 
     @property
     def last_task(self) -> Task | None:
@@ -182,6 +183,7 @@ class Operations:
         shards = len(self._pools) // len(call.slots)  # of each rank, each with a pool of its own
         slots = call.slots if shards == 1 else [own for own in call.slots for _ in range(shards)]
         operation = self._add(handle, submit, call.handles, slots, _digest(submit))
+        operation.since_s = call.since_s
         if call.deadline_s < inf:
             self._set_deadline(operation, call.deadline_s)
         moved_bytes = len(call.slots[0]) // 4 * shards * self._pools[0].slice_bytes
@@ -300,6 +302,12 @@ class Operations:
             if not (roll_call or self._member.is_sole):  # its peers have begun
                 self._member.cancel(operation.handle, codes.REPEATED)
             return
+        if operation.since_s < inf and isinstance(call, Submit) and call.terms:
+            if self._is_of_erased_request(operation):
+                return self._member.cancel(operation.handle, codes.CANCELLED)
+            if not self._transfers.backend.grants_turns:  # its servers announce no erasure
+                era = max(self._revocations.log.live_eras(call.terms.tenant))
+                call.terms = structs.replace(call.terms, era=era)
         task = self._build(operation, operation.id)
         if isinstance(call, Submit) and task.offload and self._member.size > 1:
             self.repeats.begun(operation.handle, call, task.offload.tag)
@@ -358,6 +366,7 @@ class Operations:
             self._verdicts.reported(first.task)
         del self.open[handle]
         operation = self._add(handle, first.call, first.handles, first.slots, first.digest)
+        operation.since_s = first.since_s
         if first.deadline_s < inf:
             self._set_deadline(operation, first.deadline_s)
         self._member.open(handle, Offer(OFFLOAD, name, roll_call=True), self._loop.now)
@@ -478,7 +487,12 @@ class Operations:
         if call.generation in log.retired or operation.identity in log.retired_identities:
             return codes.RETIRED
         tenant = (call.terms or NO_TERMS).tenant
-        return codes.CANCELLED * self._revocations.was_erased(tenant, operation.sent_batches)
+        was_erased = self._revocations.was_erased(tenant, operation.sent_batches)
+        return codes.CANCELLED * (was_erased or self._is_of_erased_request(operation))
+
+    def _is_of_erased_request(self, operation: _Operation) -> bool:
+        tenant = (operation.call.terms or NO_TERMS).tenant
+        return self._revocations.heard_of_erasure_s(tenant) >= operation.since_s
 
     def _cast(self, operation: _Operation, vote: Vote) -> None:
         operation.stage, operation.vote, vote.operation = VOTED, None, operation.id

@@ -15,6 +15,7 @@ blocks until a rank vouches for it, and the rank reads as many logs as that take
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 from itertools import count
+from math import inf
 from random import Random
 from typing import NamedTuple, Protocol
 
@@ -77,6 +78,7 @@ class LogExchange:
         self.log = Log(copy.load() if copy else ())
         self.sent_batches = 0  # so far
         self._erased_at: dict[bytes, int] = {}  # by tenant: that count when its era last rose
+        self._erased_s = dict.fromkeys(erased_by(self.log.entries), now())  # and the time then
         self._copy, self._vouching = copy, vouching
         self._now, self._written_to, self._call_others = now, written_to, call_others
         self._serials, self._heard = count(), HeardEntries(rng)
@@ -95,6 +97,10 @@ class LogExchange:
     def was_erased(self, tenant: bytes, sent_batches: int) -> bool:
         """Whether a batch after so many may have been served writes that are erased by now."""
         return self._erased_at.get(tenant, 0) > sent_batches
+
+    def heard_of_erasure_s(self, tenant: bytes) -> float:
+        """When this executor learned of that tenant's latest. It did not succeed any later."""
+        return self._erased_s.get(tenant, -inf)
 
     def compare(self, node: str, client: NodeClient, then: Callable[[], None]) -> None:
         """`then` is called once the node is informed, which may be at once."""
@@ -183,6 +189,7 @@ class LogExchange:
         """Returns those that were new."""
         if new := self.log.merge(entries):
             self._erased_at |= dict.fromkeys(erased_by(new), self.sent_batches)
+            self._erased_s |= dict.fromkeys(erased_by(new), self._now())
             if self._copy:
                 self._copy.add_later(new)
         return new

@@ -1,0 +1,39 @@
+"""An offload that gives its request's age is as old as that request, for an erasure."""
+
+import time
+
+import pytest
+
+from kvpact import Reason
+from kvpact.cli import main
+
+KEYS = [b"%d" % number for number in range(4)]
+
+
+def offload(replica, tenant, since):
+    return replica.run("offload", KEYS, range(4), tenant=tenant, age_s=time.monotonic() - since)
+
+
+def check_erasure_covers_earlier_requests(replica, store):
+    came_at = time.monotonic()
+    assert not replica.run("match", KEYS, tenant="acme").leading_hits
+    assert main(["erase", "acme", "--store", store, "--yes"]) == 0
+    late = offload(replica, "acme", came_at)
+    assert set(late.reasons) == {Reason.CANCELLED}
+    assert not any(replica.run("lookup", KEYS, tenant="acme").ok)
+    assert all(offload(replica, "bolt", came_at).ok)
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_an_erasure_covers_the_offloads_of_earlier_requests_only(cluster, machines):
+    cluster.node()
+    replica = cluster.replica(2, machines=machines)
+    check_erasure_covers_earlier_requests(replica, cluster.store)
+    assert all(offload(replica, "acme", time.monotonic()).ok)
+
+
+@pytest.mark.parametrize("age_s", [-1, float("nan"), "1"])
+def test_a_wrong_age_is_refused(cluster, age_s):
+    cluster.node()
+    with pytest.raises((TypeError, ValueError), match="age_s"):
+        cluster.replica(1).run("offload", KEYS, range(4), age_s=age_s)
