@@ -140,6 +140,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Fields that nothing reads](unread-fields.md)
 - [Telling a request that older blocks outlast its expiry](engine-expiry.md)
 - [Moving a shared prefix once](shared-transfers.md)
+- [Four rules for the engines](engine-rules.md)
 
 ## Checking
 

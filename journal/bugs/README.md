@@ -718,9 +718,20 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1036](K1036-drain-among-full-pairs-never-ends.md) | Fixed | A drain among full nodes with two copies may never end |
 | [K1046](K1046-found-write-expires.md) | Open | On Valkey, an offload fails if the write that it finds expires during the call |
 | [K1169](K1169-going-back-serves-expired-blocks.md) | Gone with 0.11 | Expired blocks hit again on a node that goes back to 0.11 |
+| [K1174](K1174-rendered-uuid.md) | Fixed | Behind vLLM's render server, a reused `uuid` gave the earlier image's answer on every server |
+| [K1175](K1175-uuid-with-several-api-processes.md) | Fixed | With two API processes, a `uuid` named the earlier image |
+| [K1176](K1176-tenantless-requests-share-media.md) | Fixed | Under `require_tenant`, requests with no tenant shared their media |
+| [K1177](K1177-render-drops-a-misplaced-tenant.md) | Fixed | The render endpoints dropped a misplaced tenant |
+| [K1178](K1178-stored-after-erasure.md) | Fixed | A prompt that was answered before `kvpact erase` was stored after it |
+| [K1179](K1179-outlasting-goes-untold.md) | Fixed | An answer did not say that its prompt outlasts its expiry |
 | [K1199](K1199-blocks-end-early-beside-0.11.md) | Gone with 0.11 | Where 0.12 meets 0.11 after a reboot, blocks end early and a drain stands still |
 | [K1210](K1210-log-entries-are-echoed.md) | Fixed | Every executor passes each new entry of the log on to every node |
 | [K1217](K1217-overload-kills-the-executor.md) | Fixed | An executor dies of `OverflowError` after 45 s of slight overload |
+| [K1218](K1218-nested-body.md) | Fixed | One request of 0.6 MB took 1.3 GB of an engine's API process |
+| [K1229](K1229-recipe-file-stops-the-engine.md) | Fixed | A `recipe_file` under an unknown home stopped the engine |
+| [K1247](K1247-shorter-retention-ignored.md) | Fixed | SGLang ignored a request's shorter retention |
+| [K1264](K1264-uuids-cross-tenants.md) | Fixed | A program that calls vLLM itself, or a proxy with an encoder, let one tenant be answered about another's image |
 | [K1268](K1268-stale-ledger-shields-erased-bytes.md) | Fixed | After a power cut, `erase` leaves a tenant's bytes in a data directory |
 | [K1269](K1269-offload-confirms-a-stale-block.md) | Fixed | After a power cut, an offload confirms blocks whose bytes are gone |
+| [K1280](K1280-overridden-embeddings.md) | Fixed | SGLang answered a request with overridden embeddings from the plain tokens' pages |
 | [K1281](K1281-valkey-erases-a-name-with-its-line-end.md) | Fixed | On Valkey, `erase` of a name with its line's end succeeds and erases nothing |

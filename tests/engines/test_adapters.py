@@ -19,6 +19,7 @@ from kvpact import Reason
 from kvpact.adapters import fingerprint
 from kvpact.adapters.fingerprint import fingerprint_rank, fingerprint_replica, weights_of
 from kvpact.adapters.identity import digest_settings, join_ranks, list_settings, shown_settings
+from kvpact.adapters.recipes import Publisher, SglangRecipe
 from kvpact.adapters.terms import UnkeptTerms
 
 
@@ -287,3 +288,9 @@ def test_an_engine_warns_once_if_dates_keep_its_blocks_out_of_the_store(caplog):
     for reason, warnings in [(Reason.OUTLASTS, 0), (Reason.CLOCK, 1), (Reason.CLOCK, 1)]:
         unkept.note(SimpleNamespace(ok=[False], reasons=[reason]))
         assert len(caplog.records) == caplog.text.count("disagree on the date") == warnings
+
+
+@pytest.mark.parametrize("path", ["~no-such-router/recipe.json", "a\0b", "/proc/recipe.json"])
+def test_a_recipe_file_that_cannot_be_written_costs_only_a_warning(caplog, path):
+    Publisher(path, logging.getLogger("engine")).publish(SglangRecipe("0" * 32, "0" * 32, 16))
+    assert "cannot write the recipe_file" in caplog.text

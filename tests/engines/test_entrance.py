@@ -6,6 +6,8 @@ The engine here is a route that does what theirs do: it takes its own arguments 
 import asyncio
 import functools
 import json
+import sys
+import tracemalloc
 
 import pytest
 from starlette.applications import Starlette
@@ -148,3 +150,45 @@ def test_each_answer_of_a_batch_says_why():
 def test_a_program_that_calls_the_engine_itself_is_checked_too(arguments):
     assert tenant_of(arguments) == tenant_of(marked(arguments, FIELD)) == "mistaken"
     assert tenant_of(marked(ACME, FIELD)) == "acme"
+
+
+@pytest.mark.parametrize("item", [[0, []], ACME], ids=["of no concern", "misplaced"])
+def test_a_body_that_is_wide_and_deep_takes_memory_by_its_size_alone(item):
+    def peak_bytes(depth):
+        body = b'{"x": %b%b%b}' % (b"[" * depth, json.dumps([item] * 5000).encode(), b"]" * depth)
+        tracemalloc.start()
+        try:
+            assert ("mistaken" in post("/chat", body)) == (item == ACME)
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    assert peak_bytes(400) < 2 * peak_bytes(1)
+
+
+def test_a_batch_with_terms_for_each_prompt_takes_work_by_its_size_alone():
+    def calls(prompts):
+        events = []
+        sys.setprofile(lambda *_: events.append(None))
+        try:
+            post("/generate", {"sampling_params": [{FIELD: ACME}] * prompts})
+        finally:
+            sys.setprofile(None)
+        return len(events)
+
+    assert calls(400) < 5 * calls(100)
+
+
+def test_a_batch_with_a_mistake_for_each_prompt_is_told_of_a_few():
+    def answer_bytes(prompts):
+        settings = [{FIELD: {"kvpact": f"mistake {number}"}} for number in range(prompts)]
+        return len(post("/generate", {"sampling_params": settings}))
+
+    assert answer_bytes(400) < 5 * answer_bytes(100)
+
+
+def test_terms_that_a_render_server_has_found_wrong_stay_wrong():
+    rendered = {"sampling_params": {FIELD: {"kvpact": "nothing reads that"}}}
+    answer = json.loads(post("/generate", rendered))
+    assert answer["tenant"] == "mistaken"
+    assert answer["kv_transfer_params"]["kvpact_error"] == "nothing reads that"

@@ -4,6 +4,7 @@ import time
 from array import array
 from collections import Counter
 from functools import partial
+from unittest.mock import MagicMock
 
 import pytest
 import torch
@@ -12,11 +13,16 @@ from engines import sglang_rig as rig
 from engines.floods import Flood
 from prometheus_client import REGISTRY
 from sglang.srt.managers.req_types import FINISH_LENGTH
+from sglang.srt.managers.scheduler_components.output_streamer import (
+    SchedulerOutputStreamer as Streamer,
+)
+from sglang.srt.managers.tokenizer_manager import TokenizerManager
 from sglang.srt.mem_cache.base_prefix_cache import EvictParams
 from sglang.srt.mem_cache.pool_host import mha
 
+from kvpact.adapters.entrance import Visit
 from kvpact.adapters.sglang.amendments import MAX_OWED_PAGES, Amendments
-from kvpact.adapters.sglang.entrance import as_entered
+from kvpact.adapters.sglang.entrance import as_entered, watch_entrance
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.terms import OUTLASTED, EngineTerms, salt_for
 from kvpact.cli import main
@@ -54,13 +60,35 @@ class Rank(rig.Rank):
             self.tree.insert(rig.InsertParams(key=key[:length], value=values[:length]))
         self._end(req, key)
         self._await_backups()
-        return req.kvpact_error
+        return req.told
 
     def end(self, prompt, arguments):
         """A request ends, and the tree backs up none of its pages."""
         req, key = self._request(prompt, arguments, {})
         self._end(req, key)
-        return req.kvpact_error
+        return req.told
+
+    def embed(self, prompt):
+        """What a client is told whose request gives an embedding."""
+        req, _ = self._request(prompt, None, {})
+        req.finished_reason, req.embedding, streamer = FINISH_LENGTH(1), [1.0], self._streamer()
+        Streamer._stream_output_embedding(streamer, [req])
+        (batch,), visit = streamer.send_to_detokenizer.send_output.call_args.args, Visit({})
+        manager = MagicMock(rid_to_state={req.rid: MagicMock(kvpact_visit=visit)})
+        watch_entrance()
+        TokenizerManager._handle_batch_output(manager, batch).close()
+        assert batch.finished_reasons == [FINISH_LENGTH(1).to_json()]
+        return visit.answer._error
+
+    def begin(self, prompt, arguments):
+        self._begun = self._request(prompt, arguments, {})
+
+    def serve_what_has_begun(self):
+        with rig.patch.object(self, "_request", lambda *_: self._begun):
+            self.serve(None)
+
+    def _streamer(self):
+        return MagicMock(tree_cache=self.tree)
 
     def reload_deadline_s(self, tokens):
         return self.controller.storage_backend._deadlines.for_reload(tokens)
@@ -69,7 +97,10 @@ class Rank(rig.Rank):
         return REGISTRY.get_sample_value("sglang:kvpact_requests_total", {"outcome": outcome}) or 0
 
     def _end(self, req, key):
+        """SGLang makes the last output of a short answer before its tree gets the pages."""
         req.finished_reason = FINISH_LENGTH(1)
+        fields = Streamer.build_additional_customized_info(self._streamer(), [req])
+        (req.told,) = fields.get("kvpact_error", [""])
         with rig.patch.object(self.tree, "disable", True):
             self.tree._checkpoint_into_tree(req, up_to=len(key))
 
@@ -291,6 +322,40 @@ def test_pages_no_longer_outlast_once_they_are_stored_anew(server, erase):
     assert (found(hasty, 1), hasty.end(1, None)) == (STORED, [OUTLASTED] * 2)
     erase("acme")
     assert (found(hasty, 1), hasty.serve(1)) == (COLD, [""] * 2)
+
+
+def test_an_embedding_is_told_what_only_the_scheduler_knows(server):
+    server().serve(1)
+    hasty = server(expire_s=600)
+    assert (found(hasty, 1), hasty.embed(1), hasty.embed(2)) == (STORED, [OUTLASTED] * 2, [""] * 2)
+    assert all("requires" in error for error in server(require_tenant=True).embed(1))
+
+
+@pytest.mark.parametrize("mode", ["cache", "buffer_only"])
+def test_a_request_from_before_an_erasure_is_not_stored_after_it(server, store, erase, mode):
+    first, reader = server(mode), server()
+    first.begin(1, ACME)
+    erase("acme")
+    first.serve_what_has_begun(), first.serve(2, ACME)
+    assert (found(reader, 1, ACME), found(reader, 2, ACME)) == (COLD, STORED)
+    assert store.stats().blocks == PAGES
+
+
+def test_a_requests_retention_holds_if_it_is_shorter_than_its_servers(server, store):
+    keeping, never = server(retain_s=600), {"kvpact_retain_s": 0}
+    keeping.serve(1, never)
+    assert found(server(retain_s=600), 1, never) == STORED
+    assert (store.stats().blocks, store.stats().retained_bytes) == (PAGES, 0)
+    keeping.serve(2)
+    assert store.stats().retained_bytes
+
+
+@pytest.mark.parametrize("field", ["input_embeds", "positional_embed_overrides"])
+def test_a_request_with_embeddings_of_its_own_does_not_use_the_store(server, store, field):
+    server().serve(1)
+    other, embeddings = server("buffer_only"), {field: [[1.0]]}
+    assert (found(other, 1, **embeddings), other.serve(2, **embeddings)) == (COLD, [""] * 2)
+    assert store.stats().blocks == PAGES
 
 
 def test_a_server_can_require_a_tenant(server, store):

@@ -2,13 +2,22 @@
 
 from unittest import mock
 
+import numpy as np
 import pytest
+import torch
 from engines.test_vllm_amendments import PREFIX, PROMPT, START, failing
 from engines.test_vllm_beside_others import ORDERS
-from engines.vllm_rig import BLOCK, SAMPLED
+from engines.test_vllm_terms import during_visit, without_slots
+from engines.vllm_rig import BLOCK, OLD_VLLM, SAMPLED
+from vllm import PoolingParams, SamplingParams
+from vllm.v1.engine import EngineCoreOutput, EngineCoreOutputs, EngineCoreRequest, FinishReason
+from vllm.v1.engine.output_processor import OutputProcessor, RequestOutputCollector
+from vllm.v1.outputs import LogprobsLists
 
 from kvpact import Kind
 from kvpact.adapters.terms import OUTLASTED
+from kvpact.adapters.vllm.answers import ENDS_UNKNOWN
+from kvpact.adapters.vllm.outputs import outputs_of, replace_outputs
 from kvpact.protocol import codes
 
 AT_ONCE, SOON, LATE = ({"kvpact_expire_s": time_s} for time_s in (0, 600, 6000))
@@ -69,8 +78,8 @@ def test_blocks_behind_a_gap_count_and_their_offload_is_neither_repeated_nor_dro
     writer, engine = start(), start()
     offload = writer.planner._operations.offload
 
-    def all_but_the_first(generation, keys, pages, first_slot, terms):
-        offload(generation, keys[1:], pages[1:], first_slot, terms)
+    def all_but_the_first(generation, keys, pages, *rest):
+        offload(generation, keys[1:], pages[1:], *rest)
 
     with mock.patch.object(writer.planner._operations, "offload", all_but_the_first):
         writer.generate(START)
@@ -115,3 +124,118 @@ def test_a_wish_for_copies_of_blocks_that_outlast_is_not_repeated(cluster, start
     amendments = engine.planner.amendments
     assert not (amendments._new.amendments or amendments._failed.amendments)
     assert not engine.counts["dropped"]
+
+
+def told(engine, request):
+    return (engine.answers[request.request_id] or {}).get("kvpact_error")
+
+
+@pytest.mark.parametrize("twin", ["in the same step", "ahead in the queue", "on another server"])
+def test_a_twin_that_stores_the_prompt_after_the_match_is_told_of(start, twin):
+    engine = start(engine={"step_tokens": 1024})
+    other = start() if twin == "on another server" else engine
+    if twin == "in the same step":
+        with engine.requests_held():
+            first, request = engine.add(PROMPT), engine.add(PROMPT, arguments=SOON)
+            engine.run(until=lambda: engine.is_matched(first) and engine.is_matched(request))
+    else:
+        request = engine.add(PROMPT, arguments=SOON)
+        holds = engine.planner._holds
+        with mock.patch.object(engine.planner, "_holds", lambda it: holds(it) or it is request):
+            engine.run(until=lambda: engine.is_matched(request))
+            other.add(PROMPT)
+            other.run(until=lambda: other.counts["offloaded"] == 20)
+    engine.run()
+    assert (told(engine, request), engine.counts["outlasted"]) == (OUTLASTED, 1)
+
+
+def test_a_twin_whose_blocks_wait_for_the_pool_leaves_the_word_open(start):
+    engine = start()
+    with without_slots(engine):
+        engine.run(until=engine.add(PROMPT).is_finished)
+        twin, stranger = (engine.add(each, arguments=SOON) for each in (PROMPT, PROMPT[::-1]))
+        engine.run(until=lambda: twin.is_finished() and stranger.is_finished())
+        for answer in engine.planner._answers._waiting:
+            answer.ask_at = 0.0  # its time for its offloads is over
+        engine.run(until=lambda: not engine.planner._answers.are_waiting())
+    assert (told(engine, twin), told(engine, stranger)) == (ENDS_UNKNOWN, None)
+
+
+def test_blocks_of_the_answer_itself_count(start):
+    engine = start()
+    engine.generate(START, arguments=SOON)
+    start().generate(START, new_tokens=3 * BLOCK)
+    assert error_of(engine, START, SOON) is None
+    assert error_of(engine, START, SOON, new_tokens=3 * BLOCK) == OUTLASTED
+
+
+@pytest.mark.parametrize("giver", ["request", "server"])
+def test_a_request_for_its_prompts_scores_is_told_the_truth(start, giver):
+    start().generate(PROMPT)
+    engine = start(expire_s=600) if giver == "server" else start()
+    engine.generate([1, 2, 3])
+    errors, arguments = [], SOON if giver == "request" else None
+    for prompt in (PROMPT[: 5 * BLOCK], PROMPT[::-1][: 5 * BLOCK]):
+        sampling = SamplingParams(max_tokens=1, prompt_logprobs=1, extra_args=arguments)
+        with engine.replies_held():
+            request = engine.add(prompt, sampling=sampling)
+            engine.run(until=request.is_finished)
+        engine.run()
+        errors.append(told(engine, request))
+    assert errors == [OUTLASTED, None]
+
+
+def test_a_servers_own_expiry_is_told_too_if_the_store_has_not_said(start):
+    with failing(Kind.LOOKUP, codes.NODE_UNHEALTHY):
+        assert error_of(start(expire_s=600), PROMPT) == ENDS_UNKNOWN
+
+
+def test_outputs_that_were_held_back_come_whole_and_in_order(start):
+    engine, outputs = start(overlap=True), []
+    update = engine.scheduler.update_from_output
+
+    def watched(*arguments):
+        by_client = update(*arguments)
+        outputs.extend(each for batch in by_client.values() for each in batch.outputs)
+        return by_client
+
+    engine.scheduler.update_from_output = watched
+    engine.generate(PROMPT, new_tokens=40, arguments=SOON)
+    assert [each.finished for each in outputs] == [False] * 39 + [True]
+    assert outputs[0].prefill_stats and not engine.planner._answers._by_request
+
+
+@pytest.mark.skipif(not hasattr(EngineCoreOutputs, "packed_logprobs"), reason="they are in outputs")
+def test_an_output_that_moves_to_a_later_batch_keeps_its_log_probabilities():
+    def batch(width, **tokens):
+        ids = np.array([[token] * width for each in tokens.values() for token in each])
+        starts = np.cumsum([0, *map(len, tokens.values())])[:-1].tolist()
+        table = LogprobsLists(ids, -ids.astype(np.float32), ids[:, 0], starts)
+        outputs = [EngineCoreOutput(name, each) for name, each in tokens.items()]
+        return EngineCoreOutputs(outputs=outputs, packed_logprobs=table)
+
+    earlier, later = batch(2, a=[1], held=[2, 3], b=[4]), batch(3, none=[], c=[5])
+    first, held, last = outputs_of(earlier)
+    replace_outputs(earlier, [first, last]), replace_outputs(later, [*outputs_of(later), held])
+    assert [each.request_id for each in later.outputs] == ["none", "c", "held"]
+    for own, (ids, logprobs, ranks, _) in outputs_of(earlier) + outputs_of(later):
+        columns = ids[:, 0], ids[:, 1], -logprobs[:, 1], ranks
+        assert [each.tolist() for each in columns] == [own.new_token_ids] * 4
+
+
+@pytest.mark.parametrize("end", ["pooling", "abort"])
+def test_the_word_reaches_an_answer_that_has_no_place_for_it(end):
+    pooling = PoolingParams(task="embed") if end == "pooling" else None
+    sampling = None if pooling else SamplingParams(detokenize=False)
+    request = EngineCoreRequest("r", [1], None, sampling, pooling, 0, None, None, None)
+    request.external_req_id = "r"
+    queue = during_visit({}, lambda: RequestOutputCollector(request.params.output_kind, "r"))
+    processor = OutputProcessor(None, **{"log_stats" if OLD_VLLM else "collect_stats": False})
+    processor.add_request(request, None, queue=queue)
+    output = EngineCoreOutput("r", [] if pooling else [1])
+    output.kv_transfer_params = {"kvpact_error": OUTLASTED}
+    if pooling:
+        output.pooling_output, output.finish_reason = torch.zeros(1), FinishReason.STOP
+    processor.process_outputs([output])
+    processor.abort_requests(["r"], internal=True)
+    assert queue.kvpact_visit.answer._noted == {OUTLASTED}

@@ -29,7 +29,7 @@ def start(cluster, store):
 def prefill(engine, prompt, **arguments):
     """The `kv_transfer_params` of its answer. The engine then stands still."""
     request = engine.add(prompt, arguments=arguments | {"kv_transfer_params": FOR_PREFILLER})
-    engine.run(until=request.is_finished)
+    engine.run(until=lambda: request.request_id in engine.answers)
     return engine.answers[request.request_id]
 
 

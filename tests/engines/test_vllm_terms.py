@@ -2,7 +2,6 @@
 
 import contextvars
 import time
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from unittest import mock
 
@@ -11,13 +10,9 @@ import vllm
 from engines.floods import Flood
 from engines.test_vllm_beside_others import ORDERS
 from engines.vllm_rig import BLOCK, FOR_DECODER, Engine
-from PIL import Image
 from vllm import SamplingParams
 from vllm.entrypoints.openai.completion.protocol import CompletionRequest
-from vllm.entrypoints.scale_out.token_in_token_out.serving import ServingTokens
-from vllm.multimodal.parse import MultiModalDataParser
 from vllm.renderers import online_renderer
-from vllm.renderers.base import BaseRenderer
 from vllm.v1.engine.async_llm import AsyncLLM
 
 from kvpact.adapters.entrance import Visit, current_visit, marked
@@ -62,6 +57,35 @@ def test_an_erasure_reaches_that_tenants_blocks_and_no_others(start, store):
     assert reader.generate(PROMPT, arguments=BOLT) == PREFIX
     assert reader.generate(PROMPT, arguments=ACME) == reader.generate(OTHER, arguments=ACME) == 0
     assert writer.generate(OTHER, arguments=ACME) == PREFIX  # which the reader has stored anew
+
+
+def without_slots(engine):
+    return mock.patch.object(engine.planner._operations, "free_slots", lambda _: range(0))
+
+
+def test_a_prompt_that_was_answered_before_an_erasure_is_not_stored_after_it(start, store, erase):
+    engine, reader = start(), start(role="kv_consumer")
+    with without_slots(engine):
+        engine.run(until=engine.add(PROMPT, arguments=ACME).is_finished)
+        engine.run(until=engine.add(PROMPT, arguments=BOLT).is_finished)
+        erase("acme")
+        engine.run(until=engine.add(OTHER, arguments=ACME).is_finished)
+    engine.run()
+    assert reader.generate(PROMPT, arguments=ACME) == 0
+    assert (
+        reader.generate(OTHER, arguments=ACME) == reader.generate(PROMPT, arguments=BOLT) == PREFIX
+    )
+    assert store.stats().blocks == 40
+
+
+def test_a_request_that_runs_across_an_erasure_stores_nothing_more(start, store, erase):
+    engine = start()
+    with engine.requests_held():
+        request = engine.add(PROMPT, arguments=ACME)
+        engine.run(until=lambda: engine.is_matched(request))
+    erase("acme")
+    engine.run()
+    assert (request.num_output_tokens, store.stats().blocks) == (1, 0)
 
 
 @pytest.fixture(params=["the engine", "a request", "a request that hits"])
@@ -179,50 +203,6 @@ def test_a_request_that_has_not_passed_the_entrance_shares_nothing(start, store)
     with mock.patch("engines.vllm_rig.marked", lambda arguments, _: arguments):
         assert engine.generate(PROMPT) == engine.generate(PROMPT) == store.stats().blocks == 0
     assert "entrance" in engine.answers["r0"]["kvpact_error"]
-
-
-def name_of_photo(arguments, colour="red", uuid="photo", **fields):
-    """vLLM asks in a thread. With no colour, the request has no data."""
-    renderer = mock.MagicMock()
-    renderer.config.ec_transfer_config = None
-    data = {"image": [colour and Image.new("RGB", (4, 4), colour), Image.new("RGB", (4, 4))]}
-    token = current_visit.set(Visit({"vllm_xargs": arguments} | fields))
-    with ThreadPoolExecutor() as pool:
-        given = data, MultiModalDataParser().parse_mm_data(data), {"image": [uuid, None]}, ""
-        named = pool.submit(BaseRenderer._process_mm_uuids, renderer, *given)
-    current_visit.reset(token)
-    name, unnamed = named.result()["image"]
-    assert unnamed is None
-    return name
-
-
-def test_a_media_uuid_names_the_same_only_for_the_same_tenant():
-    names = ["photo", *map(name_of_photo, (None, ACME, BOLT, {"kvpact_tennant": "acme"}))]
-    names += [name_of_photo(None, **ACME), name_of_photo(None, **BOLT)]  # which are misplaced
-    assert len(set(names)) == len(names)
-    assert name_of_photo(ACME | {"kvpact_retain_s": 5}) == name_of_photo(ACME)
-
-
-def test_a_media_uuid_that_is_used_again_does_not_name_the_earlier_media():
-    red, blue = name_of_photo(ACME, "red", "again"), name_of_photo(ACME, "blue", "again")
-    assert red != blue == name_of_photo(ACME, None, "again")
-    assert name_of_photo(BOLT, None, "again") not in (red, blue)
-    assert name_of_photo(ACME, "red", "again") == red
-
-
-def test_a_clients_own_hash_of_its_media_names_the_same_only_for_the_same_tenant():
-    def name_for(arguments, ec_transfer_params=None):
-        handler = mock.Mock()
-        handler.engine_client.vllm_config.ec_transfer_config = None
-        request = mock.Mock(sampling_params=SamplingParams(extra_args=arguments))
-        request.features.mm_hashes = {"image": ["photo"]}
-        request.ec_transfer_params = ec_transfer_params
-        ServingTokens.serve_tokens(handler, request).close()
-        return request.features.mm_hashes["image"][0]
-
-    assert len({"photo", *map(name_for, (None, ACME, BOLT))}) == 4
-    assert name_for(ACME, {"from": "no encoder"}) == name_for(ACME)
-    assert name_for(ACME | {"kvpact_retain_s": 5}) == name_for(ACME)
 
 
 def during_visit(fields, call):

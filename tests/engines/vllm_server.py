@@ -38,7 +38,8 @@ class Server:
     def __init__(self, cluster, model, transfer, log_path, *options, env=()):
         port = cluster.address().rpartition(":")[2]
         command = ["setpriv", "--pdeathsig", "TERM"]  # it ends with the tests, however they end
-        command += [Path(sys.executable).with_name("vllm"), "serve", model, "--enforce-eager"]
+        command += [sys.executable, Path(sys.executable).with_name("vllm")]  # whoever installed it
+        command += ["serve", model, "--enforce-eager"]
         command += f"--host 127.0.0.1 --port {port} --served-model-name model".split()
         command += f"--dtype float32 --max-model-len 1024 --block-size {BLOCK}".split()
         command += ["--kv-cache-memory-bytes", str(128 << 20), "--enable-prompt-tokens-details"]

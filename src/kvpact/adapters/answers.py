@@ -10,6 +10,7 @@ Message = dict[str, Any]  # of ASGI
 Send = Callable[[Message], Awaitable[None]]
 
 _EVENT = re.compile(rb"(?m)(?:(?<=^data: )|^)\{.*\}$")  # of a stream
+MAX_ERRORS = 4  # in one answer. Each prompt of a batch may have its own, and gets them all
 
 
 class Answer:
@@ -20,7 +21,7 @@ class Answer:
 
     def note_error(self, error: str) -> None:
         """Both the entrance and the scheduler may find it, for each prompt of a request."""
-        if error and error not in self._noted:
+        if error and error not in self._noted and len(self._noted) < MAX_ERRORS:
             self._noted.add(error)
             self._error = f"{self._error}. {error}" if self._error else error
 

@@ -10,7 +10,7 @@ import functools
 import threading
 from collections.abc import Awaitable, Callable, Mapping
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import parse_qsl
 
 from starlette.routing import Router
@@ -21,6 +21,15 @@ from kvpact.adapters.terms import MARK, PREFIX, ServerTerms, own_terms, terms_of
 from kvpact.adapters.wrapping import wrap
 
 _OF_A_SCOPE = "path", "root_path", "headers", "query_string"
+_MAX_MISTAKE_CHARS = 400
+
+
+class _Reading(NamedTuple):
+    """What a client's request says for all of its prompts."""
+
+    own_fields: strays.OwnFields
+    terms: dict[str, Any]
+    mistake: str = ""
 
 
 class Visit:
@@ -37,6 +46,7 @@ class Visit:
         self._parsing = threading.Lock()
         self._body: list[bytes] = []
         self._mentions = 0  # of kvpact, in a form or in one message of a WebSocket
+        self._readings: dict[str, _Reading] = {}  # by the field that has the terms
 
     @property
     def fields(self) -> Mapping[str, Any]:
@@ -56,36 +66,38 @@ class Visit:
             mentions = strays.count_mentions(text.encode(errors="replace"))
             self._mentions = max(self._mentions, mentions)
 
-    def unread(self, arguments: Mapping[str, Any], field: str) -> dict[strays.Path, Any]:
-        """Its fields for kvpact that are neither in `field` nor among the engine's `arguments`."""
-        path = self._scope.get("path", "").removeprefix(self._scope.get("root_path", ""))
-        has_batches = path == "/generate"  # SGLang's
-        return strays.unread_in_body(self._own_fields, field, arguments, has_batches=has_batches)
-
     def add_terms(self, arguments: Mapping[str, Any], field: str) -> dict[str, Any]:
         """Raises ValueError. Only checked values are added, since the engine must encode them."""
-        given = self.fields.get(field) or {}
-        if not isinstance(given, dict):
-            raise ValueError(f"{field} is not an object")
-        for path in self.unread(arguments, field):
+        if field not in self._readings:
+            self._readings[field] = self._read(field)
+        own_fields, terms, mistake = self._readings[field]
+        if path := own_fields.first_unread(arguments):
             raise _misplaced(path, field)
         if self._mentions > len(own_terms(arguments)):
             raise ValueError(f"this endpoint does not pass on all of its {PREFIX} arguments")
-        terms_of_request(ServerTerms(), given | {MARK: ""})
-        terms = {PREFIX + name: value for name, value in own_terms(given).items()}
+        if mistake:
+            raise ValueError(mistake)
         if any(arguments.get(name, value) != value for name, value in terms.items()):
             raise ValueError(f"the request gives two values for one {PREFIX} argument")
         return {**terms, **arguments}
 
-    @functools.cached_property
-    def _own_fields(self) -> dict[strays.Path, Any]:
+    def _read(self, field: str) -> _Reading:
         headers = self._scope.get("headers", ())
         query = self._scope.get("query_string", b"").decode("latin-1")
         outside = {
             "header": {name.decode("latin-1"): value for name, value in headers},
             "query": dict(parse_qsl(query, keep_blank_values=True)),
         }
-        return strays.own_fields(outside) | strays.own_fields(self.fields)
+        path = self._scope.get("path", "").removeprefix(self._scope.get("root_path", ""))
+        has_batches = path == "/generate"  # SGLang's
+        own_fields = strays.OwnFields((outside, self.fields), field, has_batches)
+        if not isinstance(given := self.fields.get(field) or {}, dict):
+            return _Reading(own_fields, {}, f"{field} is not an object")
+        try:
+            terms_of_request(ServerTerms(), given | {MARK: ""})
+        except ValueError as mistake:
+            return _Reading(own_fields, {}, str(mistake))
+        return _Reading(own_fields, {PREFIX + n: value for n, value in own_terms(given).items()})
 
 
 current_visit: ContextVar[Visit | None] = ContextVar("kvpact_visit", default=None)
@@ -96,14 +108,21 @@ def marked(arguments: Mapping[str, Any] | None, field: str) -> dict[str, Any]:
 
     A program that calls the engine directly has no visit, and its own arguments are all there is.
     """
-    visit, arguments = current_visit.get(), arguments or {}
     try:
-        with_terms = visit.add_terms(arguments, field) if visit else arguments
-        for path in strays.unread_in_arguments(arguments):
-            raise _misplaced(path, field)
-        return {**with_terms, MARK: ""}
+        return checked(arguments, field)
     except ValueError as mistake:
-        return mistaken(arguments, str(mistake))
+        return mistaken(arguments or {}, str(mistake))
+
+
+def checked(arguments: Mapping[str, Any] | None, field: str) -> dict[str, Any]:
+    """As `marked`, but it raises ValueError for a mistake, and tells nobody."""
+    visit, arguments = current_visit.get(), arguments or {}
+    if (mistake := arguments.get(MARK)) and isinstance(mistake, str):  # as from a render server
+        raise ValueError(mistake[:_MAX_MISTAKE_CHARS])
+    with_terms = visit.add_terms(arguments, field) if visit else arguments
+    for path in strays.unread_in_arguments(arguments):
+        raise _misplaced(path, field)
+    return {**with_terms, MARK: ""}
 
 
 def mistaken(arguments: Mapping[str, Any], why: str) -> dict[str, Any]:

@@ -14,14 +14,31 @@ from kvpact.adapters.wrapping import wrap
 
 @functools.cache
 def enter_vllm() -> None:
+    from vllm.renderers.base import BaseRenderer
+    from vllm.renderers.online_renderer import OnlineRenderer
     from vllm.v1.engine.input_processor import InputProcessor
 
-    def create(method: Callable[..., None], processor: Any, *args: Any, **options: Any) -> None:
-        method(processor, *args, **options)
-        if "kvpact.adapters.vllm" in repr(processor.vllm_config.kv_transfer_config):
-            importlib.import_module("kvpact.adapters.vllm")
+    has_engine = False
 
-    wrap(InputProcessor, "__init__", create)
+    def create(method: Callable[..., None], own: Any, config: Any, *args: Any, **kw: Any) -> None:
+        """First, since a renderer and its engine keep the methods that they find."""
+        if "kvpact.adapters.vllm" in repr(config.kv_transfer_config):
+            importlib.import_module("kvpact.adapters.vllm")
+        method(own, config, *args, **kw)
+
+    def note_engine(method: Callable[..., None], *args: Any, **options: Any) -> None:
+        nonlocal has_engine
+        has_engine = True
+        method(*args, **options)
+
+    def serve(method: Callable[..., None], *args: Any, **options: Any) -> None:
+        if not has_engine:  # a render server, which cannot know who will run its requests
+            importlib.import_module("kvpact.adapters.vllm")
+        method(*args, **options)
+
+    wrap(BaseRenderer, "__init__", create)
+    wrap(InputProcessor, "__init__", note_engine)
+    wrap(OnlineRenderer, "__init__", serve)
 
 
 @functools.cache

@@ -108,7 +108,7 @@ class Publisher:
         try:
             if self._path:
                 write_note(Path(self._path).expanduser(), recipe)
-        except OSError as error:
+        except (OSError, RuntimeError, ValueError) as error:  # an unknown home; a NUL in a name
             self._log.warning("kvpact: cannot write the recipe_file: %s", error)
 
 

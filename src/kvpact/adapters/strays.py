@@ -7,12 +7,16 @@ depth and in any spelling, unless it stands where it is known to be read.
 
 import json
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import chain
 from typing import Any
 
 from kvpact.adapters.terms import MARK, PREFIX
 
 Path = tuple[str | int, ...]  # to a value, by names and by positions in lists
+# Only the end of a longer path is kept, or a body would cost its width times its depth. Nothing is
+# read that deep, but for what the last names alone decide.
+MAX_PATH_NAMES = 6
 
 _OURS = re.compile(r"k[\W_]*v[\W_]*pact", re.IGNORECASE)
 _OURS_IN_TEXT = re.compile(rb"kv[-_ .]?pact")  # simpler, since it may search a large upload
@@ -38,31 +42,35 @@ def count_mentions(text: bytes) -> int:
     return len(_OURS_IN_TEXT.findall(text.lower()))
 
 
-def own_fields(fields: Mapping[Any, Any]) -> dict[Path, Any]:
-    """Those whose names mention kvpact."""
-    return dict(_walk(fields))
+class OwnFields:
+    """The fields of one request whose names mention kvpact. They are sorted out once, since each
+    prompt of a batch asks about them."""
 
+    def __init__(self, fields: Iterable[Mapping[Any, Any]], field: str, has_batches: bool) -> None:
+        """kvpact reads `field`. An endpoint that `has_batches` takes settings for each prompt,
+        which become the arguments of other requests."""
+        self._unread: Path | None = None
+        self._for_engine: dict[str, tuple[Path, object]] = {}  # read if the engine passes them on
+        for path, value in chain.from_iterable(map(_walk, fields)):
+            *place, name = path
+            is_term = bool(place) and str(name).startswith(PREFIX)
+            is_of_batch = has_batches and place[::2] == ["sampling_params", field]
+            if path[-2:] in _OF_AN_ANSWER or (is_term and (place == [field] or is_of_batch)):
+                continue
+            is_for_engine = is_term and len(place) > 1 and place[-1] in _OF_AN_ENGINE
+            if (
+                not is_for_engine
+                or self._for_engine.setdefault(str(name), (path, value))[1] != value
+            ):
+                self._unread = path
+                break
 
-def unread_in_body(
-    own: Mapping[Path, Any], field: str, arguments: Mapping[str, Any], *, has_batches: bool
-) -> dict[Path, Any]:
-    """kvpact reads `field`, and the engine has made `arguments` of the rest. An endpoint that
-    `has_batches` takes settings for each prompt, which become the arguments of other requests."""
-
-    def is_read(path: Path, value: object) -> bool:
-        *place, name = path
-        if path[-2:] in _OF_AN_ANSWER:
-            return True
-        if not (place and str(name).startswith(PREFIX)):
-            return False
-        if place == [field]:
-            return True
-        if has_batches and place[::2] == ["sampling_params", field]:
-            return True
-        is_passed_on = name in arguments and arguments[str(name)] == value
-        return is_passed_on and len(place) > 1 and place[-1] in _OF_AN_ENGINE
-
-    return {path: value for path, value in own.items() if not is_read(path, value)}
+    def first_unread(self, arguments: Mapping[str, Any]) -> Path | None:
+        """The engine has made `arguments` of the request."""
+        for name, (path, value) in self._for_engine.items():
+            if name not in arguments or arguments[name] != value:
+                return path
+        return self._unread
 
 
 def unread_in_arguments(arguments: Mapping[str, Any]) -> list[Path]:
@@ -90,8 +98,10 @@ def _walk(fields: Mapping[Any, Any]) -> Iterator[tuple[Path, Any]]:
         path, holder = unopened.pop()
         if isinstance(holder, list) and {dict, list}.isdisjoint(map(type, holder)):
             continue  # such as a million token ids
+        if len(path) >= MAX_PATH_NAMES:
+            path = ("..", *path[2:])
         for name, value in enumerate(holder) if isinstance(holder, list) else holder.items():
             if isinstance(name, str) and _OURS.search(name):
                 yield (*path, name), value
-            elif isinstance(value, dict | list):
+            elif value and isinstance(value, dict | list):
                 unopened.append(((*path, name), value))

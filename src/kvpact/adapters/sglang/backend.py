@@ -8,6 +8,7 @@ import contextlib
 import logging
 import secrets
 import threading
+import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, NoReturn, TypeAlias, TypeVar
@@ -144,11 +145,12 @@ class KvpactStorage(HiCacheStorage):
     ) -> list[bool]:
         slots = pool.slots(host_indices, self.mem_pool_host.page_size)
         failed = [False] * len(keys)
+        arrived_at = float(_note(extra_info, "arrived_at") or time.monotonic())
 
         def write(stretch: Stretch) -> list[bool]:
             if _note(extra_info, "generation") not in ("", str(stretch.version.number)):
                 return failed
-            return self._pages.write(stretch, slots, _attempt(extra_info))
+            return self._pages.write(stretch, slots, _attempt(extra_info), arrived_at)
 
         return self._run(keys, extra_info, failed, write, BACKUP_SWITCH_S)
 
@@ -240,4 +242,5 @@ def _attempt(extra_info: ExtraInfo) -> str:
 
 def _note(extra_info: ExtraInfo, name: str) -> str:
     """What the adapter's own hooks have said of the call."""
-    return str(((extra_info and extra_info.extra_info) or {}).get(name) or "")
+    value = ((extra_info and extra_info.extra_info) or {}).get(name)
+    return "" if value is None else str(value)

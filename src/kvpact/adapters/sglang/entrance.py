@@ -7,6 +7,7 @@ import sys
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from sglang.srt.managers.io_struct import BatchEmbeddingOutput
 from sglang.srt.managers.tokenizer_manager import ReqState, TokenizerManager
 
 from kvpact.adapters.entrance import current_visit, marked, mistaken, watch_http
@@ -24,6 +25,7 @@ def watch_entrance() -> None:
     wrap(TokenizerManager, "_create_tokenized_object", _mark)
     wrap(ReqState, "__init__", _create_state)
     wrap(TokenizerManager, "update_request_meta_info", _note_error)
+    wrap(TokenizerManager, "_handle_batch_output", _note_errors_of_embeddings)
 
 
 def _is_sglang(app: object) -> bool:
@@ -60,6 +62,16 @@ def _note_error(
             meta_info[ERROR] = error
     others = {name: values for name, values in of_batch.items() if name != ERROR}
     method(manager, meta_info, state, others, index, *args, **options)
+
+
+def _note_errors_of_embeddings(method: Callable[[Any, Any], Any], manager: Any, batch: Any) -> Any:
+    """A program that calls the engine itself finds the error in its `finish_reason`."""
+    if isinstance(batch, BatchEmbeddingOutput):
+        for rid, reason in zip(batch.rids, batch.finished_reasons, strict=True):
+            visit = getattr(manager.rid_to_state.get(rid), "kvpact_visit", None)
+            if visit and reason:
+                visit.answer.note_error(reason.pop(ERROR, ""))
+    return method(manager, batch)
 
 
 def as_entered(custom_params: Mapping[str, Any] | None) -> dict[str, Any]:

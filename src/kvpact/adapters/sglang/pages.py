@@ -14,7 +14,7 @@ import time
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from kvpact import Completion, Executor, MissCause, Reason, Submission
 from kvpact.adapters.deadlines import Deadlines
@@ -117,14 +117,16 @@ class StoredPages:
         now = time.monotonic()
         self._prospects.note_end(sum(ok) * self._page_tokens, now - began_at, is_late, now)
         for done in reloads if stretch.terms.copies > 1 else ():
-            self._make_copies(stretch, done, label, due_at)
+            self._make_copies(stretch, done, label, began_at, due_at)
         ok += [False] * (len(slots) - len(ok))
         if found and ok[-1] and stretch.pages[-1] == next(reversed(found)):
             self._found.pop((stretch.version, attempt), None)
         return ok
 
-    def write(self, stretch: Stretch, slots: Sequence[int], attempt: str) -> list[bool]:
-        """No request waits for a write, so it has no deadline."""
+    def write(
+        self, stretch: Stretch, slots: Sequence[int], attempt: str, arrived_at: float
+    ) -> list[bool]:
+        """Of a request that came at `arrived_at`. None waits for it, so it has no deadline."""
         label = f"write {attempt}"
         if (placement := self._place(stretch, label, None)) is None:
             return [False] * len(slots)
@@ -133,7 +135,7 @@ class StoredPages:
         first = hits if stretch.terms.expire_s is None and stretch.terms.copies == 1 else 0
         if first == len(slots):
             return [True] * hits
-        options = {"generation": stretch.version.generation, **stretch.terms.as_arguments()}
+        options = _for_offload(stretch, arrived_at)
         offload = self._executor.offload(
             None, keys[first:], slots[first:], if_absent=True, label=label, **options
         )
@@ -156,11 +158,13 @@ class StoredPages:
                     self._outlasting.note(stretch.pages[start : start + len(keys)], done)
                 start += len(keys)
 
-    def _make_copies(self, stretch: Stretch, read: Completion, label: str, due_at: float) -> None:
+    def _make_copies(
+        self, stretch: Stretch, read: Completion, label: str, began_at: float, due_at: float
+    ) -> None:
         """SGLang never backs up a page that it has reloaded, and may reuse its slot after the read.
         So this has only what is left of the read's time. The next read tries again."""
         if hits := read.leading_hits:
-            options = {"generation": stretch.version.generation, **stretch.terms.as_arguments()}
+            options = _for_offload(stretch, began_at)
             options |= {"if_absent": True, "deadline_s": left_s(due_at), "label": f"copy {label}"}
             offload = self._executor.offload(None, read.keys[:hits], read.slots[:hits], **options)
             self._waits.for_read(offload, due_at)
@@ -211,6 +215,12 @@ class StoredPages:
         if hits < skipped:
             return _Placement(hashes[skipped:], 0, cause)
         return _Placement(keys[skipped:], hits - skipped, cause)
+
+
+def _for_offload(stretch: Stretch, since: float) -> dict[str, Any]:
+    """An erasure after `since` covers the pages."""
+    own = {"generation": stretch.version.generation, "age_s": time.monotonic() - since}
+    return own | stretch.terms.as_arguments()
 
 
 def _by_kind(keys: Sequence[bytes]) -> tuple[Sequence[bytes], Sequence[bytes]]:

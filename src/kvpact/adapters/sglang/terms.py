@@ -8,13 +8,16 @@ A retention must also reach the pages that SGLang does not back up again. So it 
 own, made when the request ends. It must not part pages, so it is no part of that key. It goes with
 the next backup of each of its pages.
 
-An erasure and an expiry count from a page's backup. So pages with a tenant or an expiry are backed
-up when a request brings them, under `write_back` too, and never when SGLang evicts them.
+An expiry counts from a page's backup, and an erasure from its request's arrival, which goes with
+the backup too. So pages with a tenant or an expiry are backed up when a request brings them, under
+`write_back` too, and never when SGLang evicts them.
 """
 
+import copy
 import functools
 import logging
 import os
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Container
 from typing import Any
@@ -44,8 +47,9 @@ from kvpact.adapters.terms import (
 )
 from kvpact.adapters.wrapping import wrap
 
-_MISTAKEN = "mistaken"  # in the key of a request whose terms are wrong
-MAX_WISHES = 1 << 16  # pages whose retention is kept for their backup
+_PRIVATE = "private"  # in the key of a request that shares nothing
+_EMBEDDINGS = "input_embeds", "positional_embed_overrides"  # which no hash of a page covers
+MAX_WISHES = 1 << 16  # pages whose retention, or whose request's arrival, is kept for their backup
 
 log = logging.getLogger(__name__)
 
@@ -54,6 +58,7 @@ log = logging.getLogger(__name__)
 def watch_requests() -> "RequestTerms":
     terms = RequestTerms()
     wrap(Req, "__init__", terms.create_request)
+    wrap(Req, "init_next_round_input", terms.prepare)  # which comes just before a prefetch
     wrap(UnifiedRadixCache, "_checkpoint_into_tree", terms.enter_tree)
     wrap(UnifiedRadixCache, "insert", terms.insert)
     wrap(UnifiedRadixCache, "_finish_write_through_ack", terms.reach_host)
@@ -63,12 +68,58 @@ def watch_requests() -> "RequestTerms":
     wrap(hybrid_cache_controller, "_storage_trace_extra", terms.describe_operation)
     SchedulerOutputStreamer.has_additional_customized_info = True
     wrap(SchedulerOutputStreamer, "build_additional_customized_info", _add_errors)
+    wrap(SchedulerOutputStreamer, "_stream_output_embedding", _add_errors_to_embeddings)
     return terms
 
 
 def _add_errors(method: Callable[[Any, Any], Any], streamer: Any, reqs: list[Any]) -> Any:
-    errors = [req.kvpact_error for req in reqs]
+    errors = [_error_of(req, streamer.tree_cache) for req in reqs]
     return method(streamer, reqs) | ({ERROR: errors} if any(errors) else {})
+
+
+def _add_errors_to_embeddings(
+    method: Callable[[Any, Any], None], streamer: Any, reqs: list[Any]
+) -> None:
+    """Their outputs have no field for it, but the reason of their end takes any."""
+    for req in reqs:
+        if req.finished() and (error := _error_of(req, streamer.tree_cache)):
+            reason = req.finished_reason = copy.copy(req.finished_reason)
+            reason.to_json = (reason.to_json() | {ERROR: error}).copy
+    method(streamer, reqs)
+
+
+def _error_of(req: Any, cache: Any) -> str:
+    """For an output that is being made. SGLang's tree may get the request's pages only later."""
+    is_first, req.kvpact_has_output = not req.kvpact_has_output, True
+    has_expiry = req.kvpact_terms.expire_s is not None
+    if has_expiry and (is_first or req.finished()) and not req.kvpact_error:
+        outlasting = getattr(_backend_of(cache), "outlasting", None)
+        if outlasting and outlasting.has_any(_pages_of(req, cache, None)):
+            _tell(req, "outlasted", OUTLASTED)
+    return str(req.kvpact_error)
+
+
+def _backend_of(cache: Any) -> Any:
+    return getattr(getattr(cache, "cache_controller", None), "storage_backend", None)
+
+
+def _pages_of(req: Any, cache: Any, up_to: int | None) -> list[str]:
+    tokens = req.full_untruncated_fill_ids[:up_to]
+    key = RadixKey.from_req(req, tokens, is_bigram=cache.tree_core.is_eagle)
+    if key := key.page_aligned(cache.page_size):
+        return list(get_storage_hash_str(key, None, page_size=cache.page_size))
+    return []
+
+
+def _private_key() -> str | None:
+    return salt_for(None, os.urandom(16).hex(), _PRIVATE)
+
+
+def _note_highest(by_page: OrderedDict[str, float], pages: list[str], value: float) -> None:
+    for page in pages:
+        by_page[page] = max(value, by_page.pop(page, value))
+    while len(by_page) > MAX_WISHES:
+        by_page.popitem(last=False)
 
 
 def _tell(req: Any, outcome: str, error: str) -> None:
@@ -94,6 +145,8 @@ class RequestTerms:
         self._weights = watch_weights().weights
         self._spans_switch = False  # the request that enters the tree began before the last one
         self._wishes: OrderedDict[str, float] = OrderedDict()  # `retain_s`, by page
+        self._arrivals: OrderedDict[str, float] = OrderedDict()  # of tenants' requests, by page
+        self._prefetch_retain_s: float | None = None  # if the request's is below the server's
         self._warn = RareWarning(log, "kvpact: request %.100r is served without the store: %s")
 
     def of_pages(self, extra_key: str | None) -> EngineTerms | None:
@@ -128,42 +181,36 @@ class RequestTerms:
             key = salt_for(terms.tenant, options.get("extra_key"), *more)
         except ValueError as mistake:
             self._warn(given["rid"], error := str(mistake))
-            terms, key = EngineTerms(), salt_for(None, os.urandom(16).hex(), _MISTAKEN)
+            terms, key = EngineTerms(), _private_key()
+        if any(options.get(name) is not None for name in _EMBEDDINGS):
+            terms, key = EngineTerms(), _private_key()
         method(req, *args, **options | {"extra_key": key})
         req.kvpact_terms, req.kvpact_arrival = terms, arguments.get(ARRIVAL, "")
         req.kvpact_generation, req.kvpact_error = self._weights.number, ""
+        req.kvpact_arrived_at, req.kvpact_has_output = time.monotonic(), False
         if error:
             _tell(req, "bad_arguments", error)
+
+    def prepare(self, method: Callable[..., None], req: Any, *args: Any, **options: Any) -> None:
+        retain_s = req.kvpact_terms.retain_s or 0
+        self._prefetch_retain_s = retain_s if retain_s < (self.of_server.retain_s or 0) else None
+        method(req, *args, **options)
 
     def enter_tree(self, method: Callable[..., None], cache: Any, req: Any, **options: Any) -> None:
         self._spans_switch = req.kvpact_generation != self._weights.number
         method(cache, req, **options)
         self._spans_switch = False
-        backend = cache.cache_controller and cache.cache_controller.storage_backend
-        if not hasattr(backend, "amend"):
+        if not hasattr(backend := _backend_of(cache), "amend"):
             return
-        retain_s = req.kvpact_terms.retain_s or 0
-        is_own = retain_s > (self.of_server.retain_s or 0)
+        retain_s, has_tenant = req.kvpact_terms.retain_s or 0, req.kvpact_terms.tenant is not None
+        is_own = retain_s != (self.of_server.retain_s or 0)
         retains_now = retain_s and req.finished()
-        has_expiry = req.kvpact_terms.expire_s is not None
-        may_be_outlasted = has_expiry and backend.outlasting and not req.kvpact_error
-        if not (is_own or retains_now or may_be_outlasted):
-            return
-        tokens = req.full_untruncated_fill_ids[: options["up_to"]]
-        key = RadixKey.from_req(req, tokens, is_bigram=cache.tree_core.is_eagle)
-        if key := key.page_aligned(cache.page_size):
-            pages = get_storage_hash_str(key, None, page_size=cache.page_size)
-            self._wish(pages if is_own else [], retain_s)
-            if retains_now:
+        if is_own or retains_now or has_tenant:
+            pages = _pages_of(req, cache, options["up_to"])
+            _note_highest(self._wishes, pages if is_own else [], retain_s)
+            _note_highest(self._arrivals, pages if has_tenant else [], req.kvpact_arrived_at)
+            if retains_now and pages:
                 backend.amend(pages, req.kvpact_terms, name_of(req))
-            if may_be_outlasted and backend.outlasting.has_any(pages):
-                _tell(req, "outlasted", OUTLASTED)
-
-    def _wish(self, pages: list[str], retain_s: float) -> None:
-        for page in pages:
-            self._wishes[page] = max(retain_s, self._wishes.pop(page, 0))
-        while len(self._wishes) > MAX_WISHES:
-            self._wishes.popitem(last=False)
 
     def _is_timed(self, extra_key: str | None) -> bool:
         """Whether it matters when such pages are stored."""
@@ -210,12 +257,19 @@ class RequestTerms:
         method(operation, *args, **options)
         operation.kvpact_key = getattr(operation.token_ids, "extra_key", self._backing_up)
         operation.kvpact_generation = self._weights.number_of(operation.hash_value)
-        pages = operation.hash_value if self._wishes else ()
-        operation.kvpact_retain_s = max((self._wishes.pop(page, 0) for page in pages), default=0)
+        pages, usual_s = operation.hash_value or (), self.of_server.retain_s or 0
+        wishes_s = (self._wishes.pop(page, usual_s) for page in (pages if self._wishes else ()))
+        is_prefetch = hasattr(operation, "handle")
+        operation.kvpact_retain_s = (
+            self._prefetch_retain_s if is_prefetch else max(wishes_s, default=None)
+        )
+        arrivals = filter(None, map(self._arrivals.get, pages if self._arrivals else ()))
+        operation.kvpact_arrived_at = min(arrivals, default=time.monotonic())
 
     def describe_operation(
         self, method: Callable[..., Any], operation: Any, *args: Any, **options: Any
     ) -> Any:
         notes = {"extra_key": operation.kvpact_key, "retain_s": operation.kvpact_retain_s}
         notes["generation"] = str(operation.kvpact_generation)
+        notes["arrived_at"] = operation.kvpact_arrived_at
         return method(operation, *args, **options) | notes

@@ -5,6 +5,7 @@ from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from kvpact.adapters.vllm.connector import KVPactConnector
 from kvpact.adapters.vllm.entrance import watch_entrance
 from kvpact.adapters.vllm.media import watch_media
+from kvpact.adapters.vllm.rendering import watch_rendering
 
 __all__ = ["KVPactConnector"]
 
@@ -12,3 +13,4 @@ __all__ = ["KVPactConnector"]
 KVConnectorFactory.register_connector("KVPactConnector", __name__, "KVPactConnector")
 watch_entrance()
 watch_media()
+watch_rendering()

@@ -7,6 +7,7 @@ the cache salt, the adapter's name and path, and the multimodal inputs.
 import logging
 import time
 from collections import deque
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -14,7 +15,7 @@ from vllm.v1.request import Request
 
 from kvpact import ChainEnd
 from kvpact.adapters.fingerprint import keys_under
-from kvpact.adapters.terms import RareWarning
+from kvpact.adapters.terms import EngineTerms, RareWarning
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.messages import EndCheck, Generation, Outcome
 from kvpact.adapters.vllm.operations import OpenOperations
@@ -39,6 +40,7 @@ class Chain:
     weights_version: int
     generation: Generation
     preemptions: int
+    arrived_at: float  # its blocks are as old as that, whenever they are offloaded
     spans_switch: bool = False  # the request began to run in another generation
     admitted: bool = False  # vLLM has given it blocks, so it is too late for a reload
     local: int = 0  # leading blocks that vLLM has
@@ -51,7 +53,6 @@ class Chain:
     end: ChainEnd | None = None  # of `keys`; it places the blocks that follow
     hits: int = 0  # leading blocks that the store had
     miss_cause: str | None = None  # why it gave no more
-    is_outlasted: bool | None = None  # whether stored blocks outlast its expiry, if that is known
     is_skipped: bool = False  # some of its hits are not worth reloading
     filled: int = 0  # leading blocks that vLLM has filled, or fills in a planned step
     offloaded: int = 0  # leading blocks that need no offload any more
@@ -89,6 +90,9 @@ class Chains:
     def __len__(self) -> int:
         return len(self._by_request)
 
+    def __iter__(self) -> Iterator[Chain]:
+        return iter(self._by_request.values())
+
     def get(self, request_id: str) -> Chain | None:
         return self._by_request.get(request_id)
 
@@ -110,11 +114,11 @@ class Chains:
         old, weights = self.get(request.request_id), self._weights
         if old is not None and self.is_current(old):
             return old
-        order = self._orders.of(request)
-        chain = Chain(request, order, weights.version, weights.generation, request.num_preemptions)
+        order, arrived_at = self._orders.of(request), self._orders.arrived_at(request)
+        life = weights.version, weights.generation, request.num_preemptions
+        chain = Chain(request, order, *life, arrived_at)
         if old is not None:
             self._operations.cancel_wait(old.waiting_match)
-            chain.is_outlasted = old.is_outlasted
             switched = old.admitted and old.generation != chain.generation
             chain.given_up = chain.spans_switch = old.spans_switch or switched
         self._by_request[request.request_id] = chain
@@ -151,6 +155,41 @@ class Chains:
             self._operations.match(chain.generation, hashes, after, chain.order.match_terms, go_on)
             self._retain_spares(chain, start, stop)
 
+    def check_ends(
+        self, chain: Chain, blocks: int, deadline_s: float, hear: Callable[[bool | None], None]
+    ) -> bool:
+        """Ask whether any of its first blocks is stored, and outlasts its expiry. `hear` gets None
+        if the store does not say. Returns False if there is no room to ask yet."""
+        terms, due_at, words = chain.order.terms, time.monotonic() + deadline_s, set[bool | None]()
+
+        def ask(start: int, after: ChainEnd | None) -> None:
+            weights, stop = self._weights, min(blocks, start + MAX_KEYS)
+            is_current = weights.have_been_read and chain.weights_version == weights.version
+            if self._operations.stalled or not is_current:
+                return hear(None)
+            assert terms.expire_s is not None
+            self._operations.match(
+                chain.generation,
+                self._hashes(chain, start, stop),
+                after,
+                EngineTerms(tenant=terms.tenant),
+                partial(go_on, stop),
+                deadline_s=max(due_at - time.monotonic(), 0),
+                ends=EndCheck(terms.expire_s, self._spare_keys(chain, start, stop)),
+            )
+            return None
+
+        def go_on(start: int, outcome: Outcome) -> None:
+            words.add(outcome.is_outlasted)
+            if outcome.end and start < blocks and not outcome.is_outlasted:
+                ask(start, outcome.end)
+            else:
+                hear(outcome.is_outlasted or (None if None in words else False))
+
+        if has_room := min(blocks, MAX_KEYS) <= self._operations.match_room:
+            ask(0, None)
+        return has_room
+
     def name_block(self, chain: Chain, position: int) -> str:
         """The same on two servers only if they can share that block, and so all before it."""
         (block,) = self._hashes(chain, position, position + 1)
@@ -183,9 +222,6 @@ class Chains:
         has_room = stop - start <= self._operations.wait_room
         wait_s = max(chain.wait_until - time.monotonic(), 0) if has_room else 0
         deadline_s = wait_s + self._pace.for_match(self._layout.tokens_in(chain.to_match))
-        ends = None
-        if (expire_s := chain.order.terms.expire_s) is not None:
-            ends = EndCheck(expire_s, self._spare_keys(chain, start, stop), self._pace.for_match(0))
         op_id = self._operations.match(
             chain.generation,
             self._hashes(chain, start, stop),
@@ -194,7 +230,6 @@ class Chains:
             partial(self._note_match, chain),
             deadline_s=None if chain.admitted else deadline_s,
             wait_s=wait_s or None,
-            ends=ends,
         )
         chain.waiting_match = op_id if wait_s else 0
 
@@ -205,9 +240,6 @@ class Chains:
             self.send_matches()
             return
         chain.miss_cause = outcome.miss_cause
-        is_in_doubt = chain.keys and chain.is_outlasted is None  # for an earlier part of the chain
-        if outcome.is_outlasted or not (chain.is_outlasted or is_in_doubt):
-            chain.is_outlasted = outcome.is_outlasted
         if outcome.end is None:  # no keys, so offloads would leave a gap that nothing fills
             chain.given_up, chain.matching = True, False
             return

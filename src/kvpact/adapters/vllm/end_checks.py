@@ -1,10 +1,8 @@
 """A worker's part in an `EndCheck`: lookups that follow a match, and change nothing.
 
-The match's outcome waits for them. So a request knows before it runs whether older blocks outlast
-its expiry, and even an answer of one token can say so.
+The match's outcome waits for them, and they share its deadline. `answers.py` is who asks.
 """
 
-import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -34,15 +32,14 @@ class WorkerEndChecks:
     def note_match(self, match: Match) -> None:
         """It has been accepted."""
         if match.ends:
-            left_s = math.inf if match.deadline_s is None else match.deadline_s
-            self._matches[match.op_id] = match, time.monotonic() + left_s
+            self._matches[match.op_id] = match, time.monotonic() + (match.deadline_s or 0)
 
     def answer_match(self, done: Completion, outcome: Outcome) -> None:
         match, due_at = self._matches.pop(outcome.op_id, (None, 0))
         if not (match and match.ends and done.end.placed):
             return self._answer(outcome)
         ends, check = match.ends, _Check(outcome, set())
-        deadline_s = min(ends.deadline_s, max(due_at - time.monotonic(), 0))
+        deadline_s = max(due_at - time.monotonic(), 0)
         # Blocks behind the first miss may be stored too.
         for keys in filter(None, (list(map(inexact, done.keys)), ends.spare_keys)):
             lookup = self._executor.lookup(

@@ -7,14 +7,14 @@ from typing import Any
 
 from vllm.entrypoints.pooling.base import serving as pooling
 from vllm.entrypoints.serve.engine import serving
+from vllm.v1.engine import FinishReason
 from vllm.v1.engine.async_llm import AsyncLLM
 from vllm.v1.engine.input_processor import InputProcessor
-from vllm.v1.engine.output_processor import RequestOutputCollector
+from vllm.v1.engine.output_processor import RequestOutputCollector, RequestState
 
 from kvpact.adapters.entrance import Visit, current_visit, marked, watch_http
+from kvpact.adapters.vllm.owners import FIELD
 from kvpact.adapters.wrapping import wrap
-
-_FIELD = "vllm_xargs"
 
 
 @functools.cache
@@ -25,7 +25,7 @@ def watch_entrance() -> None:
     InputProcessor.assign_request_id = staticmethod(InputProcessor.assign_request_id)
     wrap(AsyncLLM, "_add_request", _add_request)
     wrap(RequestOutputCollector, "__init__", _create_collector)
-    wrap(RequestOutputCollector, "put", _note_error)
+    wrap(RequestState, "make_request_output", _note_error)
     for handler in {*_handlers_in(serving), *_handlers_in(pooling)}:
         wrap(handler, "_check_model", _visit_without_http)
 
@@ -58,9 +58,9 @@ def _add_request(
 
 def _mark(request: Any) -> None:
     if sampling := request.sampling_params:
-        sampling.extra_args = marked(sampling.extra_args, _FIELD)
+        sampling.extra_args = marked(sampling.extra_args, FIELD)
     else:
-        request.pooling_params.extra_kwargs = marked(request.pooling_params.extra_kwargs, _FIELD)
+        request.pooling_params.extra_kwargs = marked(request.pooling_params.extra_kwargs, FIELD)
     if (visit := current_visit.get()) and (salt := visit.fields.get("cache_salt")):
         # Scoring drops that too.
         request.cache_salt = (
@@ -75,8 +75,22 @@ def _create_collector(
     collector.kvpact_visit = current_visit.get()
 
 
-def _note_error(method: Callable[[Any, Any], None], collector: Any, output: Any) -> None:
-    params, visit = getattr(output, "kv_transfer_params", None), collector.kvpact_visit
-    if params and visit and any(each.finished() for each in output.outputs):
-        visit.answer.note_error(params.get("kvpact_error", ""))
-    method(collector, output)
+def _note_error(
+    method: Callable[..., Any],
+    state: Any,
+    new_token_ids: list[int],
+    pooling_output: object,
+    finish_reason: FinishReason | None,
+    stop_reason: object,
+    kv_transfer_params: dict[str, Any] | None = None,
+    *args: Any,
+    **options: Any,
+) -> Any:
+    """Before vLLM makes its own output, which for pooling has no place for it. The last word
+    counts, and an abort brings none."""
+    if kv_transfer_params or finish_reason != FinishReason.ABORT:
+        state.kvpact_error = kv_transfer_params and kv_transfer_params.get("kvpact_error")
+    if finish_reason is not None and (visit := getattr(state.queue, "kvpact_visit", None)):
+        visit.answer.note_error(getattr(state, "kvpact_error", None) or "")
+    given = new_token_ids, pooling_output, finish_reason, stop_reason, kv_transfer_params
+    return method(state, *given, *args, **options)

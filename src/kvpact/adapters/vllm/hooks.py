@@ -1,7 +1,8 @@
 """Wrappers that let the connector hear of weight changes, which vLLM does not tell it about, and
 keep waiting requests off the blocks of other weights.
 
-With `provenance.py`, `entrance.py` and `media.py`, this is all that the connector alters in vLLM.
+With `provenance.py`, `answers.py`, `entrance.py`, `media.py` and `rendering.py`, this is all that
+the connector alters in vLLM.
 """
 
 import functools

@@ -33,7 +33,6 @@ class EndCheck(Struct):
 
     expire_s: float
     spare_keys: Sequence[bytes]
-    deadline_s: float  # from the end of the match, whose outcome waits for this
 
 
 class Match(Struct, tag=True):
@@ -82,7 +81,7 @@ class PlannedReload(NamedTuple):
 
 
 class PlannedOffload(NamedTuple):
-    """It may carry the blocks of several requests that have the same terms."""
+    """It may carry the blocks of several requests that have the same terms, and no tenant."""
 
     op_id: int
     generation: Generation
@@ -90,6 +89,7 @@ class PlannedOffload(NamedTuple):
     pages: Sequence[Page]
     slots: range  # in the host pool
     terms: EngineTerms
+    age_s: float | None = None  # of their request when the step was planned, if it has a tenant
 
 
 @dataclass

@@ -13,11 +13,13 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from kvpact.adapters.fingerprint import FINGERPRINT_BYTES
+from kvpact.adapters.terms import EngineTerms
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.layout import CachedBlock, ChainLayout
 from kvpact.adapters.vllm.messages import DROPPED, Page
 from kvpact.adapters.vllm.operations import OpenOperations
-from kvpact.keys.forms import inexact
+from kvpact.keys.forms import hash_of, inexact
 
 GATHERED_TOKENS = 128  # of an answer go together: offloading 8 blocks costs little more than 1
 
@@ -112,10 +114,36 @@ class OffloadPlanner:
                 if tail.pages(chain.offloaded, chain.offloaded + 1):
                     break
             self._counts["dropped"] += max(chain.filled - chain.offloaded, 0)
+            chain.given_up = True
             tails.popleft()
             if held:
                 self._released.add(chain.request.request_id)
         return issued
+
+    def is_storing_prompt(self, chain: Chain) -> bool:
+        """Whether some of its prompt's blocks are yet to be sent, or are on their way."""
+        blocks = min(chain.filled, self._layout.blocks_in(chain.request.num_prompt_tokens))
+        has_unsent = chain.offloaded < blocks and self._chains.is_current(chain)
+        sent = _keys(chain, 0, min(blocks, chain.offloaded, len(chain.keys)))
+        return (has_unsent and not chain.given_up) or self._operations.sent.any_open(sent)
+
+    def has_lasting_rival(self, chain: Chain) -> bool:
+        """Whether this replica is storing some of its blocks for a request that ends later."""
+        layout, expire_s = self._layout, chain.order.terms.expire_s or 0
+        own = layout.hashes(chain.request, 0, chain.filled)
+
+        def ends_later(terms: EngineTerms) -> bool:
+            return terms.expire_s is None or terms.expire_s > expire_s
+
+        for other in (*self._chains, *(tail.chain for tail in (*self._tails, *self._held_tails))):
+            at = other.offloaded
+            is_due = at < min(other.filled, len(own)) and not other.given_up
+            is_own = is_due and layout.hashes(other.request, at, at + 1) == [own[at]]
+            if is_own and ends_later(other.order.terms):
+                return True
+        sendings = (each for each in self._operations.open_offloads() if ends_later(each.terms))
+        sent = (hash_of(key)[FINGERPRINT_BYTES:] for each in sendings for key in each.keys)
+        return not set(own).isdisjoint(sent)
 
     def _replace_fillers(self, chain: Chain) -> None:
         """Offload, under their spare keys, the blocks that were recomputed because of fillers."""
@@ -125,7 +153,8 @@ class OffloadPlanner:
                 if not (slots := self._operations.free_slots(1)):
                     return
                 blocks = [self._chains.spare_key(chain, position)], pages, slots.start
-                self._operations.offload(chain.generation, *blocks, chain.order.terms, spare=True)
+                request = chain.order.terms, chain.arrived_at
+                self._operations.offload(chain.generation, *blocks, *request, spare=True)
             del chain.fillers[0]
 
     def _issue(self, chain: Chain, find_pages: Callable[[int, int], list[Page]]) -> bool:
@@ -144,7 +173,9 @@ class OffloadPlanner:
                 break
             chain.offloaded += len(pages)
             keys = list(_keys(chain, start, chain.offloaded))
-            self._operations.offload(chain.generation, keys, pages, slots.start, terms)
+            self._operations.offload(
+                chain.generation, keys, pages, slots.start, terms, chain.arrived_at
+            )
             issued = True
         return issued
 

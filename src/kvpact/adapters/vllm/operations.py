@@ -6,7 +6,7 @@ Ids and those slots are handed out here, once for the replica, so all ranks admi
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -68,6 +68,7 @@ class _Batch(NamedTuple):
     sending: Sending
     spare: bool  # plain and placed keys cannot share a call
     pages: dict[bytes, Page]  # by key
+    arrived_at: float | None  # its request, if that has a tenant
 
 
 class OpenOperations:
@@ -110,6 +111,9 @@ class OpenOperations:
 
     def close(self) -> None:
         self._line.close()
+
+    def open_offloads(self) -> Iterator[Sending]:
+        return (each.sending for each in self._open.values() if each.sending)
 
     def sheds_offloads(self) -> bool:
         return self.stalled or time.monotonic() < self._offloads_resume_at
@@ -192,20 +196,23 @@ class OpenOperations:
         pages: Sequence[Page],
         first_slot: int,
         terms: EngineTerms,
+        arrived_at: float,
         *,
         spare: bool = False,
     ) -> None:
-        """Decoding requests fill a block each. Together they cost a worker one copy and submit."""
+        """Decoding requests fill a block each. Together they cost a worker one copy and submit.
+        But a tenant's go apart, since it may have been erased between their arrivals."""
+        since = None if terms.tenant is None else arrived_at
         self._taken[first_slot : first_slot + len(keys)] = b"\1" * len(keys)
         batch = self._batches[-1] if self._batches else None
         if (
             batch is None
-            or (batch.sending.terms, batch.spare) != (terms, spare)
+            or (batch.sending.terms, batch.spare, batch.arrived_at) != (terms, spare, since)
             or batch.first_slot + len(batch.pages) != first_slot
             or len(batch.pages) + len(keys) > self._piece_blocks
             or not batch.pages.keys().isdisjoint(keys)
         ):
-            batch = _Batch(generation, first_slot, Sending(terms), spare, {})
+            batch = _Batch(generation, first_slot, Sending(terms), spare, {}, since)
             self._batches.append(batch)
         batch.pages.update(zip(keys, pages, strict=True))
         self.sent.add(batch.sending, keys)
@@ -213,11 +220,11 @@ class OpenOperations:
     def end_step(self, plan: StepPlan) -> None:
         """Put the step's new operations in its plan."""
         self._check_for_stall()
-        for generation, first_slot, sending, _, pages in self._batches:
+        for generation, first_slot, sending, _, pages, arrived_at in self._batches:
             slots = range(first_slot, first_slot + len(pages))
-            offload = PlannedOffload(
-                self._take_ids(1), generation, [*pages], [*pages.values()], slots, sending.terms
-            )
+            age_s = None if arrived_at is None else time.monotonic() - arrived_at
+            blocks = [*pages], [*pages.values()], slots
+            offload = PlannedOffload(self._take_ids(1), generation, *blocks, sending.terms, age_s)
             self._add(offload, len(pages), None).sending = sending
             plan.offloads.append(offload)
         self._batches.clear()

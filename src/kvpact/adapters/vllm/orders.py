@@ -69,19 +69,22 @@ class Orders:
         self._alone = alone
         self._usual = Order(EngineTerms(**settings.as_arguments()))
         self._unusual: dict[str, Order] = {}  # by request
+        self._arrived_at: dict[str, float] = {}
         self._warn = RareWarning(logger, "kvpact: request %.100r is served without the store: %s")
 
     def of(self, request: Request) -> Order:
         return self._unusual.get(request.request_id, self._usual)
 
-    def unusual(self, request_id: str) -> Order | None:
-        return self._unusual.get(request_id)
+    def arrived_at(self, request: Request) -> float:
+        return self._arrived_at[request.request_id]
 
     def forget(self, request_id: str) -> None:
         self._unusual.pop(request_id, None)
+        self._arrived_at.pop(request_id, None)
 
     def arrive(self, request: Request) -> Order:
         """vLLM has yet to look the request up in its own cache, so its hashes may still change."""
+        self._arrived_at[request.request_id] = time.monotonic()
         try:
             order = self._read(request)
             salt = salt_for(order.terms.tenant, request.cache_salt)

@@ -9,7 +9,6 @@
 import math
 import time
 from collections import Counter
-from collections.abc import Callable
 from typing import Any
 
 from vllm.config import VllmConfig
@@ -19,8 +18,8 @@ from vllm.v1.request import Request
 from kvpact import MissCause
 from kvpact.adapters.deadlines import ANSWER_S
 from kvpact.adapters.prospects import TOO_SLOW, Prospects
-from kvpact.adapters.terms import OUTLASTED
 from kvpact.adapters.vllm.amendments import Amendments
+from kvpact.adapters.vllm.answers import Answers
 from kvpact.adapters.vllm.awaited import AwaitedReloads
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.counts import miss
@@ -42,7 +41,6 @@ from kvpact.adapters.wrapping import wrap
 from kvpact.store_option.locator import ValkeyStore, parse_store
 
 PAUSE_S = 2.0  # for this much of a pause, finished requests' blocks are still offloaded
-_ENDS_UNKNOWN = "the store has not said whether older blocks of this prompt outlast kvpact_expire_s"
 
 
 class Planner:
@@ -67,7 +65,6 @@ class Planner:
             self.inputs.sound_tokens,
             Miscomputed(config, scheduler.requests),
         )
-        wrap(scheduler, "update_from_output", self._tell_errors)
         self._waiting = WaitingRequests(scheduler, self.take_back_reloads, self._holds)
         self._pace = Pace(settings.deadline_margin_s)
         self._prospects = Prospects(self._pace)
@@ -83,10 +80,10 @@ class Planner:
         elif isinstance(parse_store(settings.store), ValkeyStore):
             self._why_no_copies = "Valkey makes no second copy, so nothing is stored"
         self.amendments = Amendments(layout, weights, self._operations)
-        self._has_expiry = settings.expire_s is not None
-        self._last_errors: dict[str, str] = {}  # of requests that have just ended
         self._prefill_wait_s = settings.prefill_wait_s
         self._offloads = OffloadPlanner(layout, self._chains, self._operations, self.counts)
+        self._answers = Answers(layout, self._chains, self._offloads, self._pace, self.counts)
+        wrap(scheduler, "update_from_output", self._answers.tell)
         self._resting = Resting(tokens_a_step=1 + config.num_speculative_tokens)
         self._planned_version = weights.version
         self._reloads = AwaitedReloads(
@@ -106,7 +103,8 @@ class Planner:
     def has_work(self) -> bool:
         """Whether the engine should keep stepping although no request needs it to."""
         self.amendments.advance(may_step=not self._has_paused_long())
-        return self._operations.need_steps() or bool(self._reloads) or self._offloads.has_tails()
+        has_blocks_to_move = bool(self._reloads) or self._offloads.has_tails()
+        return self._operations.need_steps() or has_blocks_to_move or self._answers.are_waiting()
 
     def close(self) -> None:
         self._operations.close()
@@ -114,6 +112,11 @@ class Planner:
     def arrive(self, request: Request) -> None:
         order = self._orders.arrive(request)
         self.counts["bad_arguments"] += bool(order.mistake)
+        self._answers.arrive(
+            request,
+            order.mistake or self._why_no_copies * order.copies_hits,
+            has_expiry=order.terms.expire_s is not None,
+        )
         self._remote.arrive(request, order)
         self.inputs.arrive(request)
         if self._operations.stalled:  # the engine may have slept through the end of that
@@ -166,8 +169,7 @@ class Planner:
         may_reload = self._reads and not local_tokens % layout.period_tokens
         reloadable = layout.blocks_in(request.num_tokens - 1)  # one token is always computed
         wanted = max(min(reloadable, chain.to_match) - chain.local, 0) if may_reload else 0
-        has_expiry = chain.order.terms.expire_s is not None  # its answer depends on the match
-        if (wanted or has_expiry) and self._is_worth_waiting(chain, layout.tokens_in(wanted)):
+        if wanted and self._is_worth_waiting(chain, layout.tokens_in(wanted)):
             return None
         if not may_reload:
             return 0
@@ -254,8 +256,6 @@ class Planner:
         """Whether it keeps its blocks until `take_released` names it, and the `kv_transfer_params`
         of its answer."""
         request_id, order = request.request_id, self._orders.of(request)
-        if error := self._error_of(request_id):
-            self._last_errors[request_id] = error
         self._orders.forget(request_id)
         self._unmatched.pop(request_id, None)
         self._remote.forget(request_id)
@@ -265,34 +265,9 @@ class Planner:
         self.inputs.forget(request_id)
         chain, sends = self._chains.pop(request_id), goes_to_decoder(request, order)
         held = chain is not None and self._offloads.note_finished(chain, hold=sends)
-        self.counts["outlasted"] += bool(chain and chain.is_outlasted)
+        self._answers.finish(request_id, chain)
         self.amendments.finish(request, order, copies=order.copies_hits and not self._why_no_copies)
         return held, self._remote.params_for_decoder(chain) if sends else None
-
-    def _tell_errors(self, method: Callable[..., Any], *args: Any, **options: Any) -> Any:
-        """With every output, since the API server may end a request by itself, at a stop string."""
-        by_client = method(*args, **options)
-        for output in (each for client in by_client.values() for each in client.outputs):
-            request_id = output.request_id
-            if error := self._last_errors.get(request_id) or self._error_of(request_id):
-                params = output.kv_transfer_params or {}
-                output.kv_transfer_params = params | {"kvpact_error": error}
-        self._last_errors.clear()
-        return by_client
-
-    def _error_of(self, request_id: str) -> str:
-        """What to tell the client of a request, should it end now."""
-        order = self._orders.unusual(request_id)
-        if order is None and not self._has_expiry:
-            return ""
-        errors = [order.mistake, self._why_no_copies * order.copies_hits] if order else []
-        if (chain := self._chains.get(request_id)) and chain.is_outlasted:
-            errors.append(OUTLASTED)
-        elif chain and chain.is_outlasted is None and "expire_s" in chain.order.named:
-            request = chain.request
-            if self._layout.filled_blocks(request, request.num_prompt_tokens):
-                errors.append(_ENDS_UNKNOWN)
-        return ". ".join(filter(None, errors))
 
     def _depth(self, scheduled_tokens: dict[str, int]) -> int:
         """Where in its prompt the step's largest prefill begins, or 0 if it has none."""

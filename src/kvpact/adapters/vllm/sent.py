@@ -46,6 +46,9 @@ class SentBlocks:
                 if self._by_key.get(key) is oldest:
                     del self._by_key[key]
 
+    def any_open(self, keys: Iterable[bytes]) -> bool:
+        return any(each and each.ended_at == math.inf for each in map(self._by_key.get, keys))
+
     def count_leading(self, keys: Iterable[bytes], terms: EngineTerms, since: float) -> int:
         """How many of these are on their way with the same terms, or have arrived after `since`."""
         count = 0

@@ -58,8 +58,8 @@ class WorkerTransfers:
         self._generation = Generation(0, executor.generation)  # that the executor is in
         self._newest = self._generation  # that the scheduler has spoken of
         self._pressure: Pressure | None = None
-        # On their way to the pool, each with the count of updates before its step.
-        self._leaving: deque[tuple[PlannedOffload, Placement, int, Event]] = deque()
+        # On their way to the pool, each with the count of updates before its step, and its start.
+        self._leaving: deque[tuple[PlannedOffload, Placement, int, float, Event]] = deque()
         self._declined: deque[int] = deque()
         self._retaining: set[int] = set()  # the open calls that have a `retain_s`
         self._waiting: dict[int, Submission] = {}  # the open matches that have a `wait_s`
@@ -72,8 +72,10 @@ class WorkerTransfers:
         self._thread = threading.Thread(target=self._run, name="kvpact-transfers", daemon=True)
         self._thread.start()
 
-    def add_offload(self, offload: PlannedOffload, placement: Placement, copied: Event) -> None:
-        self._leaving.append((offload, placement, self._updates.known_count, copied))
+    def add_offload(
+        self, offload: PlannedOffload, placement: Placement, step_began_at: float, copied: Event
+    ) -> None:
+        self._leaving.append((offload, placement, self._updates.known_count, step_began_at, copied))
 
     def decline(self, op_id: int) -> None:
         """Tell the scheduler that this rank does not carry out an operation."""
@@ -170,14 +172,16 @@ class WorkerTransfers:
         else:
             self._line.send(Outcome(amend.op_id))
 
-    def _offload(self, offload: PlannedOffload, placement: Placement, updates: int) -> None:
+    def _offload(
+        self, offload: PlannedOffload, placement: Placement, updates: int, step_began_at: float
+    ) -> None:
         if updates != self._updates.count_updates() or not self._enter(offload.generation):
             self._line.send(Outcome(offload.op_id))
             return
         call, terms = (offload.op_id, offload.keys, placement.slots), offload.terms
-        submission = self._executor.offload(
-            *call, if_absent=True, generation=offload.generation.name, **terms.as_arguments()
-        )
+        age_s = None if offload.age_s is None else offload.age_s + time.monotonic() - step_began_at
+        options = {"generation": offload.generation.name, "age_s": age_s, **terms.as_arguments()}
+        submission = self._executor.offload(*call, if_absent=True, **options)
         self._note_submission(submission, terms.retain_s)
 
     def _reload(

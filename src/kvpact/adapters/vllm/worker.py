@@ -4,6 +4,7 @@ Why it is safe: a plan is carried out only if the weights are those that it was 
 been all along. Otherwise its operations are declined, and reloads under way are stopped.
 """
 
+import time
 from contextlib import suppress
 
 from kvpact import Executor, ReplicaError
@@ -27,11 +28,12 @@ class Worker:
         self._changed_step = 0  # when the digest last changed
         self._usable = False  # the plan's keys name the weights that we have
         self._reported_generation = ""  # whose identity the scheduler has
+        self._step_began_at = 0.0
         self.report = StepReport(0)
 
     def begin_step(self, plan: StepPlan, model: LoadedModel) -> None:
         """Before the forward pass: start reloads, so that they run during it."""
-        transfers = self._transfers
+        transfers, self._step_began_at = self._transfers, time.monotonic()
         transfers.raise_error()
         self.report, self._greetings = StepReport(plan.step, greetings=self._greetings), []
         self._report_identity()
@@ -55,7 +57,8 @@ class Worker:
         for offload in plan.offloads:
             if self._usable:
                 placement = Placement(offload.pages, offload.slots.start)
-                self._transfers.add_offload(offload, placement, self._pages.to_pool(placement))
+                copied = self._pages.to_pool(placement)
+                self._transfers.add_offload(offload, placement, self._step_began_at, copied)
             else:
                 self._transfers.decline(offload.op_id)
             self._transfers.wake()  # so that this piece is sent while the next is copied
