@@ -16,6 +16,7 @@ INSIDE = "KVPACT_COMPARE_OUTER_NETWORK"
 ENVIRONMENT = {
     "LD_LIBRARY_PATH": str(PEERS_HOME / "lib"),
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",  # huge pages for what the peers allocate
+    "KVPACT_TRUSTED_NETWORK": "1",  # nobody else is in the namespace
 }
 
 

@@ -735,3 +735,6 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1269](K1269-offload-confirms-a-stale-block.md) | Fixed | After a power cut, an offload confirms blocks whose bytes are gone |
 | [K1280](K1280-overridden-embeddings.md) | Fixed | SGLang answered a request with overridden embeddings from the plain tokens' pages |
 | [K1281](K1281-valkey-erases-a-name-with-its-line-end.md) | Fixed | On Valkey, `erase` of a name with its line's end succeeds and erases nothing |
+| [K1172](K1172-other-users-forge-slices-in-valkey.md) | Fixed for Valkey | Another user of the machine reads and forges slices in Valkey |
+| [K1173](K1173-gateway-answers-other-users.md) | Fixed | A default gateway tells another local user which prompts a tenant has sent |
+| [K1207](K1207-courier-and-router-are-refused.md) | Fixed | With encryption keys and no secret, Valkey's courier and a router are refused |

@@ -1,16 +1,19 @@
 """With no secret, only the processes of one user can link."""
 
 import ctypes
+import json
 import os
 import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
 
 import pytest
 from proxy import Proxy
 from raw import RawLink
+from routers.test_gateway import SOME, start_gateway
 
 from kvpact.net.address import split_address
 from kvpact.net.links import Refusal
@@ -114,3 +117,19 @@ def test_a_socket_that_its_owner_has_closed_is_nobodys(host):
             assert refuse_other_users(near) is None and refuse_other_users(far) is None
         refusal = refuse_other_users(near)
         assert refusal and not refusal.final
+
+
+@needs_root
+@pytest.mark.parametrize(("token", "status"), [("", 403), ("open sesame", 200)])
+def test_a_gateway_answers_another_user_only_for_its_token(cluster, token, status):
+    """K1173."""
+    cluster.node()
+    call = start_gateway(cluster, KVPACT_GATEWAY_TOKEN=token)
+    query, headers = {"identity": SOME, "hashes": []}, {"Authorization": f"Bearer {token}"}
+    with closing(HTTPConnection(call.address, timeout=60)) as connection:
+        with as_another_user():
+            connection.sock = socket.socket()
+        connection.sock.connect(split_address(call.address))
+        connection.request("POST", "/peek", json.dumps(query), headers)
+        assert connection.getresponse().status == status
+    assert call("/peek", query, **headers)[0] == 200

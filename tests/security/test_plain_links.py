@@ -39,8 +39,9 @@ def beyond_loopback(monkeypatch):
 
 
 @pytest.fixture
-def valkey(start):
+def valkey(start, monkeypatch):
     store = start(1, "--bind", "127.0.0.1", HOST, "--protected-mode", "no")
+    monkeypatch.delenv(VARIABLE)
     store.url = f"valkey://{HOST}:{store[0].port}"
     return store
 

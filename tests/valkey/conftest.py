@@ -14,6 +14,7 @@ from kvpact.backends.valkey.preparation import prepare
 from kvpact.backends.valkey.server import Server
 from kvpact.harness.cluster import local_store
 from kvpact.net.address import split_address
+from kvpact.net.exposure import VARIABLE
 
 VENDORED = Path(__file__).parents[2] / "vendor/valkey/bin/valkey-server"
 BINARY = Path(os.environ.get("KVPACT_TEST_VALKEY", VENDORED))
@@ -91,6 +92,8 @@ def start(cluster, binary, monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))  # other tests reuse the ports
 
     def start(count=1, *options, capacity=256 << 20, password=None):
+        if not password and VARIABLE not in os.environ:
+            monkeypatch.setenv(VARIABLE, "1")
         options += ("--requirepass", password) if password else ()
         # A server syncs a file at each change of a hash slot, and other tests can stall the disk.
         with patch("tempfile.tempdir", "/dev/shm"):

@@ -3,11 +3,12 @@
 Like an executor's service, this has no loop, clock or socket of its own.
 """
 
+import dataclasses
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from kvpact.backends.base import Notice
+from kvpact.backends.base import Backend, Context, Notice
 from kvpact.backends.task import Batch, Task
 from kvpact.catalog.peeks import Peek, Question
 from kvpact.client.results import REASONS
@@ -63,7 +64,7 @@ class Searches:
         self._tracker, self._prompts = Tracker(), Prompts()
         self._has_opened = False  # until then it may not know where blocks lie
         self._open: dict[_Search, None] = {}
-        opener, name = partial(open_backend, store), network.rng.getrandbits(56)
+        opener, name = partial(_open_without_slices, store), network.rng.getrandbits(56)
         self._nodes = Nodes(opener, (0,), network, 1, name, None, self, self._note_health)
         self._walks = [_QuietWalks(self._nodes, prefetches) for prefetches in (False, True)]
 
@@ -177,3 +178,7 @@ def _obstacle(nodes: Nodes) -> str:
         return ""
     node = max(sick, key=sick.__getitem__)
     return f"store node {node}: {sick[node] or 'it has not answered yet'}"
+
+
+def _open_without_slices(store: str, context: Context) -> Backend:
+    return open_backend(store, dataclasses.replace(context, slice_bytes=0))

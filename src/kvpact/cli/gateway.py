@@ -16,7 +16,7 @@ def add_parser(subparsers: Any) -> None:
         "--listen",
         default="127.0.0.1:7480",
         metavar="HOST:PORT",
-        help=f"beyond loopback, set {TOKEN_VARIABLE} (default: %(default)s)",
+        help=f"beyond loopback, or for other users, set {TOKEN_VARIABLE} (default: %(default)s)",
     )
     parser.set_defaults(run=run)
 

@@ -44,6 +44,7 @@ class Courier:
             offloads=Table(shared.offloads),
             scheduler=shared.words[NAME],
             log_copy=log_copy,
+            key_ids=config.keyring.ids if config.keyring else b"",  # Valkey may need them
         )
         Recovery(Outcomes(shared), self._transfers.verdicts, Schedulers({})).pass_on()
         self._transfers.verdicts.abstain()

@@ -18,15 +18,17 @@ from prometheus_client import (
 from kvpact.catalog.searcher import Searcher
 from kvpact.gateway.queries import MAX_BODY_BYTES, Query
 from kvpact.net.http import Answer, Caller, HttpServer
+from kvpact.net.same_user import refuse_other_users
 
 MAX_CALLERS = 512
 BUCKETS_S = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.05, 0.25, 1.0)
 ROUTES = "POST /peek, POST /prefetch, GET /livez, GET /readyz and GET /metrics"
+_ONLY_OWN_USER = "with no KVPACT_GATEWAY_TOKEN, the gateway answers only its own user's processes"
 
 
 class Gateway:
     def __init__(self, searcher: Searcher, token: bytes) -> None:
-        """With a `token`, only callers that bear it may ask about blocks."""
+        """Only callers that bear the `token` may ask about blocks. With none, only this user."""
         self._searcher, self._token = searcher, token
         self.registry = registry = CollectorRegistry()
         self.seconds = Histogram(
@@ -57,6 +59,8 @@ class Gateway:
                 return _probed(self._searcher.failure)
             case "GET", "/readyz":
                 return _probed(self._searcher.obstacle)
+            case "POST", _ if not self._token and refuse_other_users(caller.sock):
+                return self._refuse(HTTPStatus.FORBIDDEN, _ONLY_OWN_USER)
             case "POST", _ if not self._bears_token(caller):
                 return self._refuse(HTTPStatus.UNAUTHORIZED, "send `Authorization: Bearer TOKEN`")
             case "POST", "/peek" | "/prefetch":

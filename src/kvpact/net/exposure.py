@@ -18,9 +18,12 @@ EXPOSED = (
 )
 
 
+def is_network_trusted() -> bool:
+    return os.environ.get(VARIABLE, "").strip().lower() in ("1", "true", "yes")
+
+
 def is_exposed(sock: socket.socket) -> bool:
-    is_trusted = os.environ.get(VARIABLE, "").strip().lower() in ("1", "true", "yes")
-    return not (is_trusted or isinstance(sock, ssl.SSLSocket) or is_loopback(sock))
+    return not (is_network_trusted() or isinstance(sock, ssl.SSLSocket) or is_loopback(sock))
 
 
 def is_loopback(sock: socket.socket) -> bool:

@@ -85,7 +85,7 @@ class ValkeyClient:
             loop = self._context.network.loop
             assert isinstance(loop, Loop), "links use real sockets"
             link = partial(ValkeyLink, self._location, self.node, loop, self)
-            self._links = [link(self._cluster.demands.check) for _ in range(count)]
+            self._links = [link(self._check_server) for _ in range(count)]
         elif self.setup:
             self._links[0].add(Check(), partial(self._listener.answered, self.node))
 
@@ -111,6 +111,10 @@ class ValkeyClient:
         if _may_hit(batch) and self._age_s(task) > OVERDUE_S:
             self._ask_bans(task)  # it may be stopped before it can ask at its end
         link.add(job, partial(self._check_bans, job))
+
+    def _check_server(self, server: Server) -> None:
+        if self._context.slice_bytes:  # a router moves no slice, so it takes none on trust
+            self._cluster.demands.check(server)
 
     def _begin_era(self) -> None:
         """So that no erasure which the server has lost takes new writes, if it is brought back."""

@@ -46,7 +46,7 @@ def parse_location(store: str) -> ValkeyLocation:
 
 
 def tags_mode() -> str:
-    """With "auto", only a replica with no secret and a server on loopback needs no tags."""
+    """With "auto", only a replica with no secret needs no tags, and its server is on loopback."""
     # "optional" keeps the hits of blocks that have no tags, such as those of release 0.9. It is
     # off, since it lets the server forge slices. See journal/bugs/K550-store-passes-for-0.9.md.
     mode = os.environ.get(TAGS_VARIABLE, "").strip().lower() or "auto"

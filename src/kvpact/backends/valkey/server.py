@@ -94,6 +94,10 @@ class Server:
         self._connection.disconnect()
 
     @property
+    def has_password(self) -> bool:
+        return bool(self._password)
+
+    @property
     def sock(self) -> socket.socket:
         sock: socket.socket = self._connection.sock
         return sock

@@ -19,7 +19,7 @@ from kvpact.backends.valkey.location import TAGS_VARIABLE, tags_mode
 from kvpact.backends.valkey.server import Server
 from kvpact.net._pump import tag_of
 from kvpact.net.address import other_secrets
-from kvpact.net.exposure import is_loopback
+from kvpact.net.exposure import VARIABLE, is_loopback, is_network_trusted
 
 ID_BYTES, SALT_BYTES, MAC_BYTES = 8, 16, 16
 TAG_BYTES = ID_BYTES + SALT_BYTES + MAC_BYTES
@@ -27,6 +27,10 @@ _ROUNDS = 20_000  # whoever reads a tag can try guesses at the secret, so each m
 _NO_SECRET = (
     "beyond loopback, its slices need tags, which only a secret can make. Set KVPACT_SECRET, or "
     f"{TAGS_VARIABLE}=optional if whoever can write to that server may be trusted"
+)
+_OPEN_TO_ALL_USERS = (
+    "any user of this machine could forge its slices. Give it a password, or set KVPACT_SECRET, or "
+    f"{VARIABLE}=1 if all those users may be trusted"
 )
 
 
@@ -44,8 +48,12 @@ class Demands:
 
     def check(self, server: Server) -> None:
         """Raises ServerError if the executor would have to take its slices on trust."""
-        if not (self.words or self.are_waived or is_loopback(server.sock)):
+        if self.words or self.are_waived:
+            return
+        if not is_loopback(server.sock):
             raise ServerError(_NO_SECRET, final=True)
+        if not (server.has_password or is_network_trusted()):  # whoever runs it, it lets all in
+            raise ServerError(_OPEN_TO_ALL_USERS, final=True)
 
 
 class Tags:

@@ -8,6 +8,7 @@ from kvpact.harness.cluster.etcd import LocalEtcd
 from kvpact.harness.cluster.node import Node
 from kvpact.harness.cluster.process import Context, Process, reserve_port, start_all, stop_all
 from kvpact.harness.cluster.valkey import Servers, ValkeyNode
+from kvpact.net import exposure
 
 
 class LocalStore(contextlib.ExitStack):
@@ -51,6 +52,7 @@ class LocalStore(contextlib.ExitStack):
     def add_valkey(self, program: str, addresses: Sequence[str]) -> None:
         """The nodes added after this are Valkey servers, one for each address in turn."""
         self._valkey = Servers(program, addresses, self)
+        self.context.environment[exposure.VARIABLE] = "1"  # they hold only made-up blocks
 
     def add_node(self, capacity: int | str, *flags: object, address: str | None = None) -> Node:
         address = address or self.address()
