@@ -82,3 +82,46 @@ def test_a_shared_prompt_that_expires_leaves_no_copy(cluster, start):
         prompt.wait_out(chats / 20)
     prompt.wait_out(3)
     assert not store.held()
+
+
+def move_ends(store, by_s):
+    """By the writer's and the reader's date, and not by the server's."""
+    for server, key in store.held():
+        server.ask("HINCRBY", key, "ends", by_s * 1000)
+
+
+def test_a_server_whose_clock_is_behind_serves_nothing_late(cluster, start, stalls):
+    """K1165. To a server that has stood still for an hour, each write has an hour more."""
+    replica = replica_of(cluster, store=(store := start()).url)
+    prompt = Prompt(replica, expire_s=600)
+    move_ends(store, -3600)
+    assert not count_hits(replica, prompt.stored.exact_keys)
+    assert not count_hits(replica, prompt.keys)
+    assert not prompt.match().leading_hits
+    again = stalls.ok(prompt.offload, expire_s=3000)
+    assert set(again.verdicts) == {Verdict.STORED}
+    for server, key in store.held():
+        if server.ask("PTTL", key) < 600_000:  # the earlier writes expire there at last
+            server.ask("DEL", key)
+    stalls.ok(run, replica, "lookup", prompt.keys)
+
+
+def test_a_readers_date_that_is_ahead_deletes_nothing(cluster, start, stalls):
+    replica = replica_of(cluster, store=(store := start()).url)
+    prompt = Prompt(replica, expire_s=600)
+    move_ends(store, -3600)
+    assert not count_hits(replica, prompt.stored.exact_keys)
+    move_ends(store, 3600)
+    stalls.ok(run, replica, "lookup", prompt.stored.exact_keys)
+
+
+def test_a_write_of_0_10_gets_its_date_at_the_first_read(cluster, start, stalls):
+    """K1263. Until then only the key's own life tells its end, and RESTORE begins that anew."""
+    replica = replica_of(cluster, store=(store := start()).url)
+    prompt = Prompt(replica, expire_s=600)
+    for server, key in store.held():
+        server.ask("HDEL", key, "ends", "born")
+        server.ask("HSET", key, "expires", "")
+    stalls.ok(run, replica, "lookup", prompt.keys)
+    for server, key in store.held():
+        assert int(server.ask("HGET", key, "expires")) == server.ask("PEXPIRETIME", key)

@@ -4,6 +4,7 @@ import random
 import time
 from binascii import unhexlify
 from dataclasses import dataclass
+from itertools import permutations
 
 import pytest
 
@@ -224,3 +225,21 @@ def test_a_claim_lasts_for_as_long_as_its_offload_goes_on_sending(server):
         time.sleep(0.1)
         step(server, "put", key_in_slot(0, b"another"), first + 1, "g", 1)
     assert step(server, "claim", KEY, rival, "g")[0] == codes.RIVAL_WRITE
+
+
+@pytest.mark.parametrize("lives_s", list(permutations((100, 200, 300, None))))
+def test_no_write_is_reached_only_through_one_that_expires_sooner(server, lives_s):
+    """K1282. The writes stand for those of callers who could not see each other's."""
+    key = KEY
+    for ticket, life_s in enumerate(lives_s, 1):
+        server.ask("HSET", write := write_key(key, ticket), "stamp", f"{ticket:016x}")
+        server.ask("HSET", write, "generation", "g")
+        server.ask("EXPIRE", write, life_s or 10**6)
+        if life_s:
+            server.ask("HSET", write, "expires", server.ask("PEXPIRETIME", write))
+        assert step(server, "publish", key, ticket)[0] == codes.STAGED
+    found, at = [], key
+    while at:
+        found.append(lives_s[int(server.ask("HGET", at, "stamp"), 16) - 1])
+        at = (spare := server.ask("HGET", at, "spare")) and key + spare
+    assert found == [None, 300, 200, 100]

@@ -17,6 +17,7 @@ local BLOCK_LIFE_S = '315360000' -- ten years; the volatile-* policies evict onl
 local requests = {}
 
 local now_ms = 0 -- as of the last `read_clock`
+local callers_ms = 0 -- the date on the machine that has sent the last request `on_link`
 
 local function read_clock()
   local clock = call('TIME')

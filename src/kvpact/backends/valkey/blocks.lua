@@ -6,7 +6,8 @@
 -- The first write names it as its `spare`, and it names any earlier spare in turn.
 -- A tenant's write also has its `tenancy`, from its first slice on. One that `expires` has that Unix
 -- time in milliseconds, which release 0.10 left empty. Since then it also has the time when it was
--- `born`, which is when it became complete.
+-- `born`, which is when it became complete. Since 0.13 it also `ends` at a time by its writer's
+-- clock, which is compared with the reader's. So a server whose clock is behind serves nothing late.
 --
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
@@ -41,13 +42,16 @@ end
 
 -- The stamp and the `ways` (see walk.lua) of the complete write under a key, unless it is revoked or
 -- has expired. The key's own life does not tell that, since RESTORE and MIGRATE begin it anew.
+-- Last comes whether it has ended by the caller's date. That may be wrong, so it deletes nothing.
 local function write_at(key)
-  local fields = call('HMGET', key, 'stamp', 'generation', 'ways', 'tenancy', 'expires') -- a use
+  local fields = call('HMGET', key, 'stamp', 'generation', 'ways', 'tenancy', 'expires', 'ends') -- a use
   if not fields[1] then return end
-  local has_expired = fields[5] and fields[5] ~= '' and tonumber(fields[5]) <= now_ms
-  if not (has_expired or is_revoked(key, fields[1], fields[2], fields[4])) then
+  local expires_ms = fields[5] == '' and end_of_0_10_ms(key) or tonumber(fields[5] or '') or math.huge
+  if not (expires_ms <= now_ms or is_revoked(key, fields[1], fields[2], fields[4])) then
     if not is_peeking then used_ms.set(fields[2], now_ms) end
-    return fields[1], fields[3]
+    local has_ended = (tonumber(fields[6] or '') or expires_ms) <= callers_ms
+      or (callers_ms > now_ms and shortened_ms(key, fields[4], fields[1]) <= callers_ms)
+    return fields[1], fields[3], has_ended
   end
   discard(key)
   return write_at(key)
@@ -89,8 +93,8 @@ end
 local function find_any(block)
   local key = block
   for _ = 1, MOST_WRITES do
-    local stamp, ways = write_at(key)
-    if stamp and not is_foreign(key) then return key, stamp, ways end
+    local stamp, ways, has_ended = write_at(key)
+    if stamp and not (has_ended or is_foreign(key)) then return key, stamp, ways end
     local spare = stamp and call('HGET', key, 'spare')
     if not spare then break end
     key = block .. spare
@@ -101,8 +105,10 @@ end
 
 -- The key of that very write. To know its stamp proves that it was stored, so it may be in doubt.
 local function find_exact(block, wanted)
-  if write_at(block) == wanted then return block end
-  if write_at(block .. wanted) == wanted then return block .. wanted end
+  for _, key in ipairs({block, block .. wanted}) do
+    local stamp, _, has_ended = write_at(key)
+    if stamp == wanted then return key, has_ended end
+  end
   local key, stamp = find_earlier(block)
   if stamp == wanted then return key end
 end
@@ -110,8 +116,7 @@ end
 -- When the write under a key expires.
 local function end_ms(key, stamp)
   local fields = call('HMGET', key, 'expires', 'tenancy')
-  local own_ms = fields[1] == '' and end_of_0_10_ms(key) or tonumber(fields[1] or '') or math.huge
-  return math.min(own_ms, shortened_ms(key, fields[2], stamp))
+  return math.min(tonumber(fields[1] or '') or math.huge, shortened_ms(key, fields[2], stamp))
 end
 
 -- Each step takes one block's key, a ticket or a stamp, the call's arguments and the block's number
@@ -123,15 +128,17 @@ local steps = {}
 -- With `arguments[4]` the write is read to be copied. One that expires never is, since its copy would
 -- not.
 function steps.get(block, wanted, arguments)
-  local key, stamp
+  local key, stamp, has_ended
   if wanted == '' or wanted == NO_STAMP then
     key, stamp = find_any(block)
     if not key and is_awaited(block) then return RIVAL_WRITE end
-    if not key and required_ids and write_at(block) then return is_encrypted and WRONG_KEY or FOREIGN end
+    if not key and required_ids and write_at(block) and is_foreign(block) then
+      return is_encrypted and WRONG_KEY or FOREIGN
+    end
   else
-    key, stamp = find_exact(block, wanted), wanted
+    stamp, key, has_ended = wanted, find_exact(block, wanted)
   end
-  if not key then return ABSENT end
+  if has_ended or not key then return ABSENT end
   if arguments[4] then
     local fields = call('HMGET', key, 'expires', 'tenancy')
     if fields[1] or shortened_ms(key, fields[2]) < math.huge then return ABSENT end
@@ -219,7 +226,8 @@ function steps.put(block, ticket, arguments, number)
   if is_encrypted then call('HSET', write, 'key', sub(required_ids, 1, 8)) end
   call('EXPIRE', write, BLOCK_LIFE_S) -- it may be reported `stored` from now on
   if ends_ms < math.huge then
-    call('HSET', write, 'expires', string.format('%.0f', ends_ms))
+    local by_writer = string.format('%.0f', callers_ms + arguments[8])
+    call('HSET', write, 'expires', string.format('%.0f', ends_ms), 'ends', by_writer)
     call('PEXPIRE', write, arguments[8])
   end
   begin_doubt(block, ticket)
@@ -242,14 +250,28 @@ local function settle(block, ticket)
   fates.set(ticket, SETTLED)
 end
 
--- A spare is found only through the first write. So of two that serve different secrets or keys, the first
--- must be the one that lasts.
-local function displaces(write, block)
+-- A spare is found only through the writes before it, and Valkey deletes those as they expire. So
+-- the one that lasts longer comes first. Of two that never expire, only another secret or key is a
+-- reason to move the earlier.
+local function goes_before(write, other)
   local function secret_of(key)
     return sub(call('HGET', key, 'a00') or call('HGET', key, 'key') or '', 1, 8)
   end
-  return secret_of(write) ~= secret_of(block)
-    and call('PEXPIRETIME', write) > call('PEXPIRETIME', block)
+  return (call('HEXISTS', other, 'expires') == 1 or secret_of(write) ~= secret_of(other))
+    and call('PEXPIRETIME', write) > call('PEXPIRETIME', other)
+end
+
+-- Of the write with that stamp, which is under its key as a spare.
+local function list_spare(block, stamp)
+  local write, before = block .. stamp, block
+  local spare = call('HGET', before, 'spare')
+  for _ = 1, call('HEXISTS', write, 'expires') * MOST_WRITES do
+    if not spare or call('PEXPIRETIME', block .. spare) <= call('PEXPIRETIME', write) then break end
+    before = block .. spare
+    spare = call('HGET', before, 'spare')
+  end
+  if spare and spare ~= stamp then call('HSET', write, 'spare', spare) end
+  call('HSET', before, 'spare', stamp)
 end
 
 function steps.publish(block, ticket)
@@ -260,7 +282,7 @@ function steps.publish(block, ticket)
   local present = stamp and write_at(block)
   if not stamp or present == stamp then -- published before or evicted, or the same copy twice
     call('DEL', write)
-  elseif not present or displaces(write, block) then
+  elseif not present or goes_before(write, block) then
     if present then
       call('RENAME', block, block .. present)
       call('HSET', write, 'spare', present)
@@ -268,9 +290,7 @@ function steps.publish(block, ticket)
     call('RENAME', write, block)
   else
     if stamp ~= ticket then call('RENAME', write, block .. stamp) end
-    local spare = call('HGET', block, 'spare')
-    if spare and spare ~= stamp then call('HSET', block .. stamp, 'spare', spare) end
-    call('HSET', block, 'spare', stamp)
+    list_spare(block, stamp)
   end
   settle(block, ticket)
 end

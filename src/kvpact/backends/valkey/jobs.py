@@ -487,7 +487,7 @@ def library_call(*arguments: bytes) -> bytes:
 
 
 def _on_link(serial: Serial, *arguments: bytes) -> bytes:
-    return library_call(b"on_link", *_words(serial), *arguments)
+    return library_call(b"on_link", *_words(serial), b"%d" % (time.time() * 1000), *arguments)
 
 
 def pack_writes(keys: list[bytes], numbers: Sequence[int]) -> tuple[bytes, bytes]:

@@ -12,10 +12,11 @@ function requests.open(arguments)
   return log_sum()
 end
 
--- As `open`, and then a request.
+-- As `open`, and then the caller's date and a request.
 function requests.on_link(arguments)
   local caller, number = arguments[2], tonumber(arguments[3])
   if latest_links.get(caller) ~= number then error({err = 'ERR this link has been replaced'}) end
   latest_links.set(caller, number)
-  return requests[arguments[4]]({unpack(arguments, 4)})
+  callers_ms = tonumber(arguments[4])
+  return requests[arguments[5]]({unpack(arguments, 5)})
 end
