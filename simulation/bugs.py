@@ -23,7 +23,7 @@ from kvpact.agreement.saved import Saved
 from kvpact.agreement.seal import Seal
 from kvpact.backends import store_date
 from kvpact.backends.native.stripes import Stripes
-from kvpact.backends.store_date import StoreDate
+from kvpact.backends.store_date import Span, StoreDate
 from kvpact.client import calls, executor
 from kvpact.client.calls import OpenCalls
 from kvpact.client.generations import Generations
@@ -577,11 +577,19 @@ def no_date_hides_a_write():
 
 
 def store_date_is_the_executors_own():
-    return patch.object(StoreDate, "_votes_s", lambda own: [own._own_lead_s])
+    middle = patch.object(StoreDate, "_middle", lambda own, _: Span(*[own._own_lead_s] * 2))
+    return _with_no_witness(middle)
+
+
+@contextmanager
+def _with_no_witness(guess):
+    """Witnesses make up for any wrong guess."""
+    with guess, patch.object(store_date, "half_of", lambda machines: 1):
+        yield
 
 
 def reads_go_by_the_earlier_date():
-    return patch.object(store_date, "median_high", store_date.median_low)
+    return _with_no_witness(patch.object(store_date, "median_high", store_date.median_low))
 
 
 def write_takes_a_date_in_doubt():
@@ -593,15 +601,11 @@ def store_date_is_always_in_doubt():
 
 
 def one_date_puts_the_others_in_doubt():
-    return patch.multiple(store_date, median_low=min, median_high=max)
+    return patch.object(store_date, "half_of", lambda machines: machines)
 
 
 def node_trusts_a_frozen_executors_date():
-    return patch.object(Dates, "date_s", lambda _, accepted: accepted.date_s)
-
-
-def node_keeps_a_step_to_itself():
-    return _disable(Dates, "_tell")
+    return _with_no_witness(patch.object(Dates, "date_s", lambda _, accepted: accepted.date_s))
 
 
 def timer_follows_the_date():

@@ -7,7 +7,7 @@ from kvpact.keys.forms import hash_of
 from simulation.deliveries import doubt_ended_s
 from simulation.history import Write
 from simulation.places import nodes_of
-from simulation.terms import Terms
+from simulation.terms import Terms, life_s
 
 VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
 FULL_SHARE = 15 / 16  # of a node. It frees the rest ahead of writes that are announced
@@ -36,9 +36,24 @@ class Excuses:
     def fault_on(self, hosts, from_s, to_s):
         """Whether in this time a fault among these hosts alone was under way, or lately over."""
         return from_s < self._history.calm_from_s and any(
-            fault.from_s <= to_s and from_s < fault.to_s + AFTERMATH_S and fault.hosts <= hosts
+            fault.hosts <= hosts and self._is_felt(fault, from_s, to_s)
             for fault in self._history.faults
         )
+
+    def _is_felt(self, fault, from_s, to_s):
+        over_s = min(fault.to_s + AFTERMATH_S, self._history.calm_from_s)
+        return fault.from_s <= to_s and from_s < over_s
+
+    def lacks_witnesses(self, call):
+        """Whether faults may have left it fewer than half of the machines to confirm a date."""
+        replica, span = call.replica, (call.began_s, call.ended_s)
+        nodes = {node.name for node in replica.world.nodes}
+        ranks, away = {rank.name for rank in replica.ranks}, set()
+        for fault in self._history.faults:
+            if fault.hosts <= nodes | ranks and self._is_felt(fault, *span):
+                away |= fault.hosts & nodes or nodes  # a rank's own link may be cut
+        machines = len(nodes) + 1
+        return machines - len(away) < max(machines / 2, 2)
 
     def doubt_s(self, call):
         """As `WrongClocks.doubt_s`. Any node's fault may leave an executor with only two votes."""
@@ -63,6 +78,7 @@ class Excuses:
             self._damaged(whole, until_s)
             or self._revoked(whole, reader)
             or any(self.may_have_ended(write, reader) for write in _writes(whole))
+            or (_expires(whole) and self.lacks_witnesses(reader))
             or (self._left_memory(whole, until_s) and not self._has_second(whole, reader))
             or (self._evicted(whole, until_s) and not self._is_retained(whole, reader))
             or (host in self._history.evicting_hosts and self._orphaned(whole, until_s))
@@ -208,6 +224,10 @@ class Excuses:
         own = racks.get(whole.delivery.node.host)  # a stand-in has none
         forgetful = {racks.get(host, host) for host in self._deliveries.forgetful_hosts}
         return forgetful == {own} and not self._history.evicting_hosts
+
+
+def _expires(whole):
+    return any(life_s(write.operation) < inf for write in _writes(whole))
 
 
 def _writes(whole):

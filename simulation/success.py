@@ -110,7 +110,11 @@ class Success:
         if reason is None or operation.kind is not Kind.OFFLOAD:
             return reason in _ANSWERS
         if reason is Reason.CLOCK:
-            return life_s(operation) < inf and self._excuses.doubt_s(operation) > AGREED_S
+            excuses, expires = self._excuses, life_s(operation) < inf
+            if expires and excuses.doubt_s(operation) > AGREED_S:
+                return True
+            meets_expiry = expires or excuses.terms.may_find_expiring(operation)
+            return meets_expiry and excuses.lacks_witnesses(operation)
         if reason is Reason.CANCELLED:  # by a vote that came after an erasure
             return self._excuses.terms.meets_erasure(operation, operation.ended_s)
         if reason is Reason.RIVAL_WRITE:

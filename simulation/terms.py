@@ -99,6 +99,10 @@ class Terms:
             for other in self._writes[offload.tenant, hash_of(write.key)]
         )
 
+    def may_find_expiring(self, offload):
+        writes = [w for key in offload.keys for w in self._writes[offload.tenant, hash_of(key)]]
+        return any(life_s(write.operation) < inf for write in writes)
+
     def retained_blocks(self, from_s, to_s):
         """At most, in this time."""
         lag_s = self._history.clocks.timer_lag_s + TICK_S

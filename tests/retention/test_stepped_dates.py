@@ -104,8 +104,10 @@ def test_two_machines_that_disagree_store_only_what_does_not_expire(cluster, tmp
 @pytest.mark.parametrize("ahead_s", [3600, -3600])
 def test_a_third_machine_outvotes_a_wrong_node(cluster, tmp_path, ahead_s):
     """K545: its second copies last as long as the others."""
-    wrong = start_node(cluster, tmp_path / "sitecustomize.py", WRONG.format(ahead_s))
-    right, replica = cluster.node(), replica_of(cluster, machines=1)
+    (other := tmp_path / "other").mkdir()
+    wrong = start_node(cluster, tmp_path / "sitecustomize.py", WRONG.format(ahead_s) + REBOOTED)
+    right = start_node(cluster, other / "sitecustomize.py", REBOOTED)
+    replica = replica_of(cluster, machines=1)
     first = PatientPrompt(replica, 32)  # which lies on both nodes, so both have been heard
     eventually(lambda: all(first.offload(copies=2).ok), 30)
     prompt = AfterAStep(replica, blocks=32, copies=2, expire_s=600)

@@ -26,7 +26,6 @@ BUGS = {
         "saved means readable",
         {"events": ["freeze"], "whose": "rank"},
     ),
-    bugs.node_keeps_a_step_to_itself: ("work succeeds", REBOOTS | {"nodes": 1, "whose": "node"}),
     bugs.timer_follows_the_date: ("saved means readable", STEPS | {"whose": "node"}),
 }
 

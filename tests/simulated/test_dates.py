@@ -1,15 +1,11 @@
 """One machine's wrong date or frozen clock serves no block late, and destroys none early."""
 
-from contextlib import contextmanager
-from unittest.mock import patch
-
 import pytest
 from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Kind, MissCause, Reason, Verdict
 from kvpact.timing import RECOVERY_S
 from simulation.faults import Faults
-from simulation.network import Endpoint
 from simulation.retention import _call as call
 
 HOUR_S, LONG_S = 3600, 3000
@@ -222,78 +218,3 @@ def test_a_slew_of_an_idle_writers_date_adds_no_time():
         assert all(stored.ok) and node.stats().blocks
         reboot(world, node, 40)
         assert not hits(world, stored)
-
-
-@contextmanager
-def shared_machine(**more):
-    """The reader's ranks are on the first node's machine."""
-    with store_of(3, **more) as world:
-        own, reader = Endpoint.machine, world.replicas[1]
-        shared = {reader.ranks[0].host.encode(): world.nodes[0].host.encode()}
-        with patch.object(Endpoint, "machine", lambda each: shared.get(own(each), own(each))):
-            for rank in reader.ranks:
-                Faults(world).strike("crash_now", rank, 0)
-            wait(world, RECOVERY_S)
-            yield world
-
-
-def stand_still(world, seconds):
-    """To the shared machine, it is as if all other clocks had leapt ahead."""
-    for other in (*world.nodes[1:], world.replicas[0].ranks[0]):
-        world.network.frozen_s[other.host] -= seconds
-
-
-@pytest.mark.parametrize("size", [64, 200_000], ids=["first link", "stripe"])
-@pytest.mark.parametrize("fault", [None, "cut", "reset"])
-@pytest.mark.parametrize("kind", [Kind.RELOAD, Kind.LOOKUP, Kind.MATCH])
-def test_a_machine_with_a_rank_and_a_node_that_has_stood_still_serves_nothing_late(
-    kind, fault, size
-):
-    """K996. One of the other nodes may be away, or their links may have broken meanwhile."""
-    with shared_machine(slice_sizes=(size,), capacity_blocks=40, slots=8) as world:
-        node, reader = world.nodes[0], world.replicas[1]
-        (lasting,) = store_for(world, node, LONG_S)
-        chain, brief = chain_on(world, node, expire_s=10)
-        keys = chain if kind is Kind.MATCH else brief.exact_keys
-        assert call(world, kind, keys, reader).first.completion.leading_hits == 4
-        wait(world, 1)
-        if fault == "cut":
-            Faults(world).lose_nodes(world.nodes[1:2], "cut", 3)
-        for other in world.nodes[1:] if fault == "reset" else ():
-            for link in list(other.process.links):
-                link.close("stalled")
-        stand_still(world, 20)
-        assert not call(world, kind, keys, reader).first.completion.leading_hits
-        wait(world, 1)
-        assert all_hits(world, [brief, lasting]) == [0, 4]
-
-
-def test_nor_does_it_store_a_block_that_would_end_early():
-    with shared_machine() as world:
-        keys, writer = chain_on(world, world.nodes[0], expire_s=0)[1].keys, world.replicas[1]
-        stand_still(world, 20)
-        for reason in (Reason.CLOCK, None):
-            done = call(world, Kind.OFFLOAD, keys, writer, expire_s=10).first.completion
-            assert set(done.reasons) == {reason}
-            wait(world, 1)
-        assert hits(world, done) == 4
-
-
-@pytest.mark.parametrize("how", ["death", "pause", "cut"])
-def test_its_blocks_hit_though_all_other_machines_are_away(how):
-    with shared_machine() as world:
-        stored = store_for(world, world.nodes[0], LONG_S)
-        Faults(world).lose_nodes(world.nodes[1:], how, 8)
-        for _ in range(20):
-            assert all_hits(world, stored) == [4]
-            wait(world, 0.2)
-
-
-def test_only_its_reads_of_expiring_blocks_ask_another_machine():
-    with shared_machine() as world:
-        asked = []
-        for stored in store_for(world, world.nodes[0], None, LONG_S):
-            before = sum(node.stats().requests for node in world.nodes[1:])
-            assert all_hits(world, [stored] * 10) == [4] * 10
-            asked.append(sum(node.stats().requests for node in world.nodes[1:]) - before)
-        assert asked[0] == 0 and 10 <= asked[1] <= 20

@@ -7,6 +7,7 @@ from math import inf
 
 from msgspec import Struct
 
+from kvpact.backends.store_date import Span
 from kvpact.timing import HEARTBEAT_S, LOG_POLL_S, OVERDUE_S, QUIET_S, SHORT_WAIT_S, STILL_S
 
 
@@ -21,6 +22,8 @@ class Progress(Struct, gc=False):
     patient: bool = True  # still willing to wait for rivals' verdicts
     stopped: int = 0  # why it was stopped early, as a code
     sure_until_s: float = inf  # for its hits: no ban that it has not heard of succeeds before this
+    rounds: int | None = None  # of witnesses, that had begun before its first request
+    dates: Span | None = None  # of an offload with an expiry, as witnesses have found them
     _unwatched_s: float = 0.0
     _stalled_s: float = 0.0  # in all, before answers that were overdue
     _was_long: bool = False  # a transfer of its own, or of a rival that it has waited out
@@ -90,6 +93,15 @@ class Progress(Struct, gc=False):
     def heard_of_bans(self, at_s: float) -> None:
         """Of all until then, in a store that announces none. See BAN_WAIT_S."""
         self.sure_until_s = at_s + LOG_POLL_S
+
+    def began_after(self, rounds: int) -> int:
+        """Only the first call counts."""
+        if self.rounds is None:
+            self.rounds = rounds
+        return self.rounds
+
+    def dated(self, dates: Span) -> None:
+        self.dates = dates
 
     def lost_blocks(self) -> None:
         self.troubled = True

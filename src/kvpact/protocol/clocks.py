@@ -16,9 +16,9 @@ MOST_SPREAD_S = 1.0  # between the two middle dates. With more, the store date i
 MOST_ERROR_S = 0.25  # in what an executor knows of a node's clocks. With more, it asks again
 INSTANT_S = 0.01  # two readings that are so close count as one moment
 MOST_READINGS = 8
-UNKNOWN_SPREAD_S = 1e12
+UNKNOWN_SPREAD_S = LAST_DATE_S = 1e12
 
-Time = Annotated[float, Meta(ge=-1e12, le=1e12)]
+Time = Annotated[float, Meta(ge=-LAST_DATE_S, le=LAST_DATE_S)]
 
 
 class Clocks(Struct, array_like=True, frozen=True, gc=False):
@@ -27,6 +27,7 @@ class Clocks(Struct, array_like=True, frozen=True, gc=False):
     machine: Annotated[bytes, Meta(max_length=64)]
     date_s: Time
     timer_s: Time
+    is_host_shared: bool = False  # as some request has said since the node's start
 
 
 class Filter(Struct, array_like=True, gc=False):
@@ -39,6 +40,8 @@ class Filter(Struct, array_like=True, gc=False):
     timer_s: Time | None = None
     # Of its encryption keys. It writes with the first.
     key_ids: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_RING_KEYS)] = ()
+    # The sender has reached several machines at the host in this node's address, as behind a proxy.
+    is_host_shared: bool = False
 
     @property
     def is_sure(self) -> bool:

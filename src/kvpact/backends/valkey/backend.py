@@ -61,6 +61,9 @@ class ValkeyBackend:
             return [0] * task.count
         return [hash_slot(block) for block in split_ids(task.ids)]
 
+    def date_offload(self, task: Task, done: Callable[[], None]) -> None:
+        done()
+
     def tick(self) -> None:
         pass
 

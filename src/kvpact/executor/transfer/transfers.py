@@ -173,8 +173,18 @@ class Transfers:
         routes = (
             routes_of(self.backend, task, unrouted.positions) if maps and maps.is_moving else {}
         )
-        self._ask(task, step, groups, 0, Trip(maps.version, routes) if maps else None)
-        self._end(unrouted)
+        trip = Trip(maps.version, routes) if maps else None
+        if task.offload and task.offload.terms and task.offload.terms.expire_s is not None:
+            self.backend.date_offload(task, partial(self._set_out, unrouted, groups, trip))
+        else:
+            self._set_out(unrouted, groups, trip)
+
+    def _set_out(
+        self, unrouted: Batch, groups: Mapping[str, Sequence[int]], trip: Trip | None
+    ) -> None:
+        if unrouted in (task := unrouted.task).batches:  # or it has been stopped
+            self._ask(task, unrouted.step, groups, 0, trip)
+            self._end(unrouted)
 
     def _only_route(self, task: Task) -> None:
         """For an offload that other executors send, so that this one can give the verdict too."""

@@ -29,9 +29,10 @@ class Dates:
         self._published = index.published
         self._lead_s = self._date_lead_s()  # as the executors know it
         self._report_s = -inf
+        self._is_host_shared = False
 
     def clocks(self) -> Clocks:
-        return Clocks(self._machine, *self._timer.with_date())
+        return Clocks(self._machine, *self._timer.with_date(), self._is_host_shared)
 
     def turn(self) -> None:
         self._timer.turn()
@@ -41,15 +42,17 @@ class Dates:
                 self._tell(client)
 
     def note(self, client: Client, accepted: Filter | None) -> Filter:
-        """That of a request which has just come. Replicas of release 0.11 give none."""
+        """That of a request which has just come. One that has none goes by the node's date."""
         timer_s = self._index.clock_s
         if accepted is None:
             return Filter(timer_s + self._date_lead_s(), 0.0, timer_s)
+        self._is_host_shared |= accepted.is_host_shared
         if accepted.timer_s is None:
             accepted.timer_s = timer_s
         else:
             self._correct(client, abs(timer_s - accepted.timer_s))
-        self._index.stats.date_ahead_s = timer_s + self._lead_s - self.date_s(accepted)
+        if accepted.spread_s < UNKNOWN_SPREAD_S:
+            self._index.stats.date_ahead_s = timer_s + self._lead_s - self.date_s(accepted)
         if MOST_SPREAD_S < accepted.spread_s < UNKNOWN_SPREAD_S and timer_s >= self._report_s:
             self._report_s = timer_s + REPORTS_APART_S
             log.warning(

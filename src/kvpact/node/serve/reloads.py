@@ -38,6 +38,7 @@ from kvpact.protocol.messages import (
     Reach,
     Walk,
 )
+from kvpact.protocol.terms import MAX_TERM_S
 from kvpact.sizes import ALL_PLAIN
 from kvpact.timing import RECOVERY_S, SUSPECT_S
 
@@ -121,7 +122,7 @@ class Reloads:
             node.dates.count(hiding)
         reach.causes = causes_of(index, blocks, held, bool(tags), hiding) if 0 in held else None
         reach.id, reach.map_version = walk.id, node.map_version
-        reach.any_expiring = hiding.any_expiring
+        _note_ends(reach, hiding)
         tenant = walk.terms.tenant if walk.terms else b""
         reach.offload_wait_s = node.offload_wait_s(tenant)
         reach.reload_wait_s = node.outbound.wait_for_s(tenant)
@@ -210,7 +211,8 @@ class Reloads:
             return False
         reach.held, reach.pending = self._index.holdings(blocks, order, (), hiding)[0], []
         reach.stamps = self._held_stamps(blocks, order, hiding)
-        reach.map_version, reach.any_expiring = self._node.map_version, hiding.any_expiring
+        reach.map_version = self._node.map_version
+        _note_ends(reach, hiding)
         self._send_reach(walk, blocks, reach)
         return True
 
@@ -239,7 +241,7 @@ class Reloads:
             return False
         answer = Answer(lookup.id, self._with_moves(blocks, outcome), stamps.tobytes())
         answer.cause = self._cause(blocks, wanted, outcome, hiding)
-        answer.any_expiring = hiding.any_expiring
+        _note_ends(answer, hiding)
         self._node.dates.count(hiding)
         self._channel.answer(answer)
         return True
@@ -354,7 +356,7 @@ class Reloads:
         outcome, stamps, stretches = self._find(blocks, wanted, order, hiding)
         answer = Answer(get.id, outcome, stamps, turn.start if turn else 0)
         answer.cause = self._cause(blocks, wanted, outcome, hiding)
-        answer.any_expiring = hiding.any_expiring
+        _note_ends(answer, hiding)
         if paged := self._paging(get):
             answer.start += paged.first
         payload = self._slices(get.part, stretches) if stretches else None
@@ -403,3 +405,9 @@ class Reloads:
             return None
         sizes = sizes if min(sizes) < part.slice_bytes else ALL_PLAIN
         return Payload(self._node.region, extents, part.slice_bytes, sums, sizes=sizes)
+
+
+def _note_ends(reply: Answer | Reach, hiding: Hiding) -> None:
+    reply.any_expiring = hiding.any_expiring
+    if hiding.any_expiring:
+        reply.left_s = min(max(hiding.first_end_s - hiding.date_s, 0.0), MAX_TERM_S)
