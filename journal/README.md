@@ -65,6 +65,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [The store commits whole blocks](store-commit.md)
 - [The node decides for a batch at a time](segments.md)
+- [Small blocks stay together](small-pieces.md)
 - [A node's index, once blocks never change](write-once-index.md)
 - [Eviction](eviction.md)
 - [A chain that is larger than the store (K396)](long-chains.md)
@@ -73,6 +74,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Keeping a node's blocks across a restart](data-dir.md)
 - [A node is its directory](volume.md)
 - [A drive is a ring of regions](disk-format.md)
+- [Background work on a drive](background-work.md)
 - [Why a request missed, and reloads that are not worth trying](misses.md)
 
 ## Where blocks go
@@ -120,6 +122,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Encryption at the ranks](encryption.md)
 - [An expiry for writes that the offload cannot see](unseen-writes.md)
 - [Overwriting expired bytes](expired-bytes.md)
+- [One function says when a write ends](lifetimes.md)
 
 ## Valkey
 

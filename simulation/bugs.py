@@ -503,7 +503,7 @@ def write_in_doubt_hides_the_stored_one():
 
 
 def node_keeps_revoked_blocks():
-    return patch.object(Published, "_drop_revoked", lambda *args: False)
+    return patch.object(Published, "drop_ended", lambda *args: False)
 
 
 def node_does_not_save_its_log():
@@ -625,8 +625,8 @@ def drive_keeps_no_log():
 
 @contextmanager
 def drive_serves_revoked_blocks():
-    unchecked = _edit(Published, "bring_back", "if self.is_revoked(", "if False and (")
-    with _disable(DriveIndex, "_is_revoked"), unchecked:
+    unchecked = _edit(Published, "bring_back", "if self.lifetimes.has_ended(", "if False and (")
+    with _disable(DriveIndex, "has_ended"), unchecked:
         yield
 
 

@@ -737,4 +737,16 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1281](K1281-valkey-erases-a-name-with-its-line-end.md) | Fixed | On Valkey, `erase` of a name with its line's end succeeds and erases nothing |
 | [K1172](K1172-other-users-forge-slices-in-valkey.md) | Fixed for Valkey | Another user of the machine reads and forges slices in Valkey |
 | [K1173](K1173-gateway-answers-other-users.md) | Fixed | A default gateway tells another local user which prompts a tenant has sent |
+| [K1181](K1181-dead-writers-expired-bytes-stay.md) | Fixed | A dead writer's expired bytes are never wiped, and the node wipes without end |
+| [K1182](K1182-shortened-blocks-are-never-wiped.md) | Fixed | Blocks whose expiry 0.11 shortened are never wiped |
+| [K1184](K1184-join-evicts-small-blocks.md) | Fixed | A join evicts small blocks, and so do scattered reloads |
+| [K1185](K1185-offload-evicts-what-it-found.md) | Fixed | An offload evicts the blocks that it has just found |
+| [K1188](K1188-moves-evict-declined-blocks.md) | Fixed | A move evicts blocks that the drives have declined, or the ring's next region |
+| [K1190](K1190-background-work-evicts-new-blocks.md) | Fixed | A drain or a wipe takes the drive, and new blocks are evicted unwritten |
+| [K1191](K1191-copying-keeps-blocks-off-the-drive.md) | Fixed | A move or a stretch of retained blocks keeps new ones off the drive |
 | [K1207](K1207-courier-and-router-are-refused.md) | Fixed | With encryption keys and no secret, Valkey's courier and a router are refused |
+| [K1209](K1209-retained-block-lost-at-a-reboot.md) | Fixed | A block that was reported as retained is lost at a reboot if the drives' room was full |
+| [K1249](K1249-wipe-makes-a-drive-seem-hung.md) | Fixed | A wipe makes a slow drive seem hung |
+| [K1250](K1250-erasure-rereads-expired-room.md) | Fixed | Each erasure reads all expired room again |
+| [K1292](K1292-restart-gives-blocks-again.md) | Fixed | After a join, a restart of the old node makes the new one evict newer blocks |
+| [K1295](K1295-drain-evicts-beside-an-empty-drive.md) | Fixed | A drain evicts from a node's old drive while its added drives are empty |

@@ -8,6 +8,7 @@ from kvpact.keys.identity import digest
 from kvpact.node.disk.drive import Drive
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import ENTRY, PAGE_BYTES, SECTOR_BYTES, Entry, Trailer, new_label
+from kvpact.node.index.lifetimes import Lifetimes
 from kvpact.protocol.revocations import Log
 
 NODE, GENERATION, IDENTITY = digest("node"), digest("generation"), digest("identity")
@@ -107,7 +108,7 @@ def block(number, size, ranks=2, **fields):
 
 class Mounted:
     def __init__(self, device, capacity_bytes, node_id=NODE, revoked=None):
-        self.index = DriveIndex(revoked or Log())
+        self.index = DriveIndex(Lifetimes(revoked or Log()))
         self.listed = {}  # the ids in each region, as the drive has told
         label = new_label(node_id, next(_salts), capacity_bytes)
         self.drive = Drive(device, label, self.told)

@@ -9,13 +9,14 @@ from disk.devices import GENERATION, IDENTITY
 from kvpact.keys.identity import digest
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import ENTRY, Change, Entry, Region
+from kvpact.node.index.lifetimes import Lifetimes
 from kvpact.protocol.revocations import Log, withdrawal
 
 
 @pytest.mark.parametrize("seed", range(10))
 def test_it_agrees_with_a_list_when_blocks_have_several_writes(seed):
     rng, log, held, number = random.Random(seed), Log(), [], 0
-    index = DriveIndex(log)
+    index = DriveIndex(Lifetimes(log))
     ids = [GENERATION, bytes(16), *map(digest, range(40))]  # two also occur inside entries
     for step in range(300):
         choice = rng.random()
@@ -59,7 +60,7 @@ def test_a_terabyte_of_16_mb_blocks_takes_under_11_mb():
     ]
     tracemalloc.start()
     try:
-        index = DriveIndex(Log())
+        index = DriveIndex(Lifetimes(Log()))
         for number, entry in enumerate(entries):
             cell = number // 67
             list(index.apply(Change(Region(cell, cell, cell + 1), entry)))

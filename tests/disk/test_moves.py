@@ -9,6 +9,7 @@ from indexes import run_of
 from store.sides import VOLUMES, Side, giving_all_to
 
 from kvpact.cluster.map.shares import first_map
+from kvpact.node.disk import bay, writer
 from kvpact.node.disk.budget import Allowance
 from kvpact.protocol.terms import Terms
 from kvpact.timing import TICK_S
@@ -77,6 +78,63 @@ def test_a_drain_takes_the_room_of_expired_blocks():
         rig.settle(200 - rig.now)
     move(rigs, giving_all_to("b"))
     assert not lost(rigs[1:], chains)
+
+
+def test_a_drain_evicts_from_no_drive_while_another_has_room():
+    """K1295."""
+    rng, rigs = Random(0), [Rig(256, DISK_BYTES), Rig(256, DISK_BYTES, drives=2)]
+    rigs[1].hung = {1}  # as if it were added later
+    rigs[1].restart()
+    chains = fill(rigs[1], rng, 0.8 * DISK_BLOCKS) + fill(rigs[0], rng, 0.8 * DISK_BLOCKS)
+    rigs[1].hung.clear()
+    move(rigs, giving_all_to("b"))
+    rigs[1].restart()
+    assert not lost(rigs[1:], chains)
+
+
+@pytest.mark.parametrize("size", [SIZE, 4 * SIZE], ids=["regions of one cell", "of several"])
+def test_a_drive_that_has_been_overwriting_keeps_its_next_region_too(size, monkeypatch):
+    """K1188. As on a large drive, a region has far more than one write."""
+    monkeypatch.setattr(writer, "BATCH_BYTES", 16 << 10)
+    monkeypatch.setattr(bay, "LOT_BYTES", 16 << 10, raising=False)
+    rng, rigs, chains = Random(0), [Rig(256, DISK_BYTES) for _ in "ab"], []
+    while rigs[1].stats.disk_evicted * size < 0.3 * DISK_BYTES:
+        chains += fill(rigs[1], rng, 6, size)
+        rigs[1].store(run_of(rng, 2), size, terms=Terms(expire_s=2000))
+    chains += fill(rigs[0], rng, 0.1 * DISK_BYTES / size, size)
+    for rig in rigs:
+        rig.settle(4000 - rig.now)
+    chains = [chain for chain in chains if not lost(rigs, [chain])]
+    move(rigs, giving_all_to("b"))
+    rigs[1].rest()
+    rigs[1].restart()
+    assert all(all(rigs[1].reload(chain)) for chain in chains)
+
+
+def test_a_giver_that_restarts_has_only_what_it_kept_or_got_back():
+    """K1292."""
+    rng, (giver, taker) = Random(0), [Rig(256, DISK_BYTES) for _ in "ab"]
+    blocks = [block for chain in fill(giver, rng, 400) for block in chain]
+    move([giver, taker], first_map(VOLUMES, Random(0)))
+    giver.rest()
+    kept = giver.has(blocks)
+    giver.restart()
+    assert giver.has(blocks) == kept and 100 < sum(kept) < 300
+    move([giver, taker], giving_all_to("a"))
+    giver.rest()
+    giver.restart()
+    assert all(giver.has(blocks))
+
+
+def test_a_write_that_comes_back_before_its_departure_is_noted_stays():
+    rig = Rig(256, DISK_BYTES)
+    writes = rig.store(run_of(Random(0), 4))
+    rig.rest()
+    rig.tier.give_away(list(writes), stamps := array("Q", writes.values()))
+    rig.tier.writer.offer_handed(b"".join(writes), stamps)
+    rig.rest()
+    rig.restart()
+    assert all(rig.has(list(writes)))
 
 
 def test_a_small_move_rewrites_little():

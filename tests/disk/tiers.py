@@ -2,6 +2,7 @@
 
 import random
 from array import array
+from math import inf
 
 from disk.devices import NODE, FakeDevice
 from indexes import complete, stamps_of
@@ -144,3 +145,36 @@ class Rig:
             extents = self.index.arena.slices([segment.starts[at]], 0, segment.origin.size)
             return segment.stamps[at], extents
         return None
+
+
+class SlowRig(Rig):
+    """Its one drive takes time: so many bytes a second, and so long for each call."""
+
+    def __init__(self, *args, **names):
+        self.rate, self.call_s, self.tick_s, self._ending = inf, 0.0, 0.005, []
+        super().__init__(*args, **names)
+
+    def tick(self):
+        """Use this in the place of `settle`."""
+        self.now += self.tick_s
+        for ending in [each for each in self._ending if each[0] <= self.now]:
+            self._ending.remove(ending)
+            ending[1](ending[2])
+        while self.turn():
+            pass
+        while self.calls:
+            (_, call, done), sizes = self.calls.pop(0), []
+            self.devices[0].before = lambda _, at, size, sizes=sizes: sizes.append(size)
+            outcome = call()
+            took_s = sum(sizes) / self.rate + len(sizes) * self.call_s
+            self._ending.append((self.now + took_s, done, outcome))
+
+    def is_safe(self, writes):
+        """Whether a power cut would spare them all."""
+        stamps = array("Q", writes.values())
+        spots = [spot for _, spot in self.tier.find(list(writes), stamps, range(len(writes)))]
+        return len(spots) == len(writes) and all(bay.has_saved(*place) for bay, *place in spots)
+
+    def restart(self):
+        self._ending.clear()
+        super().restart()

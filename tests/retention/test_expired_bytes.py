@@ -8,13 +8,15 @@ import pytest
 from cluster import eventually
 from disk.nodes import disk_flags, quiet_folder
 from disk.tiers import Rig, contents
-from indexes import run_of
+from indexes import complete, run_of, served, stamps_of
 from membership.blocks import stop
 
 from kvpact.node.disk.drive import Drive
 from kvpact.node.serve.erasures import Erasures
+from kvpact.protocol.expiries import Outlasting, expiries
+from kvpact.protocol.revocations import erasure
 from kvpact.protocol.terms import Terms
-from kvpact.timing import TICK_S
+from kvpact.timing import EXPIRY_S, TICK_S
 
 HOUR_S, SIZE = 3600, 4000
 
@@ -91,6 +93,49 @@ def test_they_leave_memory_that_they_came_to_from_a_drive():
     assert node.serves_all(writes) and node.places_of(writes) == {"memory", "drive"}
     node.wait(2 * HOUR_S)
     assert not node.places_of(writes)
+
+
+def test_a_dead_writers_go_too_and_the_wipes_then_end():
+    """K1181."""
+    node, blocks = Node(), run_of(Random(1), 4)
+    tag, _ = complete(node.index, blocks, SIZE, terms=Terms(expire_s=3))
+    writes = [(b, s, contents(b, s, SIZE)) for b, s in zip(blocks, stamps_of(tag, 4), strict=True)]
+    for block, stamp, data in writes:
+        ((at, size),) = served(node.index, [block], [stamp])[block][1]
+        node.memory[at : at + size] = data
+    node.index.expire(EXPIRY_S)
+    assert node.places_of(writes) == {"memory"}
+    node.wait(HOUR_S)
+    assert not node.places_of(writes) and not node.erasures.expired_for_s
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("after_s", [5, 2 * HOUR_S])
+def test_those_that_an_earlier_release_has_shortened_go_too(after_s, restarts):
+    """K1182."""
+    node = Node()
+    node.wait(HOUR_S)
+    lasting, shortened = node.write(4), node.write(4)
+    node.rest()
+    if restarts:
+        node.restart()
+    node.index.revoke(expiries([Outlasting(each[1]) for each in shortened], node.now + after_s))
+    node.wait(after_s - 60)
+    assert node.serves_all(shortened)
+    node.wait(HOUR_S)
+    assert not node.places_of(shortened) and node.serves_all(lasting)
+
+
+def test_an_erasure_does_not_forget_which_have_gone():
+    """K1250."""
+    node = Node()
+    node.write(4, 60)
+    node.wait(3 * HOUR_S)
+    node.index.revoke([erasure(b"t" * 12, 1)])
+    for _ in range(200):
+        node.step()
+        assert not node.erasures.expired_for_s
+    assert node.tier.wiped
 
 
 def test_a_drive_loses_those_that_a_kill_has_left_without_entries():

@@ -105,20 +105,21 @@ def test_a_drive_is_clean_after_a_wipe_amid_writes_and_power_cuts(seed, monkeypa
         append(is_old=rng.random() < 0.6)
         mounted = cut_power() if rng.random() < 0.05 else mounted
     assert OLD * 8 in device.seen
-    wipe = DriveWipe(mounted.drive, log.erases)
-    while not wipe.step():
+    wipe = DriveWipe(mounted.drive, mounted.index.end_s, 0.0)
+    while not wipe.step(drive_wipe.STEP_BYTES):
         if rng.random() < 0.3:
             append(is_old=False)
         if rng.random() < 0.02:
-            wipe = DriveWipe((mounted := cut_power()).drive, log.erases)
+            mounted = cut_power()
+            wipe = DriveWipe(mounted.drive, mounted.index.end_s, 0.0)
     listed, mounted = mounted.ids, cut_power()
     assert OLD * 8 not in device.seen
     assert mounted.ids == listed
     for name in filter(kept.get, listed):
         assert mounted.read(*mounted.find(name)) == kept[name]
     for _ in range(2):
-        wipe = DriveWipe(mounted.drive, log.erases)
-        while not wipe.step():
+        wipe = DriveWipe(mounted.drive, mounted.index.end_s, 0.0)
+        while not wipe.step(drive_wipe.STEP_BYTES):
             pass
         device.fail({"write"})  # the next finds nothing to do
 

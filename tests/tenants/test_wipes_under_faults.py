@@ -83,8 +83,8 @@ def test_a_sync_that_fails_between_a_wipes_steps_undoes_none(monkeypatch):
     device, log = FakeDevice(), Log([erasure(acme := tenant_id("acme"), 1)])
     blocks = [(*block(n, 8192, padded_tenant=acme)[:2], SECRET * 1024) for n in range(80)]
     (mounted := Mounted(device, 1 << 20, revoked=log)).store(blocks)
-    steps = wipe.DriveWipe(mounted.drive, log.erases)
-    while not steps.step():
+    steps = wipe.DriveWipe(mounted.drive, mounted.index.end_s, 0.0)
+    while not steps.step(wipe.STEP_BYTES):
         device.lose_unsynced(Random(0))
     assert SECRET not in device.seen
 

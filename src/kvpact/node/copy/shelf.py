@@ -118,11 +118,12 @@ class Shelf:
         return self._tier is not None and (self._tier.is_failing or self._tier.losses != losses)
 
     def free_share_with(self, pieces: Sequence[Piece]) -> float:
-        """Of the capacity, if these came too. Below 0 they would evict. The memory above a drive
-        is always full, so there it is the drive's room that counts."""
+        """Of the capacity or the lists, if these came too. Below 0 they would evict. The memory
+        above a drive is always full, so there it is the drive's room that counts."""
         share = self._tier.writer.free_share_with([*map(_arrival, pieces)]) if self._tier else None
         if share is None:
-            return (self._index.arena.free_bytes - _size_bytes(pieces)) / self.capacity_bytes
+            share = (self._index.arena.free_bytes - _size_bytes(pieces)) / self.capacity_bytes
+            return min(share, self._published.evictor.free_listing_share)
         return share
 
     def knows_room(self, pieces: Sequence[Piece]) -> bool:
@@ -296,14 +297,18 @@ class Shelf:
             ends = list(accumulate(sizes := segment.stored_sizes(start, stop)))
             fitting = min(bisect(ends, most_bytes), slices // segment.origin.ranks)
             if count := max(fitting, not lent):
+                piece = self._piece(segment, start, start + count)
+                if lent and lent[-1][1] is segment and self._can_join(lot.pieces[-1], piece):
+                    _join(lot.pieces[-1], piece)
+                else:
+                    lot.pieces.append(piece)
                 lent.append((at, segment, start, start + count))
                 lot.numbers += range(at, at + count)
-                lot.pieces.append(self._piece(segment, start, start + count))
                 for block, size in zip(segment.starts[start : start + count], sizes, strict=False):
                     lot.extents += self._index.arena.slices([block], 0, size)
                 most_bytes -= ends[count - 1]
                 slices -= count * segment.origin.ranks
-            if count < stop - start or len(lent) == MAX_PIECES:
+            if count < stop - start or len(lot.pieces) == MAX_PIECES:
                 lot.dealt = at + count
                 break
         lot.loan = self._published.lend(lent)
@@ -366,14 +371,7 @@ class Shelf:
         index, sizes, ranks = self._index, stored_sizes(piece), piece.ranks
         extents = [[(DISCARD, size)] for size in sizes]
         index.clock_s = self._clock()
-        keeping = piece.keeping.on_arrival(index.clock_s) if piece.keeping else Keeping()
-        origin = Origin(
-            *(piece.generation, piece.identity, piece.block_bytes, ranks),
-            *(index.clock_s - piece.age_s, piece.tenant, piece.era),
-            *(keeping.pair, keeping.expires_s),
-            date_s=keeping.date_s,
-            key_id=piece.key_id,
-        )
+        origin, keeping = self._terms_of(piece)
         blocks, stamps = split_ids(piece.ids), array("Q", piece.stamps)
         if (retained_s := keeping.retained_s) and not is_last_copy:
             room_for = self._published.pins.room_for(origin, index.clock_s, not piece.unsettled)
@@ -435,7 +433,9 @@ class Shelf:
         if self._tier and piece.on_disk and not piece.unsettled:
             self._tier.writer.offer_handed(piece.ids, stamps)
             kept = SAVING
-        lacked = index.lacks(piece, blocks, stamps, in_doubt=bool(piece.unsettled))
+        lacked = index.lacks(
+            self._terms_of(piece)[0], blocks, stamps, in_doubt=bool(piece.unsettled)
+        )
         found = index.look_up(blocks, index.order, stamps)[0]
         outcome = bytearray(
             codes.STORE_FULL if is_lacked else kept if code == codes.HIT else UNWANTED
@@ -451,6 +451,25 @@ class Shelf:
         self._published.take_back(berth.loan)
         if berth.staging:
             self._index.abandon(berth.staging)
+
+    def _terms_of(self, piece: Piece) -> tuple[Origin, Keeping]:
+        """On this node's timer."""
+        clock_s = self._index.clock_s
+        keeping = piece.keeping.on_arrival(clock_s) if piece.keeping else Keeping()
+        origin = Origin(
+            *(piece.generation, piece.identity, piece.block_bytes, piece.ranks),
+            *(clock_s - piece.age_s, piece.tenant, piece.era),
+            *(keeping.pair, keeping.expires_s),
+            date_s=keeping.date_s,
+            key_id=piece.key_id,
+        )
+        return origin, keeping
+
+    def _can_join(self, head: Piece, tail: Piece) -> bool:
+        """For two of one segment. Each piece becomes a segment, which takes the taker's memory."""
+        first, other = (array("Q", piece.stamps)[0] for piece in (head, tail))
+        expiries = self._published.expiries
+        return not head.unsettled and expiries.of(first) == expiries.of(other)
 
     def _limit_retention(self, staging: Staging, is_promised: bool) -> None:
         """Others may have taken its room while its bytes came."""
@@ -575,6 +594,13 @@ class Shelf:
             keeping=terms,
             key_id=origin.key_id,
         )
+
+
+def _join(head: Piece, tail: Piece) -> None:
+    head.ids, head.stamps = head.ids + tail.ids, head.stamps + tail.stamps
+    head.sums, head.sizes = head.sums + tail.sums, head.sizes + tail.sizes
+    head.forks += tail.forks
+    head.on_disk |= tail.on_disk
 
 
 def _arrival(piece: Piece) -> Arrival:

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from heapq import merge
-from itertools import chain, islice, repeat
+from itertools import chain, groupby, islice, repeat
 from math import inf
 from operator import itemgetter
 from typing import Any, NamedTuple, Protocol, TypeVar
@@ -24,13 +24,14 @@ from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
 from kvpact.node.disk.retries import Retries
 from kvpact.node.disk.ring import Ring
 from kvpact.node.disk.seam import Device, Port, Record
-from kvpact.node.disk.wipe import DriveWipe, ExpiryWipe
+from kvpact.node.disk.wipe import DriveWipe, ExpiryWipe, Stride
+from kvpact.node.index.lifetimes import Lifetimes
 from kvpact.node.index.pins import MOST_SHARE
 from kvpact.node.memory.arena import Numbers
 from kvpact.protocol.keeping import Keeping
 from kvpact.protocol.queries import NodeStats
 from kvpact.protocol.revocations import Log
-from kvpact.timing import DRIVE_REST_S, DRIVE_S, RECOVERY_S, VERDICT_S
+from kvpact.timing import DRIVE_REST_S, DRIVE_S, EXPIRED_GRACE_S, RECOVERY_S, VERDICT_S
 
 MOST_READS = 8  # at once
 MOST_CALLS = MOST_READS + 4  # with a write, a check, a retry, and one of the log
@@ -39,6 +40,7 @@ MOST_FAILURES = 3  # in a row, before that kind of call rests
 DRIVES_PART = 0.5
 LEAST_RETAINING_CELLS = 16  # a smaller ring has no room to carry retained blocks forward
 RETRIED_BLOCKS, RETRIED_BYTES = 256, 32 << 20  # in one call, unless one block is larger
+LOT_BYTES = 48 << 20  # of blocks that are copied. Two lots are in memory at a time
 TURN_GROUPS = 32  # of the index, that change in one turn: about two milliseconds
 
 _Result = TypeVar("_Result")
@@ -91,6 +93,10 @@ class _Lane:
             self._error = getattr(error, "strerror", None) or str(error)
             self._rests_until_s = now + DRIVE_REST_S
 
+    def get_on(self, now: float) -> None:
+        """A long call has done a part."""
+        self._moved_s = now
+
     def _hangs(self, now: float) -> bool:
         return self.calls > 0 and now - self._moved_s > self._patience_s
 
@@ -102,34 +108,47 @@ def _first(
     return first[: most_bytes // max([entry.size for _, entry in first], default=1) + 1]
 
 
+def _lots(blocks: dict[Region, list[Entry]]) -> Iterator[list[tuple[Region, Entry]]]:
+    lot, size_bytes = list[tuple[Region, Entry]](), 0
+    for region, entries in blocks.items():
+        for entry in entries:
+            lot.append((region, entry))
+            if (size_bytes := size_bytes + entry.size) >= LOT_BYTES:
+                yield lot
+                lot, size_bytes = [], 0
+    yield lot
+
+
 class Bay:
     def __init__(
         self,
         port: Port,
         label: Label,
         revoked: Log,
+        lifetimes: Lifetimes,
         learn: Callable[[list[Record]], None],
         stats: NodeStats,
-        clock: Callable[[], float],
         retained_share: float,
     ) -> None:
-        """`label` is for a new drive. `learn` puts a drive's records in force. `clock` gives the
-        Unix time, and `retained_share` is that of memory."""
-        self.label, self.index = label, DriveIndex(revoked, clock)
-        self._clock, self._retained_share = clock, retained_share
+        """`label` is for a new drive. `learn` puts a drive's records in force. `retained_share` is
+        that of memory."""
+        self.label, self.index = label, DriveIndex(lifetimes)
+        self._clock, self._retained_share = lifetimes.clock, retained_share
         self.drive: Drive | None = None  # once it is open
         self.on_damage: Callable[[Entry], None] = lambda _: None
         self.is_indexed = False
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
         self.ring = Ring(label)
+        self.packed: set[Region] = set()  # that the ring passes over, as `carrying.py` decides
         self.unsaved: dict[Record, None] = {}  # of the node's log
         self.past: Past | None = None
         self.wiped = 0  # of the log's `erasing` entries
         self._revoked = revoked
         self._wipe: tuple[DriveWipe, int] | None = None  # with the entries that it covers
         self._expiry_wipe: ExpiryWipe | None = None  # once it is open
-        self._has_just_wiped = False  # so it is the turn of a write
+        self._stride = Stride()
+        self._stepped_s: float | None = None  # when a wipe's step began, until it has been timed
         self._port, self._learn, self._stats = port, learn, stats
         self._reads, self._writes = _Lane("reads", DRIVE_S), _Lane("writes", VERDICT_S)
         self._logging = _Lane("writes of its log", VERDICT_S)
@@ -278,6 +297,7 @@ class Bay:
                 self._told.clear()
                 self._run(self._opening, self._open, self._opened)
         elif self._told or self._applying:
+            self._writes.get_on(now)
             self._applying = self._applying or self._apply()
             if len(list(islice(self._applying, TURN_GROUPS))) < TURN_GROUPS:
                 self._applying = None
@@ -313,16 +333,31 @@ class Bay:
                 self._run(self._writes, call, lambda _: self._findings.clear())
         elif now >= self._retries.due_s and self.is_readable and not self._retrying.calls:
             self._retry()
-        # The log comes first, or a reboot could list blocks that have been zeroed.
-        is_due = self.wiped < len(self._revoked.erasing) and not self.lacks_records
-        is_due &= not (self.drive and self.drive.unread)  # whose blocks it could not tell apart
-        is_expiry_due = bool(self._expiry_wipe and self._expiry_wipe.is_due(self._clock()))
-        if (is_due or is_expiry_due) and self.takes_blocks and not self.is_writing:
-            if self._has_just_wiped:
-                self._has_just_wiped = False
-                return True
-            (self._wipe_some if is_due else self._wipe_expired)()
+        if self._stepped_s is not None and not self._writes.calls:
+            self._stride.note(now - self._stepped_s)
+            self._stepped_s = None
         return self._applying is not None
+
+    def wipe(self) -> bool:
+        """Begins a step in the place of a write, if a wipe is due."""
+        assert self.drive and self._expiry_wipe
+        # The log comes first, or a reboot could list blocks that have been zeroed. And the blocks
+        # of an unread list could not be told apart.
+        is_held_up = self.lacks_records or self.drive.unread
+        if self.wiped < len(self._revoked.erasing) and not is_held_up:
+            self._wipe_some()
+        elif self._expiry_wipe.is_due(self._clock()):
+            step = partial(self._expiry_wipe.step, self._clock(), self._stride.size_bytes)
+            self._run(self._writes, step, lambda _: None)
+        else:
+            return False
+        self._stepped_s = self._now
+        return True
+
+    def note_expiry(self) -> None:
+        """As `Below.note_expiry`. A drive that has yet to open counts on that anyway."""
+        if self._expiry_wipe:
+            self._expiry_wipe.note_anywhere(self._clock())
 
     def report(self) -> None:
         """Logs a change of its health."""
@@ -347,19 +382,27 @@ class Bay:
         commits: bool,
         done: Callable[[Exception | None], None],
     ) -> None:
-        """One call at a time. The `old` blocks are copied from the drive itself."""
+        """One call at a time. The `old` blocks are copied from the drive itself. It reads ahead of
+        what it writes, so they may go to the very region that they are in."""
         drive, failed = self.drive, list[tuple[Region, Entry, Reading]]()
         assert drive and not self._writes.calls
 
-        def call() -> None:
-            drive.wear, carried = wear, list[Block]()
-            for region, entries in old.items():
-                for entry, reading, data in drive.load(region, entries):
+        def load(lot: list[tuple[Region, Entry]]) -> list[Block]:
+            blocks = list[Block]()
+            for region, same in groupby(lot, itemgetter(0)):
+                for entry, reading, data in drive.load(region, [entry for _, entry in same]):
                     if isinstance(reading, Trailer):
-                        carried.append((entry, reading, data))
+                        blocks.append((entry, reading, data))
                     else:
                         failed.append((region, entry, reading))
-            drive.append(carried + new)
+            return blocks
+
+        def call() -> None:
+            drive.wear, loaded = wear, list[Block]()
+            for following in map(load, _lots(old)):
+                drive.append(loaded)
+                loaded = following
+            drive.append(loaded + new)
             if commits:
                 drive.commit()
 
@@ -457,10 +500,10 @@ class Bay:
         if not isinstance(outcome, Exception):
             self._learn(outcome[2])
             self._device, self.drive, self.label = outcome[0], outcome[1], outcome[1].label
-            self.drive.spared, label = self.index.retaining, self.label
+            self.drive.spared, label = [self.index.retaining, self.packed], self.label
             if self.past:
                 self.past.opened(outcome[2])
-            self._expiry_wipe = ExpiryWipe(self.drive, self._clock())
+            self._expiry_wipe = ExpiryWipe(self.drive, self.index.end_s, self._clock())
             self.drive.listed = self.index.entries_in
             if self.drive.unread:
                 self._retries.begin(self._now)
@@ -483,24 +526,16 @@ class Bay:
 
     def _wipe_some(self) -> None:
         def stepped(outcome: bool | Exception) -> None:
-            self._has_just_wiped = True
             if outcome is not False:  # after a failure it begins again, as a sync may have failed
                 self._wipe, self.wiped = None, entries if outcome is True else self.wiped
 
         assert self.drive
         log = self._revoked
         self._wipe = wipe, entries = self._wipe or (
-            DriveWipe(self.drive, log.erases),
+            DriveWipe(self.drive, self.index.end_s, self._clock() - EXPIRED_GRACE_S),
             len(log.erasing),
         )
-        self._run(self._writes, wipe.step, stepped)
-
-    def _wipe_expired(self) -> None:
-        def stepped(_: object) -> None:
-            self._has_just_wiped = True
-
-        assert self._expiry_wipe
-        self._run(self._writes, partial(self._expiry_wipe.step, self._clock()), stepped)
+        self._run(self._writes, partial(wipe.step, self._stride.size_bytes), stepped)
 
     def _save_log(self, device: Device) -> None:
         def saved(records: list[Record], error: Exception | None) -> None:

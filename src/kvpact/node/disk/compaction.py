@@ -8,7 +8,7 @@ A drive with next to no holes is full, and evicts.
 """
 
 from kvpact.node.disk.bay import Bay
-from kvpact.node.disk.layout import Entry, Region
+from kvpact.node.disk.layout import Entry
 
 LEAST_HOLES_SHARE = 1 / 32  # of a drive. To close fewer, it would rewrite too much for each
 
@@ -41,9 +41,11 @@ class Compaction:
             self._owed_bytes = max(self._owed_bytes - size_bytes, 0)
             self.coming_bytes = max(self.coming_bytes - size_bytes, 0)
 
-    def due(self) -> list[Region]:
-        """Those to be emptied before the next write, the nearest first."""
-        return self._ring.within(self._gap_bytes) if self.is_on else []
+    def gap_bytes(self, is_urgent: bool) -> int:
+        """To be kept empty ahead of the ring. Background work keeps room for one more write, so
+        that the replicas' blocks do not wait for the copying that a move's blocks need."""
+        more_bytes = min(self._write_bytes, int(self._least_bytes / 2))
+        return self._gap_bytes + (0 if is_urgent else more_bytes)
 
     @property
     def _free_bytes(self) -> int:

@@ -82,7 +82,7 @@ class Drive:
         """It gets the `new` label, and so is empty, unless it has one of that node and capacity."""
         self.written_bytes = 0  # by this process, with all overheads
         self.wear = Wear()  # as it was found, or is to be saved
-        self.spared: Container[Region] = ()
+        self.spared: list[Container[Region]] = []
         self.listed: Callable[[Region], bytes] = lambda _: b""  # a region's entries, by the index
         self.unread: dict[int, range] = {}  # by a header's cell: those that its region may have
         self.expiries = ExpiredCells()
@@ -189,6 +189,13 @@ class Drive:
     ) -> list[Reading]:
         """Blocks that lie in a row, in one read if that succeeds. The buffers of a block without
         a trailer may hold anything. Raises OSError if the whole drive fails."""
+        if self._regions.get(region.first) != region:
+            return [None] * len(blocks)
+        return self._read_any(region, blocks)
+
+    def _read_any(
+        self, region: Region, blocks: Sequence[tuple[Entry, Sequence[memoryview]]]
+    ) -> list[Reading]:
         try:
             return self._read_row(region, blocks)
         except OSError:
@@ -211,7 +218,8 @@ class Drive:
     def load(
         self, region: Region, entries: Sequence[Entry]
     ) -> list[tuple[Entry, Reading, Sequence[memoryview]]]:
-        """As `read`, of any blocks, and into buffers of their own."""
+        """As `read`, of any blocks, and into buffers of their own. If the ring has begun to reuse
+        their region, it still gets those that have not been overwritten."""
         room, at = _aligned(sum([entry.size for entry in entries])), 0
         rows: list[list[tuple[Entry, list[memoryview]]]] = []
         for entry in entries:
@@ -221,7 +229,7 @@ class Drive:
         return [
             (entry, reading, data)
             for row in rows
-            for (entry, data), reading in zip(row, self.read(region, row), strict=True)
+            for (entry, data), reading in zip(row, self._read_any(region, row), strict=True)
         ]
 
     def read_unread(self, gives_up: bool) -> dict[int, Finding]:
@@ -421,8 +429,6 @@ class Drive:
     def _read_row(
         self, region: Region, blocks: Sequence[tuple[Entry, Sequence[memoryview]]]
     ) -> list[Reading]:
-        if self._regions.get(region.first) != region:
-            return [None] * len(blocks)
         buffers, trailers = _interleaved(blocks)
         at = self.label.cell_at(region.first) + blocks[0][0].sector * SECTOR_BYTES
         self._device.read(at, buffers)
@@ -458,7 +464,7 @@ class Drive:
             spared = [
                 at
                 for at in range(first, region.stop)
-                if at in unread or self._regions.get(at) in self.spared
+                if at in unread or any(self._regions.get(at) in each for each in self.spared)
             ]
             if (stop := min(spared, default=region.stop)) >= first + least:
                 self._next = region._replace(stop=stop)

@@ -1,8 +1,7 @@
 """Which blocks a drive has. Pure: no I/O and no clock, so it can live on the node's loop.
 
 It keeps the entries packed as the summaries have them, since an object for each would take several
-times the memory. Every search consults the log, so no revoked block is found, whenever either came.
-Likewise it consults the clock.
+times the memory. Every search asks `Lifetimes`, so no block that has ended is found.
 
 A write is listed once, where it came last. If the commit of that copy fails, the copy that it
 replaced is listed again. So a block that is on a disk is never lost by being written once more.
@@ -23,8 +22,8 @@ from kvpact.node.disk.forgotten import Forgotten
 from kvpact.node.disk.groups import GROUP_BYTES, Group
 from kvpact.node.disk.layout import (
     ENTRY,
+    GIVEN_AWAY,
     HOLDING,
-    NEVER,
     WRITE,
     Change,
     Entry,
@@ -32,12 +31,12 @@ from kvpact.node.disk.layout import (
     any_amended,
     round_up,
 )
+from kvpact.node.index.lifetimes import REVOKED_S, Lifetimes
 from kvpact.node.index.listing import PLACE_BYTES, Holding
 from kvpact.node.index.reserved import Reserved
 from kvpact.node.memory._native import IdTable
 from kvpact.protocol.debts import with_names
 from kvpact.protocol.keeping import Keeping
-from kvpact.protocol.revocations import Log
 
 INSTANT_S = 1e-6  # keeps apart what happens in one turn
 SIZE_BITS = 5  # by which it tells sizes apart, since compressed blocks have very many
@@ -55,7 +54,7 @@ def _ids(entries: bytes) -> list[bytes]:
 
 
 class DriveIndex:
-    def __init__(self, revoked: Log, clock: Callable[[], float] = float) -> None:
+    def __init__(self, lifetimes: Lifetimes) -> None:
         self.blocks = 0  # revoked ones too, since they keep their space
         self.evicted = 0  # blocks, so far
         self.hole_bytes = 0  # of its regions' room, that notes and forgotten blocks have
@@ -70,13 +69,15 @@ class DriveIndex:
         self.cost_bytes: Callable[[int], int] = int  # as `Drive.cost_bytes`
         # Those that may have a retained block. The ring passes over these regions.
         self.retaining: dict[Region, dict[Group, None]] = {}
+        self._retained: dict[Region, Counter[float]] = {}  # their room, by when that ends
+        self.noted: dict[Region, bytearray] = {}  # the ids and stamps that its notes are for
         self.notes: dict[tuple[bytes, int], Entry] = {}  # that the drive has yet to commit
         self.is_amended = False  # so an entry that was found a while ago may be out of date
         # By id and stamp: the copies that later ones have replaced, until those are committed.
         self.replaced: dict[tuple[bytes, int], list[tuple[DriveIndex, Region, Entry]]] = {}
         self.relisted = 0  # of this drive's copies, so far
         self.unread: dict[tuple[bytes, int], tuple[Region, Entry]] = {}  # by id and stamp
-        self._revoked, self._clock = revoked, clock
+        self._lifetimes, self._clock = lifetimes, lifetimes.clock
         self._latest_s = 0.0  # when a block was last written or used
         self._last_place = b""  # a run's tail must not count as used after its head
         self._groups: dict[Region, list[Group]] = {}
@@ -100,6 +101,8 @@ class DriveIndex:
             self.hole_bytes -= self._holes.pop(region, 0)
             self.marked.pop(region, None)
             self.retaining.pop(region, None)
+            self._retained.pop(region, None)
+            self.noted.pop(region, None)
             self.beginnings.overwrite(region)
             yield from self._forgotten.overwrite(region)
             return
@@ -214,13 +217,37 @@ class DriveIndex:
                 e
                 for e in entries
                 if e.retained_s > self._clock()
-                and not (self._is_revoked(e) or self.is_void(region, e))
+                and not (self.has_ended(e) or self.is_void(region, e))
             ]:
                 yield from (entry for entry in reversed(live) if self._can_serve(region, entry))
             else:
                 del self.retaining[region][group]
         if not self.retaining[region]:
             del self.retaining[region]
+
+    def retained_bytes_in(self, region: Region) -> int:
+        now, by_end = self._clock(), self._retained.get(region, Counter())
+        return sum([size_bytes for end_s, size_bytes in by_end.items() if end_s > now])
+
+    def holes_in(self, region: Region) -> int:
+        return self._holes[region]
+
+    def renew_notes(self, region: Region, packed: Collection[Region], most: int) -> None:
+        """For so many of a region's notes, where the block may outlast the note. That is so if it
+        lies in an older region, which is `retaining` or one of the `packed`."""
+        writes = self.noted[region]
+        for _ in range(min(most, len(writes) // WRITE.size)):
+            for group, at in islice(self._places(bytes(writes[-WRITE.size :])), 1):
+                own = group.region
+                if own < region and (own in self.retaining or own in packed):
+                    entry = Entry._make(ENTRY.unpack_from(group.entries, at))
+                    if (entry.pair or entry.retained_s > self._clock()) and self._can_serve(
+                        own, entry
+                    ):
+                        self.notes.setdefault(entry[:2], entry._replace(size=0))
+            del writes[-WRITE.size :]
+        if not writes:
+            del self.noted[region]
 
     def served_in(self, region: Region) -> Iterator[Entry]:
         """As `retained_in`, but all of its blocks."""
@@ -242,7 +269,7 @@ class DriveIndex:
             if (new := old.kept(old.keeping.amended(keeping))) != old:
                 self.is_amended, rest = True, group.entries[at + ENTRY.size :]
                 group.entries = group.entries[:at] + ENTRY.pack(*new) + rest
-                self._release(old)
+                self._release(group.region, old)
                 self._reserve(group, new)
                 if not is_saved:
                     self.notes[block, stamp] = new._replace(size=0)
@@ -252,14 +279,31 @@ class DriveIndex:
         if not (place := next(self._places(WRITE.pack(block, stamp)), None)):
             return None
         group, at = place
-        self._count(packed := group.entries[at : at + ENTRY.size], -1)
+        self._count(group.region, packed := group.entries[at : at + ENTRY.size], -1)
         group.remove(at, at + ENTRY.size)
         self._unlist(block, group)
         entry = Entry._make(ENTRY.unpack(packed))
         self._count_hole(group.region, entry, 1)
-        if not self._is_revoked(entry):
+        if not self.has_ended(entry):
             self._forgotten.add(group.region, entry, self.beginnings.of(group.region, entry))
         return group.region, entry
+
+    def give_away(self, block: bytes, stamp: int) -> None:
+        """As `discard`, and a start will not list it either. Or it would be given again, long after
+        the taker has evicted it, and take the room of newer blocks."""
+        if place := self.discard(block, stamp):
+            note = place[1]._replace(identity=GIVEN_AWAY, size=0, pair=0, retained_s=1)
+            self.notes[block, stamp] = note
+
+    def take_notes(self, most: int, coming: Collection[tuple[bytes, int]]) -> list[Entry]:
+        """To be written after those writes. They stay in `notes` until they are committed."""
+        notes = list(islice(self.notes.values(), most))
+        for note in notes:
+            if note.identity == GIVEN_AWAY and (
+                note[:2] in coming or any(self._places(WRITE.pack(*note[:2])))
+            ):
+                del self.notes[note[:2]]  # it has come back
+        return [note for note in notes if note[:2] in self.notes]
 
     def replace(self, holder: "DriveIndex", block: bytes, stamp: int) -> None:
         """This drive's new copy of that write takes the place of any that `holder` lists."""
@@ -296,11 +340,19 @@ class DriveIndex:
     def scan_revoked(self) -> Iterator[list[Entry]]:
         """Or expired, a group at a time."""
         for group in [group for groups in self._groups.values() for group in groups]:
-            yield [*filter(self._is_revoked, map(Entry._make, ENTRY.iter_unpack(group.entries)))]
+            yield [*filter(self.has_ended, map(Entry._make, ENTRY.iter_unpack(group.entries)))]
+
+    def has_ended(self, entry: Entry) -> bool:
+        return self._lifetimes.has_ended(entry, (entry.stamp,))
+
+    def end_s(self, region: Region, entry: Entry) -> float:
+        """As `Lifetimes.end_s`. Any thread may call it."""
+        is_void = self.is_void(region, entry)
+        return REVOKED_S if is_void else self._lifetimes.end_s(entry, (entry.stamp,))
 
     def discard_if_revoked(self, entry: Entry) -> bool:
         """Or expired."""
-        return self._is_revoked(entry) and self.discard(*entry[:2]) is not None
+        return self.has_ended(entry) and self.discard(*entry[:2]) is not None
 
     def _places(self, prefix: bytes) -> Iterator[tuple[Group, int]]:
         """Of the entries that begin with an id and more, the newest first."""
@@ -323,26 +375,22 @@ class DriveIndex:
     def _can_serve(self, region: Region, entry: Entry) -> bool:
         if self.is_void(region, entry):
             return False
-        return not (self._is_revoked(entry) or (self.unread and entry[:2] in self.unread))
-
-    def _is_revoked(self, entry: Entry) -> bool:
-        """Or expired."""
-        log = self._revoked
-        if entry.expiry_second != NEVER:
-            horizon_s = log.horizon_s if entry.date_s == inf else 0  # only for writes of 0.11
-            if entry.expires_s <= max(self._clock(), horizon_s):
-                return True
-        if log.erasing and log.erases(entry):
-            return True
-        return log.has_withdrawals and log.is_withdrawn(entry.stamp)
+        return not (self.has_ended(entry) or (self.unread and entry[:2] in self.unread))
 
     def _reserve(self, group: Group, entry: Entry) -> None:
         if entry.retained_s > self._clock():
-            self.reserved.add(entry.tenant, entry.retained_s, self.cost_bytes(entry.footprint))
+            cost_bytes = self.cost_bytes(entry.footprint)
+            self.reserved.add(entry.tenant, entry.retained_s, cost_bytes)
             self.retaining.setdefault(group.region, {})[group] = None
+            self._retained.setdefault(group.region, Counter())[entry.retained_s] += cost_bytes
 
-    def _release(self, entry: Entry) -> None:
-        self.reserved.take_back(entry.tenant, entry.retained_s, self.cost_bytes(entry.footprint))
+    def _release(self, region: Region, entry: Entry) -> None:
+        cost_bytes = self.cost_bytes(entry.footprint)
+        self.reserved.take_back(entry.tenant, entry.retained_s, cost_bytes)
+        if entry.retained_s in (by_end := self._retained.get(region, Counter())):
+            by_end[entry.retained_s] -= cost_bytes
+            if by_end[entry.retained_s] <= 0:
+                del by_end[entry.retained_s]
 
     def _fill_each(self, group: Group, entries: bytes, step_s: float) -> None:
         """As `_fill`, with notes. A write that comes again loses none of its terms."""
@@ -351,8 +399,13 @@ class DriveIndex:
         self.is_amended = True
         for entry in reversed([*map(Entry._make, ENTRY.iter_unpack(entries))]):
             if not entry.size:
+                if entry.identity == GIVEN_AWAY and step_s > 0:  # at a start
+                    places = self._places(WRITE.pack(*entry[:2]))
+                    if any(own.region <= group.region for own, _ in places):
+                        self.discard(*entry[:2])
                 self.amend(entry.id, entry.stamp, entry.keeping, is_saved=True)
                 self._count_hole(group.region, entry, 1)
+                self.noted.setdefault(group.region, bytearray()).extend(WRITE.pack(*entry[:2]))
                 self._latest_s += step_s
                 for own, at in self._places(WRITE.pack(entry.id, entry.stamp)):
                     own.note_written(at // ENTRY.size, self._latest_s, is_use=step_s > 0)
@@ -363,10 +416,10 @@ class DriveIndex:
             for each in earlier:
                 self.amend(entry.id, entry.stamp, each.keeping)
 
-    def _count(self, entries: bytes, sign: int) -> None:
+    def _count(self, region: Region, entries: bytes, sign: int) -> None:
         if sign < 0 and self.reserved.held_bytes and any_amended(entries):
             for fields in ENTRY.iter_unpack(entries):
-                self._release(Entry._make(fields))
+                self._release(region, Entry._make(fields))
         if sign < 0 and self.unread:
             for at in range(0, len(entries), ENTRY.size):
                 self.unread.pop(WRITE.unpack_from(entries, at), None)
@@ -398,7 +451,7 @@ class DriveIndex:
     def _fill(self, group: Group, entries: bytes, step_s: float) -> None:
         """Each counts as written `step_s` after the one before."""
         ids = _ids(entries)
-        self._count(entries, 1)
+        self._count(group.region, entries, 1)
         if not self.holds_any(ids) and len(set(ids)) == len(ids):  # the usual case, at less cost
             self._latest_s = group.add(entries, self._latest_s, step_s)
             return self._newest.put(b"".join(ids), group)
@@ -411,7 +464,7 @@ class DriveIndex:
             self._newest.put(block, group)
 
     def _empty(self, group: Group) -> None:
-        self._count(group.entries, -1)
+        self._count(group.region, group.entries, -1)
         ids = _ids(group.entries)
         group.remove(0, len(group.entries))
         self.evicted += len(ids)

@@ -15,6 +15,8 @@ with one of the slices.
 
 An entry of size 0 is a *note*: it amends the retention and the pair of an earlier entry of the same
 write, which the ring therefore overwrites first. A block's check takes those two fields for 0.
+A note whose identity is GIVEN_AWAY says instead that the write has moved to another node. For
+release 0.12 it amends nothing.
 
 A stored entry has no room for a write's store date and key id. So a run of entries that share them
 follows a *heading*: a copy of the first with no size and no ranks, which has the two in place of
@@ -57,6 +59,7 @@ ENTRY = struct.Struct("<16sQ16s16sQBB12sIIIIdQI")
 STORED_ENTRY = struct.Struct("<16sQ16s16sQBB12sIIIII")  # without the date and the key
 TICKS = 128  # in a second
 NEVER = (1 << 32) - 1
+GIVEN_AWAY = b"it is given away"
 _NO_TERMS = bytes(12), 0, 0, NEVER, 0, inf, 0
 _DATE_AND_KEY = struct.Struct("<dQ")
 _NO_DATE_OR_KEY = _DATE_AND_KEY.pack(inf, 0)

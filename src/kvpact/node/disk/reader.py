@@ -164,8 +164,7 @@ class Reader:
             bay.index.discard(*entries[0][:2])
             self._end(fetch)
             return True
-        log = self.published.revoked
-        if log.erasing and any(map(log.erases, entries)):  # a wipe may have passed their room
+        if any(map(bay.index.has_ended, entries)):  # a wipe may have passed their room
             self._end(fetch)
             return True
         open_bytes = line.open_bytes + fetch.size_bytes

@@ -27,15 +27,17 @@ class Retainer:
         self._bays, self._published, self._writer = bays, published, writer
         self._now, self._serials = 0.0, count()
         self._unreadable: set[Bay] = set()
-        # A heap: when to look at some writes, and how long it will have waited for that.
-        self._due: list[tuple[float, int, float, bytes, Numbers]] = []
+        # A heap: when to look at some writes, how long it will have waited for that, and whether a
+        # move has brought them.
+        self._due: list[tuple[float, int, float, bool, bytes, Numbers]] = []
         for segment in published.pins.segments:  # that the ledger has given
-            self._look_later(segment, FIRST_GAP_S)
+            self._look_later(segment, FIRST_GAP_S, is_handed=False)
 
     def add(self, segment: Segment) -> None:
+        is_handed = self._writer.is_moving_in
         if not segment.on_disk:
-            self._writer.offer_retained(segment)
-        self._look_later(segment, 0.0 if segment.on_disk else FIRST_GAP_S)
+            self._writer.offer_retained(segment, is_handed)
+        self._look_later(segment, 0.0 if segment.on_disk else FIRST_GAP_S, is_handed)
 
     def turn(self, now: float) -> bool:
         """True if the next should follow at once."""
@@ -44,25 +46,26 @@ class Retainer:
         self._published.pins.may_lack_some |= bool(unreadable - self._unreadable)
         self._unreadable = unreadable
         while self._due and self._due[0][0] <= now and blocks < TURN_BLOCKS:
-            _, _, gap_s, packed_ids, stamps = heappop(self._due)
+            _, _, gap_s, is_handed, packed_ids, stamps = heappop(self._due)
             blocks += len(stamps)
             for segment in self._published.isolate_exactly(shared_ids(packed_ids), stamps):
-                if segment.pinned and self._is_taken_over(segment, is_overdue=gap_s > COMMIT_S):
+                if segment.pinned and self._is_taken_over(segment, gap_s > COMMIT_S, is_handed):
                     self._published.pass_on(segment)
                 elif segment.pinned:
-                    self._look_later(segment, min(max(GAP_GROWTH * gap_s, FIRST_GAP_S), RECOVERY_S))
+                    next_s = min(max(GAP_GROWTH * gap_s, FIRST_GAP_S), RECOVERY_S)
+                    self._look_later(segment, next_s, is_handed)
         return blocks >= TURN_BLOCKS
 
-    def _look_later(self, segment: Segment, gap_s: float) -> None:
-        writes = segment.packed_ids, segment.stamps
+    def _look_later(self, segment: Segment, gap_s: float, is_handed: bool) -> None:
+        writes = is_handed, segment.packed_ids, segment.stamps
         heappush(self._due, (self._now + gap_s, next(self._serials), gap_s, *writes))
 
-    def _is_taken_over(self, segment: Segment, is_overdue: bool) -> bool:
+    def _is_taken_over(self, segment: Segment, is_overdue: bool, is_handed: bool) -> bool:
         found = find(self._bays, segment.ids, segment.stamps, range(segment.count))
         spots = [spot for _, spot in found]
         if len(spots) < segment.count:
             if is_overdue or segment.on_disk:
-                self._writer.offer_retained(segment)
+                self._writer.offer_retained(segment, is_handed)
             return False
         keeping = segment.keeping
         is_kept = all(bay.amend(region, entry, keeping) for bay, region, entry in spots)

@@ -28,9 +28,10 @@ class Ring:
         self.newest = Region(0, 0, 0)
         self.used_bytes = 0
         self._label, self._least_bytes = label, cost_bytes(SECTOR_BYTES)
-        self._note_bytes = cost_bytes(SECTOR_BYTES + ENTRY.size)
+        self.note_bytes = cost_bytes(SECTOR_BYTES + ENTRY.size)
         self._notes: dict[Region, int] = {}  # how many each has
         self._all_notes = 0
+        self._by_first: dict[int, Region] = {}  # of their cells
         self._sizes = Counter[int]()  # of the regions
         self._entries = self._rest_bytes = 0  # of the newest
         self._overwritten = 0  # the highest number of a region that has gone
@@ -38,12 +39,12 @@ class Ring:
     @property
     def last_markable(self) -> float:
         """Of the regions' numbers."""
-        regions = self._label.capacity_bytes / max(self._size_bytes(self.newest), 1)
+        regions = self._label.capacity_bytes / max(self.size_bytes(self.newest), 1)
         return self.newest.number - UNMARKED_SHARE * regions
 
     @property
     def is_mostly_notes(self) -> bool:
-        return 2 * self._all_notes * self._note_bytes >= self._label.capacity_bytes
+        return 2 * self._all_notes * self.note_bytes >= self._label.capacity_bytes
 
     @property
     def unused_bytes(self) -> int:
@@ -54,12 +55,31 @@ class Ring:
         """Of the regions."""
         return max(+self._sizes, default=0)
 
-    def within(self, size_bytes: int) -> list[Region]:
-        """Those that it comes to before it has written so much, the nearest first."""
-        newest, label = self.newest, self._label
-        cells = (size_bytes - self._rest_bytes) / label.cell_bytes
-        ahead = (((r.first - newest.stop) % label.cells, r) for r in self._notes if r != newest)
-        return [region for _, region in sorted(each for each in ahead if each[0] < cells)]
+    @property
+    def rest_bytes(self) -> int:
+        """That the newest region can still take."""
+        return self._rest_bytes
+
+    def size_bytes(self, region: Region) -> int:
+        return (region.stop - region.first) * self._label.cell_bytes
+
+    def following(self, region: Region) -> list[Region]:
+        """The one that begins where this ends, if there is one."""
+        return [self._by_first[region.stop]] if region.stop in self._by_first else []
+
+    def within(self, size_bytes: int, passes_over: Callable[[Region], bool]) -> list[Region]:
+        """Those that it comes to before it has written so much beyond the newest, nearest first."""
+        newest, label, near = self.newest, self._label, []
+        cells = size_bytes / label.cell_bytes
+        for distance in range(label.cells):
+            if distance >= cells:
+                break
+            region = self._by_first.get((newest.stop + distance) % label.cells, newest)
+            if region != newest and passes_over(region):
+                cells += region.stop - region.first
+            elif region != newest:
+                near.append(region)
+        return near
 
     def follow(self, change: Change) -> bool:
         """True if it brings a region that is older than others."""
@@ -67,9 +87,10 @@ class Ring:
         if entries is None:
             if not is_new:
                 self._all_notes -= self._notes.pop(region)
+                self._by_first.pop(region.first, None)
                 self._overwritten = max(self._overwritten, region.number)
-                self.used_bytes -= self._size_bytes(region)
-                self._sizes[self._size_bytes(region)] -= 1
+                self.used_bytes -= self.size_bytes(region)
+                self._sizes[self.size_bytes(region)] -= 1
             return False
         if region > self.newest:
             self.newest, self._entries = region, 0
@@ -77,9 +98,10 @@ class Ring:
             self._entries += len(entries) // ENTRY.size
             end = Entry._make(ENTRY.unpack_from(entries)).end
             taken_bytes = max(end + self._entries * ENTRY.size, self._entries * self._least_bytes)
-            self._rest_bytes = 0 if change.are_lost else self._size_bytes(region) - taken_bytes
-        self._sizes[self._size_bytes(region)] += is_new
-        self.used_bytes += is_new * self._size_bytes(region)
+            self._rest_bytes = 0 if change.are_lost else self.size_bytes(region) - taken_bytes
+        self._by_first[region.first] = region
+        self._sizes[self.size_bytes(region)] += is_new
+        self.used_bytes += is_new * self.size_bytes(region)
         has_notes = any_amended(entries) and not change.are_lost
         notes = len(notes_in(entries)) // ENTRY.size if has_notes else 0
         self._notes[region] = self._notes.get(region, 0) + notes
@@ -99,6 +121,3 @@ class Ring:
         taken = sorted({region[1:] for region in (*regions, self.newest)})
         gaps = pairwise([(0, 0), *taken, (self._label.cells, 0)])
         return sum([(first - stop) // largest for (_, stop), (first, _) in gaps]) >= FREE_REGIONS
-
-    def _size_bytes(self, region: Region) -> int:
-        return (region.stop - region.first) * self._label.cell_bytes

@@ -17,7 +17,6 @@ from math import inf
 from kvpact.node.disk.bay import Bay
 from kvpact.node.disk.index import Aged, DriveIndex
 from kvpact.node.disk.layout import Entry
-from kvpact.node.index.causes import cause_of_ban
 from kvpact.node.index.index import Index
 from kvpact.timing import SWEEP_S
 
@@ -180,7 +179,8 @@ class Shares:
 
     def _discard_if_revoked(self, index: DriveIndex, entry: Entry) -> bool:
         if is_revoked := index.discard_if_revoked(entry):
-            self._index.published.departures.add(entry.id, cause_of_ban(self._index, entry))
+            published = self._index.published
+            published.departures.add(entry.id, published.lifetimes.cause(entry, entry.stamp))
         return is_revoked
 
     def _quota_bytes(self, tenant: bytes) -> int | None:

@@ -9,11 +9,13 @@ from array import array
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from itertools import islice
 from math import inf
 from operator import attrgetter
 from random import Random
 
 from kvpact.node.disk.bay import Bay, Spot, find, note_use
+from kvpact.node.disk.blocks import footprint_on_drive
 from kvpact.node.disk.gains import Gains
 from kvpact.node.disk.layout import PAGE_BYTES, Entry, new_label
 from kvpact.node.disk.reader import Reader, Stream
@@ -22,10 +24,11 @@ from kvpact.node.disk.seam import Disks, Record
 from kvpact.node.disk.shares import Shares
 from kvpact.node.disk.stale import prefer_drive
 from kvpact.node.disk.writer import BATCH_BLOCKS, Arrival, Writer
+from kvpact.node.eviction.ranking import queue_from
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import Holding
 from kvpact.node.memory.arena import Numbers
-from kvpact.node.memory.segment import Segment
+from kvpact.node.memory.segment import Origin, Segment
 from kvpact.protocol import details
 from kvpact.protocol.copies import SAVING
 from kvpact.protocol.horizons import add_records
@@ -54,8 +57,7 @@ class Tier:
                 new_label(disks.node_id, rng.getrandbits(64), disks.capacity_bytes)._replace(
                     version=disks.version
                 ),
-                *(index.published.revoked, learn, index.stats),
-                lambda: index.clock_s,
+                *(index.published.revoked, index.published.lifetimes, learn, index.stats),
                 retained_share,
             )
             for port in disks.ports
@@ -72,10 +74,10 @@ class Tier:
         self.writer = Writer(bays, index, memory, disks.allowance, self._gains, self.shares)
         self._retainer = Retainer(bays, index.published, self.writer)
         self._swept_s = -inf
-        self._unsaved: int | None = None  # as `Evictor.unsaved`, since a move waits for room
+        self._is_room_wanted = False  # by a move, since the last sweep
         published = index.published
         self._replacing = {b: prefer_drive(b, published) for b in bays if published.may_be_stale}
-        published.below = self
+        published.below, published.pins.room_below = self, self.room_to_retain
 
     def _note_loss(self, entry: Entry) -> None:
         """If memory still has the block, it is written again, and pinned if need be."""
@@ -197,24 +199,35 @@ class Tier:
 
     def make_room(self, size_bytes: int) -> bool:
         """In memory, for a move. False while it must wait for the drives to take what it displaces,
-        whatever their budget. That would be in vain where offloads evict such blocks meanwhile."""
-        evictor, wanted_bytes = self._index.published.evictor, 2 * size_bytes
-        while victim := evictor.make_room_to_move(size_bytes, self._index.clock_s):
-            self._index.published.exactly(victim.ids, victim.stamps)  # removes it if it has expired
+        whatever their budget. It holds those blocks, or offloads would take their room first."""
+        index, self._is_room_wanted = self._index, True
+        evictor, held = index.published.evictor, partial(index.holds.segments, self)
+        while victim := evictor.make_room_to_move(size_bytes, index.clock_s, held):
+            index.published.exactly(victim.ids, victim.stamps)  # removes it if it has expired
             if victim.published:
                 break
-        if not (victim and self._may_save(victim) and self._unsaved in (None, evictor.unsaved)):
-            self._unsaved = None
+        if not (victim and self._may_save(victim)):
             return True
-        self._unsaved = evictor.unsaved
-        for _ in range(0 if self.writer.has_handed else BATCH_BLOCKS):
-            sizes = victim.stored_sizes(0, victim.count)
-            self.writer.note_arrival(Arrival(victim.packed_ids, sizes, victim.origin.ranks))
-            self.writer.offer_handed(victim.packed_ids, victim.stamps)
-            if (wanted_bytes := wanted_bytes - victim.total_bytes) <= 0 or not victim.behind:
-                break
-            victim = victim.behind
+        if not self.writer.has_handed:
+            self._displace(victim, 2 * size_bytes)
         return False
+
+    def _displace(self, victim: Segment, wanted_bytes: int) -> None:
+        """Has the drives take the next victims, and again those that they have failed to take."""
+        holds, more = self._index.holds, list[Segment]()
+        held = dict.fromkeys([segment for segment in holds.segments(self) if not segment.pinned])
+        wanted_bytes -= sum([segment.total_bytes for segment in held])
+        for segment in islice(queue_from(victim), BATCH_BLOCKS):
+            if wanted_bytes > 0 and segment not in held and self._may_save(segment):
+                more.append(segment)
+                wanted_bytes -= segment.total_bytes
+                sizes = segment.stored_sizes(0, segment.count)
+                self.writer.note_arrival(Arrival(segment.packed_ids, sizes, segment.origin.ranks))
+        holds.release(self)  # so that it forgets those that have gone
+        holds.add(self, [*held, *more])
+        for segment in [*held, *more]:
+            if not segment.on_disk:
+                self.writer.offer_handed(segment.packed_ids, segment.stamps)
 
     def _may_save(self, segment: Segment) -> bool:
         size_bytes = max(segment.stored_sizes(0, segment.count)) + 2 * PAGE_BYTES
@@ -222,11 +235,13 @@ class Tier:
 
     def give_away(self, blocks: list[bytes], stamps: Numbers) -> None:
         """As `discard`, for a move."""
-        before = [bay.index.hole_bytes for bay in self._bays]
-        self.discard(blocks, stamps)
-        for bay, size_bytes in zip(self._bays, before, strict=True):
-            if freed_bytes := bay.index.hole_bytes - size_bytes:
-                self.writer.note_departure(bay, freed_bytes)
+        for bay in self._bays:
+            index, holes_bytes, count = bay.index, bay.index.hole_bytes, bay.index.blocks
+            for write in zip(blocks, stamps, strict=True) if index.holds_any(blocks) else ():
+                index.give_away(*write)
+            if count := count - index.blocks:
+                notes_bytes = count * bay.ring.note_bytes
+                self.writer.note_departure(bay, index.hole_bytes - holes_bytes, notes_bytes)
 
     def secure(self, blocks: list[bytes], stamps: Numbers) -> bytes:
         """Hurries writes that were handed over onto the drives. Each is 1 if safe, 0 if gone, or
@@ -250,6 +265,15 @@ class Tier:
             if bay.amend(region, entry, keeping, True) and bay.has_saved(region, entry):
                 unsaved.remove(at)
         return unsaved
+
+    def room_to_retain(self, origin: Origin) -> float:
+        """How many more such blocks the drives can retain, whichever each goes to. With no drive
+        that can take them, the node retains as one that has none."""
+        size_bytes = footprint_on_drive(origin.size, origin.ranks)
+        bays = [
+            b for b in self._bays if b.takes_blocks and b.can_retain and b.label.fits(size_bytes)
+        ]
+        return min([bay.index.room_for(origin.tenant, size_bytes) for bay in bays], default=inf)
 
     def retainable(self, blocks: list[bytes], stamps: Numbers) -> set[int]:
         """The numbers of those that their drives retain, or have room to."""
@@ -342,6 +366,10 @@ class Tier:
         note_use(self._bays, blocks)
         self.writer.keep(blocks)
 
+    def note_expiry(self) -> None:
+        for bay in self._bays:
+            bay.note_expiry()
+
     def discard(self, blocks: list[bytes], stamps: Numbers) -> None:
         for bay in self._bays:
             if bay.index.holds_any(blocks):
@@ -349,7 +377,9 @@ class Tier:
                     bay.index.discard(*write)
 
     def _sweep(self) -> None:
-        stats = self._stats
+        if not self._is_room_wanted:
+            self._index.holds.release(self)
+        stats, self._is_room_wanted = self._stats, False
         spare_bytes = self.writer.spare_bytes()
         stats.disk_spare_bytes = None if spare_bytes == inf else int(spare_bytes)
         stored_for_each = max(stats.stored_bytes / max(stats.disk_bytes_written, 1), 1)

@@ -4,31 +4,31 @@ A block is *offered* whenever it is published or used, heads first. Writing what
 waste the budget, since most of that never returns. `merit.py` says which offers are taken.
 
 A drive overwrites its oldest blocks. Those that were offered again meanwhile are *carried*: copied
-forward just before. So it keeps about what an LRU would. Retained blocks are always carried, and
-new blocks wait for that, though for one round at most. Where renewals have filled most of the ring
-with notes, all blocks are carried in that way, since the drive is not full. So they are after a
-move: see `compaction.py`.
+forward just before. So it keeps about what an LRU would. `carrying.py` says which others must be.
+
+The replicas' blocks are written first, and of those the retained ones. `precedence.py` says when
+other work gets the drive.
 
 Nothing waits for a write, and a block that leaves memory before its turn is skipped.
 """
 
 from array import array
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from heapq import nsmallest
-from itertools import islice, takewhile
 from math import inf
 from typing import NamedTuple
 
 from kvpact.node.disk.bay import Bay, find
 from kvpact.node.disk.blocks import block_of_note, blocks_of, footprint_of, footprint_on_drive
 from kvpact.node.disk.budget import Allowance
+from kvpact.node.disk.carrying import Carried, Carrying
 from kvpact.node.disk.compaction import Compaction
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
-from kvpact.node.disk.layout import Entry, Region
+from kvpact.node.disk.layout import Entry
 from kvpact.node.disk.merit import (
     HANDED_MERIT,
     LEAST_MERIT,
@@ -37,6 +37,7 @@ from kvpact.node.disk.merit import (
     Spending,
     merit_of,
 )
+from kvpact.node.disk.precedence import Precedence
 from kvpact.node.disk.shares import Shares
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import PLACE_BYTES, Loan
@@ -49,6 +50,7 @@ BATCH_SHARE = 1 / 8  # of memory is lent to all the drives' writes, at most
 MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
 CARRIED_BATCHES = 3  # at most, for each of new blocks
 BATCH_NOTES = 4096
+LEAST_FREE_SHARE = 1 / 8  # of a drive. With less, a move's blocks go to the one that has the most
 MARKS_A_MERIT = 15  # so that any fits a byte
 CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
 
@@ -65,6 +67,7 @@ class _Offer(NamedTuple):
     packed_ids: bytes
     stamps: Numbers
     merit: float
+    is_handed: bool
 
 
 @dataclass(slots=True)
@@ -80,19 +83,27 @@ class _Batch:
 
 @dataclass(slots=True)
 class _Line:
-    """What waits for one drive. The queues are for blocks that were handed over, that have
-    returned, and that are new."""
+    """What waits for one drive."""
 
     bay: Bay
     spending: Spending
     compaction: Compaction
+    carrying: Carrying
+    # The replicas' blocks: those that are retained, that have returned, and that are new.
     queues: list[deque[_Offer]] = field(default_factory=lambda: [deque() for _ in range(3)])
+    handed: deque[_Offer] = field(default_factory=deque)  # that a move has brought or displaces
     commit_s: float = inf
-    carries_up_to: Region | None = None  # the newest, when new blocks began to wait for carrying
+    precedence: Precedence = field(default_factory=Precedence)
+    may_need_carrying: bool = False  # since the ring has moved on
+    wipes_next: bool = False  # it takes turns with the other background work
+
+    @property
+    def has_offers(self) -> bool:
+        return bool(self.handed) or any(self.queues)
 
     @property
     def has_work(self) -> bool:
-        return any(self.queues) or self.commit_s < inf or bool(self.bay.index.notes)
+        return self.has_offers or self.commit_s < inf or bool(self.bay.index.notes)
 
 
 class Writer:
@@ -125,14 +136,19 @@ class Writer:
 
     @property
     def is_behind_a_handover(self) -> bool:
-        waiting = [offer for line in self._lines.values() for offer in line.queues[0]]
+        waiting = [offer for line in self._lines.values() for offer in line.handed]
         blocks = sum(len(offer.stamps) for offer in waiting)
         return blocks > min(self._published.blocks / 32, MOST_OFFERS / 4)
 
     @property
     def has_handed(self) -> bool:
         """Whether any such blocks wait."""
-        return any(line.queues[0] for line in self._lines.values())
+        return any(line.handed for line in self._lines.values())
+
+    @property
+    def is_moving_in(self) -> bool:
+        """Whether the blocks that are being published come from a move, and not from a replica."""
+        return self._published.tenants.is_adopting
 
     def spare_bytes(self) -> float:
         return sum([line.spending.wear.spare_bytes for line in self._lines.values()])
@@ -146,20 +162,20 @@ class Writer:
             if segment.origin.tenant and not self._shares.admits(segment.origin.tenant):
                 self._stats.disk_declined += segment.count
             else:
-                self._line_up(_Offer(segment.packed_ids, segment.stamps, merit))
+                self._line_up(_Offer(segment.packed_ids, segment.stamps, merit, self.is_moving_in))
 
     def offer_handed(self, packed_ids: bytes, stamps: Numbers) -> None:
         """Another node had these on a disk, and is about to forget them."""
-        self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT))
+        self._line_up(_Offer(packed_ids, stamps, HANDED_MERIT, is_handed=True))
 
     def free_share_with(self, arrivals: list[Arrival]) -> float | None:
         """Of the fullest drive that these would go to. None if one of them would go to none."""
         costs = self._costs(arrivals)
         staged_bytes = self._stats.staged_bytes / len(self._bays)
         shares = [
-            (own.spare_bytes - own.coming_bytes - staged_bytes - cost) / bay.label.capacity_bytes
+            self._free_share(bay) - (staged_bytes + cost) / bay.label.capacity_bytes
             for bay, cost in costs.items()
-            if bay and (own := self._lines[bay].compaction)
+            if bay
         ]
         return None if None in costs else min(shares)
 
@@ -170,17 +186,17 @@ class Writer:
                 self._lines[bay].compaction.coming_bytes += cost_bytes
                 self._lines[bay].compaction.note_move(cost_bytes)
 
-    def note_departure(self, bay: Bay, size_bytes: int) -> None:
-        """A start forgets what has arrived, but gives away again what had gone. A drive that evicts
-        anyway is not worth rewriting for that."""
-        if bay in self._lines and not bay.index.evicted:
-            self._lines[bay].compaction.note_move(size_bytes)
+    def note_departure(self, bay: Bay, size_bytes: int, notes_bytes: int) -> None:
+        """A drive gathers the room of the blocks that have gone. One that evicts anyway is not
+        worth rewriting for that, and gathers only what the notes of their departure take."""
+        if line := self._lines.get(bay):
+            line.compaction.note_move(notes_bytes if bay.index.evicted else size_bytes)
 
-    def offer_retained(self, segment: Segment) -> None:
+    def offer_retained(self, segment: Segment, is_handed: bool) -> None:
         """Only blocks that their drive can retain are worth exceeding the budget for."""
-        bay, tenant = self._bay_for(segment.packed_ids), segment.origin.tenant
+        bay, tenant = self._bay_for(segment.packed_ids, is_handed), segment.origin.tenant
         if bay and bay.index.room_for(tenant, footprint_of(segment)) >= segment.count:
-            self._line_up(_Offer(segment.packed_ids, segment.stamps, RETAINED_MERIT))
+            self._line_up(_Offer(segment.packed_ids, segment.stamps, RETAINED_MERIT, is_handed))
 
     def hurry(self, packed_ids: bytes, stamps: Numbers) -> None:
         """Another node waits for these to be committed. A first attempt may have failed."""
@@ -203,18 +219,19 @@ class Writer:
         for bay in self._bays:
             if bay not in self._lines and bay.drive:
                 spending = Spending(bay.drive, self._allowance, self._index)
-                compaction = Compaction(bay, min(BATCH_BYTES, bay.label.cell_bytes))
-                self._lines[bay] = _Line(bay, spending, compaction)
+                write_bytes = min(BATCH_BYTES, bay.label.cell_bytes)
+                compaction = Compaction(bay, write_bytes)
+                carrying = Carrying(bay, compaction, write_bytes)
+                self._lines[bay] = _Line(bay, spending, compaction, carrying)
         is_busy = self._catch_up(now)
         for bay, line in self._lines.items():
             if not bay.takes_blocks:
-                for queue in line.queues:
+                for queue in (*line.queues, line.handed):
                     while queue:
                         self._line_up(queue.popleft())
-            elif line.has_work and not bay.is_writing:
-                self._write(line, now, is_ending)
-                is_busy |= any(line.queues) and not bay.is_writing
-            if not (any(line.queues) or bay.is_writing):
+            elif not bay.is_writing:
+                is_busy |= self._go_on(line, now, is_ending) and not bay.is_writing
+            if not (line.has_offers or bay.is_writing):
                 line.compaction.coming_bytes = 0
         return is_busy
 
@@ -225,19 +242,31 @@ class Writer:
         losses = stats.disk_errors + stats.disk_damaged
         return stats.disk_bytes_written * CHECKS_A_ROUND // stats.disk_capacity_bytes + losses
 
-    def _bay_for(self, packed_ids: bytes) -> Bay | None:
-        """A run stays on one drive, so that a drive's loss breaks few chains."""
+    def _bay_for(self, packed_ids: bytes, is_handed: bool) -> Bay | None:
+        """A run stays on one drive, so that a drive's loss breaks few chains. But a move fills no
+        drive further while another has more room."""
         bays, place = self._bays, int.from_bytes(packed_ids[:PLACE_BYTES], "little")
         number = place * 0x9E3779B1 >> 24  # a node's places have low bits in common
         if not bays[number % len(bays)].takes_blocks:
             bays, number = [bay for bay in bays if bay.takes_blocks], number // len(bays)
-        return bays[number % len(bays)] if bays else None
+        if not bays:
+            return None
+        own = bays[number % len(bays)]
+        if is_handed and own in self._lines and self._free_share(own) < LEAST_FREE_SHARE:
+            return max([bay for bay in self._lines if bay.takes_blocks], key=self._free_share)
+        return own
+
+    def _free_share(self, bay: Bay) -> float:
+        """Once the blocks that have moved here are written."""
+        compaction = self._lines[bay].compaction
+        return (compaction.spare_bytes - compaction.coming_bytes) / bay.label.capacity_bytes
 
     def _costs(self, arrivals: list[Arrival]) -> Counter[Bay | None]:
         """The room that they take, by their drives."""
         costs = Counter[Bay | None]()
         for packed_ids, sizes, ranks in arrivals:
-            bay, each = self._bay_for(packed_ids), [footprint_on_drive(s, ranks) for s in sizes]
+            bay = self._bay_for(packed_ids, is_handed=True)
+            each = [footprint_on_drive(size, ranks) for size in sizes]
             if bay in self._lines and bay.drive and bay.label.fits(max(each)):
                 costs[bay] += sum(map(bay.drive.cost_bytes, each))
             else:
@@ -245,13 +274,17 @@ class Writer:
         return costs
 
     def _line_up(self, offer: _Offer) -> None:
-        if not (bay := self._bay_for(offer.packed_ids)) or not (line := self._lines.get(bay)):
+        bay = self._bay_for(offer.packed_ids, offer.is_handed)
+        if not bay or not (line := self._lines.get(bay)):
             self._has_left_some = True
         elif not line.spending.allows(offer.merit):
             self._decline(len(offer.stamps))
         else:
-            queue = line.queues[(offer.merit < HANDED_MERIT) + (offer.merit < RETURNED_MERIT)]
+            own = line.queues[(offer.merit < RETAINED_MERIT) + (offer.merit < RETURNED_MERIT)]
+            queue = line.handed if offer.is_handed else own
             queue.append(offer)
+            if offer.merit == HANDED_MERIT:  # its arrival may have been noted for another drive
+                line.compaction.note_move(0)
             if len(queue) > MOST_OFFERS:
                 self._stats.disk_skipped += len(queue.popleft().stamps)
                 self._has_left_some = True
@@ -267,7 +300,7 @@ class Writer:
         lines = [line for line in self._lines.values() if line.bay.takes_blocks]
         if not lines or not all(line.spending.allows(LEAST_MERIT) for line in lines):
             return False
-        if any(len(queue) > MOST_OFFERS // 16 for line in lines for queue in line.queues):
+        if any(len(q) > MOST_OFFERS // 16 for line in lines for q in (*line.queues, line.handed)):
             return False
         if not self._sweep:
             self._sweep, self._has_left_some = self._published.scan(), False
@@ -291,9 +324,9 @@ class Writer:
         gaps, mark = self._published.gaps(blocks, stamps), int(merit * MARKS_A_MERIT)
         return sum(len(gap) - len([*find(self._bays, blocks, stamps, gap, mark)]) for gap in gaps)
 
-    def _carried(self, line: _Line, new_bytes: int) -> dict[Region, list[Entry]]:
+    def _carried(self, line: _Line, new_bytes: int) -> Carried:
         """The marked blocks that the ring is about to overwrite, as far as the budget allows."""
-        index, carried, count, size_bytes = line.bay.index, dict[Region, list[Entry]](), 0, 0
+        index, carried, count, size_bytes = line.bay.index, Carried(), 0, 0
         most_bytes = min(BATCH_BYTES, line.bay.label.cell_bytes)
         for region in nsmallest(2 * CARRIED_BATCHES, index.marked):
             if not line.bay.ring.goes_soon(region, new_bytes + size_bytes):
@@ -306,68 +339,80 @@ class Writer:
                     return carried
         return carried
 
-    def _compact(self, line: _Line, now: float, last: Region) -> bool:
-        """As `_carry_retained`. It takes one region at a time, whose blocks fit where they were."""
-        due = [region for region in line.compaction.due() if region <= last]
-        return any(self._carry(line, now, [region], line.bay.index.served_in) for region in due)
-
-    def _carry_retained(self, line: _Line, now: float, last: Region) -> bool:
-        """Those that the next write could come to. False if there are none."""
-        index, ring = line.bay.index, line.bay.ring
-        most_bytes = min(BATCH_BYTES, line.bay.label.cell_bytes)
-        regions = sorted(index.regions if ring.is_mostly_notes else index.retaining)
-        kept_in = index.served_in if ring.is_mostly_notes else index.retained_in
-        coming_bytes = (CARRIED_BATCHES + 1) * most_bytes
-        due = takewhile(lambda r: r <= last and ring.goes_soon(r, coming_bytes), regions)
-        return self._carry(line, now, due, kept_in)
-
-    def _carry(
-        self,
-        line: _Line,
-        now: float,
-        due: Iterable[Region],
-        kept_in: Callable[[Region], Iterator[Entry]],
-    ) -> bool:
-        bay, most_bytes = line.bay, min(BATCH_BYTES, line.bay.label.cell_bytes)
-        carried, count, size_bytes = dict[Region, list[Entry]](), 0, 0
-        for region, entry in ((r, entry) for r in due for entry in kept_in(r)):
-            carried.setdefault(region, []).append(entry)
-            count, size_bytes = count + 1, size_bytes + entry.footprint
-            if count >= BATCH_BLOCKS or size_bytes >= most_bytes:
-                break
-        if not carried:
-            return False
-        line.spending.take(size_bytes, RETAINED_MERIT)
-        line.commit_s = min(line.commit_s, now + COMMIT_S)
-        bay.write(carried, [], line.spending.wear, False, partial(self._written, line, _Batch()))
+    def _go_on(self, line: _Line, now: float, is_ending: bool) -> bool:
+        """With a drive that is free. False if there is nothing to do."""
+        notes, precedence = line.bay.index.notes, line.precedence
+        precedence.end(now)
+        if notes:
+            line.commit_s = min(line.commit_s, now if len(notes) >= BATCH_NOTES else now + COMMIT_S)
+        if is_ending and line.commit_s < inf and not line.has_offers:
+            line.commit_s = now
+        do_replicas_wait = any(line.queues) or (now >= line.commit_s and not line.handed)
+        has_turn = precedence.background_is_due or not do_replicas_wait
+        if not (is_background := has_turn and self._work_in_background(line, now)):
+            if not do_replicas_wait:
+                return False
+            if not ((any(line.queues) or notes) and self._clear_way(line, now, is_urgent=True)):
+                self._write(line, line.queues, now)
+        precedence.begin(now, is_background, do_replicas_wait)
         return True
 
-    def _write(self, line: _Line, now: float, is_ending: bool) -> None:
-        index = line.bay.index
-        if any(line.queues) or index.notes:
-            last = line.carries_up_to = line.carries_up_to or line.bay.ring.newest
-            if self._compact(line, now, last) or self._carry_retained(line, now, last):
-                return
-        batch, looked_at, line.carries_up_to = _Batch(), 0, None
-        for queue in line.queues:
+    def _work_in_background(self, line: _Line, now: float) -> bool:
+        """False if there is none."""
+
+        def write() -> bool:
+            if line.handed or line.may_need_carrying:
+                if self._clear_way(line, now, is_urgent=False):
+                    return True
+                line.may_need_carrying = False
+            if has_handed := bool(line.handed):
+                self._write(line, [line.handed], now)
+            return has_handed
+
+        jobs: list[Callable[[], bool]] = [write, line.bay.wipe]
+        line.wipes_next = not line.wipes_next
+        return any(job() for job in (reversed(jobs) if line.wipes_next else jobs))
+
+    def _clear_way(self, line: _Line, now: float, is_urgent: bool) -> bool:
+        """One step, as `carrying.py` says. False if the way is clear."""
+        carried = line.carrying.take(is_urgent)
+        if line.carrying.renew_notes():
+            line.commit_s = now if line.bay.index.notes else line.commit_s
+            return True
+        if carried:
+            size_bytes = sum([entry.footprint for entries in carried.values() for entry in entries])
+            line.spending.take(size_bytes, RETAINED_MERIT)
+            self._send(line, carried, _Batch(), now)
+        return bool(carried)
+
+    def _write(self, line: _Line, queues: list[deque[_Offer]], now: float) -> None:
+        batch, looked_at = _Batch(), 0
+        for queue in queues:
             while queue and looked_at < BATCH_BLOCKS and batch.size_bytes < self._batch_bytes:
                 looked_at += len(queue[0].stamps)
                 if rest := self._take(line, queue.popleft(), batch):
                     queue.appendleft(rest)
-        if batch.blocks or index.notes:
-            line.commit_s = min(line.commit_s, now + COMMIT_S)
-        commits = now >= line.commit_s or (is_ending and not any(line.queues))
-        if commits := commits or len(index.notes) >= BATCH_NOTES:
-            batch.notes = list(islice(index.notes.values(), BATCH_NOTES))
-            batch.blocks += map(block_of_note, batch.notes)
-        if commits or batch.blocks:
-            line.commit_s = inf if commits else line.commit_s
-            wear = line.spending.wear
-            may_evict = batch.blocks and not line.compaction.is_on
-            old = self._carried(line, batch.size_bytes) if may_evict else {}
-            line.bay.write(old, batch.blocks, wear, commits, partial(self._written, line, batch))
+        assert line.bay.drive
+        if not (batch.blocks or line.bay.index.notes or line.bay.drive.awaits_commit):
+            line.commit_s = inf  # an empty call would make a failing drive seem well
+        if batch.blocks or now >= line.commit_s:
+            # While other carrying is behind, marked blocks would take the room that it needs.
+            may_evict = not (line.compaction.is_on or line.carrying.is_behind)
+            has_new = bool(batch.blocks or line.bay.index.notes)
+            line.may_need_carrying |= has_new
+            old = self._carried(line, batch.size_bytes) if has_new and may_evict else {}
+            self._send(line, old, batch, now)
         elif batch.parts:  # the drives have them already
             self._written(line, batch, None)
+
+    def _send(self, line: _Line, old: Carried, batch: _Batch, now: float) -> None:
+        """With the notes and a commit, if those are due."""
+        if commits := now >= line.commit_s:
+            batch.notes = line.bay.index.take_notes(BATCH_NOTES, batch.writes)
+            batch.blocks += map(block_of_note, batch.notes)
+        line.commit_s = inf if commits else min(line.commit_s, now + COMMIT_S)
+        written = partial(self._written, line, batch)
+        line.bay.write(old, batch.blocks, line.spending.wear, commits, written)
 
     def _take(self, line: _Line, offer: _Offer, batch: _Batch) -> _Offer | None:
         """Returns the part of the offer for which the batch has no room."""
@@ -377,7 +422,7 @@ class Writer:
             each_bytes = segment.total_bytes // segment.count
             if (room := -int((batch.size_bytes - self._batch_bytes) // each_bytes)) < stop - start:
                 stop, cut = start + max(room, 0), at + max(room, 0)
-                rest = _Offer(b"".join(ids[cut:]), offer.stamps[cut:], offer.merit)
+                rest = offer._replace(packed_ids=b"".join(ids[cut:]), stamps=offer.stamps[cut:])
             dealt += stop - start
             numbers = self._lacked(segment, start, stop, offer.merit)
             lacked = blocks_of(segment, numbers, self._memory, arena) if numbers else []

@@ -179,11 +179,31 @@ class Policy:
             self._count_use(segment)
             self._enqueue(segment, self._clock)
 
+    def renew(self, segments: list[Segment]) -> None:
+        """For a use that its match has counted. If that was long ago, the blocks stay for as long
+        as if it had been now, and no further use is taken for that match's."""
+        if old := [each for each in segments if each.used_at <= self._clock - self._floor_bytes]:
+            self.keep_longer(old, self._clock)
+            for segment in old:
+                segment.walks = 0
+
     def split(self, head: Segment, tail: Segment) -> None:
         self._ranking.split(head, tail)
         if head.origin.tenant and not head.pinned:
             self._tenants.split(head, tail)
         self.held_segments += 1
+
+    def join(self, head: Segment, tail: Segment) -> None:
+        """The head takes in the tail's blocks, and counts as no older than either."""
+        for segment in head, tail:
+            self._dequeue(segment)
+            self._lru.forget(segment.total_bytes, segment.period)
+        head.extend(tail)
+        head.period = self._lru.use(head.total_bytes, None)
+        head.published_at = max(head.published_at, tail.published_at)
+        head.taken_at = max(head.taken_at, tail.taken_at)
+        self._enqueue(head, max(head.used_at, tail.used_at))
+        self.held_segments -= 1
 
     def remove(self, segment: Segment, remember: bool) -> None:
         """`remember` if its blocks may come back, and would then be worth more than new ones."""
@@ -217,14 +237,15 @@ class Policy:
         # Blocks that were just matched are about to be reloaded, so they go only if they must.
         for oldest in self._ranking.firsts(self._clock):
             is_spare = _unused(oldest) or (oldest.on_disk and oldest.passed_at <= passed_long_ago)
-            if oldest.used_at <= long_ago or (is_spare and may_go(oldest)):
+            if not oldest.holds and (oldest.used_at <= long_ago or (is_spare and may_go(oldest))):
                 victim: Segment | None = oldest
                 break
         else:
             victim = next(filter(may_go, self._ranking.segments(self._clock)), None)
         if victim and self._tenants.floods.flooding:
             for own in self._in_place_of(victim):
-                if may_go(own) and not (own.unserved and own.passed_at > passed_long_ago):
+                is_awaited = own.holds or (own.unserved and own.passed_at > passed_long_ago)
+                if may_go(own) and not is_awaited:
                     return own
         return victim
 
@@ -238,7 +259,7 @@ class Policy:
         if self.held_bytes - self.pinned_bytes <= (self._capacity_bytes - self.pinned_bytes) // 2:
             return None
         segments = self._ranking.segments(self._clock)
-        return min(segments, key=lambda segment: (segment.published_at, segment.use_number))
+        return min(segments, key=lambda each: (each.holds > 0, each.published_at, each.use_number))
 
     def first_on_disk(self) -> Segment | None:
         """However new it is."""

@@ -16,7 +16,7 @@ A chain is evicted from its end, never from its middle, for these reasons:
 from collections import defaultdict
 from collections.abc import Iterator
 from heapq import merge
-from itertools import chain, product
+from itertools import chain, filterfalse, islice, product
 from operator import attrgetter
 
 from kvpact.node.eviction.worths import HORIZON_STEPS, TIERS, Worths
@@ -25,7 +25,7 @@ from kvpact.node.memory.segment import Segment
 DEPTH_DISCOUNTS = (1.0, 0.87, 0.8, 0.76)
 SHALLOW_BLOCKS = 64  # into its offload, for depth 0; each further depth reaches twice as far
 
-_use_number = attrgetter("use_number")
+_use_number, _holds = attrgetter("use_number"), attrgetter("holds")
 
 _Cohort = tuple[int, int, int, bool, bool]
 """The step of a segment's last use, its tier, its depth, whether it is costly, and whether it is on
@@ -102,13 +102,22 @@ class Ranking:
         self._ranked_step = -1
 
     def firsts(self, clock: int) -> Iterator[Segment]:
-        """The first of each queue."""
+        """The first of each queue that is not held, and then the held ones that are first."""
+        held = list[Segment]()
         for equals in self._by_rank(clock):
+            if any(map(_holds, equals)):
+                held += filter(_holds, equals)
+                equals = [
+                    s for each in equals for s in islice(filterfalse(_holds, queue_from(each)), 1)
+                ]
             yield from sorted(equals, key=_use_number)
+        yield from held
 
     def segments(self, clock: int) -> Iterator[Segment]:
-        for equals in self._by_rank(clock):
-            yield from merge(*map(_queue, equals), key=_use_number)
+        """The held ones come last."""
+        for choose in filterfalse, filter:
+            for equals in self._by_rank(clock):
+                yield from choose(_holds, merge(*map(queue_from, equals), key=_use_number))
 
     def _by_rank(self, clock: int) -> Iterator[list[Segment]]:
         """The first of each queue. Those of one worth and one step come together."""
@@ -138,7 +147,7 @@ class Ranking:
         return step, segment.tier, segment.depth, segment.costly, segment.on_disk
 
 
-def _queue(segment: Segment | None) -> Iterator[Segment]:
+def queue_from(segment: Segment | None) -> Iterator[Segment]:
     while segment:
         yield segment
         segment = segment.behind

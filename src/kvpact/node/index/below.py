@@ -93,5 +93,8 @@ class Below(Protocol):
     def keep(self, blocks: list[bytes]) -> None:
         """An offload found these, and counts on them. Some may not be in memory."""
 
+    def note_expiry(self) -> None:
+        """Writes have just ended whose entries do not say so. They may lie anywhere."""
+
     def discard(self, blocks: list[bytes], stamps: Numbers) -> None:
         """These very writes."""

@@ -1,24 +1,13 @@
 """Why a node lacks some blocks, as far as it knows. Pure: no I/O and no clock."""
 
 from itertools import compress
-from math import inf
 from operator import not_
 
-from kvpact.node.index.below import Recorded
 from kvpact.node.index.hiding import WITHHELD, Hiding
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes, details
 
 _HIDDEN_AS = {codes.ABSENT: details.EXPIRED, codes.RETIRED: details.REVOKED, WITHHELD: details.LOST}
-
-
-def cause_of_ban(index: Index, write: Recorded) -> int:
-    """0 if it may be served."""
-    log, expires_s = index.published.revoked, write.keeping.expires_s
-    ends_s = min(expires_s, index.published.expiries.of(write.stamp))
-    if ends_s <= index.clock_s or (expires_s <= log.horizon_s and write.date_s == inf):
-        return details.EXPIRED
-    return details.REVOKED if log.erases(write) or log.is_withdrawn(write.stamp) else 0
 
 
 def causes_of(
@@ -36,7 +25,8 @@ def causes_of(
         for at in compress(range(len(blocks)), map(not_, held)):
             for write in below.all_writes(blocks[at : at + 1]):
                 # With no ban, its drive cannot read it now, or another write was wanted.
-                causes[at] = cause_of_ban(index, write) or causes[at] or details.LOST
+                cause = published.lifetimes.cause(write, write.stamp)
+                causes[at] = cause or causes[at] or details.LOST
     for at, block in enumerate(blocks) if hiding and hiding.hidden else ():
         if not held[at] and hiding and (code := hiding.hidden.get(block)):
             causes[at] = _HIDDEN_AS.get(code, details.NEVER_STORED)

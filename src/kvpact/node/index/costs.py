@@ -1,5 +1,7 @@
 """What blocks take of a node beside their bytes in the arena."""
 
+from math import ceil
+
 from kvpact.node.memory.arena import footprint
 from kvpact.node.memory.segment import Origin, Segment
 
@@ -25,6 +27,16 @@ def is_costly(segment: Segment, listing_share: float, saved: bool) -> bool:
     ledger_bytes = blocks * BLOCK_LEDGER_BYTES + sums * SUM_LEDGER_BYTES + SEGMENT_LEDGER_BYTES
     overfills_ledger = saved and ledger_bytes > total_bytes * LEDGER_SHARE
     return overfills_ledger or listing_bytes(blocks, sums, 1) > total_bytes * listing_share
+
+
+def least_blocks(segment: Segment, listing_share: float) -> int:
+    """How many of its blocks a segment needs so that a node full of such would not overfill its
+    lists. More than it has, if no number will do."""
+    sums = len(segment.sums) + len(segment.sizes)
+    spare_bytes = segment.total_bytes * listing_share - listing_bytes(segment.count, sums, 0)
+    if spare_bytes < SEGMENT_COST_BYTES:
+        return segment.count + 1
+    return ceil(SEGMENT_COST_BYTES * segment.count / spare_bytes)
 
 
 def worst_cost_bytes(origin: Origin, capacity_bytes: int) -> int:

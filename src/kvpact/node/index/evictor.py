@@ -1,6 +1,7 @@
 """Evicts published blocks, in the order that the policy gives, when something runs short: the
 arena, the ledger, the node's own memory or a tenant's quota. Pure: no I/O and no clock."""
 
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
 from weakref import proxy
@@ -51,7 +52,6 @@ class Evictor:
     ) -> None:
         """`memory_bytes` is the most that the node may take of its own memory."""
         self.is_moving = False  # the room that is being made is for a move
-        self.unsaved = 0  # blocks that have made room, and that no disk had
         self._held: Held = proxy(held)  # which owns this
         self._policy, self._pins, self._tenants = held.policy, held.pins, held.tenants
         self._arena, self._stats, self._persistence = arena, stats, persistence
@@ -64,6 +64,10 @@ class Evictor:
         listing_bytes, ghost_bytes = most_bytes * (1 - GHOSTS_SHARE), most_bytes * GHOSTS_SHARE
         self._limit_listing(min(self._listing_limit_bytes, int(listing_bytes)))
         self._policy.ghosts.limit_bytes = min(self._policy.ghosts.limit_bytes, int(ghost_bytes))
+
+    @property
+    def free_listing_share(self) -> float:
+        return 1 - self._held.listing_bytes / self._listing_limit_bytes
 
     def count_staged(self, tenant: bytes, more_bytes: int) -> None:
         if total_bytes := self.staged_bytes.pop(tenant, 0) + more_bytes:
@@ -101,13 +105,28 @@ class Evictor:
                 return False
         return True
 
-    def make_room_to_move(self, size_bytes: int, clock_s: float) -> Segment | None:
-        """It evicts only what a disk has. Returns the next victim, if that is not enough."""
-        while (missing_bytes := size_bytes - self._arena.free_bytes) > 0:
-            if not (self._held.tidy_for_room() or self._pins.lapse(clock_s)):
-                if not (victim := self._policy.victim(size_bytes)) or not victim.on_disk:
-                    return victim
+    def make_room_to_move(
+        self, size_bytes: int, clock_s: float, held: Callable[[], Iterable[Segment]]
+    ) -> Segment | None:
+        """It evicts only what a disk has. Returns the next victim, if that is not enough. The move
+        has `held` some blocks, and gives those up only for all the room that it needs."""
+        arena, policy = self._arena, self._policy
+        while (missing_bytes := size_bytes - arena.free_bytes) > 0:
+            if self._held.tidy_for_room() or self._pins.lapse(clock_s):
+                continue
+            victim = policy.victim(size_bytes) or policy.last_resort()
+            if victim and victim.on_disk and not victim.holds:
                 self._evict_tail(victim, missing_bytes, clock_s)
+                continue
+            saved = [each for each in dict.fromkeys(held()) if each.on_disk and not each.pinned]
+            if sum([each.total_bytes for each in saved]) < missing_bytes:
+                if victim and victim.on_disk:  # all that may go is held
+                    self._evict_tail(victim, missing_bytes, clock_s)
+                    continue
+                return victim
+            for each in saved:
+                if (missing_bytes := size_bytes - arena.free_bytes) > 0:
+                    self._evict_tail(each, missing_bytes, clock_s)
         return None
 
     def evict_costly(self, clock_s: float, even_new: bool = False) -> bool:
@@ -198,6 +217,7 @@ class Evictor:
     def _limit_listing(self, limit_bytes: int) -> None:
         self._listing_limit_bytes = limit_bytes
         share, saved = limit_bytes / max(self._arena.capacity_bytes, 1), bool(self._persistence)
+        self.listing_share = share  # of the capacity
         self._policy.is_costly = partial(costs.is_costly, listing_share=share, saved=saved)
 
     def _evict_tail(
@@ -212,7 +232,6 @@ class Evictor:
         weight = 1 - (1 - AGE_SMOOTHING) ** victim.count
         stats.eviction_age_s = mean_s + (age_s - mean_s) * weight
         stats.evicted += victim.count
-        self.unsaved += 0 if victim.on_disk or is_exact else victim.count
         if tenant := victim.origin.tenant:
             self._tenants.accounts[tenant].evicted += victim.count
             stats.evicted_for_flooding += victim.count * self._tenants.is_contested(tenant)

@@ -11,7 +11,7 @@ from itertools import chain, compress
 from operator import itemgetter
 
 from kvpact.node.index.claims import Claims
-from kvpact.node.index.hiding import Hiding
+from kvpact.node.index.hiding import Described, Hiding
 from kvpact.node.index.listing import Stretch, stamps_in
 from kvpact.node.index.orphans import Orphans
 from kvpact.node.index.published import Published
@@ -23,7 +23,6 @@ from kvpact.protocol import codes
 from kvpact.protocol.copies import Unsettled
 from kvpact.protocol.debts import with_names
 from kvpact.protocol.messages import HELD, PENDING
-from kvpact.protocol.revocations import Write
 
 _HOLDINGS = b"".join(
     {codes.HIT: HELD, codes.RIVAL_WRITE: PENDING}.get(c, b"\0") for c in range(256)
@@ -146,17 +145,17 @@ class Finder:
         return held, tags
 
     def lacks(
-        self, origin: Write, blocks: list[bytes], stamps: Numbers, in_doubt: bool
+        self, origin: Described, blocks: list[bytes], stamps: Numbers, in_doubt: bool
     ) -> list[bool]:
-        """For each write of another node's: whether it is neither here nor revoked. One that is in
-        doubt here counts as here only if it is `in_doubt` there too."""
+        """For each write of another node's: whether it is not here, and has not ended. One that is
+        in doubt here counts as here only if it is `in_doubt` there too."""
         published = self.published
         if in_doubt:
             held = [code == codes.HIT for code in self.find(blocks, self.order, stamps)[0]]
         else:
             held = published.has(blocks, stamps)
         return [
-            not (is_held or published.is_revoked(origin, stamps[at : at + 1]))
+            not (is_held or published.lifetimes.has_ended(origin, (stamps[at],)))
             for at, is_held in enumerate(held)
         ]
 
@@ -173,13 +172,12 @@ class Finder:
 
     def orphaned(self) -> Iterator[tuple[list[bytes], Numbers]]:
         """The ids and stamps of all orphans' writes that can still be found."""
+        has_ended = self.published.lifetimes.has_ended
         for orphan in self._orphans.by_tag.values():
-            if self.published.ends_s(orphan.origin) <= self.published.clock_s:
-                continue
             for writes in orphan.distinct_writes():
                 ids, stamps = writes.ids, orphan.stamps_at(writes.positions)
-                if self.published.is_revoked(orphan.origin, stamps):
-                    left = [not self.published.revoked.is_withdrawn(stamp) for stamp in stamps]
+                if has_ended(orphan.origin, stamps):
+                    left = [not has_ended(orphan.origin, (stamp,)) for stamp in stamps]
                     ids, stamps = list(compress(ids, left)), array("Q", compress(stamps, left))
                 if ids:
                     yield ids, stamps
@@ -224,11 +222,8 @@ class Finder:
         self, block: bytes, stamp: int, segments: dict[Writes, Segment]
     ) -> Segment | None:
         """An unlisted segment with that write. `segments` has those that were made so far."""
-        log = self.published.revoked
-        if log.has_withdrawals and log.is_withdrawn(stamp):
-            return None
         for writes in self._in_doubt[block]:
-            if self.published.ends_s(self._by_tag[writes.tag].origin) <= self.published.clock_s:
+            if self.published.lifetimes.has_ended(self._by_tag[writes.tag].origin, (stamp,)):
                 continue
             if writes not in segments:
                 segments[writes] = self._by_tag[writes.tag].segment(writes)

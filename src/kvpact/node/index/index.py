@@ -20,14 +20,16 @@ it decides once for all of them.
 
 from array import array
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import compress, groupby, islice
 from math import inf
 
 from kvpact.keys.identity import digest
 from kvpact.node.eviction.ranking import depth_at
 from kvpact.node.index.finder import Finder
+from kvpact.node.index.holds import Holds
 from kvpact.node.index.keeper import Keeper
+from kvpact.node.index.lifetimes import REVOKED_S
 from kvpact.node.index.listing import PLACE_BYTES
 from kvpact.node.index.pins import retained_until
 from kvpact.node.index.published import Published
@@ -45,7 +47,7 @@ from kvpact.protocol.messages import Offload, Part
 from kvpact.protocol.queries import HIT_RATIOS, NodeStats
 from kvpact.protocol.stamps import first_stamp
 from kvpact.sizes import ALL_PLAIN, MAX_KEYS
-from kvpact.timing import EXPIRY_S, ORPHANED_S, OVERDUE_S, SHORT_WAIT_S
+from kvpact.timing import EXPIRED_GRACE_S, EXPIRY_S, ORPHANED_S, OVERDUE_S, SHORT_WAIT_S
 
 MAX_TOMBSTONES = 1 << 16
 MAX_OPEN_POSITIONS = 1 << 19
@@ -63,6 +65,7 @@ class Index(Finder):
         self.stats = NodeStats(capacity_bytes=capacity_bytes)
         super().__init__(Published(self.arena, self.stats, persistence))
         self.keeper = Keeper(self.published, self._segments_in_doubt)
+        self.holds = Holds(self.published)
         self._persistence = persistence
         self._open_positions = 0  # the answers of all stagings and orphans
         self._room = Room(
@@ -180,7 +183,7 @@ class Index(Finder):
                 return codes.CLOCK
             date_s = inf if date_s is None else date_s
             origin = origin_of(offload, identity, self.clock_s, log, date_s, key_id)
-            if offload.terms and log.erases(origin):  # a copy of an erased write
+            if offload.terms and self._are_revoked(origin, [first_stamp(offload.tag)]):  # a copy
                 return codes.INCOMPLETE_WRITE
             self.published.tenants.note_name(offload.terms)
             staging = Staging(offload, origin, first_stamp(offload.tag), now, now)
@@ -252,6 +255,7 @@ class Index(Finder):
         self._open_positions += len(staging.answers)
         if present:
             self._note_found(staging, present)
+            self._hold(staging, positions, blocks, outcome)
             self.published.claimed(present, self.clock_s)
         return outcome, staging.hit_stamps(positions)
 
@@ -267,6 +271,17 @@ class Index(Finder):
         for found in self.found_lately(stamps):
             ends_s[found.stamp] = min(ends_s[found.stamp], found.expires_s)
         return {stamp for stamp, end_s in ends_s.items() if end_s <= self.clock_s}
+
+    def _hold(
+        self, staging: Staging, positions: list[int], blocks: list[bytes], outcome: bytes
+    ) -> None:
+        """What it has found. But a chain that may have to give room to itself gives its end, so
+        those that follow a block which it writes are worth less than the chain's start."""
+        answers = staging.answers.items() if staging.earlier else ()
+        stop = min([at for at, code in answers if code == codes.STAGED], default=MAX_KEYS)
+        each = zip(blocks, positions, outcome, strict=True)
+        found = [block for block, at, code in each if code == codes.HIT and at < stop]
+        self.holds.add(staging, self.published.all_with(found))
 
     def _note_found(self, staging: Staging, blocks: list[bytes]) -> None:
         if staging.origin.expires_s < inf or staging.offload.pair:
@@ -380,6 +395,7 @@ class Index(Finder):
                     stamps = self._claims.stamps(staging, writes.ids)
                     staging.stamps.update(zip(writes.positions, stamps, strict=True))
                     self._note_found(staging, writes.ids)
+                    self.holds.add(staging, self.published.all_with(writes.ids))
                     arrival.stamps = staging.hit_stamps(arrival.positions)
                 outcome = self._complete(staging, writes) if code == codes.STAGED else code
                 arrival.outcome[at + start : at + stop] = bytes([outcome]) * (stop - start)
@@ -502,6 +518,7 @@ class Index(Finder):
                 segment = staging.segment(writes)
                 segment.depth = min(depth, depth_at(MAX_KEYS))
                 self.published.add([segment], self.clock_s)
+                self.published.join_piece(segment)
             else:
                 self._room.free(staging, writes)
 
@@ -561,6 +578,16 @@ class Index(Finder):
                 self._orphan(staging)
         while self._orphans.positions > MAX_ORPHAN_POSITIONS and (oldest := self._orphans.oldest):
             self.abandon(oldest)
+
+    def abandon_ended(self) -> None:
+        """The offloads all of whose writes have ended. One that is still heard from may yet
+        succeed, and so has some time."""
+        end_s = self.published.lifetimes.end_s
+        for tag, staging in list(self._by_tag.items()):
+            by_s = self.clock_s - EXPIRED_GRACE_S * (tag in self._stagings)
+            stamps = staging.stamps_at(list(staging.writes))
+            if stamps and all(end_s(staging.origin, (stamp,)) <= by_s for stamp in stamps):
+                self.abandon(staging)
 
     def are_coming(self, blocks: list[bytes]) -> Iterator[bool]:
         """For each, whether an offload that is no orphan has claimed it or awaits its verdict."""
@@ -637,6 +664,7 @@ class Index(Finder):
         if not staging.writes:
             return self.abandon(staging)
         self._claims.release(staging, staging.claimed)
+        self.holds.release(staging)
         staging.senders.clear()
         self._orphans.add(self._stagings.pop(staging.offload.tag))
 
@@ -677,8 +705,8 @@ class Index(Finder):
                 refused = staging.split(writes, count)
                 return max(self._complete(staging, writes), self._complete(staging, refused))
             writes.retained_s = min(retained_until(self.clock_s, terms.retain_s), origin.expires_s)
-        if self.published.revoked.has_withdrawals and self.published.is_revoked(
-            staging.origin, staging.stamps_at(writes.positions)
+        if self.published.revoked.has_withdrawals and self._are_revoked(
+            origin, staging.stamps_at(writes.positions)
         ):
             return codes.INCOMPLETE_WRITE
         for block in sorted(in_doubt.keys() & writes.ids):
@@ -723,12 +751,18 @@ class Index(Finder):
 
     def _revoked_at(self, staging: Staging) -> list[int]:
         """The positions of its revoked writes."""
-        is_revoked, origin = self.published.is_revoked, staging.origin
-        return [at for at in staging.writes if is_revoked(origin, staging.stamps_at([at]))]
+        return [
+            at
+            for at in staging.writes
+            if self._are_revoked(staging.origin, staging.stamps_at([at]))
+        ]
 
     def _is_revoked(self, staging: Staging) -> bool:
-        stamps = staging.stamps_at(list(staging.writes) or [0])
-        return self.published.is_revoked(staging.origin, stamps)
+        return self._are_revoked(staging.origin, staging.stamps_at(list(staging.writes) or [0]))
+
+    def _are_revoked(self, origin: Origin, stamps: Sequence[int]) -> bool:
+        """Any of them. An offload does not fail for outlasting its own expiry."""
+        return self.published.lifetimes.end_s(origin, stamps) == REVOKED_S
 
     def _forget(self, entries: Numbers) -> None:
         if self._persistence:
@@ -748,6 +782,7 @@ class Index(Finder):
         self._open_positions -= len(staging.answers)
         self._count_staged(staging, -len(staging.writes))
         self._claims.release(staging, staging.claimed)
+        self.holds.release(staging)
         return staging.distinct_writes()
 
     def _bury(self, tag: bytes, code: int) -> None:

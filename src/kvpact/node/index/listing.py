@@ -3,18 +3,23 @@
 A block never changes. If two writes of one are both `stored`, the node keeps both. The one that
 began later is listed by its id, and the other, which is *superseded*, only by its id and stamp.
 
+Each segment takes some of the node's own memory, so a node with too many evicts. Blocks that fit as
+they were offloaded must not go for that: no reload or move leaves very small ones in pieces.
+
 Two jobs are too long for one turn of a node, and `tidy` does them a little at a time: making
 segments of the saved records after a restart, and removing the blocks that are revoked or expired.
 No reader can tell, since each search does either job first for the blocks that it is asked about.
 """
 
 from array import array
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import compress, groupby, islice
 from math import inf
 from operator import attrgetter, itemgetter
+from weakref import proxy
 
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.eviction.policy import Policy
@@ -25,6 +30,7 @@ from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHA
 from kvpact.node.index.damage import Damage
 from kvpact.node.index.evictor import TURN_WORK, Evictor
 from kvpact.node.index.hiding import NO_WRITE, Ending, Hiding
+from kvpact.node.index.lifetimes import Lifetimes
 from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
 from kvpact.node.memory._native import IdTable, locate, untrack
@@ -32,13 +38,12 @@ from kvpact.node.memory.arena import Arena, Numbers
 from kvpact.node.memory.departures import Departures
 from kvpact.node.memory.forks import AbsentBranches
 from kvpact.node.memory.loans import Loans
-from kvpact.node.memory.segment import Origin, Persistence, Saved, Segment
+from kvpact.node.memory.segment import MAX_SEGMENT_BLOCKS, Persistence, Saved, Segment
 from kvpact.protocol import details
 from kvpact.protocol.debts import with_names
-from kvpact.protocol.expiries import Expiries
 from kvpact.protocol.horizons import EXPIRY, HORIZON, horizon_of
 from kvpact.protocol.queries import NodeStats
-from kvpact.protocol.revocations import CENSUS, LIFE, Log, Write
+from kvpact.protocol.revocations import CENSUS, LIFE, Log
 from kvpact.sizes import MAX_KEYS
 
 PLACE_BYTES = 4  # the blocks of a run share so many leading bytes of their ids
@@ -77,6 +82,26 @@ def _place(block: bytes) -> bytes:
     return block[:PLACE_BYTES].ljust(ID_BYTES)
 
 
+def _offload_of(segment: Segment) -> bytes:
+    """An offload's stamps follow each other. So this is the same for nearly all of one's blocks."""
+    return (segment.stamps[0] // (256 * MAX_KEYS)).to_bytes(ID_BYTES)
+
+
+def _can_join(head: Segment, tail: Segment) -> bool:
+    return (
+        head.count + tail.count <= MAX_SEGMENT_BLOCKS
+        and abs(head.stamps[0] - tail.stamps[0]) < MAX_KEYS
+        and head.origin == tail.origin._replace(written_s=head.origin.written_s)  # by two givers
+        and bool(head.sizes) == bool(tail.sizes)
+        and not head.branches
+    )
+
+
+def _is_bare(segment: Segment) -> bool:
+    """Whether nothing sets it apart from other blocks of its offload."""
+    return not (segment.retained_s or segment.holds or segment.on_disk or segment.from_disk)
+
+
 def _shown_on_disk(below: Below, block: bytes, hiding: Hiding) -> Iterator[OnDisk]:
     for write in below.all_writes([block]):
         if not hiding.code_for(write, (write.stamp,)):
@@ -90,8 +115,9 @@ class Listing:
         capacity_bytes = arena.capacity_bytes
         self.segments: IdTable[Segment] = IdTable(by_name=True)  # by each of their blocks' ids
         self.revoked = Log()  # all that is in force on the node
-        self.expiries = Expiries(self.revoked)
         self.clock_s = 0.0  # as in `Index`
+        self.lifetimes = Lifetimes(self.revoked, partial(getattr, proxy(self), "clock_s"))
+        self.expiries = self.lifetimes.expiries
         self.old_lead_s = 0.0  # as in `Timer`
         self.departures = Departures(capacity_bytes)
         self.damage = Damage()
@@ -120,6 +146,7 @@ class Listing:
         self._superseded: dict[bytes, dict[int, Segment]] = {}  # by id, and then by stamp
         self.absent = AbsentBranches()
         self._listed_blocks = self._sums = 0
+        self._pieces: IdTable[Segment] = IdTable()  # by `_offload_of`; see `join_piece`
         self.evictor = Evictor(self, arena, stats, persistence, memory_bytes)
 
     @property
@@ -176,7 +203,7 @@ class Listing:
         while found := self.segments.first(blocks, at):
             at, segment = found
             is_suspect = self._sweep_cursor is not None or self._first_expiry_s <= self.clock_s
-            if is_suspect and self._drop_revoked(segment):
+            if is_suspect and self.drop_ended(segment):
                 self._promote(blocks)
             else:
                 start, stop = locate(segment.packed_ids, blocks, at)
@@ -253,16 +280,6 @@ class Listing:
             held[at : at + stop - start] = [True] * (stop - start)
         return held
 
-    def is_revoked(self, origin: Write, stamps: Numbers) -> bool:
-        """Whether any of these writes is."""
-        log = self.revoked
-        if (is_erased := log.erases(origin)) or not log.has_withdrawals:
-            return is_erased
-        first, last = min(stamps), max(stamps)
-        if last - first < MAX_KEYS and not log.withdraws_any(first, last):
-            return False
-        return any(map(log.is_withdrawn, stamps))
-
     def scan(self) -> Iterator[list[Segment]]:
         """All that stay meanwhile, a few at a time. None while it still reads saved records."""
         while self._unread:
@@ -289,12 +306,10 @@ class Listing:
         began a sweep anew, none would end."""
         if any_due := self.expiries.lapse(self.clock_s):
             self._first_expiry_s = -inf
+            self._arena.note_expiry(self.clock_s)
+            if self.below:
+                self.below.note_expiry()
         return any_due
-
-    def ends_s(self, origin: Origin) -> float:
-        """A write's own expiry, unless it is of release 0.11 and the horizon has revoked it."""
-        is_revoked = origin.expires_s <= self.revoked.horizon_s and origin.date_s == inf
-        return -inf if is_revoked else origin.expires_s
 
     def date_of(self, write: Ending, stamps: Iterable[int]) -> float:
         """The store date at which the first of these writes of one offload ends.
@@ -344,7 +359,7 @@ class Listing:
     def _superseded_among(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Stretch]:
         for at, (block, stamp) in enumerate(zip(blocks, stamps, strict=True)):
             if segment := self._superseded.get(block, {}).get(stamp):
-                self._drop_revoked(segment)
+                self.drop_ended(segment)
             if segment := self._superseded.get(block, {}).get(stamp):
                 start = segment.ids.index(block)
                 yield at, segment, start, start + 1
@@ -386,24 +401,19 @@ class Listing:
             return _REPEATED
         return _EARLIER if held and held.origin.written_s > written_s else _LATEST
 
-    def _drop_revoked(self, segment: Segment) -> bool:
-        """Or expired. False if it has no such block."""
-        if self.ends_s(segment.origin) <= self.clock_s:
-            self._stats.lapsed += segment.count
-            self.remove(segment, details.EXPIRED)
-            return True
-        if not self.is_revoked(segment.origin, segment.stamps):
+    def drop_ended(self, segment: Segment) -> bool:
+        """Those of its blocks. False if it has none."""
+        lifetimes, origin, stop = self.lifetimes, segment.origin, segment.count
+        if not lifetimes.has_ended(origin, segment.stamps):
             return False
-        if self.revoked.erases(segment.origin):
-            self.remove(segment, details.REVOKED)
-            return True
-        stop = segment.count
-        for withdrawn, same in groupby(map(self.revoked.is_withdrawn, segment.stamps[::-1])):
+        if self.revoked.has_withdrawals or self.expiries.count:
+            causes = [lifetimes.cause(origin, stamp) for stamp in reversed(segment.stamps)]
+        else:  # so the same holds for all
+            causes = [lifetimes.cause(origin, segment.stamps[0])] * stop
+        for cause, same in groupby(causes):
             start = stop - len(list(same))
-            if withdrawn:
-                has_expired = self.expiries.of(segment.stamps[start]) <= self.clock_s
-                self._stats.lapsed += (stop - start) * has_expired
-                cause = details.EXPIRED if has_expired else details.REVOKED
+            if cause:
+                self._stats.lapsed += (stop - start) * (cause == details.EXPIRED)
                 self.remove(self._narrow(segment, start, stop), cause)
             stop = start
         return True
@@ -426,7 +436,7 @@ class Listing:
         """False if there was nothing to do."""
         if self._stale:
             if (segment := self._stale.pop()).published:
-                self._drop_revoked(segment)
+                self.drop_ended(segment)
         elif self._unread:
             if (record := self._unread.take_oldest()) is None:
                 self._unread = None
@@ -445,10 +455,9 @@ class Listing:
 
     def _is_stale(self, segment: Segment) -> bool:
         """For a sweep, which also finds out when the next is due."""
-        if (expires_s := self.ends_s(segment.origin)) <= self.clock_s:
-            return True
-        self._first_expiry_s = min(self._first_expiry_s, expires_s)
-        return self.is_revoked(segment.origin, segment.stamps)
+        if (end_s := self.lifetimes.end_s(segment.origin, segment.stamps)) > self.clock_s:
+            self._first_expiry_s = min(self._first_expiry_s, end_s)
+        return end_s <= self.clock_s
 
     def _pin(self, segment: Segment) -> None:
         self.pins.pin(segment)
@@ -477,7 +486,8 @@ class Listing:
                         self.pins.may_lack_some = True
                     elif segment.retained_s > self.clock_s:
                         self._pin(segment)
-                    self._drop_revoked(segment)
+                    if not self.drop_ended(segment):
+                        self.join_piece(segment)
                 self.policy.held_bytes -= self._unread_bytes - rest_bytes  # repeated writes
                 self._unread_bytes = rest_bytes
         for place, used_at in places.items():
@@ -495,6 +505,64 @@ class Listing:
         found = sorted(self.exactly(blocks, stamps), key=itemgetter(2, 0), reverse=True)
         for _, segment, start, stop in found:
             yield self._narrow(segment, start, stop)
+
+    def isolate_roughly(self, segment: Segment, start: int, stop: int) -> Segment:
+        """A segment with these of its blocks, and with as many around them as it takes to leave no
+        piece that is too small for the lists."""
+        if stop - start == segment.count:
+            return segment
+        least = costs.least_blocks(segment, self.evictor.listing_share)
+        start, stop = start - start % least, stop + -stop % least
+        if segment.count - stop < least:
+            stop = segment.count
+        return self._narrow(
+            segment, start if stop - start >= least else max(start - least, 0), stop
+        )
+
+    def take_out(self, blocks: list[bytes], stamps: Numbers) -> Iterator[Segment]:
+        """As `isolate_exactly`, for writes that are to be removed. What is left of each segment
+        stays in one piece."""
+        by_segment = defaultdict[Segment, set[int]](set)
+        for _, segment, start, stop in self.exactly(blocks, stamps):
+            by_segment[segment].update(range(start, stop))
+        for segment, numbers in by_segment.items():
+            if not (kept := [at for at in range(segment.count) if at not in numbers]):
+                yield segment
+                continue
+            keeps_last = kept[-1] == segment.count - 1
+            segment.reorder(kept + sorted(numbers))
+            taken = self.split(segment, len(kept))
+            if keeps_last:
+                segment.branches, taken.branches = taken.branches, None
+            yield taken
+
+    def join_piece(self, piece: Segment) -> None:
+        """For a segment that a move or the ledger has brought. If it is too small for the lists,
+        it joins the others of its offload that were."""
+        if piece.count >= costs.least_blocks(piece, self.evictor.listing_share) or not _is_bare(
+            piece
+        ):
+            return
+        if not self._is_named(piece):
+            return
+        head = self._pieces.get(_offload_of(piece))
+        if not (head and self._is_named(head) and _is_bare(head) and _can_join(head, piece)):
+            return self._pieces.put(_offload_of(piece), piece)
+        self.segments.put(piece.packed_ids, head)
+        self.policy.join(head, piece)
+        self._leave_run(piece)
+        head.branches, piece.published = piece.branches, False
+        head.untrack()
+
+    def _is_named(self, segment: Segment) -> bool:
+        """Whether it is listed, and is not superseded."""
+        return self.segments.get(segment.first_id) is segment
+
+    def _leave_run(self, segment: Segment) -> None:
+        run = self._runs[segment.place]
+        run.remove(segment)
+        if not run:
+            self._runs.remove(segment.place)
 
     def _narrow(self, segment: Segment, start: int, stop: int) -> Segment:
         if stop < segment.count:
@@ -552,7 +620,8 @@ class Listing:
         if origin.tenant:
             self.tenants.count_held(segment, 1)
         if origin.expires_s < inf:
-            self._first_expiry_s = min(self._first_expiry_s, self.ends_s(origin))
+            end_s = self.lifetimes.end_s(origin, segment.stamps)
+            self._first_expiry_s = min(self._first_expiry_s, end_s)
         self._sums += len(segment.sums) + len(segment.sizes)
         holding = self.holdings.get(origin[:2]) or self.holdings.setdefault(origin[:2], Holding())
         holding.blocks += count
@@ -566,10 +635,9 @@ class Listing:
             self.pins.unpin(segment)
         self.policy.remove(segment, remember=cause == details.EVICTED and not segment.superseded)
         self._unname(segment)
-        run = self._runs[segment.place]
-        run.remove(segment)
-        if not run:
-            self._runs.remove(segment.place)
+        self._leave_run(segment)
+        if self._pieces and self._pieces.get(_offload_of(segment)) is segment:
+            self._pieces.remove(_offload_of(segment))
         self.work += 1 + count // BLOCKS_A_WORK
         self._listed_blocks -= count
         if origin.tenant:

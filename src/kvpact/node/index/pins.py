@@ -6,7 +6,7 @@ never offers a pinned segment as a victim, so no path to eviction can forget the
 
 from collections.abc import Callable
 from heapq import heappop, heappush
-from math import ceil, floor, log2
+from math import ceil, floor, inf, log2
 
 from kvpact.node.eviction.policy import Policy
 from kvpact.node.index.reserved import DEFAULT_SHARE, Reserved
@@ -36,6 +36,7 @@ class Pins:
         self.reserved.most_bytes = capacity_bytes * MOST_SHARE
         self.may_lack_some = False  # since a drive may have lost promises that it had taken over
         self.read_bytes: Callable[[], int] = int  # that one read of a drive takes at most
+        self.room_below: Callable[[Origin], float] = lambda _: inf  # as `Tier.room_to_retain`
         self._policy, self._cost_bytes, self._capacity_bytes = policy, cost_bytes, capacity_bytes
         self._by_time: dict[float, dict[Segment, None]] = {}
         self._times: list[float] = []  # a heap, which may have others too
@@ -55,7 +56,11 @@ class Pins:
             kept_bytes = max(read_bytes, footprint(origin.size)) + footprint(origin.size)
             left_bytes = self._capacity_bytes - kept_bytes - self.reserved.held_bytes
             room_bytes = max(min(room_bytes, left_bytes), 0)
-        return int(room_bytes // self._cost_bytes(origin)) * self.is_offered
+        cost_bytes = self._cost_bytes(origin)
+        if not is_promised:  # or a reboot would lose it. The pinned ones are ahead of it in line
+            below_bytes = self.room_below(origin) * cost_bytes - self.reserved.held_bytes
+            room_bytes = max(min(room_bytes, below_bytes), 0)
+        return int(room_bytes // cost_bytes) * self.is_offered
 
     def reserve(self, origin: Origin, until_s: float, blocks: int) -> None:
         self.reserved.add(origin.tenant, until_s, blocks * self._cost_bytes(origin))

@@ -114,7 +114,9 @@ class Room:
         segment, offload = staging.segment(writes), staging.offload
         doubt = Doubt(offload.tag, order, offload.count)
         while (entries := persistence.add(segment, doubt, self._arena)) is None:
-            if self._evict_old_orphan(0) or self._published.evictor.evict_costly(clock_s):
+            if self._evict_old_orphan(0) or (staging.originals and persistence.grow()):
+                continue  # a copy evicts nothing while there is another way
+            if self._published.evictor.evict_costly(clock_s):
                 continue
             if persistence.grow():
                 continue

@@ -5,7 +5,7 @@ arrived, or in the rest of another block's last grain. Nothing records where. So
 until it has seen each grain of the arena in one of two states:
 
 - It is free. The wipe zeroes it.
-- It belongs to a complete write that is not erased. The wipe zeroes what the slices leave of it.
+- It belongs to a complete write that has not ended. The wipe zeroes what the slices leave of it.
 
 No erased byte can come to a grain after that, since no erased write is given room any more. An
 expiring write may be, or may have yet to end. So the arena notes those, for a later wipe.
@@ -13,14 +13,14 @@ expiring write may be, or may have yet to end. So the arena notes those, for a l
 
 from array import array
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, repeat
 from math import inf
 
 from kvpact.node.index.index import Index
 from kvpact.node.memory._native import Space
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.memory.segment import Segment
-from kvpact.timing import SWEEP_S, TICK_S, WIPE_PAUSE_S
+from kvpact.timing import EXPIRED_GRACE_S, SWEEP_S, TICK_S, WIPE_PAUSE_S
 
 # A step takes about half a millisecond.
 STEP_BYTES = 2 << 20
@@ -39,6 +39,7 @@ class MemoryWipe:
     def steps(self) -> Iterator[float]:
         """After each, the seconds until the next."""
         rest_s, self._arena.first_expiry_s = TICK_S, inf
+        self._index.abandon_ended()
         while left_bytes := self.left_bytes:
             yield from self._around_writes()
             yield from self._in_gaps()
@@ -53,16 +54,23 @@ class MemoryWipe:
 
     def _around_writes(self) -> Iterator[float]:
         published, blocks = self._index.published, 0
-        for segments in chain(published.scan(), self._index.scan_doubts()):
+        listed = zip(published.scan(), repeat(True))
+        for segments, are_listed in chain(listed, zip(self._index.scan_doubts(), repeat(False))):
             if not segments:
                 yield WIPE_PAUSE_S
             for segment in segments:
-                if segment.published and not published.revoked.erases(segment.origin):
-                    self._unseen.wipe_around(self._memory, self._extents(segment))
-                    self._arena.note_expiry(segment.origin.expires_s)
+                if segment.published and not (are_listed and published.drop_ended(segment)):
+                    self._spare(segment)
                 if (blocks := blocks + segment.count + BLOCKS_A_SEGMENT) >= STEP_BLOCKS:
                     blocks = 0
                     yield WIPE_PAUSE_S
+
+    def _spare(self, segment: Segment) -> None:
+        """One in doubt may have ended, and still stay. The next wipe must not begin at once."""
+        published = self._index.published
+        self._unseen.wipe_around(self._memory, self._extents(segment))
+        end_s = published.lifetimes.end_s(segment.origin, segment.stamps)
+        self._arena.note_expiry(max(end_s, published.clock_s - EXPIRED_GRACE_S))
 
     def _extents(self, segment: Segment) -> "array[int]":
         arena = self._arena

@@ -103,6 +103,7 @@ class Segment(Struct, eq=False, gc=False):
     period: Period | None = None
     sheltered: bool = False
     pinned: bool = False  # see `pins.py`
+    holds: int = 0  # see `holds.py`
     costly: bool = False  # it takes more than its share of the node's lists, or of the ledger
     ahead: "Segment | None" = None  # its neighbours in its queue
     behind: "Segment | None" = None
@@ -195,14 +196,27 @@ class Segment(Struct, eq=False, gc=False):
     def extend(self, other: "Segment") -> None:
         """Take in the blocks of another, which follow its own in the same offload."""
         assert bool(self.sizes) == bool(other.sizes)
+        # Not in place: whoever was told of these writes may have kept their columns.
         if other.sizes:
-            self.sizes += other.sizes
-            self.footprints += other.footprints
+            self.sizes = self.sizes + other.sizes
+            self.footprints = self.footprints + other.footprints
         self.packed_ids += other.packed_ids
-        self.starts += other.starts
-        self.stamps += other.stamps
-        self.sums += other.sums
-        self.entries += other.entries
+        self.starts, self.stamps = self.starts + other.starts, self.stamps + other.stamps
+        self.sums, self.entries = self.sums + other.sums, self.entries + other.entries
+
+    def reorder(self, order: list[int]) -> None:
+        """Its blocks are from now on those that had these numbers."""
+
+        def of(column: Numbers) -> Numbers:
+            width = len(column) // len(order)
+            parts = [column[at * width : (at + 1) * width] for at in order]
+            return array(column.typecode, b"".join(parts))
+
+        self.packed_ids = b"".join(map(self.ids.__getitem__, order))
+        self.starts, self.stamps = of(self.starts), of(self.stamps)
+        self.sums, self.entries = of(self.sums), of(self.entries)
+        if self.sizes:
+            self.sizes, self.footprints = of(self.sizes), of(self.footprints)
 
 
 class Doubt(NamedTuple):
