@@ -1,5 +1,7 @@
 """K1268 and K1269: after a power cut, a whole ledger may be older than the blocks."""
 
+import shutil
+
 import pytest
 from cluster import eventually
 from durable import durable_node, opened
@@ -12,8 +14,7 @@ KEYS = [b"%d" % number for number in range(8)]
 
 
 @pytest.fixture
-def data(tmp_path, monkeypatch):
-    monkeypatch.setattr(directory, "is_in_memory", lambda _: False)
+def data(tmp_path):
     return tmp_path / "data"
 
 
@@ -45,6 +46,14 @@ def test_after_a_power_cut_only_blocks_whose_bytes_are_there_are_listed(
     assert blocks_in(data) == len(KEYS)  # a restart reads none of them
     reboot(monkeypatch)
     assert [blocks_in(data), blocks_in(data)] == [len(KEYS) - 1] * 2
+
+
+def test_so_it_is_in_a_copy_that_was_made_meanwhile(cluster, stalls, data):
+    node, first = fill(cluster, stalls, data, 512)
+    node.kill()
+    copy = shutil.copytree(data, data.with_name("copy"))
+    (copy / BLOCKS).write_bytes((copy / BLOCKS).read_bytes().replace(first, bytes(len(first))))
+    assert blocks_in(copy) == len(KEYS) - 1
 
 
 @pytest.mark.parametrize("runs_again", [False, True])

@@ -293,12 +293,15 @@ class DataDirectory(ExitStack):
         last_use = self._last_use()
         with self._folder.open(BLOCKS) as blocks:
             is_on_disk = not is_in_memory(blocks.fileno())
-            if is_on_disk and last_use not in (b"", SYNCED, boot_id().encode()):
-                log.info("checking the blocks in %s, which was in use at a reboot", self.path)
+            if last_use not in (b"", SYNCED, self._this_use()):
+                log.info("checking the blocks in %s, which was not closed cleanly", self.path)
                 if lost := drop_unsound(self._map_ledger(), blocks.fileno(), self._capacity_bytes):
                     log.warning("dropping %d blocks that fail the check", lost)
         self.ledger = self._map_ledger()
         return self.ledger.load()._replace(may_be_stale=is_on_disk and not last_use)
+
+    def _this_use(self) -> bytes:
+        return f"{boot_id()} {(self._folder.held / BLOCKS).stat().st_ino}".encode()
 
     def _last_use(self) -> bytes:
         with suppress(OSError):
@@ -307,9 +310,9 @@ class DataDirectory(ExitStack):
 
     def _note_use(self) -> None:
         """Before anything is written to the blocks."""
-        if self._last_use() != (boot := boot_id().encode()):
+        if self._last_use() != (use := self._this_use()):
             try:
-                self.write_note(USE, boot)
+                self.write_note(USE, use)
             except OSError:  # a full disk must not leave SYNCED there
                 self._folder.remove(f"kvpact.note-{USE}")
 

@@ -1,9 +1,9 @@
-"""A data directory that was in use when its machine last went down.
+"""A data directory that was in use when its machine last went down, or when it was copied.
 
-Its files are mapped, and reach the disk in any order. So after a power cut a whole ledger may be
-older or newer than the blocks. It would confirm offloads whose bytes are gone, and shield an erased
-tenant's bytes from the wipe. One rule: a ledger counts only if it was synced with the blocks, or
-was last used in this boot. Any other keeps only the blocks whose bytes match their checksums.
+Its files are mapped, and reach a disk or a copy in any order. So a whole ledger may be older or
+newer than the blocks. It would confirm offloads whose bytes are gone, and shield an erased tenant's
+bytes from the wipe. One rule: a ledger counts only if it was synced with the blocks, or was last
+used with that very file in this boot. Any other keeps only the blocks that match their checksums.
 """
 
 import os
@@ -15,7 +15,7 @@ from kvpact.node.memory.soundness import is_surely_sound
 from kvpact.node.volume.ledger import Ledger
 from kvpact.node.volume.resizing import read_all
 
-USE = "use"  # the note: SYNCED, or the id of the boot in which the files were last opened
+USE = "use"  # the note: SYNCED, or the boot and the inode with which the blocks were last opened
 SYNCED = b"synced"
 
 
