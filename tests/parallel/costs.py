@@ -31,8 +31,8 @@ WIDE = {
     "tests/engines/test_*_endpoints*.py::*": 2,
     "tests/known_bugs/test_under_load.py::*": 2,  # these may fail, and would disturb those below
 }
-# The cores of tests that judge load or time. `@pytest.mark.cores(N)` adds a single test. They run
-# together, ahead of all others, since a virtual machine that is fully busy loses time to its host.
+# These tests judge load or time, and the plugin gives them the mark `cores(N)`. All with that mark
+# run ahead of the others, since a virtual machine that is fully busy loses time to its host.
 JUDGING = {
     "tests/harness/test_commands.py::*": 4,
     "tests/harness/test_drills.py::*": 4,
@@ -82,9 +82,9 @@ def cost_of(item, table):
         cost = table.get(file, Cost(1, 1))
     if marker := item.get_closest_marker("cores"):
         return Cost(cost.seconds, *marker.args, judges=True)
-    for pattern, cores in (WIDE | JUDGING).items():
+    for pattern, cores in WIDE.items():
         if fnmatch(item.nodeid, pattern):
-            return Cost(cost.seconds, cores, pattern in JUDGING)
+            return Cost(cost.seconds, cores)
     return cost
 
 

@@ -14,13 +14,12 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mount.argtypes = (*[ctypes.c_char_p] * 3, ctypes.c_ulong, ctypes.c_char_p)
 
 
-def isolate(network):
+def isolate():
     """Does nothing where it is not allowed. Tests then share both, as under plain pytest."""
-    if _libc.unshare(_CLONE_NEWNS | (_CLONE_NEWNET if network else 0)):
+    if _libc.unshare(_CLONE_NEWNS | _CLONE_NEWNET):
         return
-    if network:
-        with socket.socket() as any_socket:
-            fcntl.ioctl(any_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))
+    with socket.socket() as any_socket:
+        fcntl.ioctl(any_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))
     # Without the first call, the machine would see the later mounts too.
     if not _libc.mount(None, b"/", None, _MS_REC | _MS_PRIVATE, None):
         for folder in filter(os.path.isdir, (b"/dev/shm", b"/run/netns")):

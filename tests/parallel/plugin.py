@@ -14,6 +14,7 @@ import time
 import traceback
 import warnings
 from collections import deque
+from fnmatch import fnmatch
 from multiprocessing import connection
 from pathlib import Path
 
@@ -27,7 +28,6 @@ from parallel.stalls import SKIPPED
 
 
 def pytest_addoption(parser):
-    parser.addoption("--keep-network", action="store_true", help="for tests that download")
     parser.addoption("--measure-as", metavar="NAME", help="write build/durations/NAME.json")
 
 
@@ -41,6 +41,15 @@ def pytest_collection():
     finally:
         gc.freeze()
         gc.enable()
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Before `-m` is applied, so that `-m cores` selects every test that judges time."""
+    for item in items:
+        for pattern, cores in costs.JUDGING.items():
+            if fnmatch(item.nodeid, pattern):
+                item.add_marker(pytest.mark.cores(cores))  # a mark of its own comes first
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -80,6 +89,8 @@ class Run:
         finally:
             for child in self._running.values():
                 os.kill(child.pid, signal.SIGINT)
+                for item in list(child.left)[:1]:
+                    self._say(f"UNFINISHED {item.nodeid}")
             for child in self._running.values():
                 child.pipe.close()
                 os.waitpid(child.pid, 0)
@@ -206,7 +217,7 @@ class Worker:
 
     def run(self, items, folder):
         config = self._config
-        isolate(network=not config.option.keep_network)
+        isolate()
         os.environ["XDG_CACHE_HOME"] = str(folder / "cache")
         os.environ[STORE_OWNER] = str(os.getpid())
         config._tmp_path_factory._basetemp = folder
