@@ -5,7 +5,9 @@ import signal
 import time
 
 import pytest
-from cluster import agreed, eventually, pause_executor, resume_executor, together_and_apart
+from cluster import agreed, eventually, pause_after_its_vote, resume_executor, together_and_apart
+from open_bugs import open_bug, promised
+from parallel.stalls import STALL_S
 
 from kvpact import Verdict
 
@@ -34,12 +36,22 @@ def test_the_repeat_cancels_the_first_attempt(cluster, op_id, label):
     assert not is_mixed(replica)
 
 
-@pytest.mark.xfail(strict=True, reason="until a rank repeats, this is just like a correct run")
+@open_bug("K1: until a rank repeats, this is just like a correct run")
 @pytest.mark.parametrize(("op_id", "label"), NAMINGS)
-def test_a_second_attempt_is_not_paired_with_a_first_that_no_rank_repeats(cluster, op_id, label):
-    replica, first = first_attempt_on_rank_0(cluster, op_id, label)
-    agreed([first, replica.ranks[1].offload(op_id, [b"key"], [1], label=label, if_absent=True)])
-    assert not is_mixed(replica)
+def test_a_second_attempt_is_not_paired_with_a_first_that_no_rank_repeats(
+    cluster, stalls, op_id, label
+):
+    replica = cluster.replica(2, peer_timeout_s=60)
+    replica.fill(0, "first"), replica.fill(1, "second")
+    with stalls.watch() as calls:
+        agreed(
+            [
+                e.offload(op_id, [b"key"], [e.rank], label=label, if_absent=True)
+                for e in replica.ranks
+            ]
+        )
+        promised(not is_mixed(replica))
+    calls.skip_if_stalled(STALL_S)
 
 
 def store_two_attempts(replica, op_id, label, keys=(b"key",)):
@@ -138,9 +150,8 @@ def repeat_unheard(cluster):
     replica.fill(0, "first"), replica.fill(1, "second")
     *others, repeater = replica.ranks
     first = repeater.offload(7, [b"key"], [0], if_absent=True)
-    eventually(lambda: cluster.nodes[0].stats().slices_in)
-    time.sleep(0.3)  # for its vote
-    pause_executor(pid := repeater.stats().executor_pid)
+    pid = repeater.stats().executor_pid
+    pause_after_its_vote(repeater)
     try:
         repeat(repeater, 7, None)
         agreed(calls := [executor.offload(7, [b"key"], [1], if_absent=True) for executor in others])
@@ -149,10 +160,12 @@ def repeat_unheard(cluster):
     return replica, agreed([first, *calls])
 
 
-@pytest.mark.xfail(reason="K1", strict=True, raises=AssertionError)
-def test_a_repeat_that_has_raised_keeps_a_later_call_from_the_first_attempt(cluster):
-    _, done = repeat_unheard(cluster)
-    assert done.ok == (False,)
+@open_bug("K1")
+def test_a_repeat_that_has_raised_keeps_a_later_call_from_the_first_attempt(cluster, stalls):
+    with stalls.watch() as calls:
+        _, done = repeat_unheard(cluster)
+    promised(done.ok == (False,), done)
+    calls.skip_if_stalled(STALL_S)
 
 
 def test_a_repeat_whose_cancel_comes_too_late_withdraws_the_block(cluster):

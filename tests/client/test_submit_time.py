@@ -5,10 +5,11 @@ import subprocess
 import sys
 import time
 from contextlib import contextmanager
-from itertools import islice
+from itertools import islice, takewhile
 
 import numpy as np
 import pytest
+from open_bugs import open_bug, promised
 
 COUNT = 4096
 HASHES = [b"%064d" % n for n in range(COUNT)]
@@ -54,27 +55,32 @@ def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form):
     assert min(took_s) < 0.001
 
 
-@pytest.mark.xfail(reason="K31: the kernel may take the core away", raises=AssertionError)
+@open_bug("K31: the kernel may take the core away")
 @pytest.mark.parametrize("form", FORMS)
 def test_every_such_submit_takes_under_1_ms_on_a_shared_core(cluster, form):
     replica = cluster.replica(ranks=1, slots=COUNT, slice_bytes=64)
     keys, slots = FORMS[form](cluster, replica)
     with shared_core():
-        for op_id in islice(replica.ids, 1000):
+        for op_id in many_time_slices(replica.ids):
             began_s = time.perf_counter()
             replica.ranks[0].offload(op_id, keys, slots, if_absent=True)
-            assert time.perf_counter() - began_s < 0.001
+            promised(time.perf_counter() - began_s < 0.001)
 
 
-@pytest.mark.xfail(reason="the kernel may take the core away in any call", raises=AssertionError)
+@open_bug("K31: the kernel may take the core away in any call")
 def test_a_submit_takes_under_1_ms_on_a_shared_core(cluster):
-    [executor], took_s = cluster.replica(ranks=1).ranks, []
+    replica = cluster.replica(ranks=1)
     with shared_core():
-        for op_id in range(1000):
+        for op_id in many_time_slices(replica.ids):
             began_s = time.perf_counter()
-            executor.lookup(op_id, HASHES)
-            took_s.append(time.perf_counter() - began_s)
-    assert max(took_s) < 0.001
+            replica.ranks[0].lookup(op_id, HASHES)
+            promised(time.perf_counter() - began_s < 0.001)
+
+
+def many_time_slices(ids):
+    """Goes on for a second of CPU. The kernel takes a shared core away many times in that."""
+    end_s = time.thread_time() + 1
+    return takewhile(lambda _: time.thread_time() < end_s, ids)
 
 
 @contextmanager

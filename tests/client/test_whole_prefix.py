@@ -7,6 +7,7 @@ from random import Random
 
 import pytest
 from client.test_placing import Nodes
+from open_bugs import open_bug, promised
 
 from kvpact.cluster.map import shares
 from kvpact.cluster.map.storemap import Volume
@@ -221,7 +222,7 @@ def test_a_chain_is_found_after_both_homes_of_its_fork_point_were_lost_at_once()
         assert nodes.hits_in_parts(chain) == len(chain)
 
 
-@pytest.mark.xfail(strict=True, reason="K16: nothing that is left names the head of the run")
+@open_bug("K16: nothing that is left names the head of the run")
 def test_a_chain_is_found_after_both_homes_and_all_replicas_were_lost_at_once():
     nodes, chain, keepers = next(forked_apart())
-    assert hits_after_losing(nodes, keepers, chain, 10) == len(chain)
+    promised(hits_after_losing(nodes, keepers, chain, 10) == len(chain))

@@ -8,6 +8,8 @@ from contextlib import closing
 
 import pytest
 from cluster import agreed, together_and_apart
+from open_bugs import open_bug, promised
+from parallel.stalls import NOTED_S
 from proxy import Proxy
 
 from kvpact import Reason
@@ -22,13 +24,13 @@ SO_ATTACH_FILTER, RETURN = 26, 6
 
 
 @pytest.fixture
-def slow_reload(cluster):
+def slow_reload(cluster, stalls):
     """Starts one of four ranks that takes about so long, and returns the proxy with it."""
 
     def start(seconds, stall=False):
         proxy = cluster.enter_context(Proxy(cluster.node().address))
         replica = cluster.replica(ranks=4, slice_bytes=100_000 * seconds, store=proxy.address)
-        assert replica.run("offload", [b"key"], [0]).ok[0]
+        stalls.ok(replica.run, "offload", [b"key"], [0])
         carriers = sum(sent >= 100_000 for sent in proxy.sent_up.values())  # which share the link
         proxy.piece_bytes, proxy.bytes_per_s = 2000, 400_000 / carriers
         if stall:
@@ -46,13 +48,17 @@ def test_a_silent_connection_on_a_slow_link_is_waited_for_while_peers_hear_the_n
     assert agreed(reload).ok[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K36: it looks like a cut")
+@open_bug("K36: it looks like a cut")
 @together_and_apart
-def test_so_is_one_that_is_silent_for_two_seconds(slow_reload):
+def test_so_is_one_that_is_silent_for_two_seconds(slow_reload, stalls):
     proxy, reload = slow_reload(3, stall=True)
-    time.sleep(2.5 * NODE_SILENCE_S)
-    proxy.release()
-    assert agreed(reload).ok[0]
+    with stalls.watch() as call:
+        time.sleep(2.5 * NODE_SILENCE_S)
+        proxy.release()
+        done = agreed(reload)
+    promised(done.reasons != (Reason.NODE_UNHEALTHY,))
+    call.expect(done.ok[0], done)
+    call.skip_if_stalled(NOTED_S)  # an executor leaves its own pauses out of a node's silence
 
 
 @together_and_apart

@@ -1,7 +1,8 @@
 """Open bugs that were seen under load. See docs/known-issues.md.
 
 Most were seen in a fleet, or once. Each test comes as near to that run as one machine allows, and
-asserts the promise. So it may pass, and that does not show that the bug is gone.
+asserts the promise. So it may pass, and that does not show that the bug is gone. They overload the
+machine on purpose, so a run that breaks down shows nothing either way, and is skipped.
 """
 
 import json
@@ -15,6 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from open_bugs import open_bug, promised
 from raw import RawClient
 
 from benchmarks.handshakes import connect
@@ -34,15 +36,19 @@ ONE_LINK = (
 
 
 def known(bug):
-    return pytest.mark.xfail(reason=bug, strict=False, raises=AssertionError)
+    return open_bug(bug, strict=False)
 
 
 def kvpact(words, *more):
     command = [sys.executable, "-m", "kvpact", *words.split(), *more]
     done = subprocess.run(command, capture_output=True, text=True, cwd=ROOT)
-    if done.returncode not in (0, 1):
-        pytest.skip(f"the run did not start: {done.stderr[-2000:]}")
+    if done.returncode not in (0, 1) or not done.stdout:
+        pytest.skip(f"the scene failed: {done.stderr[-2000:]}")
     return done
+
+
+def bench(options, *more):
+    return json.loads(kvpact(f"bench --json {options}", *more).stdout)
 
 
 def case(bug, rule, options, faults="", marks=()):
@@ -77,10 +83,8 @@ def case(bug, rule, options, faults="", marks=()):
     ],
 )
 def test_a_run_keeps_the_rule(rule, options, faults):
-    result = json.loads(
-        kvpact(f"bench --json {options}", *["--faults", faults] * bool(faults)).stdout
-    )
-    assert result["checks"][rule]["violations"] == 0, result["checks"][rule]
+    check = bench(options, *["--faults", faults] * bool(faults))["checks"][rule]
+    promised(check["violations"] == 0, check)
 
 
 # Before Linux 6.15, a socket cannot have lost packets repeated sooner.
@@ -125,7 +129,10 @@ def test_lost_packets_make_no_node_seem_sick_on_an_older_kernel(tmp_path, monkey
     ],
 )
 def test_a_drill_meets_its_targets(drill):
-    assert "MISSED" not in kvpact(f"drill {drill}").stdout
+    done = kvpact(f"drill {drill}")
+    promised("MISSED" not in done.stdout, done.stdout)
+    if done.returncode:
+        pytest.skip(f"the scene failed: {done.stdout[-1000:]}{done.stderr[-1000:]}")
 
 
 CROWD = """
@@ -161,7 +168,7 @@ def test_a_node_on_a_shared_core_answers_while_thousands_dial_it(cluster):
         with suppress(OSError), RawClient(node.address) as client:
             client.ask(Ping(1))
         waits_s.append(time.monotonic() - began_s)
-    assert max(waits_s) < NODE_SILENCE_S
+    promised(max(waits_s) < NODE_SILENCE_S, max(waits_s))
 
 
 @known("K18")
@@ -173,11 +180,14 @@ def test_it_answers_on_an_open_link_meanwhile(cluster):
     waits_s = []
     with RawClient(node.address) as client:
         callers.start()
-        while callers.is_alive() and len(waits_s) < 2000:
+        while not waits_s or (
+            callers.is_alive() and len(waits_s) < 2000 and waits_s[-1] < NODE_SILENCE_S
+        ):
             began_s = time.monotonic()
-            client.ask(Ping(1))
+            with suppress(TimeoutError):  # which counts by how long it took
+                client.ask(Ping(1))
             waits_s.append(time.monotonic() - began_s)
-    assert max(waits_s) < NODE_SILENCE_S
+    promised(max(waits_s) < NODE_SILENCE_S, max(waits_s))
 
 
 @known("K30")
@@ -191,4 +201,4 @@ def test_reloads_end_within_20_ms_of_their_deadline(cluster):
         began_s = time.monotonic()
         replica.run("reload", keys * 20, range(60), deadline_s=0.01)
         late_s.append(time.monotonic() - began_s - 0.01)
-    assert max(late_s) < 0.02
+    promised(max(late_s) < 0.02, max(late_s))

@@ -1,12 +1,12 @@
 """Open bugs and limits with Valkey as the store. See docs/known-issues.md."""
 
-import json
-
 import pytest
 from cluster import eventually
+from open_bugs import open_bug, promised
+from parallel.stalls import STALL_S
 
 from kvpact import Reason
-from tests.known_bugs.test_under_load import kvpact
+from tests.known_bugs.test_under_load import bench
 from tests.valkey.conftest import binary, start, version  # noqa: F401
 from tests.valkey.steps import restart
 from tests.valkey.test_retirements import retire_old
@@ -17,18 +17,6 @@ pytestmark = [pytest.mark.valkey, pytest.mark.slow]
 KEYS = [b"%d" % n for n in range(16)]
 
 
-def open_bug(bug, raises=AssertionError, strict=True):
-    return pytest.mark.xfail(reason=bug, strict=strict, raises=raises)
-
-
-def stored(cluster, url, label="kept", **options):
-    replica = cluster.replica(ranks=1, store=url, **options)
-    replica.fill(0, label)
-    if not all(replica.run("offload", KEYS, [0] * len(KEYS)).ok):
-        pytest.fail("the scene could not be set")
-    return replica
-
-
 @open_bug("K6")
 def test_a_retirement_outlasts_every_server_and_machine_that_knew_it(cluster, start):
     store = (server,) = start()
@@ -36,7 +24,7 @@ def test_a_retirement_outlasts_every_server_and_machine_that_knew_it(cluster, st
     server.kill()
     server.start()
     replica = cluster.replica(ranks=1, store=store.url, generation="old")
-    assert replica.run("offload", KEYS[:1], [0]).reasons == (Reason.RETIRED,)
+    promised(replica.run("offload", KEYS[:1], [0]).reasons == (Reason.RETIRED,))
 
 
 @open_bug("K15", strict=False)
@@ -47,23 +35,25 @@ def test_a_full_server_evicts_no_new_block(cluster, start):
         earlier, later = ([b"%d %d %b" % (turn, n, key) for key in KEYS] for n in range(2))
         for keys in (earlier, later):
             replica.run("offload", keys, [0] * len(keys))
-        assert all(replica.run("lookup", earlier).ok)
+        promised(all(replica.run("lookup", earlier).ok))
 
 
 @open_bug("K15")
-def test_a_chain_that_is_larger_than_the_server_keeps_its_head(cluster, start):
+def test_a_chain_that_is_larger_than_the_server_keeps_its_head(cluster, start, stalls):
     replica = cluster.replica(ranks=1, store=start(capacity=16 << 20).url, slice_bytes=64 << 10)
     keys = replica.run("match", hashes := [b"%d" % n for n in range(768)]).keys
-    for at in range(0, len(keys), 16):
-        replica.run("offload", keys[at : at + 16], [0] * 16)
-    assert replica.run("match", hashes).leading_hits > 64
+    with stalls.watch() as calls:
+        for at in range(0, len(keys), 16):
+            replica.run("offload", keys[at : at + 16], [0] * 16)
+    promised(replica.run("match", hashes).leading_hits > 64)
+    calls.skip_if_stalled(STALL_S)  # offloads that failed have evicted nothing
 
 
 @open_bug("K208", strict=False)
 def test_under_overload_completions_come_within_2_s_of_a_fault(binary):
     options = "--store-nodes 3 --ranks 2 --slice-bytes 64KiB --node-mbit 40 --rate 300 --seconds 8"
-    done = kvpact(f"bench --json {options}", "--valkey", binary, "--faults", "4 kill node:2")
-    assert json.loads(done.stdout)["checks"]["late"]["violations"] == 0
+    late = bench(options, "--valkey", binary, "--faults", "4 kill node:2")["checks"]["late"]
+    promised(late["violations"] == 0, late)
 
 
 @open_bug("K358")
@@ -73,13 +63,15 @@ def test_plain_keys_outlast_the_upgrade_of_a_server_that_has_restarted(restored)
     old.server.ask("SAVE")
     restart(old.server)
     old.server.connect()
-    assert served(old.server, PLAIN[0]) == stamp
+    promised(served(old.server, PLAIN[0]) == stamp)
 
 
 @open_bug("K164")
-def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start):
-    kept, dead = store = start(2, "--cluster-node-timeout", 1000)
-    replica = stored(cluster, store.url)
+def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start, stalls):
+    kept, dead = store = start(2, "--cluster-node-timeout", 60_000)  # so that no stall fails it
+    replica = cluster.replica(ranks=1, store=store.url)
+    stalls.ok(replica.run, "offload", KEYS, [0] * len(KEYS))
     dead.kill()
+    kept.ask("CONFIG", "SET", "cluster-node-timeout", 1000)
     eventually(lambda: b"cluster_state:fail" in kept.ask("CLUSTER", "INFO"))
-    assert any(replica.run("lookup", KEYS).ok)
+    promised(any(replica.run("lookup", KEYS).ok))

@@ -13,6 +13,7 @@ import time
 from contextlib import ExitStack, contextmanager
 
 STALL_S = 0.8  # promise 7's "about a second": the shortest silence that kvpact takes for a fault
+NOTED_S = 0.1  # shorter ones are not even noted
 TICK_S = 0.02
 SKIPPED = "stalled:"  # CI counts the skips whose reason begins so
 
@@ -70,15 +71,19 @@ class Call:
 
     def expect(self, succeeded, about=""):
         """Asserts what holds only without a fault: a hit, a `stored`, or an answer in time."""
-        import pytest
-
         __tracebackhide__ = True
-        if succeeded:
-            return
+        if not succeeded:
+            stall_s = self.skip_if_stalled(STALL_S)
+            raise AssertionError(f"{about} (the longest stall was {stall_s:.2f} s)")
+
+    def skip_if_stalled(self, least_s):
+        """For an open bug that has not shown, and that a stall of this length can hide."""
+        import pytest  # a probe has only the standard library
+
         stall_s = self._stalls.longest_s(self.began_s, self.ended_s)
-        if stall_s >= STALL_S:
+        if stall_s >= least_s:
             pytest.skip(f"{SKIPPED} a core stood still for {stall_s:.2f} s during the call")
-        raise AssertionError(f"{about} (the longest stall was {stall_s:.2f} s)")
+        return stall_s
 
 
 def probe():
@@ -86,7 +91,7 @@ def probe():
     while True:
         asked = select.select([0], [], [], TICK_S)[0]
         due_s, woke_s = woke_s + TICK_S, time.monotonic()
-        if woke_s - due_s > STALL_S / 8:  # shorter ones than count, for a failure's message
+        if woke_s - due_s > NOTED_S:
             seen.append((due_s, woke_s))
         if asked:
             if not os.read(0, 1):

@@ -3,6 +3,7 @@
 from itertools import product
 
 import pytest
+from open_bugs import open_bug, promised
 from simulated.test_verdict_delivery import about_to_write, at_first_verdict, served
 
 from kvpact import Kind
@@ -100,7 +101,7 @@ def test_a_trustee_that_is_drained_leaves_its_verdicts_with_another(away_s):
         assert not any(node.index.awaits_verdicts or node.index._by_tag for node in world.living())
 
 
-@pytest.mark.xfail(strict=True, reason="K181: it reports before the silence is known")
+@open_bug("K181: it reports before the silence is known")
 def test_an_offload_that_another_fault_has_hurried_leaves_its_verdict_with_a_trustee():
     with about_to_write(ranks=1, nodes=3, durable=True, poll_lags_s=(0,)) as (world, writer):
         (silent, dead, _), [rank] = world.nodes, writer.ranks
@@ -114,4 +115,4 @@ def test_an_offload_that_another_fault_has_hurried_leaves_its_verdict_with_a_tru
             world.network.cut(rank.name, node.name, 2 * COURIER_S)
         rank.crash(2 * COURIER_S), dead.start()
         world.clock.run(world.clock.now + 9)
-        assert served(world, keys) is offload
+        promised(served(world, keys) is offload)

@@ -1,13 +1,19 @@
 """A data directory on a disk that cannot read it."""
 
+import ctypes
 import errno
+import mmap
 import os
 import subprocess
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
+from cluster import eventually
 from membership.blocks import stop
+from open_bugs import open_bug, promised
+from parallel.stalls import NOTED_S
 from raw import RawClient, block_id, get_request
 
 from kvpact.harness.cluster.drive import Drive, Sickness
@@ -22,6 +28,15 @@ def store_one(node):
         client.store(block_id("a"), b"a" * 100)
 
 
+def is_dropped(file, page):
+    """The kernel may pass over the advice, so this asks it what is left."""
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    mapped, cached = np.memmap(file, mode="r"), ctypes.c_ubyte()
+    address = ctypes.c_void_p(mapped.ctypes.data + page * mmap.PAGESIZE)
+    assert not ctypes.CDLL(None).mincore(address, ctypes.c_size_t(1), ctypes.byref(cached))
+    return not cached.value & 1
+
+
 @pytest.fixture
 def uncached(cluster, tmp_path, own_drives):
     """A node and its drive, from which it has yet to read its one block."""
@@ -29,21 +44,27 @@ def uncached(cluster, tmp_path, own_drives):
     store_one(node := cluster.node("1MiB", "--data-dir", drive.folder))
     stop(node), node.start(), node.stats()
     with (drive.folder / BLOCKS).open("rb") as file:
+        page = file.read().index(b"a" * 100) // mmap.PAGESIZE
         subprocess.run(["sync", "-f", drive.folder], check=True)
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        eventually(lambda: is_dropped(file, page))
     return node, drive
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="K709", strict=True, raises=TimeoutError)
-def test_a_node_answers_others_while_it_cannot_read_a_block(uncached):
+@open_bug("K709")
+def test_a_node_answers_others_while_it_cannot_read_a_block(uncached, stalls):
     node, drive = uncached
-    with RawClient(node.address) as client, drive.sick(Sickness(failing=True)):
+    with (
+        RawClient(node.address) as client,
+        stalls.watch() as call,
+        drive.sick(Sickness(failing=True)),
+    ):
         time.sleep(0.2)
         client.send(get_request(99, block_id("a"), 100))
         time.sleep(0.5)
-        if not isinstance(ask_nodes([node.address], AskStats(0), None, 2.0)[0], NodeStats):
-            raise TimeoutError("it stands still")
+        [answer] = ask_nodes([node.address], AskStats(0), None, 2.0)
+        promised(isinstance(answer, NodeStats), "it stands still")
+    call.skip_if_stalled(NOTED_S)  # the drive may have fallen sick only after the read
 
 
 @pytest.mark.slow

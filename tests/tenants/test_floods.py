@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 from cluster import eventually
+from open_bugs import open_bug, promised
 from searching import hits, kvpact, names, stats, write
 from xxhash import xxh3_128_digest
 
@@ -59,11 +60,11 @@ def test_a_flood_leaves_the_others_their_hits(kind):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="K470: promise 2 gives a flood's new blocks 8% of a node")
+@open_bug("K470: promise 2 gives a flood's new blocks 8% of a node")
 def test_a_flood_leaves_the_others_their_hits_in_a_store_that_is_far_too_small():
     others = chats(0, 5000, requests_per_s=60, seconds=30, think_s=2)
     both = sorted(others + flood("unread", others, 3, think_s=2))
-    assert in_model(both, 1500)["hits"] >= 0.95 * in_model(others, 1500)["hits"]
+    promised(in_model(both, 1500)["hits"] >= 0.95 * in_model(others, 1500)["hits"])
 
 
 class Node:
