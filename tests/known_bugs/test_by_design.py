@@ -12,7 +12,7 @@ from simulation.world import Setup, running
 
 
 @pytest.mark.timeout(600)
-@pytest.mark.xfail(reason="K27", strict=False, raises=Violation)
+@pytest.mark.xfail(reason="K27", strict=True, raises=pytest.RaisesExc(Violation, match="goodput"))
 @pytest.mark.parametrize("seed", [2, 5])
 def test_a_flood_leaves_nine_tenths_of_the_goodput(seed):
     simulate(seed, scenario=flooded)
