@@ -159,6 +159,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Testing shared executors, disks and compression](bench-0.9.md)
 - [The first finds' scripts, run again](finds.md)
 - [CI in one queue](ci-in-one-queue.md)
+- [A CI that fails only for a reason](ci-that-fails-for-a-reason.md)
 - [Are the tests as strict after blocks stopped changing?](write-once-tests.md)
 - [Tests that failed by chance](failures-by-chance.md)
 - [Many seeds for release 0.10](many-seeds.md)
