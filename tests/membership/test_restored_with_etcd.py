@@ -1,13 +1,30 @@
-"""X33: etcd and a node's machine are both put back, and no other node answers."""
+"""A node's machine is put back, with etcd or without, and no other node answers."""
 
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
 from disk.nodes import disk_flags
 from membership.blocks import COUNT, offload, real, stop, store_all
+from membership.conftest import answers
 
+from kvpact.cluster.etcd.client import Client
+from kvpact.cluster.etcd.location import parse_location
+from kvpact.cluster.etcd.log import EMPTY_SUM, EtcdLog
+from kvpact.cluster.etcd.seal import SEALED, SEALS, EtcdSeal
+from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.map import shares
+from kvpact.cluster.map.registry import Change
 from kvpact.cluster.map.storemap import Volume
+from kvpact.protocol.revocations import Log, retirement
+
+
+def etcd_of(store):
+    client = Client(parse_location(store.url))
+    return client, Etcd(client, store.name)
+
+
+def wait_for_seals(store):
+    eventually(lambda: etcd_of(store)[1].count(SEALS) == len(store.members), 60)
 
 
 @real
@@ -20,6 +37,7 @@ def test_it_serves_no_old_block_until_the_other_node(store_alone, cluster, tmp_p
     banned, kept = map(store_all, writers)
     for writer in writers:
         writer.close()
+    wait_for_seals(store)
     restores = back_up(node), store.back_up(tmp_path)
     from_afar(tmp_path, store.url, "retire", "g1", "--force")
     away.kill()
@@ -36,6 +54,47 @@ def test_it_serves_no_old_block_until_the_other_node(store_alone, cluster, tmp_p
     else:
         assert store.run("drain", "--gone", away.address) == 0
         eventually(lambda: kept.hits(replica), 30)
+
+
+@real
+def test_an_etcd_that_has_run_throughout_vouches(store_on_three, cluster, tmp_path):
+    """K1200. A reboot is to the node as a restore is."""
+    store = store_on_three
+    node, away = (machine(cluster, tmp_path / name, "--join", store.url) for name in "ab")
+    store.admin.wait_even(2, 30)
+    writers = store.replica(), store.replica(generation="g2")
+    banned, kept = map(store_all, writers)
+    for writer in writers:
+        writer.close()
+    wait_for_seals(store)
+    restore = back_up(node)
+    from_afar(tmp_path, store.url, "retire", "g1", "--force")
+    away.kill(), restore(), node.start()
+    straggler, replica = store.replica(), store.replica(generation="g2")
+    eventually(lambda: 0 < kept.hits(replica) == node.stats().blocks, 60)
+    assert banned.hits(straggler) == 0
+
+
+@real
+def test_a_seal_counts_only_for_its_process_its_store_and_an_equal_log(store_alone):
+    (member,), (client, etcd) = store_alone.members, etcd_of(store_alone)
+    seal, log = EtcdSeal(etcd, client.ask_process), Log([retirement(b"g" * 16)])
+    assert EtcdLog(etcd).append(log.entries)
+    for own_sum in (None, EMPTY_SUM) * 2:
+        assert not seal.write(7, lambda: own_sum)  # noqa: B023
+    assert not seal.vouches_for(7, log.sum)
+    eventually(lambda: seal.write(7, lambda: log.sum))
+    assert seal.vouches_for(7, log.sum)
+    assert not seal.vouches_for(7, EMPTY_SUM) and not seal.vouches_for(8, log.sum)
+
+    keys = {key: value for key, (value, _) in etcd.get(SEALED, SEALS).items()}
+    assert etcd.commit(Change(put=keys))  # as a restore key by key does
+    assert not seal.vouches_for(7, log.sum)
+    assert seal.write(7, lambda: log.sum) and seal.vouches_for(7, log.sum)
+
+    member.kill(), member.start(), client.close()
+    eventually(lambda: answers(member.address), 30)
+    assert not seal.vouches_for(7, log.sum)
 
 
 @real

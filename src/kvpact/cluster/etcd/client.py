@@ -6,6 +6,7 @@ Whatever goes wrong, and whatever answers in etcd's place, the caller sees an `E
 import copy
 import http.client
 import random
+import re
 import socket
 import ssl
 import threading
@@ -34,6 +35,9 @@ _NEEDS_LOGIN = (_NO_USER, "auth token", "auth store", "revision in header is old
 
 LOCKED_OUT = "it does not let this user in"
 _LOCK_OUTS = ("authentication failed", "permission denied")
+
+_MEMBER = re.compile(r'^etcd_server_id\{server_id="(\w+)"\} 1$', re.MULTILINE)
+_STARTED = re.compile(r"^process_start_time_seconds (\S+)$", re.MULTILINE)
 
 _HANG_UPS = (ssl.SSLError, BrokenPipeError, ConnectionResetError)
 _FAILURES = (OSError, http.client.HTTPException, DecodeError, ValueError, RecursionError)
@@ -173,7 +177,7 @@ class Client:
     def copy(self) -> "Client":
         """For another thread. It starts at the member that this one uses, and needs no login."""
         other = copy.copy(self)
-        other._connection = None
+        other._connection, other._endpoints = None, [copy.copy(each) for each in self._endpoints]
         return other
 
     def call(self, path: str, request: Request, reply: type[R]) -> R:
@@ -183,6 +187,16 @@ class Client:
             answer = json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
         self._leave_if_slow(began_s, time.monotonic())
         return answer
+
+    def ask_process(self) -> tuple[str, str]:
+        """The member's id, and when its process started. Only its metrics tell that."""
+        with self._member():
+            (connection := self._connected(CALL_TIMEOUT_S)).request("GET", "/metrics")
+            text = connection.getresponse().read(MAX_REPLY_BYTES).decode()
+            member, started = _MEMBER.search(text), _STARTED.search(text)
+            if not (member and started):
+                raise ValueError("its metrics do not name its process")
+        return member[1], started[1]
 
     def move_on(self) -> None:
         """The next call goes to another member."""

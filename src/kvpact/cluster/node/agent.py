@@ -21,6 +21,7 @@ from kvpact.cluster.map.registry import Record
 from kvpact.cluster.map.storemap import Volume, unpack_map
 from kvpact.cluster.node.member import Member
 from kvpact.cluster.node.rounds import Rounds, step_aside
+from kvpact.cluster.node.sealing import Sealing
 from kvpact.cluster.node.weight import Standing
 from kvpact.cluster.rank.finder import read_seeds
 from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
@@ -116,6 +117,8 @@ class Agent:
         if not last.packed_map:
             self._rounds.companions = {each.name for each in _members(self._maps)}
         start_beside(node.loop, self._run)
+        sealing = Sealing(node, store, self.member, self._rounds, self)
+        start_beside(node.loop, partial(sealing.run, self._client.copy, location.name))
 
     def leave(self) -> None:
         """Once the loop has ended, so that no round can go on."""

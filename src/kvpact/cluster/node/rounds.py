@@ -96,12 +96,13 @@ class Rounds:
         # Until it has joined: the nodes of the stores of other names that it has been in.
         self.companions: set[str] = set()
         self.trouble = ""  # why the node is not registered
+        self.edits = False  # the map
         self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
         self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
         self._attendance = Attendance(rng)
         self._standing, self._weight = standing, 0
         self._may_rename = False
-        self._has_begun = self._has_run_in_it = self._is_probing = self._edits = False
+        self._has_begun = self._has_run_in_it = self._is_probing = False
         self._seen, self._is_saved = b"", True  # the map
         self._asked_s = -inf
         self._lease, self._kept_s, self._ttl_s = 0, -inf, 0
@@ -132,7 +133,7 @@ class Rounds:
             self._retry_gap_s = HURRIED_ROUND_S
         members = len(view.map.members) if view.map and not self.trouble else 0
         attendance.note_round(members, host.now())
-        return max(gap_s, self._crowd_gap_s * self._edits)
+        return max(gap_s, self._crowd_gap_s * self.edits)
 
     def _view(self, look: Callable[[], View]) -> View:
         """The map is saved before the node reports anything by it."""
@@ -173,7 +174,7 @@ class Rounds:
         change = self._put_back(snapshot, before)
         self._may_rename |= view.has_relocated
         self._has_begun = True
-        self._edits = is_registered and volume.name in snapshot.editors
+        self.edits = is_registered and volume.name in snapshot.editors
         if role is Role.AWAY:
             self.trouble = ""
             self._probe([])
@@ -191,7 +192,7 @@ class Rounds:
             if change.cause:
                 log.info("%s", change.cause)
             return 0.0  # its effect is the next thing to act on
-        is_busy = change or self.trouble or (self._edits and self._editor.busy)
+        is_busy = change or self.trouble or (self.edits and self._editor.busy)
         return HURRIED_ROUND_S if is_busy or asked_s < self._alert_until_s else ROUND_S
 
     def _check_origin(self, snapshot: Snapshot, view: View) -> None:
@@ -372,7 +373,7 @@ class Rounds:
         return Change(snapshot.unchanged(*put), put, lease=self._lease)
 
     def _edit(self, name: str) -> Change | None:
-        if not self._edits:
+        if not self.edits:
             self._probe([])
             return None
         snapshot, editor = self._etcd.snapshot(), self._editor
