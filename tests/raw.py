@@ -9,7 +9,9 @@ import struct
 from array import array
 
 from msgspec import msgpack
+from xxhash import xxh3_64_intdigest
 
+from kvpact.backends._blocks import salts
 from kvpact.keys.identity import ID_BYTES, digest
 from kvpact.net.address import numeric_address, split_address
 from kvpact.net.links import Refusal
@@ -58,10 +60,10 @@ def next_mac(link_hash, head):
     return link_hash.digest()
 
 
-def encode_frame(message, slices=(), link_hash=None, plain_bytes=0):
+def encode_frame(message, slices=(), link_hash=None, plain_bytes=0, sums=None):
     """With `plain_bytes`, the slices that are shorter pass for coded ones."""
     data = message if isinstance(message, bytes) else msgpack.encode(message)
-    sums = array("Q", range(len(slices))).tobytes()
+    sums = array("Q", sums or range(len(slices))).tobytes()
     prefix = PREFIX.pack(len(data), len(slices), len(slices[0]) if slices else 0)
     if plain_bytes:
         prefix = PREFIX.pack(len(data), len(slices) | HAS_SIZES, plain_bytes)
@@ -92,8 +94,8 @@ class RawLink:
     def __exit__(self, *_):
         self.sock.close()
 
-    def send(self, message, slices=()):
-        self.sock.sendall(encode_frame(message, slices, self.sent_hash))
+    def send(self, message, slices=(), sums=None):
+        self.sock.sendall(encode_frame(message, slices, self.sent_hash, sums=sums))
 
     def read(self, count):
         data = bytearray()
@@ -157,7 +159,10 @@ class RawClient(RawLink):
     def put(self, block, data, ranks=1, generation=GENERATION):
         """Stage rank 0's slice, and return the offload's tag."""
         offload = Offload(os.urandom(16), generation, 1, ranks, ranks * len(data))
-        self.ask(Put(1, offload, Part((0,), (0,), len(data)), bytes(2), block), [data])
+        (salt,) = array("Q", salts(block, array("Q", [first_stamp(offload.tag)]), b"\0"))
+        put = Put(1, offload, Part((0,), (0,), len(data)), bytes(2), block)
+        self.send(put, [data], [salt ^ xxh3_64_intdigest(data)])
+        self.receive(Answer)
         return offload.tag
 
     def settle(self, tag, code=codes.STORED):
