@@ -126,6 +126,21 @@ def test_a_giver_that_restarts_has_only_what_it_kept_or_got_back():
     assert all(giver.has(blocks))
 
 
+def test_a_departure_is_remembered_while_the_ring_passes_over_its_place():
+    """K1292."""
+    rig, rng = Rig(256, DISK_BYTES), Random(0)
+    rig.store(run_of(rng, 10), terms=Terms(retain_s=3600))
+    given = rig.store(run_of(rng, 2))
+    rig.store(run_of(rng, 40), terms=Terms(retain_s=3600))
+    rig.rest()
+    rig.tier.give_away(list(given), array("Q", given.values()))
+    rig.published.drop(list(given), array("Q", given.values()))
+    for _ in range(3):
+        fill(rig, rng, 0.8 * DISK_BLOCKS)
+        rig.restart()
+        assert not any(rig.has(list(given)))
+
+
 def test_a_write_that_comes_back_before_its_departure_is_noted_stays():
     rig = Rig(256, DISK_BYTES)
     writes = rig.store(run_of(Random(0), 4))

@@ -40,6 +40,11 @@ class Forgotten:
             if not count % STEP_WRITES:
                 yield
 
+    def lies_before(self, region: Region, block: bytes, stamp: int) -> bool:
+        """Whether an older region still has that write."""
+        writes = _WRITE.iter_unpack(self._by_name.get(block[-NAME_BYTES:], b""))
+        return any(each[0] < region.number and each[2:4] == (block, stamp) for each in writes)
+
     def named(self, names: list[bytes], begun_by_s: float = inf) -> list[Entry]:
         """They have only their ids, stamps, tenants and expiries."""
         return [

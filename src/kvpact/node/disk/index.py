@@ -53,6 +53,11 @@ def _ids(entries: bytes) -> list[bytes]:
     return [entries[at : at + ID_BYTES] for at in range(0, len(entries), ENTRY.size)]
 
 
+def _departure_of(block: bytes, stamp: int) -> Entry:
+    """A note needs a retention, if only one that is over."""
+    return Entry(block, stamp, bytes(ID_BYTES), GIVEN_AWAY, size=0, ranks=1, retained_s=1)
+
+
 class DriveIndex:
     def __init__(self, lifetimes: Lifetimes) -> None:
         self.blocks = 0  # revoked ones too, since they keep their space
@@ -237,15 +242,22 @@ class DriveIndex:
         lies in an older region, which is `retaining` or one of the `packed`."""
         writes = self.noted[region]
         for _ in range(min(most, len(writes) // WRITE.size)):
-            for group, at in islice(self._places(bytes(writes[-WRITE.size :])), 1):
-                own = group.region
-                if own < region and (own in self.retaining or own in packed):
-                    entry = Entry._make(ENTRY.unpack_from(group.entries, at))
-                    if (entry.pair or entry.retained_s > self._clock()) and self._can_serve(
-                        own, entry
-                    ):
-                        self.notes.setdefault(entry[:2], entry._replace(size=0))
+            write = WRITE.unpack_from(writes, len(writes) - WRITE.size)
             del writes[-WRITE.size :]
+            if place := next(self._places(WRITE.pack(*write)), None):
+                own, entry = (
+                    place[0].region,
+                    Entry._make(ENTRY.unpack_from(place[0].entries, place[1])),
+                )
+                stays = own < region and (own in self.retaining or own in packed)
+                if (
+                    stays
+                    and (entry.pair or entry.retained_s > self._clock())
+                    and self._can_serve(own, entry)
+                ):
+                    self.notes.setdefault(write, entry._replace(size=0))
+            elif self._forgotten.lies_before(region, *write):
+                self.notes[write] = _departure_of(*write)
         if not writes:
             del self.noted[region]
 
@@ -291,9 +303,8 @@ class DriveIndex:
     def give_away(self, block: bytes, stamp: int) -> None:
         """As `discard`, and a start will not list it either. Or it would be given again, long after
         the taker has evicted it, and take the room of newer blocks."""
-        if place := self.discard(block, stamp):
-            note = place[1]._replace(identity=GIVEN_AWAY, size=0, pair=0, retained_s=1)
-            self.notes[block, stamp] = note
+        if self.discard(block, stamp):
+            self.notes[block, stamp] = _departure_of(block, stamp)
 
     def take_notes(self, most: int, coming: Collection[tuple[bytes, int]]) -> list[Entry]:
         """To be written after those writes. They stay in `notes` until they are committed."""
