@@ -60,7 +60,7 @@ def test_a_run_replays_from_its_seed():
     assert first == again != other
 
 
-@pytest.mark.parametrize("scenario", ["race", "conversations", "mixed"])
+@pytest.mark.parametrize("scenario", ["race", "conversations", "mixed", "clocks"])
 def test_a_run_is_the_same_in_every_process(scenario):
     def trace(hash_seed):
         command = [sys.executable, "-m", "simulation", "--scenario", scenario, "--trace"]
@@ -69,7 +69,7 @@ def test_a_run_is_the_same_in_every_process(scenario):
 
     first = trace("1")
     assert b"reports" in first
-    assert first == trace("2")
+    assert first == trace("2") == trace("3")
 
 
 def test_a_setting_that_no_run_draws_is_an_error():

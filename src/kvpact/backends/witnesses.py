@@ -126,7 +126,7 @@ class Witnesses:
     def tick(self) -> None:
         for each in self._open:
             each.awaited = {n for n in each.awaited if n in self._askers or self._links.is_up(n)}
-            self._links.dial_ahead([node for node in each.awaited if node not in self._askers])
+            self._links.dial_ahead(sorted(each.awaited - self._askers.keys()))
         self._review()
         if (now := self._now()) >= self._sweep_s:
             self._sweep_s, uptime_s = now + SWEEP_S, self._dates.uptime()
@@ -173,7 +173,7 @@ class Witnesses:
             return reading
         if is_overdue or not each.awaited:
             each.overdue_s = min(now + max(now - each.began_s, LATE_S), end_s)
-            for node in each.awaited & self._askers.keys():
+            for node in sorted(each.awaited & self._askers.keys()):
                 self._links.written_to(node)  # so a silent one is found out
             self._call_more(each, reading.span.is_sure)
         return None if each.awaited else reading
@@ -214,7 +214,7 @@ class Witnesses:
             return is_late, not agrees(vote), vote.answered_s - vote.asked_s
 
         called, lacking = set(each.votes), dates.quorum - agrees(each.own)
-        for node in sorted(self._askers.keys() & dates.machines.keys(), key=rank):
+        for node in sorted([node for node in self._askers if node in dates.machines], key=rank):
             if lacking > 0 and (machine := dates.machines[node]) not in called:
                 called.add(machine)
                 self._call(each, node)
