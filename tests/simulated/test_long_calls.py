@@ -178,3 +178,31 @@ def test_an_offload_waits_for_the_checksums_of_those_before_it(monkeypatch):
         (replica,) = world.replicas
         offloads = [world.start(replica, Kind.OFFLOAD, world.fresh_keys(1)) for _ in range(4)]
         assert all(world.finish(offload).ok for offload in offloads)
+
+
+@pytest.mark.parametrize("with_id", [True, False])
+@pytest.mark.parametrize("kind", [Kind.MATCH, Kind.LOOKUP])
+@pytest.mark.parametrize("end", ["retire", "erase", "expire", "none"])
+def test_a_late_rank_gets_no_hit_that_ended_before_its_call(end, kind, with_id):
+    """K1159. Either executor may be the one that asks, so each rank is late in turn."""
+    for late in range(2):
+        with slow_store("apart") as world:
+            replica, chain = world.replicas[0], tuple(world.fresh_keys(2))
+            keys = world.match(replica, chain, "acme").first.completion.keys
+            expire_s = 2.5 if end == "expire" else 600
+            stored = call(world, Kind.OFFLOAD, keys, tenant="acme", expire_s=expire_s)
+            assert stored.ok
+            world.clock.run(stored.began_s + 2.2)
+            op_id = next(replica.ids) if with_id else None
+            asked = chain if kind is Kind.MATCH else keys
+            read = world.history.new(replica, kind, op_id, asked, "acme")
+            read.chain = read.keys if kind is Kind.MATCH else None
+            replica.ranks[1 - late].submit(read)
+            wait(world, 0.1)
+            if end == "retire":
+                retire(world, replica.ranks[0].generation)
+            elif end == "erase":
+                erase(world, "acme")
+            world.clock.run(stored.began_s + 2.7)
+            replica.ranks[late].submit(read)
+            assert sum(world.finish(read).first.completion.ok) == 2 * (end == "none")

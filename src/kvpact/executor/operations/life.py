@@ -3,7 +3,8 @@
 | Stage   | It waits for                                  | Then                              |
 |---------|-----------------------------------------------|-----------------------------------|
 | WAITING | the loop; a repeat of its keys to be settled; | its I/O begins                    |
-|         | for an offload also its id, and any roll call |                                   |
+|         | for an offload also its id, and any roll call;|                                   |
+|         | for a match or lookup all other executors     |                                   |
 | WORKING | the nodes, and the checksums of shared slices | the executor has its vote         |
 |         | then any amendments (`amendments.py`)         |                                   |
 | VOTED   | its id, to send the vote; then the verdict;   | the result goes to the schedulers |
@@ -110,6 +111,7 @@ class _Operation(Struct, gc=False):
     delayed: bool = False  # the leader has been told that the vote waits for others
     cancelled: bool = False
     is_due: bool = False  # some rank's deadline has come
+    awaits_peers: bool = False  # until they have all taken this match or lookup
     vote: Vote | None = None  # that waits for the id
     verdict: Decided | None = None
     amending: Amending | None = None
@@ -266,12 +268,30 @@ class Operations:
         call, member = operation.call, self._member
         if isinstance(call, Submit) and self.repeats.holds_up(operation.handle, call):
             return
-        operation.stage, operation.sent_batches = WORKING, self._revocations.sent_batches
-        if call.kind != RELOAD and operation.digest[0] % member.size not in member.ranks:
-            assert isinstance(call, Submit)
+        if call.kind == RELOAD or member.is_sole:
+            return self._ask(operation)
+        assert isinstance(call, Submit)
+        if (asker := self._asker_of(operation)) != member.rank:
+            if call.op_id is not None:
+                self._roll_call.tell_asker(operation.id, asker)
             yes = _YES if call.kind == MATCH else _YES * len(call.lengths)
             return self._cast(operation, Vote(operation.id, operation.digest, yes))
-        operation.identity = self._tasks.scope(call.generation)
+        operation.awaits_peers = True
+        if call.op_id is not None:
+            self._roll_call.wait_for_others(operation.id, partial(self._ask, operation))
+        elif operation.id != _NO_ID:  # which the leader gives once all have the call
+            self._ask(operation)
+
+    def _asker_of(self, operation: _Operation) -> int:
+        """The lowest rank of that executor. Calls with one id agree on it even if they differ."""
+        op_id, members = operation.call.op_id, self._member.members
+        draw = operation.digest if op_id is None else xxh3_128_digest(b"%d" % op_id)
+        return members[draw[0] % len(members)]
+
+    def _ask(self, operation: _Operation) -> None:
+        call, member, operation.awaits_peers = operation.call, self._member, False
+        operation.stage, operation.sent_batches = WORKING, self._revocations.sent_batches
+        operation.identity, operation.moved_s = self._tasks.scope(call.generation), self._loop.now
         if call.kind != MATCH:
             self._transfers.start(self._build(operation, call.op_id))
         elif self._transfers.backend.owners:
@@ -535,6 +555,9 @@ class Operations:
         if handle in self._backlog.waiting and self.open[handle].call.kind == MATCH:
             self._backlog.remove(handle)
             self._begin(handle)  # for the sake of its keys
+        if (match := self.open.get(handle)) and match.awaits_peers and match.call.kind == MATCH:
+            self._roll_call.forget(match.id)
+            self._ask(match)  # likewise. It ends before any node answers
         if not self.stop_waiting_for_nodes(handle) and (operation := self.open.get(handle)):
             operation.is_due = True
             self._give_up(operation, codes.DEADLINE)
@@ -611,7 +634,7 @@ class Operations:
         operation = self.open[verdict.handle]
         if verdict.digest and verdict.digest != operation.digest:
             verdict.codes = codes.whole(codes.PEER_MISMATCH)  # such as a peer's retired generation
-        operation.verdict, operation.stage = verdict, VOTED
+        operation.verdict, operation.stage, operation.awaits_peers = verdict, VOTED, False
         if verdict.codes[0] == codes.OVERLOADED:
             self.welcome.shed()
         self._roll_call.forget(operation.id)
