@@ -1,10 +1,18 @@
-"""Where a banned block can still be served. See docs/known-issues.md."""
+"""Where a banned block can still be served, or the doubt about one costs hits. See
+docs/known-issues.md."""
 
 import pytest
+from backups import back_up, machine
+from open_bugs import open_bug, promised
+from writes import new_keys
 
+from kvpact import Kind
 from simulation.checks import Violation
+from simulation.clock import Clock
 from simulation.membership import World
 from simulation.membership.stories import form
+from simulation.revocations import retire
+from simulation.world import Setup, running
 
 
 @pytest.mark.slow
@@ -21,3 +29,34 @@ def test_a_node_that_was_given_up_on_serves_no_rank_that_is_cut_off_with_it():
         world.edit(lambda draft: draft.forget(node.name))
         assert world.retire(world.replicas[0].generation)
         world.finish(world.replicas[0], world.traffic.read_all(world.replicas[0]))
+
+
+@open_bug("K1158")
+def test_a_rank_that_takes_its_result_after_a_ban_reports_no_hit():
+    with running(Clock(0, given={"shape": "together"}), Setup()) as world:
+        world.wait_healthy()
+        replica, keys = world.replicas[0], world.fresh_keys(4)
+        assert world.store_plain(replica, keys).ok
+        paused = replica.ranks[1]
+        paused._blocked = True
+        reload = world.start(replica, Kind.RELOAD, keys)
+        world.clock.run(world.clock.now + 0.1)
+        assert all(reload.calls[0].ok) and reload.calls[1].completion is None
+        retire(world, paused.generation)
+        paused._blocked = False
+        paused._poll()
+        promised(not any(reload.calls[1].ok))
+
+
+@open_bug("K1200")
+def test_a_list_serves_its_blocks_after_all_nodes_rebooted_and_one_stays_away(
+    cluster, tmp_path, stalls
+):
+    """To a node, a restore is as a reboot is."""
+    node, away = (machine(cluster, tmp_path / name) for name in "ab")
+    replica = cluster.replica(ranks=1, slots=64)
+    keys = stalls.ok(replica.run, "offload", new_keys(64), range(64)).exact_keys
+    replica.close(), away.kill(), back_up(node)(), node.start()
+    replica = cluster.replica(ranks=1, slots=64)
+    assert node.stats().blocks
+    promised(any(replica.run("reload", keys, range(64)).ok))

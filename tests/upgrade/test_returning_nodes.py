@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from itertools import count
 
 import pytest
 from cluster import eventually
@@ -48,10 +49,13 @@ def test_status_takes_no_emptied_node_for_a_finished_upgrade(fleet):
     assert "degraded" not in healths(fleet).values()
 
 
-@pytest.mark.xfail(reason="K932", strict=True, raises=AssertionError)
 def test_a_listed_node_that_has_missed_the_upgrade_is_kept_out(fleet):
+    """K932."""
     late = miss_the_upgrade(fleet)
     replica = fleet.replica(1)
     for number in range(200):
         replica.run("offload", [b"%d" % number], [0])
-    assert not late.stats().published
+    assert fleet.nodes[0].stats().published and not late.stats().published
+    fleet.restart(late, NEW)
+    keys = (b"later %d" % number for number in count())
+    eventually(lambda: replica.run("offload", [next(keys)], [0]) and late.stats().published, 60)

@@ -162,6 +162,7 @@ class Log:
         # The entries whose writes are to be overwritten, each with how many came before it.
         self.erasing: dict[bytes, int] = {}
         self.ban_count = 0
+        self.level = 0  # the highest that they put in force
         self.has_pairs = False  # whether HAS_PAIRS is among the entries
         self._known: set[bytes] = set()
         self._sum = 0
@@ -217,6 +218,8 @@ class Log:
                 tenant, version = _OF_TENANT.unpack(subject)
                 given = Quota(version, number)
                 self.quotas[tenant] = max(given, self.quotas.get(tenant, given))
+            elif kind == UPGRADE:
+                self.level = max(self.level, number)
             elif kind == WITHDRAWAL:
                 start = int.from_bytes(subject[:8], "little")
                 self._withdrawn.append((start, start + min(number, MAX_KEYS)))
