@@ -111,6 +111,8 @@ One entry for each design decision: the problem, the options with their numbers,
 
 ## Tenants, bans and security
 
+- [A log is whole or not, and a write is old or not](whole-logs-and-old-writes.md)
+- [Hits for a rank that is late, or paused](late-and-paused-ranks.md)
 - [Passing on what a node has announced](heard-entries.md)
 - [The rank's part in the log of revocations](ranks-and-the-log.md)
 - [Erasing a tenant](tenant-erasure.md)

@@ -113,3 +113,7 @@ In all four the default still hits. Two ways to miss were built, and run on real
 |---|---|
 | No seal counts, so each start withholds, for (3) and (4) | After a plain restart beside one dead node, none of the node's blocks hit, in four tests of four. That breaks promise 2 in a far more common run |
 | A node that withholds hides its new blocks too, for (2) | While one node was dead, no block that the other had just stored hit, in three tests of three |
+
+## Since 0.13
+
+Case (4) is ended by a seal in the machine's memory, and no date vouches any longer; see [the design](../whole-logs-and-old-writes.md). A backup of any release is withheld. Cases (1) to (3) stay, and no new attempt was made at them, nor at a Valkey server that withholds as nodes do.

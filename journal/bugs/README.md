@@ -672,7 +672,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K929](K929-open-reload-hits-after-a-ban.md) | Fixed | on Valkey, an open reload hits just after a ban |
 | [K930](K930-old-erasure-takes-new-blocks.md) | Fixed | on Valkey, an old erasure takes newer blocks |
 | [K931](K931-repeated-key-stalls-valkey.md) | Fixed | an offload that repeats one key thousands of times stalls Valkey |
-| [K932](K932-old-node-on-an-upgraded-list.md) | Open | a node of 0.10 serves on an upgraded fixed list |
+| [K932](K932-old-node-on-an-upgraded-list.md) | Fixed | a node of 0.10 serves on an upgraded fixed list |
 | [K933](K933-stalled-connection-ends-late.md) | Fixed | An offload on a stalled connection used nearly all of its 2 s |
 | [K934](K934-timed-reboot-counts-twice.md) | Fixed | A timed reboot counts again at the next one |
 | [K935](K935-evicted-node-is-not-told-its-time.md) | Fixed | In etcd, a node that was evicted is not told how long its reboot took |
@@ -717,6 +717,18 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1006](K1006-unread-key-is-never-sifted.md) | Fixed | On Valkey, a replaced write of 0.7 is served if its server could not show it at the upgrade |
 | [K1036](K1036-drain-among-full-pairs-never-ends.md) | Fixed | A drain among full nodes with two copies may never end |
 | [K1046](K1046-found-write-expires.md) | Open | On Valkey, an offload fails if the write that it finds expires during the call |
+| [K1153](K1153-reboot-ends-a-foreign-ban.md) | Fixed | A reboot of one node ends a ban from an earlier list |
+| [K1154](K1154-copies-escape-withholding.md) | Fixed | Copies that a restored node makes or hands over pass for new |
+| [K1155](K1155-old-date-vouches.md) | Fixed | A node whose date is behind vouches for a restored one |
+| [K1156](K1156-snapshot-passes-for-a-restart.md) | Fixed | A volume that is rolled back to a snapshot passes for a restart |
+| [K1157](K1157-notices-fill-the-log.md) | Fixed | Notices fill the log on a list that has often changed |
+| [K1158](K1158-paused-rank-reports-hits.md) | Open | A paused rank reports hits after a ban has succeeded |
+| [K1159](K1159-late-rank-hits-after-a-ban.md) | Fixed | A late rank's match hits after a ban or an expiry |
+| [K1187](K1187-busy-node-withholds-new-blocks.md) | Fixed | A node that withholds old blocks hides new ones too, after 262,144 offloads |
+| [K1200](K1200-absent-node-hides-all-blocks.md) | Open | If all nodes reboot and one stays away, every earlier block misses |
+| [K1201](K1201-withheld-write-hides-a-new-one.md) | Fixed | A withheld write hides the new one that was just stored |
+| [K1202](K1202-late-node-hides-new-blocks.md) | Fixed | A node that returns late hides blocks that were stored after the power cut |
+| [K1203](K1203-giving-up-does-not-end-withholding.md) | Fixed | `drain --gone` does not end the withholding, and `status` exits with 0 |
 | [K1169](K1169-going-back-serves-expired-blocks.md) | Gone with 0.11 | Expired blocks hit again on a node that goes back to 0.11 |
 | [K1174](K1174-rendered-uuid.md) | Fixed | Behind vLLM's render server, a reused `uuid` gave the earlier image's answer on every server |
 | [K1175](K1175-uuid-with-several-api-processes.md) | Fixed | With two API processes, a `uuid` named the earlier image |
