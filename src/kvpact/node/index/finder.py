@@ -176,8 +176,8 @@ class Finder:
         for orphan in self._orphans.by_tag.values():
             for writes in orphan.distinct_writes():
                 ids, stamps = writes.ids, orphan.stamps_at(writes.positions)
-                if has_ended(orphan.origin, stamps):
-                    left = [not has_ended(orphan.origin, (stamp,)) for stamp in stamps]
+                if has_ended(origin := orphan.origin_of(writes), stamps):
+                    left = [not has_ended(origin, (stamp,)) for stamp in stamps]
                     ids, stamps = list(compress(ids, left)), array("Q", compress(stamps, left))
                 if ids:
                     yield ids, stamps
@@ -223,7 +223,9 @@ class Finder:
     ) -> Segment | None:
         """An unlisted segment with that write. `segments` has those that were made so far."""
         for writes in self._in_doubt[block]:
-            if self.published.lifetimes.has_ended(self._by_tag[writes.tag].origin, (stamp,)):
+            if self.published.lifetimes.has_ended(
+                self._by_tag[writes.tag].origin_of(writes), (stamp,)
+            ):
                 continue
             if writes not in segments:
                 segments[writes] = self._by_tag[writes.tag].segment(writes)

@@ -585,8 +585,9 @@ class Index(Finder):
         end_s = self.published.lifetimes.end_s
         for tag, staging in list(self._by_tag.items()):
             by_s = self.clock_s - EXPIRED_GRACE_S * (tag in self._stagings)
-            stamps = staging.stamps_at(list(staging.writes))
-            if stamps and all(end_s(staging.origin, (stamp,)) <= by_s for stamp in stamps):
+            origins = map(staging.origin_of, staging.writes.values())
+            pairs = zip(origins, staging.stamps_at(list(staging.writes)), strict=True)
+            if staging.writes and all(end_s(origin, (stamp,)) <= by_s for origin, stamp in pairs):
                 self.abandon(staging)
 
     def are_coming(self, blocks: list[bytes]) -> Iterator[bool]:
@@ -753,11 +754,13 @@ class Index(Finder):
         """The positions of its revoked writes."""
         return [
             at
-            for at in staging.writes
-            if self._are_revoked(staging.origin, staging.stamps_at([at]))
+            for at, writes in staging.writes.items()
+            if self._are_revoked(staging.origin_of(writes), staging.stamps_at([at]))
         ]
 
     def _is_revoked(self, staging: Staging) -> bool:
+        if staging.originals and self._revoked_at(staging):  # their origins may differ
+            return True
         return self._are_revoked(staging.origin, staging.stamps_at(list(staging.writes) or [0]))
 
     def _are_revoked(self, origin: Origin, stamps: Sequence[int]) -> bool:

@@ -81,6 +81,7 @@ class Writes(Struct, eq=False, gc=False):
     parts: tuple[Part, ...] = ()  # the plain ones in the room at `starts`
     shares: tuple[Share, ...] = ()
     retained_s: float = 0.0  # as in `Segment`, once they are complete
+    origin: Origin | None = None  # unless it is their offload's: see `Staging.origin_of`
     is_promised: bool = False  # a caller has been told of that retention
 
     def room(self, size: int) -> list[tuple[Numbers, Lengths]]:
