@@ -9,12 +9,10 @@ from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.backends.store_date import UNLINKED_VOTE_S
-from kvpact.timing import IDLE_LINK_S, RECOVERY_S, VERDICT_S
+from kvpact.timing import RECOVERY_S, VERDICT_S
 from simulation.faults import Faults
 from simulation.network import Endpoint
 from simulation.retention import _call as call
-
-LARGE = 18  # nodes, so that idle links are closed
 
 
 @contextmanager
@@ -83,7 +81,7 @@ def test_the_first_read_after_a_pause_misses_only_what_has_expired(size):
         assert list(done.ok) == [True] * 4 + [False] * 4
 
 
-@pytest.mark.parametrize(("nodes", "paused"), [(5, 1), (8, 3), (LARGE, 8)])
+@pytest.mark.parametrize(("nodes", "paused"), [(5, 1), (8, 3), (18, 8)])
 def test_machines_that_have_stood_still_together_serve_nothing_late(nodes, paused):
     """K1162. With the reader's, they are one fewer than half."""
     with store_of(nodes) as world:
@@ -105,9 +103,9 @@ def test_nor_does_a_short_pause_however_slow_the_witnesses_are(answer_s):
 
 
 def test_an_idle_replica_dials_its_witnesses():
-    """K1161."""
-    with shared_machine(LARGE) as world:
-        wait(world, IDLE_LINK_S + 2)
+    """K1161. A hasty one closes idle links and dials no others, as in a large store in etcd."""
+    with shared_machine(5, hasty=True) as world:
+        wait(world, RECOVERY_S)
         stored = store_for(world, world.nodes[0], 10, LONG_S)
         stand_still(world, 20)
         assert all_hits(world, stored) == [0, 4]
@@ -116,21 +114,21 @@ def test_an_idle_replica_dials_its_witnesses():
 @pytest.mark.parametrize("ahead_s", [-HOUR_S, HOUR_S])
 def test_a_replica_that_has_forgotten_all_votes_is_still_outvoted(ahead_s):
     """K1161 and K1196."""
-    with shared_machine(LARGE) as world:
+    with shared_machine(5, hasty=True) as world:
         stored = store_for(world, node := world.nodes[0], 40, LONG_S)
         Faults(world).reboot(node, 60)
         set_shared_date(world, ahead_s)
-        wait(world, IDLE_LINK_S + UNLINKED_VOTE_S + 10)
+        wait(world, UNLINKED_VOTE_S + 10)
         assert all_hits(world, stored) == [0, 4]
 
 
 @pytest.mark.parametrize("first", [Kind.RELOAD, Kind.OFFLOAD])
 def test_a_node_that_returns_with_a_wrong_date_costs_an_idle_replica_nothing(first):
     """K1196."""
-    with store_of(LARGE) as world:
+    with store_of(5, hasty=True) as world:
         (stored,) = store_for(world, node := world.nodes[0], LONG_S)
         keys = store_on(world, node, world.fresh_keys(4), expire_s=0).keys
-        wait(world, IDLE_LINK_S + 2)
+        wait(world, RECOVERY_S)
         Faults(world).restart_now(node, 1)
         world.network.ahead_s[node.host] = HOUR_S
         wait(world, RECOVERY_S)

@@ -121,7 +121,8 @@ def open_client():
     """Its link is a stand-in. Requests 1 to 4 are a lookup, a claim, a walk and one for the log."""
     network = SimpleNamespace(loop=SimpleNamespace(now=0.0), dial=Mock(), machine=bytes)
     network.clock = network.raw_clock = network.date = float
-    listener, pages = Mock(), []
+    network.rng = None
+    listener, pages = Mock(members=()), []
     context = Context(network, 1, 1, listener, None, None)
     client = NativeClient("n", bytes, context, Occupants({}), {}, checks_address=False)
     client.probe()
