@@ -11,6 +11,7 @@ once and in 0.11's own forms, and a node that goes back finds all in order:
 - What a drive cannot pay yet waits in the node's *own log*, which no other node gets. A drive saves
   such a record only once it has paid it, so its next start knows which are left.
 
+Their times are dates, while a write's own expiry is on the timer, which leaves out every reboot.
 Nothing here concerns a write that began after the payment.
 """
 
@@ -105,7 +106,8 @@ class OldExpiries:
         debts, blankets = [*filter(names_a_block, entries)], [*filter(is_blanket, entries)]
         payment: list[bytes] = []
         for debt, names in _by_call(map(Debt.of, debts)):
-            writes = index.keeper.outlasting(index.ids_named(names), debt.expires_s, debt.called_s)
+            due_s = debt.expires_s - self._lag_s()
+            writes = index.keeper.outlasting(index.ids_named(names), due_s, debt.called_s)
             payment += self._ending(writes, debt.expires_s)
             node.keep_talking()
         unpaid = set() if self._keep_for_drives(debts) else set(debts)
@@ -115,20 +117,33 @@ class OldExpiries:
         else:
             stem = name_of_node(name)[:STEM_BYTES]
             if own := [entry for entry in blankets if Blanket.of(entry).node.startswith(stem)]:
-                payment += self._drop([*map(Blanket.of, own)])
+                payment += self._drop([*map(self.on_timer, map(Blanket.of, own))])
                 if self._mark_drives([*map(Blanket.of, own)]):
                     payment += map(receipt_for, own)  # or they would stand for later calls too
                 else:
                     unpaid.update(own)
         return payment + [entry for entry in entries if entry not in unpaid]
 
+    def on_timer(self, blanket: Blanket) -> Blanket:
+        lag_s = self._lag_s()
+        return blanket._replace(
+            called_s=blanket.called_s - lag_s, expires_s=blanket.expires_s - lag_s
+        )
+
+    def _lag_s(self) -> float:
+        """Of the timer behind 0.11's clock. No write that is here has seen more."""
+        date_s, timer_s = self._node.dates.clocks().date_s, self._node.clock()
+        lag_s = date_s + self._index.published.old_lead_s - timer_s
+        return lag_s if lag_s > ROUNDING_S else 0.0
+
     def _ending(self, writes: Iterable[Outlasting], time_s: float) -> list[bytes]:
         """The entries by which these writes end then. Another's may have yet to be saved."""
         published, latest_s = self._index.published, max(time_s, self._index.clock_s)
+        due_s = max(time_s - self._lag_s(), self._index.clock_s)
         known = {
             write: published.expiries.entry_for(write.stamp, latest_s)
             for write in writes
-            if write.expires_s > latest_s
+            if write.expires_s > due_s
         }
         new = [write for write, entry in known.items() if not entry]
         return [*filter(None, known.values()), *expiries(new, time_s, published.revoked.horizon_s)]
@@ -185,7 +200,7 @@ class OldExpiries:
 
     def _mark_drives(self, blankets: list[Blanket]) -> bool:
         for drive in self._drives:
-            drive.unmarked += blankets * drive.bay.is_indexed
+            drive.unmarked += [*map(self.on_timer, blankets)] * drive.bay.is_indexed
         if not (self._drives or self._lacks_a_drive()):
             return True
         return self._keep([blanket.entry(self._until()) for blanket in blankets])
@@ -252,7 +267,7 @@ class _Drive:
         if has_listed_more or self._is_due:
             self._is_due = False
             entries = [entry for _, entry in self._unpaid]
-            self.unmarked += map(Blanket.of, filter(is_blanket, entries))
+            self.unmarked += map(self._node.on_timer, map(Blanket.of, filter(is_blanket, entries)))
             self._node.pay_on(bay, map(Debt.of, filter(names_a_block, entries)))
         if bay.is_writing:  # so it has no position
             return

@@ -314,11 +314,12 @@ class Listing:
     def date_of(self, write: Ending, stamps: Iterable[int]) -> float:
         """The store date at which the first of these writes of one offload ends.
 
-        Release 0.11 gave its writes none, and may have given any write an earlier end."""
-        ends_s, date_s = write.expires_s, write.date_s
+        Release 0.11 gave its writes none. It may also have given any write an earlier end, by a
+        clock that stood for the date."""
+        old_end_s = write.expires_s if write.date_s == inf else inf
         if self.expiries.count:
-            ends_s = min([ends_s, *map(self.expiries.of, stamps)])
-        return ends_s - self.old_lead_s if date_s == inf else date_s - (write.expires_s - ends_s)
+            old_end_s = min([old_end_s, *map(self.expiries.of, stamps)])
+        return min(write.date_s, old_end_s - self.old_lead_s)
 
     def lend(self, stretches: list[Stretch]) -> Loan:
         """Keep these blocks' space as it is, until `take_back`."""
