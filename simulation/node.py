@@ -20,6 +20,8 @@ NOTICED_S = 1.5  # by when a node has acted on the end of a retention
 
 
 class Notes(dict):
+    has_run_here = True
+
     def read_note(self, name):
         return self.get(name, b"")
 

@@ -4,6 +4,9 @@ import pytest
 from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Kind, MissCause, Reason, Verdict
+from kvpact.migrations.expiries import OldExpiries
+from kvpact.protocol.debts import ALL_TENANTS, NAME_BYTES, Blanket, Debt
+from kvpact.protocol.expiries import Outlasting, expiries
 from kvpact.timing import RECOVERY_S
 from simulation.faults import Faults
 from simulation.retention import _call as call
@@ -217,4 +220,39 @@ def test_a_slew_of_an_idle_writers_date_adds_no_time():
         stored = call(world, Kind.OFFLOAD, chain, world.replicas[0], expire_s=40).first.completion
         assert all(stored.ok) and node.stats().blocks
         reboot(world, node, 40)
+        assert not hits(world, stored)
+
+
+def test_a_date_that_is_set_right_long_after_a_reboot_hides_nothing():
+    """K1194. All machines' dates had been fast."""
+    with store_of(2) as world:
+        reboot(world, node := world.nodes[0], 40)
+        hosts = [each.host for each in (*world.nodes, *world.ranks)]
+        world.network.ahead_s.update(dict.fromkeys(hosts, 5))
+        stored = store_for(world, node, LONG_S)
+        world.network.ahead_s.clear()
+        wait(world, 1)
+        assert all_hits(world, stored) == [4]
+
+
+@pytest.mark.parametrize("life_s", [LONG_S, 40, None])
+@pytest.mark.parametrize("form", ["entry", "debt", "blanket"])
+def test_an_earlier_expiry_of_0_11_holds_on_a_node_that_has_rebooted(form, life_s):
+    """K1168. Its time is a date, and the timer is behind that by the reboot."""
+    with store_of(2) as world:
+        reboot(world, host := world.nodes[0], 50)
+        (stored,), node = store_for(world, host, life_s), host._node
+        writes = [write for some in node.index.published.scan() for s in some for write in s.writes]
+        date_s = node.timer.with_date()[0]
+        old = OldExpiries(node.context, node.logs, host._volume, [], host._notes)
+        if form == "entry":
+            entries = expiries([Outlasting(stamp) for _, stamp in writes], date_s + 10)
+        elif form == "debt":
+            debts = [Debt(block[-NAME_BYTES:], date_s, date_s + 10) for block, _ in writes]
+            entries = old._pay(b"", [debt.entry(b"", 0) for debt in debts])
+        else:
+            entries = old._drop([old.on_timer(Blanket(ALL_TENANTS, b"", date_s, date_s + 10))])
+        node.index.revoke(entries)
+        assert hits(world, stored) == (0 if form == "blanket" else 4)
+        wait(world, 10)
         assert not hits(world, stored)

@@ -6,7 +6,7 @@ most machines agree on. They may all be wrong, so a date only hides a write.
 """
 
 from collections.abc import Callable
-from typing import Annotated
+from typing import Annotated, NewType, TypeVar
 
 from msgspec import Meta, Struct
 
@@ -18,26 +18,33 @@ INSTANT_S = 0.01  # two readings that are so close count as one moment
 MOST_READINGS = 8
 UNKNOWN_SPREAD_S = LAST_DATE_S = 1e12
 
-Time = Annotated[float, Meta(ge=-LAST_DATE_S, le=LAST_DATE_S)]
+Date = NewType("Date", float)
+"""Unix time, by one machine or by the store."""
+TimerTime = NewType("TimerTime", float)
+"""A time on one node's timer. It is compared with no date, and with no time on another's."""
+
+_BOUNDS = Meta(ge=-LAST_DATE_S, le=LAST_DATE_S)
+Time = Annotated[float, _BOUNDS]
+_Uptime = TypeVar("_Uptime", bound=float)
 
 
 class Clocks(Struct, array_like=True, frozen=True, gc=False):
     """A node's, at one moment."""
 
     machine: Annotated[bytes, Meta(max_length=64)]
-    date_s: Time
-    timer_s: Time
+    date_s: Annotated[Date, _BOUNDS]
+    timer_s: Annotated[TimerTime, _BOUNDS]  # which only comes back to that node, in a `Filter`
     is_host_shared: bool = False  # as some request has said since the node's start
 
 
 class Filter(Struct, array_like=True, gc=False):
     """Which writes the sender of a request accepts. The node passes over all others."""
 
-    date_s: Time  # the store date: the later of the two middle ones
+    date_s: Annotated[Date, _BOUNDS]  # the store date: the later of the two middle ones
     spread_s: Annotated[float, Meta(ge=0, le=UNKNOWN_SPREAD_S)] = 0.0  # down to the earlier one
     # The most that the node's timer can have shown then. If it shows more, so much time has passed
     # unseen: the request was held up, or its sender's machine stood still.
-    timer_s: Time | None = None
+    timer_s: Annotated[TimerTime, _BOUNDS] | None = None
     # Of its encryption keys. It writes with the first.
     key_ids: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_RING_KEYS)] = ()
     # The sender has reached several machines at the host in this node's address, as behind a proxy.
@@ -48,10 +55,10 @@ class Filter(Struct, array_like=True, gc=False):
         return self.spread_s <= MOST_SPREAD_S
 
 
-def read_together(date: Callable[[], float], uptime: Callable[[], float]) -> tuple[float, float]:
+def read_together(date: Callable[[], float], uptime: Callable[[], _Uptime]) -> tuple[Date, _Uptime]:
     """A pause of the process between the two must not look like a step of the date."""
     for _ in range(MOST_READINGS):
         before_s, date_s, uptime_s = uptime(), date(), uptime()
         if uptime_s - before_s < INSTANT_S:
             break
-    return date_s, uptime_s
+    return Date(date_s), uptime_s

@@ -56,12 +56,9 @@ class Amendment(Struct, array_like=True, frozen=True, gc=False):
     expires_s: _Seconds | None = None
     age_s: _Seconds = 0.0  # of the call
     is_readers: bool = False  # so no write in doubt is the call's own
-    is_dated: bool = False  # so `expires_s` is a store date
+    is_dated: bool = False  # without this, `expires_s` is passed over
 
     def on_arrival(self, clock_s: float) -> Keeping:
-        expires_s, date_s = inf if self.expire_s is None else clock_s + self.expire_s, inf
-        if self.expires_s is not None and self.is_dated:
-            date_s = self.expires_s
-        elif self.expires_s is not None:  # from a node of 0.11, whose clock stood for the date
-            expires_s = min(expires_s, self.expires_s)
+        expires_s = inf if self.expire_s is None else clock_s + self.expire_s
+        date_s = self.expires_s if self.is_dated and self.expires_s is not None else inf
         return Keeping(expires_s, self.retain_s and clock_s + self.retain_s, self.pair, date_s)

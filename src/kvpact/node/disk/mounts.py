@@ -22,7 +22,8 @@ from kvpact.node.disk.file import DriveFile
 from kvpact.node.disk.layout import Label
 from kvpact.node.disk.seam import Port, Record
 from kvpact.node.disk.worker import Workers
-from kvpact.node.volume.notes import GUESS
+from kvpact.node.volume.clock_note import latest_first
+from kvpact.node.volume.notes import CLOCK, GUESS
 from kvpact.node.volume.sites import Site
 from kvpact.node.volume.volume import NO_ID, earlier_guess
 from kvpact.timing import RECOVERY_S
@@ -40,11 +41,19 @@ log = logging.getLogger(__name__)
 class _Mount:
     """Its calls are made on the drive's threads."""
 
-    def __init__(self, path: Path, capacity_bytes: int, latest_notes: dict[str, bytes]) -> None:
+    def __init__(
+        self,
+        path: Path,
+        capacity_bytes: int,
+        latest_notes: dict[str, bytes],
+        show_clock: Callable[[bytes], None],
+    ) -> None:
         self.site, self.node_id = Site(path), b""
         self._capacity_bytes, self._latest_notes = capacity_bytes, latest_notes
         self.is_behind = True  # with the notes, and will catch up without being asked
         self.confirm_id: Callable[[], None] = lambda: None
+        self.is_id_guessed = self._is_own = False
+        self._show_clock = show_clock
         self._lock = Lock()
         self._file: DriveFile | None = None
         self.notes: dict[str, bytes] = {}  # as the drive has them
@@ -68,22 +77,30 @@ class _Mount:
                 file.empty()  # or old blocks would stay where no wipe of the new cells reaches
             elif label:
                 file.fill_holes()
+                self.notes = file.read_notes()
             self.site.remember(_id_in(label) or self.node_id)
         if _id_in(label) == self.node_id:
             self.confirm_id()
-        if _id_in(label) in (b"", self.node_id):
+        self._is_own = _id_in(label) in (b"", self.node_id)
+        if self._is_own or self.is_id_guessed:
+            self._show_clock(self.notes.get(CLOCK, b"") if label else b"")
             self.save_notes()
         return file
 
     def save_notes(self) -> None:
-        """Those that fail are tried again with the next."""
+        """Those that fail are tried again with the next. A drive that has another id than the
+        guess is used all the same, and so needs the clock, but its other notes are the right ones.
+        """
         assert self._file
         with self._lock, suppress(OSError):
             self.is_behind = False
-            self._file.seal(self.to_seal)
+            if self._is_own:
+                self._file.seal(self.to_seal)
             for name, data in self._latest_notes.copy().items() - self.notes.items():
-                self._file.write_note(name, data)
-                self.notes[name] = data
+                if self._is_own or name == CLOCK:
+                    with suppress(OSError):  # a full drive may still take the next
+                        self._file.write_note(name, data)
+                        self.notes[name] = data
 
     def _read_label(self) -> tuple[DriveFile, Label | None]:
         if not self._file:
@@ -108,7 +125,12 @@ class Mounts:
     ) -> None:
         """Raises ValueError for a folder that is not this node's to use, or of another size."""
         self._notes: dict[str, bytes] = {}
-        self._mounts = [_Mount(path, capacity_bytes, self._notes) for path in folders]
+        self._meet_clock: list[Callable[[bytes], None]] = []
+
+        def show_clock(note: bytes) -> None:
+            post(partial(self._show_clock, note))
+
+        self._mounts = [_Mount(path, capacity_bytes, self._notes, show_clock) for path in folders]
         self.ports = [
             Port(str(path), mount.open, Workers(str(path), MOST_CALLS + NOTE_CALLS, post).run)
             for path, mount in zip(folders, self._mounts, strict=True)
@@ -137,6 +159,15 @@ class Mounts:
             mount.node_id, mount.confirm_id = node_id, confirm
         for mount in self._unread:  # so that the next guess is the same
             mount.site.remember(node_id)
+            mount.is_id_guessed = node_id == self.new_id
+
+    def show_clocks_to(self, meet: Callable[[bytes], None]) -> None:
+        """It is called on the loop, with the note of each drive that is about to open."""
+        self._meet_clock.append(meet)
+
+    def _show_clock(self, note: bytes) -> None:
+        for meet in self._meet_clock:
+            meet(note)
 
     def read_note(self, name: str) -> bytes:
         return self._notes.get(name, b"")
@@ -173,13 +204,15 @@ class Mounts:
                 log.warning("starting without %s: %s", port.name, error.strerror or "no answer")
                 continue
             self.records += records
-            self._notes.update(mount.notes if label else {})
             labels[mount] = label
             if label:
                 self.versions.add(label.version)
                 self.seals.add(mount.sealed)
             if node_id := _id_in(label):
                 self.ids[port.name] = node_id
+        clocks = {mount: mount.notes.get(CLOCK, b"") for mount, label in labels.items() if label}
+        for mount in reversed(latest_first(clocks)):
+            self._notes.update(mount.notes)
         return labels
 
 

@@ -11,7 +11,15 @@ from kvpact.node.index.index import Index
 from kvpact.node.serve.clients import Client, Clients
 from kvpact.node.volume.timer import Timer
 from kvpact.protocol import codes
-from kvpact.protocol.clocks import MOST_ERROR_S, MOST_SPREAD_S, UNKNOWN_SPREAD_S, Clocks, Filter
+from kvpact.protocol.clocks import (
+    MOST_ERROR_S,
+    MOST_SPREAD_S,
+    UNKNOWN_SPREAD_S,
+    Clocks,
+    Date,
+    Filter,
+    TimerTime,
+)
 from kvpact.protocol.messages import ClockNews
 from kvpact.protocol.version import ENDS_LEVEL
 
@@ -43,9 +51,9 @@ class Dates:
 
     def note(self, client: Client, accepted: Filter | None) -> Filter:
         """That of a request which has just come. One that has none goes by the node's date."""
-        timer_s = self._index.clock_s
+        timer_s = TimerTime(self._index.clock_s)
         if accepted is None:
-            return Filter(timer_s + self._date_lead_s(), 0.0, timer_s)
+            return Filter(Date(timer_s + self._date_lead_s()), 0.0, timer_s)
         self._is_host_shared |= accepted.is_host_shared
         if accepted.timer_s is None:
             accepted.timer_s = timer_s
@@ -62,27 +70,27 @@ class Dates:
             )
         return accepted
 
-    def date_s(self, accepted: Filter) -> float:
+    def date_s(self, accepted: Filter) -> Date:
         """The store date now."""
         unseen_s = 0.0 if accepted.timer_s is None else self._index.clock_s - accepted.timer_s
-        return accepted.date_s + max(unseen_s, 0.0)
+        return Date(accepted.date_s + max(unseen_s, 0.0))
 
-    def date_for_write_s(self, accepted: Filter) -> float | None:
+    def date_for_write_s(self, accepted: Filter) -> Date | None:
         """The earliest that the store date can be, or None if it is in doubt."""
-        return self.date_s(accepted) - accepted.spread_s if accepted.is_sure else None
+        return Date(self.date_s(accepted) - accepted.spread_s) if accepted.is_sure else None
 
-    def timer_at_end_s(self, write: Ending, stamp: int, accepted: Filter | None) -> float:
+    def timer_at_end_s(self, write: Ending, stamp: int, accepted: Filter | None) -> TimerTime:
         """What the timer will show when the write is first hidden or deleted."""
         ends_s = min(write.expires_s, self._published.expiries.of(stamp))
         if accepted is None or (date_s := self._published.date_of(write, [stamp])) == inf:
-            return ends_s
-        return min(ends_s, self._index.clock_s + date_s - self.date_s(accepted))
+            return TimerTime(ends_s)
+        return TimerTime(min(ends_s, self._index.clock_s + date_s - self.date_s(accepted)))
 
     def may_have_ended(self, accepted: Filter, write: Ending, stamps: Iterable[int]) -> bool:
         if (ends_s := self._published.date_of(write, stamps)) == inf:
             return False
         date_s, timer_s = self.date_s(accepted), self._index.clock_s
-        if ends_s <= date_s or not self._timer.has_gap:
+        if ends_s <= date_s or not self._timer.is_date_set_back:
             return ends_s <= date_s
         # A timer never runs ahead. So a date that leaves a write more time is wrong, and nothing
         # tells how long the reboot took. The node's own date must not say otherwise, or it may be

@@ -53,7 +53,7 @@ from kvpact.node.volume.ledger import (
 from kvpact.node.volume.notes import CLOCK, GUESS
 from kvpact.node.volume.resizing import resize
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
-from kvpact.node.volume.timer import noted_s
+from kvpact.node.volume.timer import timer_by
 from kvpact.node.volume.unsynced import SYNCED, USE, drop_unsound
 from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
@@ -352,7 +352,7 @@ class DataDirectory(ExitStack):
     def _timer_s(self) -> float:
         """As far as the node's timer is known to have come."""
         with suppress(OSError):
-            return noted_s(self.read_note(CLOCK)) or time.time()
+            return timer_by(self.read_note(CLOCK))
         return time.time()
 
     def _finish_resizing(self, capacity_bytes: int) -> None:

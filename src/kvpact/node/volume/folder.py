@@ -11,6 +11,8 @@ from typing import BinaryIO
 
 from kvpact.node.volume.saved_logs import sync_folder
 
+SECTOR_BYTES = 512
+
 
 class Files:
     """A folder, which is made if need be. Its files are reached through its descriptor, since its
@@ -72,10 +74,22 @@ class Files:
                 file.write(data)
                 file.flush()
                 os.fsync(file.fileno())
-        except OSError:
+        except OSError as error:
             self.remove(draft)
+            if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._overwrite(name, data):
+                return
             raise
         self.rename(draft, name)
+
+    def _overwrite(self, name: str, data: bytes | memoryview) -> bool:
+        """A file of one sector needs no room for that, and a drive writes a sector whole."""
+        if not ((status := self.status(name)) and 0 < status.st_size <= len(data) <= SECTOR_BYTES):
+            return False
+        with self.open(name) as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        return True
 
     def rename(self, old: str, new: str) -> None:
         (self.held / old).rename(self.held / new)

@@ -8,6 +8,7 @@ from typing import Protocol
 
 from msgspec import Raw
 
+from kvpact.node.volume.clock_note import latest_first
 from kvpact.notes import cache_path, write_note
 from kvpact.threads import start_thread
 
@@ -52,17 +53,16 @@ class InCache:
 
 class Notes:
     def __init__(self, places: Sequence[Place]) -> None:
-        """The first is believed first."""
-        self._places = places
+        """The last is this machine's own. The one with the latest clock is believed first."""
+        self._places, clocks = places, _read_all(places, CLOCK)
+        self._latest_first = latest_first(clocks)
+        self.has_run_here = bool(places) and clocks[places[-1]] == clocks[self._latest_first[0]]
         self._unwritten: dict[str, bytes] = {}
         self._writing = threading.Lock()
 
     def read_note(self, name: str) -> bytes:
         """Places that are new or behind then get it too."""
-        found = dict.fromkeys(self._places, b"")
-        for place in found:
-            with suppress(OSError):
-                found[place] = place.read_note(name)
+        found = _read_all(self._latest_first, name)
         data = next(filter(None, found.values()), b"")
         for place in [place for place in found if found[place] != data]:
             with suppress(OSError):
@@ -92,3 +92,11 @@ class Notes:
     def try_to_write(self, name: str, data: bytes) -> None:
         with suppress(OSError):
             self.write_note(name, data)
+
+
+def _read_all(places: Sequence[Place], name: str) -> dict[Place, bytes]:
+    found = dict.fromkeys(places, b"")
+    for place in places:
+        with suppress(OSError):
+            found[place] = place.read_note(name)
+    return found
