@@ -8,7 +8,7 @@ from kvpact.keys.forms import hash_of, stamp_of
 from simulation.checks import Violation, showing
 from simulation.excuses import Excuses
 from simulation.history import Write, block_of, scope_of
-from simulation.places import both_nodes_of
+from simulation.places import both_nodes_of, nodes_of
 
 ROOMY_BLOCKS = 4000  # no run retains a third as many
 IN_STEP_S = 0.5  # ranks this close together cannot be late for each other
@@ -80,7 +80,7 @@ class Audit:
             return
         history, done = self._history, operation.first.completion
         is_limited = operation.deadline_s is not None or operation.tenant in history.quotas
-        if is_limited or history.sick_drives_s or not self._undisturbed(operation):
+        if is_limited or not self._undisturbed(operation):
             return
         for key, is_retained in zip(done.exact_keys, done.retained, strict=True):
             if write := key and history.named.get(stamp_of(key)):
@@ -89,14 +89,22 @@ class Audit:
                     is_retained
                     or self._excuses.terms.may_have_ended(write, operation.ended_s)
                     or self._may_lack_its_second(write, operation)
+                    or self._excuses.sick_drive_on(self._homes(write, operation), operation)
                 ):
                     raise Violation("retained", f"{operation} does not retain {write}")
 
+    def _homes(self, write, operation):
+        if self._is_pair(write, operation):
+            return both_nodes_of(write.key, write.operation)
+        return nodes_of(operation)
+
+    def _is_pair(self, write, operation):
+        is_pair = write.operation.terms.get("copies") == 2
+        return is_pair or self._excuses.terms.has_two_copies(write, operation)
+
     def _may_lack_its_second(self, write, operation):
         """A pair is retained only if its second agrees, so that is one of the operation's nodes."""
-        excuses = self._excuses
-        is_pair = write.operation.terms.get("copies") == 2
-        return (is_pair or excuses.terms.has_two_copies(write, operation)) and excuses.fault_on(
+        return self._is_pair(write, operation) and self._excuses.fault_on(
             both_nodes_of(write.key, write.operation), operation.began_s, operation.ended_s
         )
 

@@ -40,6 +40,15 @@ class Excuses:
             for fault in self._history.faults
         )
 
+    def sick_drive_on(self, nodes, call):
+        """During this call, or lately."""
+        return any(
+            fault.hosts <= nodes
+            and fault.from_s <= call.ended_s
+            and call.began_s < fault.to_s + AFTERMATH_S
+            for fault in self._history.drive_faults
+        )
+
     def _is_felt(self, fault, from_s, to_s):
         over_s = min(fault.to_s + AFTERMATH_S, self._history.calm_from_s)
         return fault.from_s <= to_s and from_s < over_s
@@ -201,11 +210,10 @@ class Excuses:
         )
 
     def _is_retained(self, whole, reader):
-        """Then no eviction excuses its miss. A drive may have taken the promise over, and a node's
-        death may undo a renewal there. So may a backup."""
+        """Then no eviction excuses its miss. But a drive may have taken the promise over, and be
+        sick now. And a backup may be older than the promise."""
         host, until_s = whole.delivery.node.host, reader.first.ended_s
-        troubles_s = self._history.sick_drives_s.get(host, inf), whole.delivery.node.died_s
-        if self._setup.drives and min(troubles_s) < until_s:
+        if self.sick_drive_on({host}, reader):
             return False
         times_s = (self.terms.retained_since_s(write, reader) for write in _writes(whole))
         return any(

@@ -1,6 +1,7 @@
 """Faults, drawn from the seed. Each one ends by itself."""
 
 import errno
+from math import inf
 from typing import get_args
 
 from kvpact import crashpoints
@@ -298,13 +299,14 @@ class Faults:
             drive.fail(self._rng.choice((["read"], ["read", "write", "sync"])), seconds)
 
     def damage_drive(self, rank, seconds):
-        for drive in self._some_drive(0) * self._rng.choice((1, 10, 50)):
+        for drive in self._some_drive(0, is_damaged=True) * self._rng.choice((1, 10, 50)):
             drive.rot()
 
-    def _some_drive(self, seconds):
+    def _some_drive(self, seconds, is_damaged=False):
         """A list of one, if the nodes have drives."""
         drives = (node := self._rng.choice(self._world.nodes)).drives
-        self._world.history.sick_drives_s.setdefault(node.name, self._clock.now)
+        over_s = inf if is_damaged else self._clock.now + seconds
+        self._world.history.drive_faults.append(Fault({node.name}, self._clock.now, over_s))
         self.end_s = max(self.end_s, self._clock.now + seconds * bool(drives))
         return drives and [self._rng.choice(drives)]
 

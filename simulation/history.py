@@ -177,7 +177,7 @@ class History:
         self.erasures = defaultdict(list)  # likewise, by tenant
         self.quotas = {}  # by tenant: since when, and the blocks that it may have on a node
         self.clocks = WrongClocks()
-        self.sick_drives_s = {}  # by node: when one of its drives first had a fault
+        self.drive_faults = []  # each names its node. Damage never ends
         self.corrupted = {}  # writes with a slice that was damaged on its way, and when first
         self.faults = []
         self.overloads = []  # from when to when more was offered than the links carry

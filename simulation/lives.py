@@ -37,7 +37,7 @@ class Lives:
         call = _call(world, Kind.OFFLOAD, keys, replica, expire_s=expire_s)
         done, own_s = call.first.completion, life_s(call)
         clocks, doubt_s = world.history.clocks, self._doubt_s(call)
-        early_s, late_s = clocks.early_s, clocks.late_s
+        early_s = clocks.early_s(call)
         may_go_s, gone_s = call.began_s + least_life_s(own_s) - TICK_S, call.ended_s + own_s
         blocks = zip(chain, done.verdicts, done.reasons, done.exact_keys, strict=True)
         for block, verdict, reason, key in blocks:
@@ -48,18 +48,14 @@ class Lives:
                 self._writes[stamp_of(key)] = _Write(node, block, key, own_s, may_go_s, gone_s)
             elif verdict is Verdict.HIT:
                 write = self._writes[stamp_of(key)]
-                is_true = (
-                    call.began_s <= write.gone_s + late_s and write.may_go_s <= gone_s + early_s
-                )
+                is_true = call.began_s <= write.gone_s and write.may_go_s <= gone_s + early_s
                 require(is_true, "expired", f"{call} hits {write}", call)
                 write.gone_s = min(write.gone_s, gone_s)
             elif reason is Reason.CLOCK:
                 require(doubt_s > AGREED_S and expire_s is not None, "work succeeds", done, call)
             else:
                 require(reason is Reason.OUTLASTS, "work succeeds", done, call)
-                is_true = any(
-                    w.life_s > own_s and w.gone_s + late_s > call.began_s + own_s for w in there
-                )
+                is_true = any(w.life_s > own_s and w.gone_s > call.began_s + own_s for w in there)
                 require(is_true, "outlasts", f"no write outlasts {call}", call)
                 world.history.counts["longer writes judged"] += 1
 
@@ -70,13 +66,13 @@ class Lives:
         """First the write that has ended last, since a wrong clock would serve that one."""
         world = self._world
         world.wait_healthy()
-        early_s, late_s = world.history.clocks.early_s, world.history.clocks.late_s
-        ended_s = world.clock.now - late_s
+        ended_s = world.clock.now
         for write in sorted(self._writes.values(), key=lambda w: (w.gone_s > ended_s, -w.gone_s)):
             reload = _call(world, Kind.RELOAD, [write.key], replica)
-            if reload.began_s > write.gone_s + late_s:
+            if reload.began_s > write.gone_s:
                 world.history.counts["reads of expired blocks"] += 1
                 world.checks.require(not reload.ok, "expired", f"{reload} hits", reload)
+            early_s = world.history.clocks.early_s(reload)
             if reload.ended_s + early_s + self._doubt_s(reload) < write.may_go_s:
                 world.history.counts["reads of living blocks"] += 1
                 world.checks.require(reload.ok, "saved means readable", f"{reload} misses", reload)

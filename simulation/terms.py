@@ -4,6 +4,7 @@ A time counts from some moment during its call. Wrong dates may move an expiry a
 `wrong_clocks.py` says. A retention goes by its node's timer alone, which can only fall behind."""
 
 from collections import defaultdict
+from functools import cache
 from math import inf
 
 from kvpact import Kind, Reason, Verdict
@@ -28,8 +29,8 @@ class Terms:
     def __init__(self, history):
         self._history = history
         self._early_s, self._late_s = (
-            history.clocks.early_s + TICK_S,
-            history.clocks.late_s + TICK_S,
+            cache(history.clocks.early_s),
+            cache(history.clocks.outvoted_s),
         )
         self._writes = defaultdict(list)  # by tenant and hash
         self._gone_s = defaultdict(lambda: inf)  # by stamp
@@ -59,7 +60,9 @@ class Terms:
         for key, exact_key, reason in zip(call.keys, done.exact_keys, done.reasons, strict=True):
             if write := exact_key and history.named.get(stamp_of(exact_key)):
                 history.counts["ends judged"] += 1
-                if self.earliest_end_s(write) > call.first.ended_s + life_s(call):
+                if self.earliest_end_s(write) > call.first.ended_s + life_s(call) + self._late_s(
+                    call
+                ):
                     raise Violation("expired", f"{call} is ok, though {write} ends later")
             elif reason is Reason.OUTLASTS:
                 history.counts["longer writes judged"] += 1
@@ -73,16 +76,19 @@ class Terms:
             write.verdict in (None, Verdict.STORED)
             and write.operation.began_s < call.first.ended_s
             and life_s(write.operation) > life_s(call)
-            and self._latest_end_s(write) > call.began_s + life_s(call)
+            and self._latest_end_s(write) > call.began_s + life_s(call) - self._late_s(call)
         )
 
     def earliest_end_s(self, write):
-        return write.operation.began_s + least_life_s(life_s(write.operation)) - self._early_s
+        offload = write.operation
+        return offload.began_s + least_life_s(life_s(offload)) - self._early_s(offload) - TICK_S
 
     def _latest_end_s(self, write):
         """The slices of a call that nobody lived to report may arrive at any time."""
-        first = write.operation.first
-        return first.ended_s + life_s(write.operation) + self._late_s if first else inf
+        return self._end_promised_s(write.operation) if write.operation.first else inf
+
+    def _end_promised_s(self, call):
+        return call.first.ended_s + life_s(call) + self._late_s(call) + TICK_S
 
     def may_have_ended(self, write, until_s):
         """By its own expiry or by an erasure. No other call ends it."""
@@ -135,7 +141,7 @@ class Terms:
         return [call for call in own if call.first.ended_s < reader.began_s]
 
     def _ban(self, stamp, reader):
-        if reader.began_s > self._gone_s[stamp]:
+        if reader.began_s > self._gone_s[stamp] + self._late_s(reader):
             return "expired"
         write = self._history.named.get(stamp)
         for began_s, confirmed_s in self._history.erasures[reader.tenant]:
@@ -149,7 +155,7 @@ class Terms:
         for key, is_retained in zip(done.exact_keys, done.retained, strict=True):
             if not key:
                 continue
-            gone_s = operation.first.ended_s + life_s(operation) + self._late_s
+            gone_s = self._end_promised_s(operation)
             self._gone_s[stamp_of(key)] = min(self._gone_s[stamp_of(key)], gone_s)
             if is_retained:
                 self._retainers[stamp_of(key), block_of(key)].append(operation)

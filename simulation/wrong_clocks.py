@@ -62,17 +62,20 @@ class WrongClocks:
                 errors_s[change.host] = abs(change.error_s)
         return errors_s
 
-    @property
-    def late_s(self):
-        """By which any write may be served late: only if two machines were wrong at once."""
-        moments_s = {change.over_s for change in self._changes}
-        all_errors_s = [self.errors_s(at_s, at_s).values() for at_s in moments_s]
-        return max((sum(errors_s) for errors_s in all_errors_s if len(errors_s) > 1), default=0.0)
+    def outvoted_s(self, call):
+        """By how much wrong dates may have misled this call. Promise 9 holds while most of its
+        machines are right: the nodes' and its own. One wrong machine of two misleads nobody."""
+        if len(self.errors_s()) < 2:
+            return 0.0
+        errors_s = self.errors_s(call.began_s, call.ended_s)
+        nodes = [errors_s.get(node.host, 0.0) for node in call.replica.world.nodes]
+        votes_s = [*nodes, max(errors_s.get(rank.host, 0.0) for rank in call.replica.ranks)]
+        return sum(votes_s) if sum(map(bool, votes_s)) >= max(len(votes_s) / 2, 2) else 0.0
 
-    @property
-    def early_s(self):
-        """By which any may end early. A write goes by the earlier of two dates that agree."""
-        return max(self.late_s, min(max(self.errors_s().values(), default=0.0), AGREED_S))
+    def early_s(self, offload):
+        """By which its writes may end early. They go by the earliest of the dates that agree."""
+        errors_s = self.errors_s().values()
+        return max(self.outvoted_s(offload), min(max(errors_s, default=0.0), AGREED_S))
 
     def doubt_s(self, call, has_three_votes):
         """How far the store date of this call may be from the true one. One wrong machine of

@@ -191,3 +191,23 @@ def test_a_lost_verdict_is_excused_only_if_its_executor_was_killed_as_it_took_th
     assert kill_at_the_verdict(taken_in=True, saves=True) == 0
     with pytest.raises(Violation, match="bounded state"):
         kill_at_the_verdict(taken_in=True, saves=False)
+
+
+@pytest.mark.parametrize(
+    ("host", "from_s", "to_s", "excused"),
+    [
+        ("node0", 29, 31, True),
+        ("node0", 5, inf, True),  # damage
+        ("node0", 5, 19, False),  # it has had 10 s to recover
+        ("node0", 31, 40, False),
+        ("node1", 29, 31, False),
+    ],
+)
+def test_only_a_drive_that_is_sick_now_excuses_a_retained_blocks_miss(host, from_s, to_s, excused):
+    history, whole = without_verdict()
+    whole.delivery.node.died_s = 2  # which excuses nothing
+    whole.delivery.shipment.operations.append(history.new(None, Kind.OFFLOAD, 1, [b"key"]))
+    history.drive_faults = [Fault({host}, from_s, to_s)]
+    excuses, call = Excuses(history, Setup(durable=True, drives=1)), reader(30, 30)
+    excuses.terms.retained_since_s, call.ended_s = lambda *_: 1, 30
+    assert excuses._is_retained(whole, call) != excused

@@ -45,6 +45,15 @@ def test_a_planted_bug_is_caught(bug):
     assert_caught(bug, promise, partial(simulate, **SMALL | given), 300)
 
 
+def record_and_call(changes, nodes="bc"):
+    """The caller's machine is a."""
+    record, machines = WrongClocks(), [SimpleNamespace(host=host) for host in f"a{nodes}"]
+    for host, at_s, error_s in changes:
+        record.note(host, at_s, at_s, error_s)
+    replica = SimpleNamespace(ranks=machines[:1], world=SimpleNamespace(nodes=machines[1:]))
+    return record, SimpleNamespace(began_s=10, ended_s=11, replica=replica)
+
+
 @pytest.mark.parametrize(
     ("changes", "has_three_votes", "doubt_s", "early_s", "late_s"),
     [
@@ -61,8 +70,20 @@ def test_a_planted_bug_is_caught(bug):
     ],
 )
 def test_only_dates_that_disagree_are_an_excuse(changes, has_three_votes, doubt_s, early_s, late_s):
-    record, call = WrongClocks(), SimpleNamespace(began_s=10, ended_s=11)
-    for host, at_s, error_s in changes:
-        record.note(host, at_s, at_s, error_s)
+    record, call = record_and_call(changes)
     assert record.doubt_s(call, has_three_votes) == doubt_s
-    assert (record.early_s, record.late_s) == (early_s, late_s)
+    assert (record.early_s(call), record.outvoted_s(call)) == (early_s, late_s)
+
+
+@pytest.mark.parametrize(
+    ("changes", "nodes"),
+    [
+        ([("a", 1, 60), ("b", 3, 60)], "bcde"),  # three of five are right
+        ([("a", 1, 60), ("b", 3, 60), ("b", 9, 0)], "bc"),  # it was over before the call
+        ([("a", 1, 60), ("b", 12, 60)], "bc"),  # it began afterwards
+        ([("a", 1, 60), ("z", 3, 60)], "bc"),  # another replica's machine has no vote
+    ],
+)
+def test_two_wrong_machines_excuse_no_late_hit_while_most_are_right(changes, nodes):
+    record, call = record_and_call(changes, nodes)
+    assert not record.outvoted_s(call)
