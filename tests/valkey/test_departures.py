@@ -3,12 +3,18 @@
 import os
 import signal
 import time
+from contextlib import nullcontext
+from unittest.mock import Mock, patch
 
 import pytest
 from cluster import eventually
 
+from kvpact.backends.valkey.backend import ValkeyBackend
+from kvpact.backends.valkey.errors import ServerError
 from kvpact.backends.valkey.location import parse_location
 from kvpact.backends.valkey.members import Members
+from kvpact.backends.valkey.server import Server
+from kvpact.net.tcp import TcpNetwork
 from kvpact.notes import write_note
 from tests.valkey.steps import (
     AT_ONCE,
@@ -145,3 +151,24 @@ def test_a_new_executor_joins_no_other_cluster_at_a_noted_address(cluster, start
     with pytest.raises(TimeoutError):
         rank.wait_ready(4)
     assert strangers[1].calls("cluster|nodes") and not strangers[1].calls("fcall")
+
+
+@pytest.mark.parametrize("is_seed", [False, True])
+def test_a_server_of_another_cluster_at_a_members_address_is_not_used(start, is_seed):
+    """K1170. The backend is told what it would have seen before that member died."""
+    store, strangers = start(2), start(2)
+    strangers[1].ask("CLUSTER", "RESET", "HARD")  # or it would have a member's name
+    taken, living = strangers[1].address, store[0].address
+    location = parse_location(f"valkey://{taken if is_seed else living}")
+    context = Mock(network=Mock(TcpNetwork, secrets=[b""], loop=Mock()), key_ids=b"")
+    with patch("kvpact.backends.valkey.backend.start_thread"):
+        backend = ValkeyBackend(location, context)
+    setup = store[0].connect()
+    backend._clients[living] = Mock(setup=setup)
+    backend.connected(living, setup)
+    with pytest.raises(ServerError, match="another cluster"):
+        Server(backend.location, taken, 30)
+    with Server(backend.location, store[1].address, 30):
+        del backend._clients[living]
+    with nullcontext() if is_seed else pytest.raises(ServerError, match="another cluster"):
+        Server(backend.location, taken, 30).__exit__()

@@ -2,7 +2,8 @@
 
 import logging
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import replace
 
 from kvpact.backends.base import Context
 from kvpact.backends.task import Task
@@ -32,6 +33,7 @@ class ValkeyBackend:
     settles_by_id = True
 
     def __init__(self, location: ValkeyLocation, context: Context) -> None:
+        location = replace(location, names_for=self._names_for)
         self.location, self.context = location, context
         self.nodes: Sequence[str] = location.seeds
         self.owners: Sequence[str] = Topology.of_one(location.seeds[0]).owners()  # by hash slot
@@ -117,6 +119,13 @@ class ValkeyBackend:
         setup = client.setup if client and client.admitted_s < dialled_s else None
         if setup and setup.process != process:
             self.context.listener.failed(node, "another server has its address", False)
+
+    def _names_for(self, address: str) -> Collection[str]:
+        """Any thread may ask. An address is only a hint, since another cluster's server may get a
+        dead member's. Only a seed can lead to another cluster, and only once no member answers."""
+        if not self._topology or (address in self.location.seeds and not self._answering()):
+            return ()
+        return self._topology.addresses.keys()
 
     def _answering(self) -> dict[str, str]:
         """Where each server has answered, by its name in the cluster. That outweighs what it says

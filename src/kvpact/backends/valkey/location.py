@@ -4,6 +4,7 @@ No message here repeats any part of it.
 """
 
 import os
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from importlib.util import find_spec
 from urllib.parse import quote, unquote
@@ -13,6 +14,12 @@ from kvpact.net.address import parse_addresses
 SCHEME, TLS_SCHEME = "valkey://", "valkeys://"
 TAGS_VARIABLE = "KVPACT_VALKEY_TAGS"
 
+_Names = Callable[[str], Collection[str]]
+
+
+def _no_names(address: str) -> Collection[str]:
+    return ()
+
 
 @dataclass(frozen=True)
 class ValkeyLocation:
@@ -20,6 +27,8 @@ class ValkeyLocation:
     user: str = field(default="", repr=False)
     password: str = field(default="", repr=False)
     uses_tls: bool = False
+    # The names in the cluster that a server at this address must belong to. With none, any will do.
+    names_for: _Names = field(default=_no_names, compare=False, repr=False)
 
     def url(self) -> str:
         login = f"{quote(self.user, safe='')}:{quote(self.password, safe='')}@"

@@ -4,7 +4,7 @@ import os
 import socket
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any
 
 from valkey import Connection, exceptions
@@ -59,7 +59,7 @@ class _Connection(Connection):
 
 
 class Server:
-    """One authenticated connection. Every method raises ServerError."""
+    """An authenticated connection, within the right cluster. Every method raises ServerError."""
 
     def __init__(
         self,
@@ -86,6 +86,12 @@ class Server:
         self._connection.uses_tls = location.uses_tls
         with self._explained():
             self._connection.connect()  # type: ignore[no-untyped-call]
+        with ExitStack() as on_failure:
+            on_failure.push(self)
+            names = location.names_for(address)
+            if names and self.topology().addresses.keys().isdisjoint(names):
+                raise ServerError("a server of another cluster has its address")
+            on_failure.pop_all()
 
     def __enter__(self) -> "Server":
         return self
