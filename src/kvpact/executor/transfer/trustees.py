@@ -11,8 +11,6 @@ from kvpact.backends.base import Notice
 from kvpact.executor.transfer.nodes import Nodes
 from kvpact.timing import BRIEF_WAIT_S, NODE_SILENCE_S
 
-MAX_UNTAKEN = 1024
-
 
 class _Untaken(Struct, gc=False):
     notice: Notice
@@ -28,8 +26,6 @@ class Trustees:
 
     def entrust(self, notice: Notice, addresses: list[str]) -> None:
         self.untaken[notice.offload.tag] = _Untaken(notice, addresses, self._now())
-        if len(self.untaken) > MAX_UNTAKEN:
-            self.forget(next(iter(self.untaken)))
 
     def forget(self, tag: bytes) -> None:
         self.untaken.pop(tag, None)

@@ -19,6 +19,7 @@ A withdrawal is owed in the same way, but to all nodes, since nothing notes wher
 
 from array import array
 from collections.abc import Callable
+from itertools import chain
 from math import inf
 
 from msgspec import Struct, field, msgpack
@@ -37,7 +38,6 @@ from kvpact.protocol.messages import Offload
 from kvpact.timing import CLOSING_S, COURIER_S
 
 _SOME_NODE = ""  # stands for those of a map that only a predecessor has seen
-MAX_UNDELIVERED = 1024  # verdicts of nodes that have left, and may return
 
 
 class _Entry(Struct, array_like=True, gc=False):
@@ -105,7 +105,8 @@ class Verdicts:
         self._knows_nodes = False
         self._members = nodes.members
         self._displaced = set(self._entries)  # whose writes may be at any node
-        # With since when. They stay in the table, though not among `_entries`.
+        # Of nodes that have left, with since when. They stay in the table, though not among
+        # `_entries`. Each was open when its node left, so the limit on open calls bounds them.
         self._undelivered: dict[bytes, tuple[float, Notice]] = {}
         self._voters = ranks, size
         self._abstentions: dict[bytes, Notice] = {}  # of those in `undecided` that have been sent
@@ -156,7 +157,7 @@ class Verdicts:
         self._note_members()
         while self._undelivered:
             since_s, _ = next(iter(self._undelivered.values()))
-            if len(self._undelivered) <= MAX_UNDELIVERED and self._loop.now - since_s < COURIER_S:
+            if self._loop.now - since_s < COURIER_S:
                 break
             self._give_up_oldest()
         for tag in sorted(self._awaiting_map):
@@ -323,12 +324,11 @@ class Verdicts:
     def _put(self, entry: _Entry) -> bool:
         """False if the table has no room for a new entry."""
         value = _encode(entry)
-        while self._undelivered and not self._table.has_room(value):
-            self._give_up_oldest()
         if not self._table.has_room(value):
             # A node that never returns must not stop all offloads. This process still owes them.
-            for old in self._debts:
-                if not self._entries[old].handle:
+            for old in chain(self._undelivered, self._debts):
+                is_reported = old not in self._entries or not self._entries[old].handle
+                if is_reported and old in self._table.entries:
                     self._table.remove(old)
                     if self._table.has_room(value):
                         break
@@ -352,6 +352,7 @@ class Verdicts:
         del self._undelivered[tag := next(iter(self._undelivered))]
         if tag not in self._entries:
             self._table.remove(tag)
+            self._trustees.forget(tag)
 
     def _has_map_for(self, tag: bytes) -> bool:
         """Whether its map is late enough to name every node that may have the writes."""
