@@ -6,7 +6,7 @@ State: Fixed
 
 **Cause.** The ledger had reached the disk while the node was idle, and the blocks later. The node resumed from that whole but old ledger, which listed another tenant's blocks where the erased bytes lay. A wipe spares what is listed.
 
-**Fix.** A note says whether the files were synced at a clean stop, or else in which boot, and with which inode, the blocks were last opened. After any other boot, or in a copy, the node checks each block against its checksums before it serves, and drops those that fail. See `node/volume/unsynced.py`.
+**Fix.** A note says in which boot, and with which files, the directory was last opened. A clean stop syncs the files and removes it. After any other boot, or in a copy, the node checks each block against its checksums before it serves, and drops those that fail. See `node/volume/unsynced.py`.
 
 | Option | Why not |
 |---|---|
@@ -16,7 +16,7 @@ State: Fixed
 
 **Test.** [test_unsynced.py](../../tests/store/test_unsynced.py). The test that found it can no longer set its scene, since the start's wipe has removed those bytes before the command runs.
 
-The first fix spared directories on a tmpfs and copies in the same boot. A second test showed the leak again with a copy that was made file by file. A copy that is written over the old files in place, in the same boot, still goes unnoticed.
+The first fix spared directories on a tmpfs and copies in the same boot. A second test showed the leak again with a copy that was made file by file. [K1350](K1350-going-back-leaves-a-directory-marked-synced.md) and [K1351](K1351-copy-in-place-is-not-checked.md) were two more holes.
 
-**Cost.** On a disk, a stop takes as long as the sync, and a start after a power cut as long as reading all blocks; neither was timed. Blocks with unequal slices are dropped if the node did not stop cleanly before a reboot or a copy.
+**Cost.** On a disk, a stop takes as long as the sync, and a start after a power cut as long as reading all blocks; neither was timed. Blocks with unequal slices are dropped if the node did not stop cleanly before a reboot or a copy ([K1354](K1354-unequal-slices-are-dropped.md)).
 A directory whose last user was 0.12 has no note, and is trusted once, as before.

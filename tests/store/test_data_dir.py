@@ -358,7 +358,7 @@ def test_the_format_of_each_level(data, level, version):
         volume.append_log(b"s" * 16, [retirement(OLD)])
     assert {p.name: (p.stat().st_mode & 0o777) for p in data.iterdir()} == {
         f"kvpact.{name}": 0o600
-        for name in ("json", "blocks", "ledger", "digest", "log", "note-use")
+        for name in ("json", "blocks", "ledger", "digest", "log", "note-use", "note-anchor")
     }
     assert json.loads((data / "kvpact.json").read_text()) == {
         "kvpact_data_version": version,

@@ -8,6 +8,7 @@ from durable import durable_node, opened
 
 from kvpact.node.volume import directory
 from kvpact.node.volume.directory import BLOCKS
+from kvpact.node.volume.unsynced import USE
 
 CAPACITY_BYTES = 1 << 20
 KEYS = [b"%d" % number for number in range(8)]
@@ -48,23 +49,40 @@ def test_after_a_power_cut_only_blocks_whose_bytes_are_there_are_listed(
     assert [blocks_in(data), blocks_in(data)] == [len(KEYS) - 1] * 2
 
 
-def test_so_it_is_in_a_copy_that_was_made_meanwhile(cluster, stalls, data):
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_so_it_is_in_a_copy_that_was_made_meanwhile(cluster, stalls, data, is_put_back):
+    """K1351, if it is written over the same files."""
     node, first = fill(cluster, stalls, data, 512)
     node.kill()
     copy = shutil.copytree(data, data.with_name("copy"))
     (copy / BLOCKS).write_bytes((copy / BLOCKS).read_bytes().replace(first, bytes(len(first))))
+    if is_put_back:
+        copy = shutil.copytree(copy, data, dirs_exist_ok=True)
     assert blocks_in(copy) == len(KEYS) - 1
 
 
-@pytest.mark.parametrize("runs_again", [False, True])
-def test_blocks_that_a_node_cannot_check_outlast_a_reboot_after_a_clean_stop(
-    cluster, stalls, data, monkeypatch, runs_again
-):
+def stop_with_unequal_slices(cluster, stalls, data):
     node, _ = fill(cluster, stalls, data, [256, 768])
     node.end_expected = True
     node.process.terminate()
-    assert node.process.wait(60) == 0
-    if runs_again:
-        assert blocks_in(data) == len(KEYS)
+    if node.process.wait(60):
+        pytest.fail("the node did not stop cleanly")
+
+
+def test_blocks_that_a_node_cannot_check_outlast_a_reboot_after_a_clean_stop(
+    cluster, stalls, data, monkeypatch
+):
+    stop_with_unequal_slices(cluster, stalls, data)
+    assert not (data / f"kvpact.note-{USE}").exists()  # K1350: 0.12 would leave it as it is
     reboot(monkeypatch)
-    assert blocks_in(data) == len(KEYS) * (not runs_again)
+    assert blocks_in(data) == len(KEYS)
+
+
+@pytest.mark.xfail(reason="K1354", strict=True, raises=AssertionError)
+def test_they_outlast_a_copy_of_an_idle_node(cluster, stalls, data):
+    stop_with_unequal_slices(cluster, stalls, data)
+    with opened(data, CAPACITY_BYTES) as index:
+        if index.published.blocks != len(KEYS):
+            pytest.fail("a restart has lost them")
+        copy = shutil.copytree(data, data.with_name("copy"))
+    assert blocks_in(copy) == len(KEYS)

@@ -1,6 +1,6 @@
-"""A data directory of release 0.12 or earlier does not say whether it was in use at a power cut,
-which can leave a whole ledger that is older than its blocks. A drive's copy is checked when it is
-read, so it takes the place of the restored one. Pure: no I/O and no clock.
+"""A data directory that release 0.12 or earlier has used looks like one that was closed cleanly,
+even after a power cut has left a whole ledger that is older than its blocks. A drive's copy is
+checked when it is read, so it takes the place of the restored one. Pure: no I/O and no clock.
 """
 
 from array import array

@@ -54,7 +54,7 @@ from kvpact.node.volume.notes import CLOCK, GUESS
 from kvpact.node.volume.resizing import resize
 from kvpact.node.volume.saved_logs import ROOM_BYTES, LogFile, SavedLogs, spare_path
 from kvpact.node.volume.timer import timer_by
-from kvpact.node.volume.unsynced import SYNCED, USE, drop_unsound
+from kvpact.node.volume.unsynced import ANCHOR, USE, drop_unsound
 from kvpact.node.volume.volume import NO_ID, earlier_guess, only_id
 from kvpact.node.volume.write_through import STEP_BYTES, write_through
 from kvpact.protocol.version import ENDS_LEVEL, LEVEL, NAMES_LEVEL, OLDEST_LEVEL, TERMS_LEVEL
@@ -212,7 +212,7 @@ class DataDirectory(ExitStack):
             for name in self._sizes:
                 with self._folder.open(name) as file:
                     os.fsync(file.fileno())
-            self.write_note(USE, SYNCED)
+            self._folder.remove(f"kvpact.note-{USE}")
 
     def date_files(self) -> None:
         """If they have changed. Backups go by their times, which writes to a mapping leave."""
@@ -293,7 +293,7 @@ class DataDirectory(ExitStack):
         last_use = self._last_use()
         with self._folder.open(BLOCKS) as blocks:
             is_on_disk = not is_in_memory(blocks.fileno())
-            if last_use not in (b"", SYNCED, self._this_use()):
+            if last_use not in (b"", self._this_use()):
                 log.info("checking the blocks in %s, which was not closed cleanly", self.path)
                 if lost := drop_unsound(self._map_ledger(), blocks.fileno(), self._capacity_bytes):
                     log.warning("dropping %d blocks that fail the check", lost)
@@ -301,7 +301,9 @@ class DataDirectory(ExitStack):
         return self.ledger.load()._replace(may_be_stale=is_on_disk and not last_use)
 
     def _this_use(self) -> bytes:
-        return f"{boot_id()} {(self._folder.held / BLOCKS).stat().st_ino}".encode()
+        """No copy can set the time at which a file's status changed, even over that very file."""
+        anchor = self._folder.status(f"kvpact.note-{ANCHOR}")
+        return f"{boot_id()} {anchor and (anchor.st_ino, anchor.st_ctime_ns)}".encode()
 
     def _last_use(self) -> bytes:
         with suppress(OSError):
@@ -310,11 +312,10 @@ class DataDirectory(ExitStack):
 
     def _note_use(self) -> None:
         """Before anything is written to the blocks."""
-        if self._last_use() != (use := self._this_use()):
-            try:
-                self.write_note(USE, use)
-            except OSError:  # a full disk must not leave SYNCED there
-                self._folder.remove(f"kvpact.note-{USE}")
+        with suppress(OSError):  # a full disk must not keep the node from serving
+            if self._last_use() != self._this_use():
+                self.write_note(ANCHOR, b"")
+                self.write_note(USE, self._this_use())
 
     def _check_sizes(self, sizes: dict[str, int]) -> None:
         for name, size in sizes.items():

@@ -3,7 +3,7 @@
 Its files are mapped, and reach a disk or a copy in any order. So a whole ledger may be older or
 newer than the blocks. It would confirm offloads whose bytes are gone, and shield an erased tenant's
 bytes from the wipe. One rule: a ledger counts only if it was synced with the blocks, or was last
-used with that very file in this boot. Any other keeps only the blocks that match their checksums.
+used with those very files in this boot. Any other keeps only the blocks that match their sums.
 """
 
 import os
@@ -15,8 +15,8 @@ from kvpact.node.memory.soundness import is_surely_sound
 from kvpact.node.volume.ledger import Ledger
 from kvpact.node.volume.resizing import read_all
 
-USE = "use"  # the note: SYNCED, or the boot and the inode with which the blocks were last opened
-SYNCED = b"synced"
+USE = "use"  # the note that names the boot and the anchor. A clean stop removes it
+ANCHOR = "anchor"  # an empty note that nothing else touches, so that a copy shows in its status
 
 
 def drop_unsound(ledger: Ledger, blocks_fd: int, capacity_bytes: int) -> int:
