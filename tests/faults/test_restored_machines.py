@@ -2,6 +2,7 @@
 its ban."""
 
 import json
+import os
 import shutil
 import time
 from unittest.mock import Mock
@@ -226,18 +227,61 @@ def test_copies_of_withheld_blocks_are_withheld_too(cluster, tmp_path, is_banned
     eventually(lambda: not restored.stats().blocks if is_banned else hits(reader, keys) >= held)
 
 
-def test_a_volume_that_is_put_back_to_a_snapshot_serves_nothing_erased(cluster, tmp_path):
-    """K1156. A snapshot of a device keeps inodes and their times, and so the seals in its files."""
+@pytest.mark.parametrize("has_lost_its_seal", [False, True])
+def test_a_volume_that_is_put_back_to_a_snapshot_serves_nothing_erased(
+    cluster, tmp_path, has_lost_its_seal
+):
+    """K1156 and K1353. A snapshot keeps inodes and their times, and so the seals in its files."""
     node, other = (machine(cluster, tmp_path / name) for name in "ab")
     _, exact = store_some(cluster, tenant="acme")
-    restore = back_up(node)
+    restore, log = back_up(node), tmp_path / "a/data" / LOG
+    if has_lost_its_seal:
+        node.kill(), log.touch(), node.start()
     from_afar(tmp_path, cluster.store, *BANS["erase"])
     other.kill(), restore()
-    log = tmp_path / "a/data" / LOG
     LogFile(log).seal(content := log.with_suffix(".note-seal").read_bytes().partition(b" ")[2])
     assert LogFile(log).sealed == content != b""
     node.start()
     assert node.stats().blocks and not hits(replica_of(cluster), exact)
+
+
+def test_a_restored_drive_is_not_trusted_for_the_seal_in_the_cache_folder(cluster, tmp_path):
+    """K1298. That folder goes by the address, so its seal may be another node's."""
+    drive = quiet_folder(cluster)
+    node, other = cluster.node("4MiB", *disk_flags(drive)), cluster.node()
+    _, keys = store_some(cluster)
+    eventually(lambda: node.stats().disk_blocks == node.stats().blocks)
+    stop(node), other.kill()
+    for path in drive.iterdir():
+        path.write_bytes(path.read_bytes())
+    node.start()
+    eventually(lambda: node.stats().disk_blocks)
+    assert not hits(replica_of(cluster), keys)
+
+
+@pytest.mark.parametrize(
+    ("sealed", "is_served", "is_whole"),
+    [
+        (b'{"own_s":50.0,"vouched_s":{}}', True, False),
+        (b'{"own_s":90.0,"vouched_s":{}}', False, False),
+        (b'{"own_s":90.0,"vouched_s":{"c3RvcmU=":0.0}}', True, True),
+        (b"", False, False),
+    ],
+)
+def test_the_first_start_knows_as_much_as_the_last_release_did(sealed, is_served, is_whole):
+    """K1352. A second such start may be on a snapshot, and takes nothing over."""
+    notes, node_id = Mock(read_note=lambda _: b'{"born_s":50.0}'), os.urandom(16)
+
+    def start():
+        node, mounts = Mock(volume_id=node_id), Mock(seals=set(), are_all_read=True)
+        node.timer.with_date = lambda: (9000.0, 100.0)
+        node.index.published.revoked = log = Log()
+        node.context.quarantine = quarantine = Quarantine(log)
+        resume(node, notes, Mock(sealed=sealed, is_new=False), mounts, had_files=True, level=0)
+        quarantine._seal.close()
+        return quarantine.serves(b"store", [1]), quarantine.is_whole(b"store")
+
+    assert [start(), start()] == [(is_served, is_whole), (False, False)]
 
 
 def test_a_log_that_is_whole_only_since_some_date_frees_nothing(cluster, tmp_path):

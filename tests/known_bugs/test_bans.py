@@ -60,3 +60,15 @@ def test_a_list_serves_its_blocks_after_all_nodes_rebooted_and_one_stays_away(
     replica = cluster.replica(ranks=1, slots=64)
     assert node.stats().blocks
     promised(any(replica.run("reload", keys, range(64)).ok))
+
+
+@open_bug("K1352")
+def test_a_rebooted_node_serves_its_blocks_though_another_has_never_run(cluster, tmp_path):
+    node, _ = (machine(cluster, tmp_path / name) for name in "ab")
+    cluster.add_node("4MiB")
+    replica = cluster.replica(ranks=1, slots=64)
+    stored = sum(replica.run("offload", keys := new_keys(64), range(64)).ok)
+    replica.close(), back_up(node)(), node.start()
+    replica = cluster.replica(ranks=1, slots=64)
+    assert node.stats().blocks
+    promised(sum(replica.run("reload", keys, range(64)).ok) == stored)

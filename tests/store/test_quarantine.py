@@ -16,13 +16,19 @@ from kvpact.node.quarantine.withholding import Quarantine
 from kvpact.protocol.revocations import Log
 from kvpact.protocol.version import ENDS_LEVEL
 
-OTHER_STORE, TOKEN = b"o" * 16, b"t" * 16
+OTHER_STORE, NODE, TOKEN = b"o" * 16, b"n" * 16, b"t" * 16
+
+
+def with_old(seal):
+    seal.begin(TOKEN, has_old=True)
+    return seal
 
 
 def doubting(name, date=0.0):
+    """The giver, `a`, has had files. The taker has begun empty."""
     side = Side(name)
     side.date = date
-    side.quarantine.resume(1.0, Seal())
+    side.quarantine.resume(1.0, with_old(Seal()) if name == "a" else Seal())
     return side
 
 
@@ -50,9 +56,10 @@ def test_a_copy_is_as_old_as_its_giver_says_whatever_the_timers(takers_date):
     giver, taker, rng = doubting("a"), doubting("b", takers_date), Random(0)
     old, new = run_of(rng, 5), run_of(rng, 5)
     old_stamps, new_stamps = giver.store(old, 1), store_new(giver, new)
+    own_stamps = store_new(taker, own := run_of(rng, 2))
     hand_all_over(giver, taker)
     assert shown(taker.index, taker.quarantine, old + new) == [0] * 5 + new_stamps
-    assert taker.quarantine.may_withhold(STORE)
+    assert shown(taker.index, taker.quarantine, own) == own_stamps
     taker.quarantine.vouch(STORE)
     assert shown(taker.index, taker.quarantine, old + new) == old_stamps + new_stamps
 
@@ -77,7 +84,7 @@ def test_to_a_node_of_the_last_release_a_withheld_write_is_older_than_its_start(
 def test_an_old_write_hides_no_new_one_that_has_an_earlier_time():
     """K1201. The timer has gone back to its last note."""
     index, blocks = Index(1 << 20), run_of(Random(0), 2)
-    (quarantine := Quarantine(Log())).resume(1.0, Seal())
+    (quarantine := Quarantine(Log())).resume(1.0, with_old(Seal()))
     old, new = [1 << 62, (1 << 62) + 1], [5 << 60, (5 << 60) + 1]
     hand_over(index, blocks, old, written_s=60.0)
     hand_over(index, blocks, new, written_s=1.0)
@@ -91,7 +98,7 @@ def test_marks_are_forgotten_with_their_blocks_and_no_sooner(seed, monkeypatch, 
     """K1187."""
     monkeypatch.setattr(withholding, "SPARE_MARKS", 8)
     side, rng, steps = Side("a"), Random(seed), iter(())
-    quarantine, seal = side.quarantine, SealInMemory(TOKEN, True, tmp_path)
+    quarantine, seal = side.quarantine, with_old(SealInMemory(NODE, tmp_path))
     quarantine.resume(1.0, seal)
     old = side.store(run_of(rng, 3), 1)
     kept, passing = store_new(side, run_of(rng, 3)), []
@@ -110,25 +117,23 @@ def test_marks_are_forgotten_with_their_blocks_and_no_sooner(seed, monkeypatch, 
         assert quarantine.serves(STORE, held) and not quarantine.serves(STORE, old[:1])
     assert next(tmp_path.iterdir()).stat().st_size < 4000
     seal.close()
-    (restarted := Quarantine(Log())).resume(1.0, seal := SealInMemory(TOKEN, False, tmp_path))
+    (restarted := Quarantine(Log())).resume(1.0, seal := SealInMemory(NODE, tmp_path))
     seal.close()
     assert restarted.serves(STORE, held) and not restarted.serves(STORE, old[:1])
 
 
 def test_a_seal_that_is_cut_anywhere_only_withholds_more(tmp_path):
-    (first := Quarantine(Log())).resume(1.0, seal := SealInMemory(TOKEN, True, tmp_path))
+    (first := Quarantine(Log())).resume(1.0, seal := with_old(SealInMemory(NODE, tmp_path)))
     first.vouch(OTHER_STORE)
     new, old = [n << 32 for n in range(1, 6)], [0, 7 << 32]
     for some in (new[:2], new[2:]):
         first.note_new(STORE, array("Q", some))
     seal.close()
     data, counts = (path := next(tmp_path.iterdir())).read_bytes(), []
-    for length in range(9, len(data) + 1):
+    for length in range(25, len(data) + 1):
         path.write_bytes(data[:length])
         for _ in range(2):  # and what it adds then is read by the next
-            (next_one := Quarantine(Log())).resume(
-                1.0, seal := SealInMemory(TOKEN, False, tmp_path)
-            )
+            (next_one := Quarantine(Log())).resume(1.0, seal := SealInMemory(NODE, tmp_path))
             has_added = next_one.serves(STORE, [9 << 32])
             next_one.note_new(STORE, [9 << 32])
             seal.close()
@@ -139,16 +144,14 @@ def test_a_seal_that_is_cut_anywhere_only_withholds_more(tmp_path):
 
 
 def test_a_seal_is_of_one_running_node(tmp_path):
-    seal = SealInMemory(TOKEN, True, tmp_path)
+    seal = with_old(SealInMemory(NODE, tmp_path))
     with pytest.raises(BlockingIOError):
-        SealInMemory(TOKEN, False, tmp_path)
-    seal.remove()
-    with pytest.raises(FileNotFoundError):
-        SealInMemory(TOKEN, False, tmp_path)
+        SealInMemory(NODE, tmp_path)
+    seal.close()
 
 
 def test_a_write_is_new_only_for_the_store_that_brought_it():
-    (quarantine := Quarantine(Log())).resume(1.0, Seal())
+    (quarantine := Quarantine(Log())).resume(1.0, with_old(Seal()))
     quarantine.note_new(STORE, [1 << 62])
     quarantine.vouch(STORE)
     assert not quarantine.serves(OTHER_STORE, [1 << 62])

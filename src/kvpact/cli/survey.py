@@ -1,6 +1,6 @@
 """How each node of a store is doing, from its own counters and the map."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from statistics import fmean
 from typing import TYPE_CHECKING
 
@@ -95,7 +95,7 @@ class Survey:
         culprits = {
             node for each in replies if isinstance(each, NodeStats) for node in each.foreign_bans_on
         }
-        nodes, withholding = [], _withholding(members, outcomes, self._earlier)
+        nodes = []
         for node in members.nodes:
             outcome = None if node.health == "evicted" else outcomes.get(node.address)
             if isinstance(outcome, NodeStats):
@@ -108,10 +108,9 @@ class Survey:
                 node = structs.replace(node, health="down", cause=cause)
             if node.address in culprits:
                 node = _degraded(node, FOREIGN_BANS)
-            if node.address in withholding:
-                node = _degraded(node, withholding[node.address])
             nodes.append(node)
-        self._earlier = {a: o for a, o in outcomes.items() if isinstance(o, NodeStats)}
+        answers = {a: o for a, o in outcomes.items() if isinstance(o, NodeStats)}
+        nodes, self._earlier = list(_note_withholding(nodes, answers, self._earlier)), answers
         hit_ratios = _hit_ratios(self._earlier.values())
         return structs.replace(members, nodes=nodes, hit_ratios=hit_ratios)
 
@@ -136,23 +135,23 @@ def _degraded(node: NodeStatus, cause: str) -> NodeStatus:
     return structs.replace(node, health=health, cause="; ".join(filter(None, [node.cause, cause])))
 
 
-def _withholding(
-    members: StoreStatus, outcomes: Mapping[str, object], earlier: Mapping[str, NodeStats]
-) -> dict[str, str]:
-    """The nodes for whose sake blocks are withheld, each with why. It says nothing of a node that
-    only awaits its first replica, which vouches for it before its first request."""
-    answers = {node: each for node, each in outcomes.items() if isinstance(each, NodeStats)}
-    away = [node.address for node in members.nodes if node.address not in answers]
+def _note_withholding(
+    nodes: list[NodeStatus], answers: Mapping[str, NodeStats], earlier: Mapping[str, NodeStats]
+) -> Iterator[NodeStatus]:
+    """Adds a cause to those for whose sake blocks are withheld. It says nothing of a node that only
+    awaits its first replica, which vouches for it before its first request."""
     # A node of an earlier release does not say.
     may_be_whole = any(each.has_whole_log or each.level < LEVEL for each in answers.values())
-    doubting = {node: each for node, each in answers.items() if each.may_withhold}
-    if away and doubting and not may_be_whole:
-        return dict.fromkeys(away, IS_AWAITED)
-    return {
-        node: AWAITS_REPLICA
-        for node, each in doubting.items()
-        if each.withheld > earlier.get(node, each).withheld
-    }
+    doubting = {address: each for address, each in answers.items() if each.may_withhold}
+    are_awaited = doubting and not may_be_whole and not all(node.stats for node in nodes)
+    for node in nodes:
+        now = doubting.get(node.address) if node.stats else None
+        if are_awaited:
+            yield node if node.stats else _degraded(node, IS_AWAITED)
+        elif now and now.withheld > earlier.get(node.address, now).withheld:
+            yield _degraded(node, AWAITS_REPLICA)
+        else:
+            yield node
 
 
 def _members_in(snapshot: "Snapshot") -> StoreStatus:

@@ -44,7 +44,9 @@ class Sealing:
         return self._rounds.edits and self._quarantine.is_whole(self._store_id)
 
     def _is_asker(self) -> bool:
-        return self._quarantine.may_withhold(self._store_id) and not self._member.trouble
+        """An editor with no old write asks too, or no node might be left to write the seal anew."""
+        is_wanted = self._quarantine.may_withhold(self._store_id) or self._rounds.edits
+        return is_wanted and not (self._quarantine.is_whole(self._store_id) or self._member.trouble)
 
     def _keep_trying(
         self, step: Callable[[EtcdSeal], None], goes_on: Callable[[], bool], to: Client, name: str

@@ -19,7 +19,7 @@ from kvpact.keys.identity import ID_BYTES
 
 MEMORY = Path("/dev/shm")
 
-_HEADER = struct.Struct("<Q?")  # as in `Seal`
+_HEADER = struct.Struct(f"<{ID_BYTES}sQ?")  # as in `Seal`
 _RECORD = struct.Struct(f"<{ID_BYTES}sQ")
 
 Record = tuple[bytes, Collection[int]]
@@ -28,8 +28,15 @@ Record = tuple[bytes, Collection[int]]
 class Seal:
     """One that is kept nowhere."""
 
+    token = b""  # of the last start that found no seal. Empty if there was none in this boot
     ban_count = 0  # of those that were in force. Files with fewer have been put back
-    has_old = False  # whether the node may have writes that it withholds
+    has_old = False  # whether the node has, or had, writes that are not new
+
+    def begin(self, token: bytes, has_old: bool) -> None:
+        """In place of all that it had."""
+        self.clear()
+        self.token = token
+        self.update(0, has_old)
 
     def read(self) -> Iterator[Record]:
         return iter(())
@@ -45,21 +52,18 @@ class Seal:
 
 
 class SealInMemory(Seal):
-    def __init__(self, token: bytes, is_new: bool, folder: Path = MEMORY) -> None:
-        """Raises OSError if it cannot be made, is gone, or belongs to a running node."""
-        self._path, self._end = folder / f"kvpact-seal-{token.hex()}", _HEADER.size
-        flags = os.O_RDWR | os.O_NOFOLLOW | (os.O_CREAT | os.O_EXCL) * is_new
-        self._file = open(os.open(self._path, flags, 0o600), "r+b", buffering=0)  # noqa: SIM115
+    def __init__(self, node_id: bytes, folder: Path = MEMORY) -> None:
+        """Raises OSError if it cannot be made, or belongs to a running node."""
+        path, self._end = folder / f"kvpact-seal-{node_id.hex()}", _HEADER.size
+        fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
+        self._file = open(fd, "r+b", buffering=0)  # noqa: SIM115
         try:
-            fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            if os.fstat(self._file.fileno()).st_uid != os.geteuid():
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if os.fstat(fd).st_uid != os.geteuid():
                 raise PermissionError("anybody can make files there")
-            if is_new:
-                self._file.write(bytes(_HEADER.size))
-            elif len(header := self._file.read(_HEADER.size)) == _HEADER.size:
-                self.ban_count, self.has_old = _HEADER.unpack(header)
-            else:
-                raise FileNotFoundError("it was never written")
+            os.posix_fallocate(fd, 0, _HEADER.size)
+            token, self.ban_count, self.has_old = _HEADER.unpack(os.pread(fd, _HEADER.size, 0))
+            self.token = token if any(token) else b""
         except OSError:
             self._file.close()
             raise
@@ -79,7 +83,7 @@ class SealInMemory(Seal):
     def update(self, ban_count: int, has_old: bool) -> None:
         """In place, so it needs no room."""
         super().update(ban_count, has_old)
-        os.pwrite(self._file.fileno(), _HEADER.pack(ban_count, has_old), 0)
+        os.pwrite(self._file.fileno(), _HEADER.pack(self.token, ban_count, has_old), 0)
 
     def add(self, store_id: bytes, windows: Collection[int]) -> None:
         record = _RECORD.pack(store_id, len(windows)) + array("Q", windows).tobytes()
@@ -94,7 +98,3 @@ class SealInMemory(Seal):
 
     def close(self) -> None:
         self._file.close()
-
-    def remove(self) -> None:
-        self._path.unlink(missing_ok=True)
-        self.close()

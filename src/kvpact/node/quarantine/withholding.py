@@ -1,8 +1,8 @@
 """Withholds a node's old writes while its log may lack a ban, as `protocol/vouching.py` describes.
 Pure: no I/O and no clock.
 
-Until its log is whole, the node marks each new write as it comes, and takes all others for old. So
-a mark that is lost costs a miss, and never serves a banned block.
+Until its log is whole, the node marks each new write as it comes. Once it has any old one, it
+takes all without a mark for old. So a lost mark costs a miss, and never serves a banned block.
 
 Nothing is dropped. Readers pass over the old writes, and offloads store others beside them.
 """
@@ -49,7 +49,6 @@ class Quarantine:
         return store_id in self._whole or self.doubted_s == ALWAYS or not store_id
 
     def may_withhold(self, store_id: bytes) -> bool:
-        """For operators. It may be wrong to say yes."""
         return self._seal.has_old and not self.is_whole(store_id)
 
     def vouch(self, store_id: bytes) -> None:
@@ -80,13 +79,13 @@ class Quarantine:
                 self._seal.add(store_id, windows)
 
     def note_old(self) -> None:
-        """The node has writes that are not new."""
+        """Before the node takes a write that is not new."""
         if not self._seal.has_old:
             self._seal.update(self._seal.ban_count, True)
 
     def serves(self, store_id: bytes, stamps: Iterable[int]) -> bool:
         """All of these writes."""
-        return self.is_whole(store_id) or _windows(stamps) <= self._marks[store_id]
+        return not self.may_withhold(store_id) or _windows(stamps) <= self._marks[store_id]
 
     def withholds(self, store_id: bytes, stamps: Iterable[int]) -> bool:
         """Any of these writes, from a request."""
