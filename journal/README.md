@@ -146,6 +146,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Telling a request that older blocks outlast its expiry](engine-expiry.md)
 - [Moving a shared prefix once](shared-transfers.md)
 - [Four rules for the engines](engine-rules.md)
+- [Code and weights that change unseen](unseen-changes.md)
 
 ## Checking
 

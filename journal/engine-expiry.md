@@ -1,5 +1,7 @@
 # Telling a request that older blocks outlast its expiry
 
+Since 0.13 vLLM asks when it answers, and not when the request arrives: see [the four rules](engine-rules.md).
+
 **Problem.** [A write's expiry never changes](fixed-expiries.md), so a request's `expire_s` no longer reaches the blocks that it hits. Clients that relied on that must hear of it. But a match takes no expiry, and an engine offloads no block that it has found.
 
 **vLLM.**

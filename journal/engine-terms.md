@@ -19,5 +19,5 @@ Both engines' endpoints may drop the terms before the scheduler sees them, so th
 
 Two caveats stay:
 
-- **X29, weights that change past the engine's calls.** A step with such a write and one without make the same calls, and only hashing all weights in each step tells them apart. Tensors' version counters are untried, and would miss writes through `.data` or from another process.
+- **X29, weights that change past the engine's calls.** A step with such a write and one without make the same calls, and only hashing all weights in each step tells them apart. [A sample of the weights](unseen-changes.md) now finds most such writes.
 - **X37, an erased block that is stored again.** That takes a new request of the same tenant with the same tokens, which would store the same block if it were computed.

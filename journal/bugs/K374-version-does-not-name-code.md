@@ -16,5 +16,5 @@ walked a large editable library once for each imported name, and split equal edi
 **Test.** `test_a_plugins_helpers_and_the_releases_that_it_requires_count` in `tests/engines/test_adapters.py`.
 
 **Cost.** Servers with plugins, or whose model's own code imports a library, start with an empty cache once.
-Different builds of one version no longer share. A file that is edited in place after an ordinary install is still
-not seen.
+Different builds of one version no longer share. A file that is edited in place after an ordinary install was
+not seen until [K1180](K1180-other-code-or-weights-share-blocks.md).

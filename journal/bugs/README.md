@@ -763,7 +763,13 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1292](K1292-restart-gives-blocks-again.md) | Fixed | After a join, a restart of the old node makes the new one evict newer blocks |
 | [K1295](K1295-drain-evicts-beside-an-empty-drive.md) | Fixed | A drain evicts from a node's old drive while its added drives are empty |
 | [K1170](K1170-address-leads-to-another-cluster.md) | Fixed | A dead Valkey member's address leads to another cluster |
+| [K1180](K1180-other-code-or-weights-share-blocks.md) | Fixed | Servers with different code or weights shared blocks |
 | [K1186](K1186-returning-node-lacks-verdicts.md) | Fixed | A returning node gets only the last 1,024 verdicts that it missed |
+| [K1283](K1283-one-path-two-adapters.md) | Fixed | vLLM servers whose different adapters had one name and path shared blocks |
+| [K1325](K1325-write-of-a-few-tensors.md) | Open | A write of a few tensors past the engine's calls goes unseen |
+| [K1326](K1326-sglang-twin-goes-untold.md) | Open | A short SGLang answer does not tell of outlasting pages that were stored after its prefetch |
+| [K1327](K1327-pages-of-another-backend.md) | Fixed | SGLang stored pages that may rest on another backend's |
+| [K1328](K1328-decoder-of-videos.md) | Fixed | vLLM servers that decode videos differently had one identity |
 | [K1350](K1350-going-back-leaves-a-directory-marked-synced.md) | Fixed | After going back to 0.12, a data directory says for good that it is synced |
 | [K1351](K1351-copy-in-place-is-not-checked.md) | Fixed | A copy of a busy node that is put back in place is not checked |
 | [K1354](K1354-unequal-slices-are-dropped.md) | Open | The check of a data directory drops all blocks whose slices differ in size |

@@ -46,6 +46,7 @@ from sglang.srt.sampling.sampling_params import SamplingParams
 from sglang.srt.server_args import ServerArgs
 from transformers import PretrainedConfig
 
+from kvpact.adapters.code import digest_code
 from kvpact.adapters.terms import EngineTerms
 from kvpact.harness.cluster import local_store
 from kvpact.lifetime import exit_with_parent
@@ -83,6 +84,7 @@ class Replica:
     def __init__(self, store, *, ranks=8, rank_class=None, **settings):
         self._directory = tempfile.TemporaryDirectory()
         self._pipes, self._processes = [], []
+        digest_code(torch.nn.Identity())  # which reads every library once, and not in each rank
         context = multiprocessing.get_context("fork")  # importing SGLang takes 10 s and 600 MB
         for _ in range(ranks):
             ours, theirs = context.Pipe()
@@ -415,6 +417,10 @@ class Rank:
 
     def attach(self):
         return self.tree.attach_storage_backend("dynamic", self.extra_config, "tiny")
+
+    def attach_another(self, folder):
+        with patch.dict(os.environ, SGLANG_HICACHE_FILE_BACKEND_STORAGE_DIR=folder):
+            return self.tree.attach_storage_backend("file", None, "tiny")
 
     def add_pool(self, name):
         self.controller.storage_backend.register_mem_host_pool_v2(object(), name)

@@ -8,18 +8,22 @@ import os
 import random
 import subprocess
 import sys
+from base64 import urlsafe_b64encode
+from hashlib import sha256
 from pathlib import Path
 from types import SimpleNamespace
 from zipfile import ZipFile, ZipInfo
 
 import pytest
 import torch
+from open_bugs import open_bug, promised
 
 from kvpact import Reason
 from kvpact.adapters import fingerprint
 from kvpact.adapters.fingerprint import fingerprint_rank, fingerprint_replica, weights_of
 from kvpact.adapters.identity import digest_settings, join_ranks, list_settings, shown_settings
 from kvpact.adapters.recipes import Publisher, SglangRecipe
+from kvpact.adapters.samples import WeightSamples
 from kvpact.adapters.terms import UnkeptTerms
 
 
@@ -269,6 +273,78 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
     edits = "kernel", "linked", "table", "relative", "relinked", "editable", "rebuilt"
     edits += "zipped", "in_namespace", "hiding"
     assert [edit for edit in edits if digest_with(edit, **{edit: "EDITED = 1"}) == first] == []
+
+
+def digest_among(folder, files, installed=()):
+    """`installed` has each library's files as its installer found them."""
+    for name, text in dict(installed).items():
+        sha = urlsafe_b64encode(sha256(text.encode()).digest()).decode().rstrip("=")
+        about = f"{(library := name.partition('/')[0])}-1.dist-info"
+        record = {f"{about}/RECORD": f"{name},sha256={sha},{len(text)}", name: text}
+        files = record | {f"{about}/METADATA": f"Name: {library}\nVersion: 1"} | files
+    for name, text in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(text)
+    command = [sys.executable, "-c", DIGEST_OF_ACME, "layer"]
+    return subprocess.check_output(command, cwd=folder)
+
+
+def acme(layer="class Layer(torch.nn.Module): ..."):
+    return {"acme/__init__.py": "", "acme/model.py": f"import torch\n{layer}"}
+
+
+def test_a_library_that_is_edited_in_place_counts_and_one_that_is_only_there_does_not(tmp_path):
+    installed, hot_fix = {"kernels/__init__.py": "SCALE = 1"}, {"kernels/__init__.py": "SCALE = 8"}
+    first = digest_among(tmp_path / "first", acme(), installed)
+    assert digest_among(tmp_path / "without it", acme()) == first
+    assert digest_among(tmp_path / "edited", acme() | hot_fix, installed) != first
+
+
+def test_another_build_of_the_engine_counts(tmp_path):
+    def digest_with(rope):
+        files = acme("from sglang.layers import Layer") | {"sglang/__init__.py": ""}
+        files |= {"sglang/layers.py": "import torch\nclass Layer(torch.nn.Module): ..."}
+        return digest_among(tmp_path / str(len(list(tmp_path.iterdir()))), files, rope)
+
+    first = digest_with({"sglang/rope.py": "SCALE = 1"})
+    assert digest_with({"sglang/rope.py": "SCALE = 1"}) == first
+    assert digest_with({"sglang/rope.py": "SCALE = 8"}) != first
+
+
+def test_a_module_that_is_imported_by_a_computed_name_counts(tmp_path):
+    files = acme() | {"acme/late.py": "def run(kind): return __import__(kind + '_rope')"}
+    first, same, edited = (
+        digest_among(tmp_path / str(number), files | {"fast_rope.py": f"SCALE = {scale}"})
+        for number, scale in enumerate([1, 1, 8])
+    )
+    assert first == same != edited
+
+
+def samples_notice(write):
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(*(torch.nn.Linear(512, 8) for _ in range(100))).bfloat16()
+    samples = WeightSamples([model])
+    assert not samples.check()()
+    write(model)
+    return samples.check()()
+
+
+def test_samples_notice_a_step_of_training_that_changes_one_weight_in_a_hundred():
+    def train(model):
+        for weight in model.parameters():
+            weight.data.view(torch.int16).add_(torch.rand(weight.shape) < 0.01)
+
+    assert samples_notice(train)
+
+
+def test_samples_notice_weights_that_are_replaced():
+    assert samples_notice(lambda model: [setattr(each, "weight", None) for each in model])
+    assert samples_notice(lambda model: model.float())
+
+
+@open_bug("K1325")
+def test_samples_notice_a_write_of_one_tensor():
+    promised(samples_notice(lambda model: model[1].weight.data.zero_()))
 
 
 def test_a_large_file_of_a_plugin_is_not_read_into_memory(tmp_path):

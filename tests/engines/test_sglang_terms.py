@@ -11,6 +11,7 @@ import torch
 from cluster import eventually
 from engines import sglang_rig as rig
 from engines.floods import Flood
+from open_bugs import open_bug, promised
 from prometheus_client import REGISTRY
 from sglang.srt.managers.req_types import FINISH_LENGTH
 from sglang.srt.managers.scheduler_components.output_streamer import (
@@ -79,6 +80,16 @@ class Rank(rig.Rank):
         TokenizerManager._handle_batch_output(manager, batch).close()
         assert batch.finished_reasons == [FINISH_LENGTH(1).to_json()]
         return visit.answer._error
+
+    def ask_as_the_scheduler_does(self, prompt, pages):
+        """SGLang's tree decides whether to prefetch. The request then ends."""
+        req, key = self._request(prompt, None, {"pages": pages})
+        root = self.tree.match_prefix(rig.MatchPrefixParams(key=key)).last_device_node
+        self.tree.prefetch_from_storage(req.cache_request_handle, root, key.token_ids, None, [])
+        if self.tree.ongoing_prefetch:
+            self.controller.prefetch_hit_queue.get(timeout=rig.REPLY_TIMEOUT_S)
+        self._end(req, key)
+        return req.told
 
     def begin(self, prompt, arguments):
         self._begun = self._request(prompt, arguments, {})
@@ -322,6 +333,21 @@ def test_pages_no_longer_outlast_once_they_are_stored_anew(server, erase):
     assert (found(hasty, 1), hasty.end(1, None)) == (STORED, [OUTLASTED] * 2)
     erase("acme")
     assert (found(hasty, 1), hasty.serve(1)) == (COLD, [""] * 2)
+
+
+def test_the_first_answer_to_a_short_prompt_is_told_too(server):
+    server().serve(1)
+    assert server(expire_s=600).ask_as_the_scheduler_does(1, 2) == [OUTLASTED] * 2
+
+
+@open_bug("K1326")
+def test_a_twin_that_another_server_stores_after_the_prefetch_is_told_of(server):
+    lasting, hasty = server(), server(expire_s=600)
+    assert found(hasty, 1) == COLD
+    lasting.serve(1)
+    told = hasty.serve(1)
+    assert hasty.end(1, None) == [OUTLASTED] * 2  # as its backup has found
+    promised(told == [OUTLASTED] * 2)
 
 
 def test_an_embedding_is_told_what_only_the_scheduler_knows(server):

@@ -223,6 +223,16 @@ def test_an_update_while_detached_is_seen(server):
     assert saves(server, 1, "new")
 
 
+def test_nothing_is_stored_on_top_of_what_another_backend_may_have_loaded(server, tmp_path):
+    server.detach()
+    assert all(ok for ok, _ in server.attach_another(str(tmp_path)))
+    server.compute_a_page(), server.detach()
+    assert all(ok for ok, _ in server.attach())
+    assert not saves(server, 2, "new")
+    server.request_flush()
+    assert saves(server, 2, "new")
+
+
 def test_clearing_the_backend_hides_its_pages_from_this_server_only(store, server):
     assert all(server.clear_storage())
     assert served(server, 1) is None
@@ -254,3 +264,11 @@ def test_a_version_never_names_pages_of_two_sets_of_weights(seed):
             assert stored.setdefault(version.fingerprint, loaded) == loaded
             assert weights.generations[version.number] == version.generation
     assert len(stored) > 1
+
+
+def test_weights_that_are_written_past_the_engine_store_nothing_under_the_old_ones(store, server):
+    server.overwrite(["first", "second"])
+    assert not saves(server, 2, "new")
+    assert served_to_a_new_server(store, "ckpt-1", 2, weights="first") is None
+    server.request_flush()
+    assert saves(server, 2, "new")

@@ -319,7 +319,8 @@ def test_ranks_that_share_a_key_value_head_store_it_once(tmp_path):
         assert (stats.slices_in, stats.slices_out) == (2 * 10, 4 * 10)
 
 
-def test_servers_of_this_release_and_the_previous_one_share_blocks(cluster, tmp_path):
+def test_servers_of_this_release_and_the_previous_one_use_one_store_apart(cluster, tmp_path):
+    """The previous one's fingerprint does not tell which code has computed its blocks."""
     previous = Path(__file__).parents[2] / ".venv-0.12"
     if not (previous / "commit").exists():
         pytest.skip("run scripts/install-previous first")
@@ -330,8 +331,10 @@ def test_servers_of_this_release_and_the_previous_one_share_blocks(cluster, tmp_
     old = serve(tmp_path / "old.log", "-tp", "2", env={"PYTHONPATH": str(tmp_path)})
     new = serve(tmp_path / "new.log", "-tp", "2")
     old.wait_ready(), new.wait_ready()
-    assert_shared(SimpleNamespace(first=old, second=new))
-    assert_shared(SimpleNamespace(first=new, second=old))
+    for writer, other in [(old, new), (new, old)]:
+        cold, warm = offload(writer, prompt := new_prompt())
+        writer.post("/reset_prefix_cache")
+        assert (writer.complete(prompt), other.complete(prompt)) == (warm, cold)
     assert "all ranks' weights" in new.log and "all ranks' weights" in old.log
 
 

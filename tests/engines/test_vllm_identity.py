@@ -7,7 +7,7 @@ from unittest import mock
 
 import pytest
 import torch
-from engines.vllm_rig import BLOCK, Rank, image
+from engines.vllm_rig import BLOCK, Rank, adapter_path, image
 from vllm.lora.request import LoRARequest
 
 from kvpact.adapters.vllm import hooks
@@ -37,8 +37,10 @@ def test_the_source_of_a_layer_counts_wherever_it_is_installed(start, tmp_path, 
 def test_media_are_not_stored_under_a_name_whose_earlier_adapter_may_have_encoded_them(start):
     engine, reader = start(immutable_adapters=True), start(immutable_adapters=True)
     engine.planner.inputs._adapts_media = True  # the rig's model has no encoder to adapt
-    engine.generate(PROMPT, lora_request=LoRARequest("chat", 1, "/v1"), mm_features=image("cat"))
-    successor = {"lora_request": LoRARequest("chat", 2, "/v2")}
+    engine.generate(
+        PROMPT, lora_request=LoRARequest("chat", 1, adapter_path("v1")), mm_features=image("cat")
+    )
+    successor = {"lora_request": LoRARequest("chat", 2, adapter_path("v2"))}
     engine.generate(PROMPT, mm_features=image("cat"), **successor)
     engine.generate(OTHER, **successor)
     assert reader.generate(PROMPT, mm_features=image("cat"), **successor) == 0

@@ -27,6 +27,8 @@ from vllm.v1.serial_utils import MsgpackEncoder
 
 from kvpact.adapters.entrance import Visit, current_visit, marked
 from kvpact.adapters.terms import MARK, ServerTerms, terms_of_request
+from kvpact.adapters.vllm.identity import namespace_of
+from kvpact.adapters.vllm.settings import read_settings
 
 ACME, BOLT = {"kvpact_tenant": "acme"}, {"kvpact_tenant": "bolt"}
 SETTINGS = {"store": "127.0.0.1:7400", "generation": "first"}
@@ -204,6 +206,13 @@ def test_an_encoders_hashes_stay_and_so_a_tenants_must_be_digests(server):
     generate = functools.partial(beside.generate, data=None, ec_transfer_params={"from": "encoder"})
     assert (generate(ACME, digest), generate(ACME, "1")) == (digest, "refused")
     assert generate(None, "1") == "1"
+
+
+def test_the_decoder_of_videos_is_part_of_the_identity(server, monkeypatch):
+    config = server().config
+    usual = namespace_of(config, read_settings(config), None)
+    monkeypatch.setenv("VLLM_VIDEO_LOADER_BACKEND", "opencv_dynamic")
+    assert namespace_of(config, read_settings(config), None) != usual
 
 
 def rendered(server, body, colour=None, name=None):

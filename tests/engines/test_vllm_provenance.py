@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 import torch
 from engines import vllm_rig as rig
-from engines.vllm_rig import BLOCK, SAMPLED
+from engines.vllm_rig import BLOCK, SAMPLED, adapter_path
 from huggingface_hub import hf_hub_download
 from vllm.config import LoRAConfig, ModelConfig, VllmConfig
 from vllm.lora.request import LoRARequest
@@ -122,10 +122,12 @@ def test_what_such_a_pipeline_stored_unchecked_is_not_served(start, second_runne
 
 
 SWAPS = {
-    "loaded in place": lambda e: e.core().add_lora(LoRARequest("a", 1, "/v2", load_inplace=True)),
-    "loaded under its id": lambda e: e.core().add_lora(LoRARequest("b", 1, "/v2")),
+    "loaded in place": lambda e: e.core().add_lora(
+        LoRARequest("a", 1, adapter_path("v2"), load_inplace=True)
+    ),
+    "loaded under its id": lambda e: e.core().add_lora(LoRARequest("b", 1, adapter_path("v2"))),
     "asked for in place": lambda e: e.add(
-        [1], lora_request=LoRARequest("a", 1, "/v2", load_inplace=True)
+        [1], lora_request=LoRARequest("a", 1, adapter_path("v2"), load_inplace=True)
     ),
 }
 
@@ -133,7 +135,7 @@ SWAPS = {
 @pytest.mark.parametrize("swap", SWAPS)
 def test_nothing_that_is_computed_after_a_swap_is_stored_for_the_old_adapter(start, swap):
     options = {"immutable_adapters": True, "engine": {"step_tokens": 4 * BLOCK}}
-    engine, old = start(**options), LoRARequest("a", 1, "/v1")
+    engine, old = start(**options), LoRARequest("a", 1, adapter_path("v1"))
     running, queued = (engine.add(prompt, lora_request=old) for prompt in (PROMPT, OTHER))
     with engine.requests_held():
         engine.run(until=lambda: engine.is_matched(running) and engine.is_matched(queued))
@@ -141,7 +143,7 @@ def test_nothing_that_is_computed_after_a_swap_is_stored_for_the_old_adapter(sta
     SWAPS[swap](engine)
     engine.run()
     # The old adapter comes back under a new id, and finds the spoiled blocks in vLLM's cache.
-    assert engine.generate(PROMPT, lora_request=LoRARequest("a", 2, "/v1")) == PREFIX
+    assert engine.generate(PROMPT, lora_request=LoRARequest("a", 2, adapter_path("v1"))) == PREFIX
     reader = start(role="kv_consumer", **options)
     assert [reader.generate(each, lora_request=old) for each in (PROMPT, OTHER)] == [4 * BLOCK, 0]
 
@@ -195,7 +197,9 @@ def test_a_layer_that_vllm_leaves_out_does_not_count():
 def test_what_a_cpu_computes_beside_an_adapter_is_not_stored_as_the_base_models(start, overlap):
     engine, reader = (start(engine={"lora": LoRAConfig()}, overlap=overlap) for _ in "ab")
     engine.generate(PROMPT[: 5 * BLOCK + 1])
-    tuned = engine.add([5], new_tokens=2000, lora_request=LoRARequest("tuned", 1, "/tuned"))
+    tuned = engine.add(
+        [5], new_tokens=2000, lora_request=LoRARequest("tuned", 1, adapter_path("tuned"))
+    )
     engine.run(until=lambda: tuned.num_output_tokens)
     spoiled = engine.add(PROMPT)
     engine.run(until=spoiled.is_finished)

@@ -6,7 +6,7 @@ import time
 
 import pytest
 from cluster import StoreNode, eventually
-from engines.vllm_rig import BLOCK, SAMPLED, image
+from engines.vllm_rig import BLOCK, SAMPLED, adapter_path, image
 from vllm import SamplingParams
 from vllm.lora.request import LoRARequest
 from vllm.v1.kv_cache_layout import KVCacheLayout
@@ -132,7 +132,7 @@ def test_a_request_for_prompt_log_probabilities_reloads_nothing(start):
 
 
 def adapter(name, **options):
-    return LoRARequest(name, ord(name), f"/adapters/{name}", **options)
+    return LoRARequest(name, ord(name), adapter_path(name), **options)
 
 
 @pytest.mark.parametrize(
@@ -145,6 +145,20 @@ def test_request_extras_separate_blocks(start, field, make, common):
     assert second.generate(PROMPT, **{field: make("b")}) == common
     assert second.generate(PROMPT) == common
     assert second.generate(PROMPT, **{field: make("a")}) == PREFIX
+
+
+def test_an_adapter_counts_by_its_files_and_not_by_their_path(start, store):
+    def reused(weights):
+        own = LoRARequest("tuned", 1, adapter_path("one path", weights) if weights else "/absent")
+        return start(immutable_adapters=True).generate(PROMPT, lora_request=own)
+
+    assert [reused(each) for each in ("first", "second", "first", None, None)] == [
+        0,
+        0,
+        PREFIX,
+        0,
+        0,
+    ]
 
 
 @pytest.mark.parametrize(("immutable", "in_place"), [(False, False), (True, True)])

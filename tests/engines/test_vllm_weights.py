@@ -326,3 +326,13 @@ def test_no_block_passes_from_one_generation_to_the_next_through_vllms_cache(sta
     for turn in (1, 2):  # no block of the request that spanned the switch holds these up
         engine.generate(chat := chat + [turn] * 2 * BLOCK)
     assert start(generation="second").generate(chat) == len(chat) // BLOCK * BLOCK
+
+
+def test_weights_that_are_written_past_the_engine_store_nothing_under_the_old_ones(start):
+    engine, prompt = start(), list(range(7000, 7000 + 4 * BLOCK + 1))
+    engine.generate([1, 2, 3])
+    engine.weights = "written unannounced"
+    engine.generate(prompt)
+    assert start(role="kv_consumer").generate(prompt) == 0
+    engine.generate(prompt)  # by now it has read them again
+    assert start(weights="written unannounced").generate(prompt) == 4 * BLOCK

@@ -10,10 +10,12 @@ import itertools
 import os
 import pickle
 import signal
+import tempfile
 import threading
 import time
 from collections import Counter, deque
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -188,6 +190,15 @@ def sent(message):
 def _nothing_soon():
     time.sleep(0.001)
     return []
+
+
+_ADAPTERS = tempfile.TemporaryDirectory()
+
+
+def adapter_path(name, weights=None):
+    (folder := Path(_ADAPTERS.name, name)).mkdir(exist_ok=True)
+    (folder / "adapter_model.safetensors").write_text(weights or name)
+    return str(folder)
 
 
 def image(identifier):

@@ -1,15 +1,19 @@
 """A digest of the code that a loaded model runs.
 
 An engine's version does not name it: it may come from a model's folder, a plugin or transformers.
+Nor does any release's, since its files can be edited in place.
 """
 
 import ast
+import base64
 import functools
 import hashlib
 import json
 import os
+import pkgutil
 import re
 import sys
+import sysconfig
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
@@ -25,7 +29,13 @@ from kvpact.keys.identity import digest
 
 _REMOTE = "transformers_modules."  # where transformers imports a model's own code
 _LEFT_OUT = sys.stdlib_module_names | {"torch"}
-_RELEASED_WHOLE = {"vllm", "sglang", "transformers", "kvpact"}  # their release names all their code
+# What these import is not followed, or servers would have to agree on all of an engine's libraries.
+_ENGINES = {"vllm", "sglang", "transformers"}
+_NOT_FOLLOWED = _ENGINES | {"kvpact"}
+_CODE = {".py", ".so", ".cu", ".cuh", ".cpp"}
+_ANY = "*"  # as the name of an import that is computed at run time
+_IMPORTERS = "import_module", "__import__"
+MAX_COMPARED_BYTES = 16 << 20  # a larger file of a release is compared with its record by size
 _MADE_AT_INSTALL = re.compile(r"\.\./|/|bin/|[^/]*\.dist-info/|[^,]*\.(pth|pyc),")
 _PLUGINS = (
     "vllm.general_plugins",
@@ -48,7 +58,7 @@ class _Unit(NamedTuple):
 def digest_code(model: torch.nn.Module) -> bytes:
     """The source files of its layers' classes and hooks, and the releases that those are part of.
     Any other package with a layer or a plugin counts whole, since a layer may call any of it,
-    and so does what it or a model's own code imports.
+    and so does what it or a model's own code imports. So does any edit of an installed library.
 
     Call it as soon as the model is loaded. Each file is read once, since a later edit changes the
     file and not the running code.
@@ -65,8 +75,10 @@ def digest_code(model: torch.nn.Module) -> bytes:
     names.update(type(getattr(layer, "quant_method", None)).__module__ for layer in model.modules())
     names.update(each.module for group in _PLUGINS for each in metadata.entry_points(group=group))
     packages = {name.partition(".")[0] for name in names if not name.startswith(_REMOTE)}
-    others = (packages & sys.modules.keys()) - _LEFT_OUT - _RELEASED_WHOLE
+    others = (packages & sys.modules.keys()) - _LEFT_OUT - _NOT_FOLLOWED
     digests.update(_digest_package(name) for name in others)
+    digests.update(_digest_engine(name) for name in packages & _ENGINES)
+    digests.update(_digest_edits())
     digests.update(_digest_own_imports(name) for name in names if name.startswith(_REMOTE))
     return digest("code", *sorted(digests))
 
@@ -86,8 +98,22 @@ def _digest_package(name: str) -> bytes:
     for distribution in _distributions().get(name, [name]):
         _note_releases(distribution, releases)
     named = files if hasattr(sys.modules[name], "__path__") else {}  # a lone module's name is free
-    code = _digest_module(name), _digest_files(named), _digest_imports(files, name)
+    code = _digest_module(name), digest_files(named), _digest_imports(files, name)
     return digest(*code, *sorted(releases.values()))
+
+
+@functools.cache
+def _digest_engine(name: str) -> bytes:
+    """Builds of many commits have one version. Its other files may be made while it runs."""
+    files = _files_of(_unit_of(name, whole=True))
+    return digest_files({place: file for place, file in files.items() if place.suffix in _CODE})
+
+
+@functools.cache
+def _digest_edits() -> set[bytes]:
+    """Of every library, since any may be loaded later. One that is as installed adds nothing."""
+    names = {name for names in _distributions().values() for name in names if name}
+    return {digest_files(edited) for name in names if (edited := _edited_files(name))}
 
 
 @functools.cache
@@ -100,9 +126,13 @@ def _digest_imports(files: Files, own: str) -> bytes:
     or else its files. The text is read, since what is loaded by now differs between processes."""
     unread, counted, releases = dict(files), Files(), dict[str, str]()
     places = set[PurePath]()
-    seen, skipped = set[str](), _LEFT_OUT | _RELEASED_WHOLE | {own, "", "__main__"}
+    seen, skipped = set[str](), _LEFT_OUT | _NOT_FOLLOWED | {own, "", "__main__"}
     while unread:
-        for name in _imports_of(*unread.popitem()) - seen:
+        names = _imports_of(*unread.popitem()) - seen
+        if _ANY in names:
+            seen.add(_ANY)
+            names = names - {_ANY} | _all_importable() - seen
+        for name in names:
             seen.add(name)
             if (top := name.partition(".")[0]) in skipped:
                 continue
@@ -113,11 +143,11 @@ def _digest_imports(files: Files, own: str) -> bytes:
                 if not _is_in_a_release(unit):
                     counted |= (found := _files_of(unit))
                     unread |= found
-    return digest("imports", _digest_files(counted), *sorted(releases.values()))
+    return digest("imports", digest_files(counted), *sorted(releases.values()))
 
 
 def _imports_of(place: PurePath, file: Path) -> set[str]:
-    """A name that is computed at run time is not seen."""
+    """A name that is computed at run time is `_ANY`, unless it stays within its package."""
     names: set[str] = set()
     with suppress(OSError, SyntaxError, ValueError), warnings.catch_warnings(action="ignore"):
         for node in ast.walk(ast.parse(file.read_bytes() if file.suffix == ".py" else "")):
@@ -131,10 +161,22 @@ def _imports_of(place: PurePath, file: Path) -> set[str]:
                         )
                         names.update(f"{name}.{alias.name}" for alias in node.names)
                 case ast.Call(
-                    ast.Attribute(attr=function) | ast.Name(function), [ast.Constant(str(name)), *_]
-                ) if function in ("import_module", "__import__"):
-                    names.add(name)
+                    ast.Attribute(attr=function) | ast.Name(function), arguments, keywords
+                ) if function in _IMPORTERS:
+                    match [*arguments, *(each.value for each in keywords)]:
+                        case [ast.Constant(str(name)), *_]:
+                            names.add(name)
+                        case [ast.JoinedStr([ast.Constant(str(start)), *_]), *_] if start[0] == ".":
+                            pass
+                        case _:
+                            names.add(_ANY)
     return names
+
+
+def _all_importable() -> set[str]:
+    """Every library, and every module or package on the path, but for Python's own."""
+    folders = [folder for folder in sys.path if folder != sysconfig.get_path("stdlib")]
+    return {*_distributions(), *(module.name for module in pkgutil.iter_modules(folders))}
 
 
 def _unit_of(name: str, whole: bool = False) -> _Unit | None:
@@ -182,7 +224,7 @@ def _files_in(
                 yield from _files_in(entry, place / entry.name, above | {real})
 
 
-def _digest_files(files: Files) -> bytes:
+def digest_files(files: Files) -> bytes:
     """One that cannot be read cannot have been loaded either."""
     digests = []
     for place, path in sorted(files.items()):
@@ -209,6 +251,24 @@ def _installed_files(name: str) -> dict[Path, str]:
     return {}
 
 
+@functools.cache
+def _edited_files(name: str) -> Files:
+    """Those of a distribution's files of code that differ from its record."""
+    edited = Files()
+    for file, line in _installed_files(name).items():
+        place, recorded, size = [*line.split(","), "", ""][:3]
+        if file.suffix in _CODE and recorded.startswith("sha256="):
+            with suppress(OSError), file.open("rb") as opened:
+                if (size_bytes := os.fstat(opened.fileno()).st_size) > MAX_COMPARED_BYTES:
+                    is_edited = str(size_bytes) != size
+                else:
+                    found = base64.urlsafe_b64encode(hashlib.sha256(opened.read()).digest())
+                    is_edited = f"sha256={found.decode().rstrip('=')}" != recorded
+                if is_edited:
+                    edited[PurePath(place)] = file
+    return edited
+
+
 def _is_in_a_release(unit: _Unit) -> bool:
     """By its file and not by its name, which other code may share or hide."""
     file = Path(unit.spec.origin or "")
@@ -219,11 +279,12 @@ def _is_in_a_release(unit: _Unit) -> bool:
 def _note_releases(distribution: str, releases: dict[str, str]) -> None:
     """Of this one and all that it requires, short of the engine and what that requires."""
     name = re.sub(r"[-_.]+", "_", distribution).lower()
-    if name in releases or name in _LEFT_OUT or name in _RELEASED_WHOLE:
+    if name in releases or name in _LEFT_OUT or name in _NOT_FOLLOWED:
         return
     with suppress(metadata.PackageNotFoundError):
         # Builds of many commits have one version.
-        build = digest(*sorted(_installed_files(name).values())).hex()
+        edits = digest_files(_edited_files(name))
+        build = digest(*sorted(_installed_files(name).values()), edits).hex()
         releases[name] = f"{name} {metadata.version(name)} {build}"
         for requirement in metadata.requires(name) or ():
             if not re.search(r"\bextra\s*==", requirement):

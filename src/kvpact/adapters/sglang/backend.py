@@ -34,7 +34,7 @@ from kvpact.adapters.sglang.terms import watch_requests
 from kvpact.adapters.sglang.waits import Waits
 from kvpact.adapters.sglang.weights import Version
 from kvpact.adapters.startup import await_store, metrics_address
-from kvpact.adapters.terms import EngineTerms, ServerTerms
+from kvpact.adapters.terms import EngineTerms, RareWarning, ServerTerms
 from kvpact.client.names import NameUsedError
 
 BACKUP_SWITCH_S = 2.0  # no request waits for a backup, so it may wait this long for a switch
@@ -68,6 +68,9 @@ class KvpactStorage(HiCacheStorage):
         self._publisher = Publisher(self._options.recipe_file, log)
         self._published: Version | None = None
         self.outlasting = Outlasting()
+        self._warn_of_unseen_update = RareWarning(
+            log, "kvpact stores nothing until /flush_cache: the weights have been written to"
+        )
         self._switching = threading.Lock()
         self._executor: Executor | None = None
         self._pool: HostPool | None = None
@@ -124,6 +127,10 @@ class KvpactStorage(HiCacheStorage):
                 "Use another --hicache-storage-backend for it."
             )
 
+    @property
+    def has_expiry(self) -> bool:
+        return self._options.expire_s is not None
+
     def note_recompute_cost(self, seconds_per_token: float) -> None:
         self._deadlines.seconds_per_token, self._deadlines.is_speed_known = seconds_per_token, True
 
@@ -149,6 +156,9 @@ class KvpactStorage(HiCacheStorage):
 
         def write(stretch: Stretch) -> list[bool]:
             if _note(extra_info, "generation") not in ("", str(stretch.version.number)):
+                return failed
+            if self._watcher.samples.check()():
+                self._warn_of_unseen_update()
                 return failed
             return self._pages.write(stretch, slots, _attempt(extra_info), arrived_at)
 

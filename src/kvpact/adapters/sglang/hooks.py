@@ -27,6 +27,7 @@ from sglang.srt.runtime_context import get_context, get_parallel, is_control_bro
 
 from kvpact.adapters.fingerprint import fingerprint_replica
 from kvpact.adapters.heads import join_pieces
+from kvpact.adapters.samples import WeightSamples
 from kvpact.adapters.sglang import config, identity, sizes
 from kvpact.adapters.sglang.ranks import gather
 from kvpact.adapters.sglang.weights import WeightVersions
@@ -63,6 +64,7 @@ def watch_weights() -> "Watcher":
     wrap(SchedulerFlushWrapper, "handle", watcher.request_flush)
     wrap(SchedulerFlushWrapper, "check_pending", watcher.continue_flush)
     wrap(HiCacheController, "reset", watcher.flush)
+    wrap(StorageAttachment, "apply_runtime_config", watcher.attach)
     wrap(type(get_context()), "override", watcher.override)
     if config.argument("enable_pd_role_switch"):
         role_switch = importlib.import_module("sglang.srt.disaggregation.role_switch")
@@ -80,9 +82,13 @@ def configure_prefetches() -> None:
 
     def configure(method: Callable[..., None], attachment: Any, **settings: Any) -> None:
         method(attachment, **settings | {"hicache_storage_pass_prefix_keys": True})
-        backend = attachment._cache.cache_controller.storage_backend
+        backend = (cache := attachment._cache).cache_controller.storage_backend
         if hasattr(backend, "note_recompute_cost"):
             backend.note_recompute_cost(settings["prefetch_timeout_per_ki_token"] / 1024)
+            if backend.has_expiry:  # only a prefetch learns in time whether pages outlast it
+                cache.prefetch_threshold = cache.cache_controller.prefetch_threshold = (
+                    cache.page_size
+                )
 
     def list_prefix(method: Callable[[Any, Any], list[str]], cache: Any, node: Any) -> list[str]:
         return [*method(cache, node), *cache.tree_core.get_hash_values(node)]
@@ -167,7 +173,9 @@ class Watcher:
         self._updating = False
         self._flush_is_known = False  # a flush now needs no new fingerprint
         self.switching_role = False
+        self._had_other_backend = False  # since ours was last attached
         self._fingerprint = b""
+        self.samples = WeightSamples([])  # as of that
 
     def launch(self, method: Callable[[Any], None], updater: Any) -> None:
         method(updater)
@@ -222,6 +230,18 @@ class Watcher:
         finally:
             self.switching_role = False
 
+    def attach(self, method: Callable[..., None], attachment: Any, **settings: Any) -> None:
+        """What another backend has loaded may come from other weights."""
+        method(attachment, **settings)
+        backend = attachment._cache.cache_controller.storage_backend
+        if backend is not None and not hasattr(backend, "note_recompute_cost"):
+            self._had_other_backend = True
+        elif backend is not None and self._had_other_backend:
+            self._had_other_backend = False
+            self.weights.mix()
+            if self._is_settled:
+                self.weights.resume(self._fingerprint, cache_is_empty=self._cache_is_empty)
+
     def flush(self, method: Callable[[Any], None], controller: Any) -> None:
         method(controller)
         if self._is_settled:
@@ -260,7 +280,9 @@ class Watcher:
         be asked, the fingerprint is a random one.
         """
         parallel, before = get_parallel(), self._fingerprint
-        own = identity.fingerprint_runners(self._updater._select_runners(), self._device)
+        runners = self._updater._select_runners()
+        self.samples = WeightSamples(runner.model for _, runner in runners)
+        own = identity.fingerprint_runners(runners, self._device)
         own_group, nonces = zip(*gather((own, os.urandom(16))), strict=True)
         if sizes.heads():
             self._fingerprint = fingerprint_replica(join_pieces(own_group))

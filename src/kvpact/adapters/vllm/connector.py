@@ -223,8 +223,8 @@ class KVPactConnector(KVConnectorBase_V1, SupportsHMA):
         """Nothing to do: all layers are copied together after the forward pass."""
 
     def wait_for_save(self) -> None:
-        assert self._worker is not None
-        self._worker.offload(self._plan)
+        assert self._worker is not None and self._model is not None
+        self._worker.offload(self._plan, self._model)
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
         abandoned = self._plan.abandoned

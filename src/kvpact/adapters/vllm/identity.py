@@ -86,6 +86,7 @@ _OF_RANKS = [
     for name in ("tensor_parallel_size", "world_size", "disable_custom_all_reduce")
 ]
 # They say how media become tokens. vLLM's configuration holds only the part on images.
+_DECODERS = "VLLM_MEDIA_CONNECTOR", "VLLM_VIDEO_LOADER_BACKEND"
 _PROCESSOR_FILES = (
     "audio_tokenizer_config.json",
     "preprocessor_config.json",
@@ -156,6 +157,8 @@ def _describe_files(model: ModelConfig) -> dict[str, str]:
     described = {name: digest(data).hex() for name, data in files.items() if data is not None}
     if model.is_multimodal_model or model.using_transformers_backend():
         described["transformers"] = importlib.metadata.version("transformers")
+    if model.is_multimodal_model:  # vLLM hashes media before these decode them
+        described |= {name: getattr(envs, name) for name in _DECODERS}
     return described
 
 

@@ -18,6 +18,7 @@ from kvpact.adapters.fingerprint import (
     weights_of,
 )
 from kvpact.adapters.heads import Heads
+from kvpact.adapters.samples import WeightSamples
 from kvpact.adapters.vllm.replica import gather
 from kvpact.adapters.vllm.settings import has_divided_experts, has_draft_model
 from kvpact.adapters.vllm.sizes import cannot_map
@@ -49,6 +50,7 @@ class LoadedModel:
         self._is_divided = has_divided_experts(config)
         self.shared_store: torch.distributed.Store | None = None
         self._at_launch: bytes | None = None
+        self.samples = WeightSamples([])  # as of the last fingerprint
         if self._is_divided and not config.parallel_config.enable_elastic_ep:
             self.shared_store = get_dp_group().cpu_group.get_group_store()
             self._at_launch = fingerprint_replica(gather(self._read(), get_dp_group()))
@@ -61,6 +63,7 @@ class LoadedModel:
 
     def fingerprint(self, untouched: bool) -> bytes:
         """`untouched` says that there has been no sign of an update since the launch."""
+        self.samples = WeightSamples(self._models())  # first, so that no write falls between
         if not self._is_divided:
             return self._read()
         if untouched and self._at_launch:

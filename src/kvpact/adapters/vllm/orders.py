@@ -82,12 +82,12 @@ class Orders:
         self._unusual.pop(request_id, None)
         self._arrived_at.pop(request_id, None)
 
-    def arrive(self, request: Request) -> Order:
+    def arrive(self, request: Request, unhashed: list[str]) -> Order:
         """vLLM has yet to look the request up in its own cache, so its hashes may still change."""
         self._arrived_at[request.request_id] = time.monotonic()
         try:
             order = self._read(request)
-            salt = salt_for(order.terms.tenant, request.cache_salt)
+            salt = salt_for(order.terms.tenant, request.cache_salt, *unhashed)
         except ValueError as mistake:
             self._warn(request.request_id, mistake)
             order = Order(self._usual.terms, mistake=str(mistake))

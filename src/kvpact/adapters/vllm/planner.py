@@ -110,7 +110,8 @@ class Planner:
         self._operations.close()
 
     def arrive(self, request: Request) -> None:
-        order = self._orders.arrive(request)
+        self.inputs.arrive(request)
+        order = self._orders.arrive(request, self.inputs.unhashed(request))
         self.counts["bad_arguments"] += bool(order.mistake)
         self._answers.arrive(
             request,
@@ -118,7 +119,6 @@ class Planner:
             has_expiry=order.terms.expire_s is not None,
         )
         self._remote.arrive(request, order)
-        self.inputs.arrive(request)
         if self._operations.stalled:  # the engine may have slept through the end of that
             self._operations.collect()
         self._unmatched[request.request_id] = request

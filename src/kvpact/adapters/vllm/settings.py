@@ -36,7 +36,7 @@ class Settings(ServerTerms, frozen=True):
     # Each weight version becomes a generation, which can be retired by itself. Off, since two jobs
     # may both count from 1. Turn it on if versions are unique. See journal/vllm.md.
     follow_weight_version: bool = False
-    # LoRA requests use the store. Off, since vLLM hashes an adapter's path, whose files can change.
+    # LoRA requests use the store. Off, since vLLM may read an adapter's files again at any time.
     # Turn it on if yours never do. See journal/vllm.md.
     immutable_adapters: bool = False
     # Servers that differ in these settings share blocks. Empty, since a wrong entry gives wrong

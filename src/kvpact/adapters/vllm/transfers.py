@@ -6,7 +6,8 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import torch
 import zmq
@@ -37,6 +38,14 @@ OFFLOAD_SHARE = 0.75  # of the pool; the rest is for reloads
 SWITCH_WAIT_S = 0.25  # if the switch takes longer, the next operation tries again
 
 
+class Step(NamedTuple):
+    """What an offload needs to know of the step that copied its blocks."""
+
+    began_at: float
+    updates: int  # their count before it
+    have_weights_changed: Callable[[], bool]  # unannounced. For when the copy has ended
+
+
 class WorkerTransfers:
     """Its public methods are for the model's thread, which calls `wake` once it has added work."""
 
@@ -58,8 +67,7 @@ class WorkerTransfers:
         self._generation = Generation(0, executor.generation)  # that the executor is in
         self._newest = self._generation  # that the scheduler has spoken of
         self._pressure: Pressure | None = None
-        # On their way to the pool, each with the count of updates before its step, and its start.
-        self._leaving: deque[tuple[PlannedOffload, Placement, int, float, Event]] = deque()
+        self._leaving: deque[tuple[PlannedOffload, Placement, Step, Event]] = deque()  # to the pool
         self._declined: deque[int] = deque()
         self._retaining: set[int] = set()  # the open calls that have a `retain_s`
         self._waiting: dict[int, Submission] = {}  # the open matches that have a `wait_s`
@@ -73,9 +81,9 @@ class WorkerTransfers:
         self._thread.start()
 
     def add_offload(
-        self, offload: PlannedOffload, placement: Placement, step_began_at: float, copied: Event
+        self, offload: PlannedOffload, placement: Placement, step: Step, copied: Event
     ) -> None:
-        self._leaving.append((offload, placement, self._updates.known_count, step_began_at, copied))
+        self._leaving.append((offload, placement, step, copied))
 
     def decline(self, op_id: int) -> None:
         """Tell the scheduler that this rank does not carry out an operation."""
@@ -172,14 +180,15 @@ class WorkerTransfers:
         else:
             self._line.send(Outcome(amend.op_id))
 
-    def _offload(
-        self, offload: PlannedOffload, placement: Placement, updates: int, step_began_at: float
-    ) -> None:
-        if updates != self._updates.count_updates() or not self._enter(offload.generation):
+    def _offload(self, offload: PlannedOffload, placement: Placement, step: Step) -> None:
+        if have_changed := step.have_weights_changed():
+            self._updates.set()
+        is_stale = have_changed or step.updates != self._updates.count_updates()
+        if is_stale or not self._enter(offload.generation):
             self._line.send(Outcome(offload.op_id))
             return
         call, terms = (offload.op_id, offload.keys, placement.slots), offload.terms
-        age_s = None if offload.age_s is None else offload.age_s + time.monotonic() - step_began_at
+        age_s = None if offload.age_s is None else offload.age_s + time.monotonic() - step.began_at
         options = {"generation": offload.generation.name, "age_s": age_s, **terms.as_arguments()}
         submission = self._executor.offload(*call, if_absent=True, **options)
         self._note_submission(submission, terms.retain_s)

@@ -12,7 +12,7 @@ from kvpact.adapters.vllm.hooks import UpdateFlag
 from kvpact.adapters.vllm.messages import Fingerprint, StepPlan, StepReport
 from kvpact.adapters.vllm.model import LoadedModel
 from kvpact.adapters.vllm.pages import Pages, Placement
-from kvpact.adapters.vllm.transfers import WorkerTransfers
+from kvpact.adapters.vllm.transfers import Step, WorkerTransfers
 
 
 class Worker:
@@ -52,13 +52,17 @@ class Worker:
         if plan.reloads or plan.abandoned or not self._usable:
             transfers.wake()
 
-    def offload(self, plan: StepPlan) -> None:
+    def offload(self, plan: StepPlan, model: LoadedModel) -> None:
         """After the forward pass: copy out the blocks that it filled."""
+        step = None
+        if plan.offloads and self._usable:
+            has_changed = model.samples.check(is_awaited=False)
+            step = Step(self._step_began_at, self._updates.known_count, has_changed)
         for offload in plan.offloads:
-            if self._usable:
+            if step:
                 placement = Placement(offload.pages, offload.slots.start)
                 copied = self._pages.to_pool(placement)
-                self._transfers.add_offload(offload, placement, self._step_began_at, copied)
+                self._transfers.add_offload(offload, placement, step, copied)
             else:
                 self._transfers.decline(offload.op_id)
             self._transfers.wake()  # so that this piece is sent while the next is copied

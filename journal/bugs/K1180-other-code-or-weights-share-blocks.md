@@ -1,0 +1,11 @@
+# K1180: Servers with different code or weights shared blocks
+
+**Found by** a review of the manual's caveats.
+
+**How it showed.** No fingerprint covered a library that was edited in place, a module that was imported by a computed name, or another build of the engine with the same version. Nor were weights noticed that a trainer wrote past the engine's calls.
+
+**Cause.** A release counted by its installer's record, and an engine by its version. Weights were read only after a call that could change them.
+
+**Fix.** The engine's code counts by its bytes, and so does any file that differs from its record. A computed import makes all that is importable count. Each offload checks a sample of the weights. A write of a few tensors stays open, as [K1325](K1325-write-of-a-few-tensors.md). [The design entry](../unseen-changes.md) has the options and the costs.
+
+**Test.** The tests of edits, builds, computed names and samples in `tests/engines/test_adapters.py`, and `test_weights_that_are_written_past_the_engine_store_nothing_under_the_old_ones` for each engine.
