@@ -773,3 +773,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1350](K1350-going-back-leaves-a-directory-marked-synced.md) | Fixed | After going back to 0.12, a data directory says for good that it is synced |
 | [K1351](K1351-copy-in-place-is-not-checked.md) | Fixed | A copy of a busy node that is put back in place is not checked |
 | [K1354](K1354-unequal-slices-are-dropped.md) | Open | The check of a data directory drops all blocks whose slices differ in size |
+| [K1270](K1270-rival-fails-against-a-second-copy.md) | Fixed | During a join or a drain, an offload fails at once against a rival with two copies |
+| [K1271](K1271-both-racers-store-during-a-move.md) | Open | At a change of the map, two racing offloads can both end as `stored` |
+| [K1284](K1284-interrupted-poll-loses-completions.md) | Fixed | An `AsyncExecutor` whose poll is interrupted never lets its program end |
+| [K1300](K1300-erase-fails-on-a-slow-drive.md) | Open | `erase` and `quota` never succeed on a sound drive whose syncs take 0.4 s |

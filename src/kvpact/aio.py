@@ -211,6 +211,7 @@ class AsyncExecutor:
         except asyncio.CancelledError:
             # The slots are the executor's until the completion, so the task cannot end before.
             submission.cancel()
+            self._wake_ended([submission])
             await _outlast_cancels(ended)
             raise
         submission.result()  # which raises for a hit from before a switch
@@ -222,12 +223,21 @@ class AsyncExecutor:
             loop.add_reader(self._fileno, self._poll)
 
     def _poll(self) -> None:
-        self._wake(self.executor.poll())
+        try:
+            self._wake(self.executor.poll())
+        except BaseException:
+            self._wake_ended(list(self._open))
+            raise
+
+    def _wake_ended(self, submissions: list[Submission]) -> None:
+        """A signal's handler may have raised after a poll had taken their completions."""
+        self._wake([Completion(each) for each in submissions if each.done()])
 
     def _wake(self, completions: list[Completion]) -> None:
         for completion in completions:
-            if ended := self._open.pop(completion.submission, None):
+            if (ended := self._open.get(completion.submission)) and not ended.done():
                 ended.set_result(completion)
+            self._open.pop(completion.submission, None)
 
 
 async def _outlast_cancels(future: asyncio.Future[Any]) -> None:

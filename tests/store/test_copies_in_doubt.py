@@ -10,6 +10,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.memory.segment import Origin
 from kvpact.protocol import codes
 from kvpact.protocol.copies import Unsettled
+from kvpact.protocol.messages import Offload
 
 TAG = b"t" * 7 + bytes(9)
 
@@ -30,3 +31,15 @@ def test_a_copy_takes_no_other_blocks_expiry(is_settled, ends_s):
     index.clock_s = 15
     found = index.look_up(blocks, index.order, array("Q", stamps))[0]
     assert [code == codes.HIT for code in found] == [end_s > 15 for end_s in ends_s]
+
+
+def test_a_rival_waits_for_a_second_copy_that_has_just_come():
+    """K1270."""
+    index, blocks = Index(1 << 20), run_of(Random(0), 1)
+    origin, stamps = Origin(b"g" * 16, bytes(16), 64, 1, 0.0), array("Q", stamps_of(TAG, 1))
+    copy, _ = index.reserve(origin, blocks, stamps, 100, True)
+    index.adopt_in_doubt(copy, Unsettled(TAG, 1, bytes(2)), 100, True)
+    rival = index.begin(Offload(b"r" * 7 + bytes(9), b"g" * 16, 1, 1, 64), 100.01)
+    assert index.claim(rival, [0], blocks, 100.01)[0] == codes.whole(codes.RIVAL_WRITE)
+    index.settle(TAG, codes.whole(codes.STORED))
+    assert index.claim(rival, [0], blocks, 100.02)[0] == codes.whole(codes.HIT)

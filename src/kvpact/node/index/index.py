@@ -547,7 +547,7 @@ class Index(Finder):
         self._take_up(staging, writes)
         self._orphans.add(staging)
         if is_awaited:
-            self.hold(tag, now)
+            self.progressed(tag, now)
 
     def abandon(self, staging: Staging) -> None:
         """Drop all its writes, with no verdict."""
