@@ -4,13 +4,20 @@ import pytest
 from cluster import eventually
 from open_bugs import open_bug, promised
 from parallel.stalls import STALL_S
+from retention.prompts import Prompt, replica_of
 
 from kvpact import Reason
 from tests.known_bugs.test_under_load import bench
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.steps import restart
+from tests.valkey.steps import count_hits, restart
 from tests.valkey.test_retirements import retire_old
-from tests.valkey.test_upgrade import PLAIN, Running, restored, served  # noqa: F401
+from tests.valkey.test_upgrade import (
+    PLAIN,
+    Running,
+    leave_replaced_write_behind,
+    restored,  # noqa: F401
+    served,
+)
 
 # ruff: noqa: F811
 pytestmark = [pytest.mark.valkey, pytest.mark.slow]
@@ -75,3 +82,24 @@ def test_one_dead_server_of_two_does_not_stop_the_other(cluster, start, stalls):
     kept.ask("CONFIG", "SET", "cluster-node-timeout", 1000)
     eventually(lambda: b"cluster_state:fail" in kept.ask("CLUSTER", "INFO"))
     promised(any(replica.run("lookup", KEYS).ok))
+
+
+@open_bug("K1263")
+def test_a_replaced_write_of_0_7_that_an_earlier_release_has_put_in_service_is_hidden(restored):
+    target, move, stamp = leave_replaced_write_behind(restored)
+    move.by_key()
+    target.connect()
+    promised(served(target, PLAIN[0]) != stamp)
+
+
+@open_bug("K1263")
+def test_a_restored_write_of_0_10_that_was_never_read_does_not_outlive_its_expiry(cluster, start):
+    store = (server,) = start()
+    prompt = Prompt(replica := replica_of(cluster, store=store.url), expire_s=600)
+    for _, key in store.held():
+        server.ask("HDEL", key, "ends", "born")
+        server.ask("HSET", key, "expires", "")
+        dump = server.ask("DUMP", key)
+        server.ask("PEXPIREAT", key, 1)  # its time has come
+        server.ask("RESTORE", key, 600_000, dump)
+    promised(not count_hits(replica, prompt.keys))

@@ -542,3 +542,27 @@ def test_a_replaced_write_that_its_server_cannot_show_at_the_upgrade_stays_hidde
     wait_until_well(store)
     target.connect()
     assert served(target, PLAIN[0]) == (0 if is_evicted else stamp)
+
+
+def leave_replaced_write_behind(restored):
+    """On the target of an abandoned move. Both servers are marked as 0.8 to 0.11 left them."""
+    source, target = store = restored("0.7", 2)
+    old, move = Running(store, "0.7"), Move(store, source, PLAIN[0])
+    stamp = old.write(PLAIN[0])
+    move.begin()
+    move.carry()
+    move.abandon()
+    old.write(PLAIN[0])
+    source.ask("DEL", PLAIN[0][:-1])
+    for server in store:
+        mark = b"#!lua name=kvpact_sifted\nredis.register_function('kvpact_sifted', function() end)"
+        server.ask("FUNCTION", "LOAD", mark)
+    return target, move, stamp
+
+
+def test_so_it_does_if_an_earlier_release_has_sifted_that_server(restored):
+    """K1263."""
+    target, move, _ = leave_replaced_write_behind(restored)
+    target.connect()
+    move.by_key()
+    assert served(target, PLAIN[0]) == 0

@@ -17,6 +17,7 @@ hides the unmarked ones of each hash slot that a sifter could not read.
 import re
 import time
 from binascii import unhexlify
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import cache, partial
@@ -43,6 +44,7 @@ _LIBRARIES = {
     2: b"kvpact_d9457a2ce3ec",
 }
 _RETIRED, _SIFTED = b"kvpact_retired_", b"kvpact_sifted"  # libraries that are marks
+_SLOTS_ENTERED = b"kvpact_slots_entered"  # a mark too: releases 0.8 to 0.11 made no such entries
 _UNREAD_SLOT = 41  # a kind of entry. It has no subject, and the number is the hash slot
 _TICKET = b"sifter"  # a server repeats a label to the ticket that got it, so all sifters use one
 _ELSEWHERE = codes.NODE_UNHEALTHY  # an earlier library does not serve the block's hash slot
@@ -129,14 +131,28 @@ def open_blocks(
             if turn == b"denied":
                 return DENIED
             with ExitStack() as stack:
-                unread = _sift(server, cluster, stack)
-            enter([ENTRY.pack(_UNREAD_SLOT, b"", slot) for slot in sorted(unread)])
-            with suppress(ConnectionError):  # it is full, and is sifted again after a restart
-                server.load_mark(_SIFTED)
+                _conclude(server, _sift(server, cluster, stack), enter)
+        elif cluster and turn != b"denied" and _may_lack_entries(server):
+            unread: set[int] = set()
+            deque(_pages(server, True, unread), maxlen=0)
+            _conclude(server, unread, enter)
         outcome = "done"
     finally:
         server.call("end_sifting", outcome)
     return ""
+
+
+def _may_lack_entries(server: Server) -> bool:
+    """The library of 0.7 or earlier spares all other servers the scan."""
+    return bool(_releases(server)) and not server.has_library(_SLOTS_ENTERED)
+
+
+def _conclude(server: Server, unread: set[int], enter: Callable[[list[bytes]], None]) -> None:
+    enter([ENTRY.pack(_UNREAD_SLOT, b"", slot) for slot in sorted(unread)])
+    with suppress(ConnectionError):  # it is full, and is scanned again after a restart
+        server.load_mark(_SIFTED)
+        if _releases(server):
+            server.load_mark(_SLOTS_ENTERED)
 
 
 def _sift(server: Server, cluster: Cluster | None, stack: ExitStack) -> set[int]:
