@@ -18,6 +18,8 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Designs that were built for 0.12, and whose code is lost](lost-designs.md)
 - [A write's expiry never changes](fixed-expiries.md)
 - [Only a timer deletes, and a date only hides](timer-and-store-date.md)
+- [Only a fresh answer confirms a date](fresh-dates.md)
+- [A timer goes on from the latest note](timer-notes.md)
 - [Bans that a node got under another list](foreign-bans.md)
 - [The state of release 0.12](state-0.12.md)
 - [Where the time goes](where-the-time-goes.md)

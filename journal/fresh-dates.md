@@ -59,7 +59,8 @@ The simulation charges no CPU. With stand-in links, a round took the executor 0.
 So a fleet whose calls mostly expire sends each node half of all executors' rounds. Among 1,000 machines that would be the main load, and each executor needs 500 links. No real fleet has run with this.
 
 A replica that reaches fewer than half of the machines loses its expiring calls, even to a node that is well. To it, that looks just like a pause of its own.
-The simulation's checker allows that only while faults have touched so many nodes. Two checks went with the old rule: that such blocks hit though all other machines are away, and a planted bug by which a node keeps a step of its date to itself, which no longer breaks anything.
+The simulation's checker allows that only while faults have touched so many nodes. It also lets an offload with no expiry fail as `clock` while the date is in doubt, if it finds an expiring write: 2 of 300 seeds of `mixed` had that, with one wrong date and one of two nodes away.
+A read would go again with the later date, but a node repeats its answers to a claim. Two checks went with the old rule: that such blocks hit though all other machines are away, and a planted bug by which a node keeps a step of its date to itself, which no longer breaks anything.
 
 ## Where no rule can tell
 

@@ -1,5 +1,7 @@
 # Only a timer deletes, and a date only hides
 
+This is the design of 0.12. In 0.13 [only a fresh answer confirms a date](fresh-dates.md), and [the timer goes on from the latest note](timer-notes.md).
+
 ## The problem
 
 In 0.11 one clock for each node decided every expiry. It had to be right in both directions: if it was behind, blocks were served late, and if it was ahead, they were deleted early.

@@ -110,11 +110,10 @@ class Success:
         if reason is None or operation.kind is not Kind.OFFLOAD:
             return reason in _ANSWERS
         if reason is Reason.CLOCK:
-            excuses, expires = self._excuses, life_s(operation) < inf
-            if expires and excuses.doubt_s(operation) > AGREED_S:
-                return True
-            meets_expiry = expires or excuses.terms.may_find_expiring(operation)
-            return meets_expiry and excuses.lacks_witnesses(operation)
+            excuses = self._excuses
+            meets_expiry = life_s(operation) < inf or excuses.terms.may_find_expiring(operation)
+            is_in_doubt = excuses.doubt_s(operation) > AGREED_S
+            return meets_expiry and (is_in_doubt or excuses.lacks_witnesses(operation))
         if reason is Reason.CANCELLED:  # by a vote that came after an erasure
             return self._excuses.terms.meets_erasure(operation, operation.ended_s)
         if reason is Reason.RIVAL_WRITE:

@@ -10,4 +10,4 @@ State: Fixed
 
 **Cost.** A time that a node of 0.12 gave on its own timer, for a replica of 0.11, looks the same. It now hides its write early, by as long as that node's reboots had taken.
 
-**Test.** Nine cases in [test_dates.py](../../tests/simulated/test_dates.py). The script that first showed it needs a running replica of 0.11, and so can no longer set its scene.
+**Test.** Nine cases in [test_dates.py](../../tests/simulated/test_dates.py). Without the fix, the four with an entry or a debt for a write that has its own expiry are served late. The script that first showed it needs a running replica of 0.11, and so can no longer set its scene.

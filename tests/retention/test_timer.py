@@ -119,6 +119,15 @@ def test_a_timer_that_began_without_a_drives_note_goes_on_from_it(is_of_0_12, re
         assert own.now() == machine.start().now() == FIRST_S + 10 * (1 + restarts)
 
 
+def test_a_resizing_counts_the_time_since_the_note():
+    """K1251."""
+    uptime_s, date_s = time.clock_gettime(time.CLOCK_BOOTTIME), time.time()
+    note = ClockNote(0, name_of_uptime(), 100, uptime_s - 3600, date_s=date_s - 3600)
+    assert timer.timer_by(note.encode()) > 3699
+    note.boot = "an earlier one"
+    assert timer.timer_by(note.encode()) == 100
+
+
 def test_a_stale_note_of_its_own_changes_nothing():
     (machine := Machine()).start()
     stale = machine.notes[CLOCK]
