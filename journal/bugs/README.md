@@ -777,3 +777,23 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1271](K1271-both-racers-store-during-a-move.md) | Open | At a change of the map, two racing offloads can both end as `stored` |
 | [K1284](K1284-interrupted-poll-loses-completions.md) | Fixed | An `AsyncExecutor` whose poll is interrupted never lets its program end |
 | [K1300](K1300-erase-fails-on-a-slow-drive.md) | Open | `erase` and `quota` never succeed on a sound drive whose syncs take 0.4 s |
+| [K1160](K1160-slow-greeting-gives-many-votes.md) | Fixed | One slow greeting gives a machine with a wrong date many votes |
+| [K1161](K1161-idle-replica-asks-nobody.md) | Fixed | Among over 16 nodes, an idle replica asks no other machine for the date |
+| [K1162](K1162-machines-pause-together.md) | Fixed | A rank's and a node's machines that pause together serve expired blocks |
+| [K1163](K1163-short-pause-is-ignored.md) | Fixed | A pause of under 1 s is ignored |
+| [K1164](K1164-one-machine-decides-alone.md) | Fixed | One wrong machine decides alone while the others are silent |
+| [K1165](K1165-valkey-clock-decides-alone.md) | Fixed | On Valkey, the server's clock alone decides an expiry |
+| [K1166](K1166-lone-machine-reboots-behind.md) | Open | A store on one machine serves expired blocks if it reboots with its date behind |
+| [K1167](K1167-copy-takes-another-expiry.md) | Fixed | A second copy takes another block's expiry |
+| [K1168](K1168-old-expiry-is-late-after-reboots.md) | Fixed | An earlier expiry that 0.11 confirmed comes late on a node that has rebooted |
+| [K1192](K1192-stale-note-sets-the-timer-back.md) | Fixed | A stale or unwritable note sets the timer back |
+| [K1193](K1193-timer-jumps-ahead.md) | Fixed | The timer jumps ahead, and ends retained blocks |
+| [K1194](K1194-date-set-back-after-any-reboot.md) | Fixed | After any reboot, a date that is set back by 5 s hides blocks for good |
+| [K1195](K1195-offload-confirms-expired-block.md) | Fixed | After a pause, an offload reports expired blocks as found and retained |
+| [K1196](K1196-one-date-voids-the-votes.md) | Fixed | Among over 16 nodes, one wrong date hides blocks and fails offloads |
+| [K1197](K1197-restart-hides-local-blocks.md) | Fixed | Beside a wrong date, any node's restart hides local blocks |
+| [K1198](K1198-one-of-two-dates-is-ahead.md) | Open | With two machines, one date that is ahead hides retained blocks |
+| [K1263](K1263-old-valkey-data.md) | Open | On Valkey, a replaced write of 0.7, or a restored one of 0.10, can be served |
+| [K1266](K1266-exceptions-for-dates.md) | Argued to be necessary | Promises 7 and 9 have exceptions for dates that disagree |
+| [K1282](K1282-valkey-loses-a-lasting-spare.md) | Fixed | On Valkey, a write is lost when another write of its block expires |
+| [K1251](K1251-old-retention-refuses-a-smaller-capacity.md) | Fixed | Retentions that are over refuse a smaller capacity |
